@@ -1,0 +1,1 @@
+"""Overlapped split fine-tuning of one language model by many private clients."""

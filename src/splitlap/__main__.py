@@ -1,0 +1,5 @@
+import sys
+
+from splitlap.cli.main import main
+
+sys.exit(main())

@@ -1,0 +1,52 @@
+"""Finds the command, and turns a user's mistake into one message and exit code 2."""
+
+import argparse
+import importlib
+import sys
+from collections.abc import Sequence
+from importlib.metadata import version
+
+from splitlap.errors import UserError
+
+# Each is a module of this package with `add_arguments` and `run`. Only the chosen one is imported,
+# because importing torch takes seconds.
+COMMANDS = {
+    "demo": "train a small built-in model in both modes, with no download",
+    "run": "run a whole job on this machine",
+    "compare": "run a job in both modes and write a report",
+    "plan": "estimate a job's days, bottleneck and traffic",
+    "init": "make a cluster's credentials and store its job",
+    "invite": "make the file with which one office or server joins",
+    "revoke": "remove one office or server",
+    "server": "run one server",
+    "client": "run one office",
+    "check": "test an office's box, link and files before it joins",
+    "fetch": "download the finished model to an office",
+    "leave": "take an office out of the job",
+    "status": "look at a job",
+    "stop": "end a job at a checkpoint",
+    "resume": "continue a stopped or finished job",
+    "export": "write a saved step as a model",
+    "audit": "check a run's event logs against each promise",
+}
+
+
+def main(argv: Sequence[str] | None = None) -> int:
+    words = list(sys.argv[1:] if argv is None else argv)
+    parser = argparse.ArgumentParser(prog="splitlap", description="Overlapped split fine-tuning.")
+    parser.add_argument("--version", action="version", version=version("splitlap"))
+    commands = parser.add_subparsers(metavar="COMMAND", required=True)
+    for name, summary in COMMANDS.items():
+        command = commands.add_parser(name, help=summary, description=summary)
+        if words[:1] == [name]:
+            module = importlib.import_module(f"splitlap.cli.{name}")
+            module.add_arguments(command)
+            command.set_defaults(run=module.run)
+    arguments = parser.parse_args(words)
+    try:
+        return int(arguments.run(arguments))
+    except UserError as error:
+        print(f"splitlap: {error}", file=sys.stderr)
+        return 2
+    except KeyboardInterrupt:
+        return 130

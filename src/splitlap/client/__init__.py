@@ -1,0 +1,1 @@
+"""One office: its records, its snapshot and its training loop."""

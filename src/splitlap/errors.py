@@ -1,0 +1,5 @@
+"""The one error that is shown to people without a traceback."""
+
+
+class UserError(Exception):
+    """A mistake that the user can cure. The message names the cause and the cure."""

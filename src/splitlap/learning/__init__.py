@@ -1,0 +1,1 @@
+"""The split model and its updates: tensors only."""

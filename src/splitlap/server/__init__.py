@@ -1,0 +1,1 @@
+"""One server: its loop, the collective and leadership."""

@@ -1,0 +1,1 @@
+"""Codec, credentials and connections."""
