@@ -1,0 +1,26 @@
+"""Builds the network that a job asks for."""
+
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, contextmanager
+
+from splitlap.job import Job
+from splitlap.lab.network.base import Network, loopback_hosts
+from splitlap.lab.network.links import LinkSettings
+
+
+@contextmanager
+def open_network(
+    job: Job,
+    server_names: Sequence[str],
+    links: dict[str, LinkSettings],
+    extra_hosts: Sequence[str] = (),
+    cores: Sequence[int] | None = None,
+) -> Iterator[Network]:
+    """`extra_hosts` join the servers' network. The relays run on `cores`."""
+    with ExitStack() as cleanup:
+        if job.local.shaper == "stream":
+            from splitlap.lab.network.stream import StreamNetwork
+
+            yield StreamNetwork(cleanup, server_names, extra_hosts, links, job.seed, cores)
+        else:
+            yield Network(loopback_hosts([*server_names, *extra_hosts]))

@@ -1,0 +1,53 @@
+"""The processes that carry a shaper's traffic. Each answers a line of text with a line."""
+
+import math
+import os
+import subprocess
+import threading
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+
+
+class Relay:
+    def __init__(self, process: "subprocess.Popen[str]") -> None:
+        assert process.stdin and process.stdout
+        self._commands, self._answers = process.stdin, process.stdout
+        self._lock = threading.Lock()
+
+    def ask(self, command: str) -> str:
+        """Returns once the command is in force."""
+        with self._lock:
+            print(command, file=self._commands, flush=True)
+            answer = self._answers.readline()
+        if not answer:
+            raise RuntimeError("a link shaper's relay process has died")
+        return answer
+
+
+@contextmanager
+def start_relay(
+    command: Sequence[str], cores: Sequence[int] | None, descriptors: Sequence[int] = ()
+) -> Iterator[Relay]:
+    """Starts `command OUR_PID`. A relay ends by itself once its parent is no longer that one.
+
+    It has its own session, so that the links outlast a Ctrl-C until the nodes have saved.
+    """
+    with subprocess.Popen(
+        [*command, str(os.getpid())],
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        text=True,
+        pass_fds=descriptors,
+        start_new_session=True,
+    ) as process:
+        try:
+            if cores:
+                os.sched_setaffinity(process.pid, cores)
+            yield Relay(process)
+        finally:
+            process.kill()
+
+
+def share_out(names: Sequence[str], most_each: int) -> list[Sequence[str]]:
+    count = math.ceil(len(names) / most_each)
+    return [names[index::count] for index in range(count)]
