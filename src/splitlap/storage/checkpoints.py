@@ -1,0 +1,170 @@
+"""One server's copies of checkpoints. A copy is whole and verified, or it is not a copy.
+
+The registry's commit record holds a `Reference`. Its digest covers the manifest, and the manifest
+covers every file, so any server's copy can be checked against the commit alone.
+"""
+
+import hashlib
+import os
+import re
+import shutil
+import tempfile
+import threading
+from collections.abc import Iterable, Mapping
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta, Struct
+
+from splitlap.errors import UserError
+from splitlap.storage.files import make_folder, sync_folder, write_file
+
+FORMAT = 1
+MANIFEST = "manifest.json"
+MANIFEST_LIMIT = 1 << 20
+COPY_NAME = re.compile(r"(\d+)-(\d+)-[0-9a-f]{16}")
+DRAFT = ".draft-"
+
+Number = Annotated[int, Meta(ge=0, le=2**63 - 1)]
+Digest = Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]
+FileName = Annotated[str, Meta(pattern=r"\A[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}\Z")]
+
+
+class BadCopy(Exception):
+    """This copy is missing or damaged. Another server's may be good."""
+
+
+class Reference(Struct, frozen=True):
+    number: Number
+    generation: Number
+    digest: Digest  # SHA-256 of the manifest
+
+
+class Format(Struct):
+    """The one field that every version of the manifest has."""
+
+    format: int
+
+
+class Listing(Struct):
+    size: Number
+    sha256: Digest
+
+
+class Manifest(Format):
+    number: Number
+    generation: Number
+    files: dict[FileName, Listing]
+
+
+def seal(
+    number: int, generation: int, files: Mapping[str, bytes]
+) -> tuple[Reference, dict[str, bytes]]:
+    """Adds the manifest to `files`, and names the result."""
+    listings = {name: _listing(files[name]) for name in sorted(files) if name != MANIFEST}
+    manifest = msgspec.json.encode(Manifest(FORMAT, number, generation, listings))
+    reference = Reference(number, generation, _listing(manifest).sha256)
+    return reference, {**files, MANIFEST: manifest}
+
+
+def verify(reference: Reference, files: Mapping[str, bytes]) -> None:
+    """Raises `BadCopy` unless `files` are exactly those that `reference` was sealed over."""
+    listings = _read_manifest(reference, files.get(MANIFEST, b"")).files
+    if files.keys() != {MANIFEST, *listings}:
+        raise BadCopy(f"checkpoint {reference.number} has other files than its manifest lists")
+    for name, listing in listings.items():
+        if _listing(files[name]) != listing:
+            raise BadCopy(f"{name} of checkpoint {reference.number} fails its checksum")
+
+
+class CheckpointStore:
+    """One process writes and prunes, from any thread. Any process may read."""
+
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder
+        self._changing = threading.Lock()
+
+    def path(self, reference: Reference) -> Path:
+        return self.folder / f"{reference.number:08}-{reference.generation}-{reference.digest[:16]}"
+
+    def write(self, reference: Reference, files: Mapping[str, bytes]) -> None:
+        """Returns once the copy would survive a power loss. Replaces a damaged copy."""
+        verify(reference, files)
+        with self._changing:
+            make_folder(self.folder)
+            for leftover in self.folder.glob(f"{DRAFT}*"):  # of a crash
+                shutil.rmtree(leftover, ignore_errors=True)
+            if not self.has(reference):
+                self._publish(self.path(reference), files)
+            sync_folder(self.folder)
+
+    def read(self, reference: Reference) -> dict[str, bytes]:
+        copy = self.path(reference)
+        try:
+            files = {MANIFEST: _read_at_most(copy / MANIFEST, MANIFEST_LIMIT)}
+            for name, listing in _read_manifest(reference, files[MANIFEST]).files.items():
+                files[name] = _read_at_most(copy / name, listing.size)
+        except OSError as error:
+            raise BadCopy(f"cannot read checkpoint {reference.number}: {error}") from error
+        verify(reference, files)
+        return files
+
+    def has(self, reference: Reference) -> bool:
+        try:
+            self.read(reference)
+        except BadCopy:
+            return False
+        return True
+
+    def prune(self, keep: Iterable[Reference]) -> None:
+        """Removes copies not in `keep`, except those newer than all of it: they may yet commit."""
+        kept = {self.path(each): (each.number, each.generation) for each in keep}
+        if not kept:
+            return
+        with self._changing:
+            for copy in self.folder.glob("*"):
+                name = COPY_NAME.fullmatch(copy.name)
+                if name and copy not in kept and (int(name[1]), int(name[2])) <= max(kept.values()):
+                    shutil.rmtree(copy, ignore_errors=True)
+
+    def _publish(self, copy: Path, files: Mapping[str, bytes]) -> None:
+        shutil.rmtree(copy, ignore_errors=True)  # a damaged one, whose space may be needed
+        draft = Path(tempfile.mkdtemp(dir=self.folder, prefix=DRAFT))
+        try:
+            for name, data in files.items():
+                write_file(draft / name, data)
+            draft.rename(copy)
+        finally:
+            shutil.rmtree(draft, ignore_errors=True)
+
+
+def _listing(data: bytes) -> Listing:
+    return Listing(len(data), hashlib.sha256(data).hexdigest())
+
+
+def _read_at_most(path: Path, limit: int) -> bytes:
+    with path.open("rb") as file:
+        if os.fstat(file.fileno()).st_size > limit:
+            raise BadCopy(f"{path} is longer than it should be")
+        return file.read()
+
+
+def _read_manifest(reference: Reference, data: bytes) -> Manifest:
+    # The digest comes first, so that damage is never mistaken for a newer format.
+    if len(data) > MANIFEST_LIMIT or _listing(data).sha256 != reference.digest:
+        raise BadCopy(f"the manifest of checkpoint {reference.number} fails its checksum")
+    try:
+        version = msgspec.json.decode(data, type=Format).format
+        if version > FORMAT:
+            raise UserError(
+                f"checkpoint {reference.number} has format {version}, and this splitlap reads "
+                f"format {FORMAT}. Upgrade splitlap on this machine."
+            )
+        manifest = msgspec.json.decode(data, type=Manifest)
+    except (ValueError, RecursionError) as error:
+        raise BadCopy(f"checkpoint {reference.number} has no valid manifest: {error}") from error
+    expected = FORMAT, reference.number, reference.generation
+    if (manifest.format, manifest.number, manifest.generation) != expected:
+        raise BadCopy(f"the manifest is not that of checkpoint {reference.number}")
+    return manifest

@@ -1,0 +1,40 @@
+"""Writes that are whole or absent after a crash, and readable by their owner alone."""
+
+import os
+import tempfile
+from pathlib import Path
+
+
+def write_file(path: Path, data: bytes, *, sync: bool = True) -> None:
+    """Replaces `path` atomically, with mode 0600. With `sync` it also survives a power loss."""
+    make_folder(path.parent)
+    descriptor, draft = tempfile.mkstemp(dir=path.parent, prefix=".", suffix=".draft")
+    try:
+        with open(descriptor, "wb") as file:
+            file.write(data)
+            if sync:
+                file.flush()
+                os.fsync(descriptor)
+        os.replace(draft, path)
+    except BaseException:
+        Path(draft).unlink(missing_ok=True)
+        raise
+    if sync:
+        sync_folder(path.parent)
+
+
+def make_folder(path: Path) -> None:
+    """Makes whatever is missing of `path`, durably and with mode 0700."""
+    if not path.is_dir():
+        make_folder(path.parent)
+        path.mkdir(mode=0o700, exist_ok=True)
+        sync_folder(path.parent)
+
+
+def sync_folder(path: Path) -> None:
+    """A new name is durable only once its folder is synced."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

@@ -1,0 +1,159 @@
+"""The registry for a run on one machine. Each call is one SQL statement."""
+
+import os
+import socket
+import subprocess
+import sys
+import threading
+import weakref
+from pathlib import Path
+from typing import Any, TypeVar
+
+import msgspec
+
+from splitlap.storage.files import make_folder
+from splitlap.storage.registry import Entry, RegistryUnavailable
+
+Row = TypeVar("Row")
+
+ANSWER_SECONDS = 10  # reached only if the disk hangs: a keeper gives up on a lock sooner
+
+ENTRIES = """
+PRAGMA journal_mode = WAL;
+PRAGMA synchronous = FULL;
+CREATE TABLE IF NOT EXISTS entries (
+    revision INTEGER PRIMARY KEY AUTOINCREMENT, key TEXT UNIQUE NOT NULL, base64 TEXT NOT NULL);
+"""
+# Leases have a file of their own, so that a renewal never waits for a commit's fsync.
+LEASES = """
+PRAGMA journal_mode = WAL;
+PRAGMA synchronous = NORMAL;
+CREATE TABLE IF NOT EXISTS leases (key TEXT PRIMARY KEY, holder TEXT, renewed REAL, ttl REAL);
+DELETE FROM leases WHERE renewed > now();  -- from before the machine restarted
+"""
+LIVE = "now() - renewed < ttl"
+UNDER_PREFIX = "substr(key, 1, length(:prefix)) = :prefix"
+
+
+class SqliteRegistry:
+    def __init__(self, path: str) -> None:
+        self._entries = _Database(Path(path).absolute(), ENTRIES)
+        self._leases = _Database(Path(f"{path}.leases").absolute(), LEASES)
+
+    def get(self, key: str) -> Entry | None:
+        statement = "SELECT base64, revision FROM entries WHERE key = :key"
+        rows = self._entries.run(statement, tuple[bytes, int], key=key)
+        return Entry(*rows[0]) if rows else None
+
+    def scan(self, prefix: str) -> dict[str, Entry]:
+        statement = f"SELECT key, base64, revision FROM entries WHERE {UNDER_PREFIX} ORDER BY key"
+        rows = self._entries.run(statement, tuple[str, bytes, int], prefix=prefix)
+        return {key: Entry(value, revision) for key, value, revision in rows}
+
+    def put(self, key: str, value: bytes) -> None:
+        statement = "REPLACE INTO entries (key, base64) VALUES (:key, :value)"
+        self._entries.run(statement, tuple, key=key, value=value)
+
+    def delete(self, key: str) -> None:
+        self._entries.run("DELETE FROM entries WHERE key = :key", tuple, key=key)
+
+    def swap(self, key: str, revision: int, value: bytes) -> int | None:
+        statement = """
+            REPLACE INTO entries (key, base64) SELECT :key, :value
+            WHERE coalesce((SELECT revision FROM entries WHERE key = :key), 0) = :revision
+            RETURNING revision"""
+        rows = self._entries.run(statement, tuple[int], key=key, revision=revision, value=value)
+        return rows[0][0] if rows else None
+
+    def hold(self, key: str, holder: str, ttl: float) -> str:
+        statement = f"""
+            REPLACE INTO leases
+            SELECT * FROM leases WHERE key = :key AND holder != :holder AND {LIVE}
+            UNION ALL SELECT :key, :holder, now(), :ttl
+            LIMIT 1 RETURNING holder"""
+        return self._leases.run(statement, tuple[str], key=key, holder=holder, ttl=ttl)[0][0]
+
+    def holders(self, prefix: str) -> dict[str, str]:
+        statement = f"SELECT key, holder FROM leases WHERE {UNDER_PREFIX} AND {LIVE} ORDER BY key"
+        return dict(self._leases.run(statement, tuple[str, str], prefix=prefix))
+
+    def release(self, key: str, holder: str) -> None:
+        statement = "DELETE FROM leases WHERE key = :key AND holder = :holder"
+        self._leases.run(statement, tuple, key=key, holder=holder)
+
+
+class _Database:
+    """One SQLite file, reached through a keeper that starts on first use."""
+
+    def __init__(self, path: Path, setup: str) -> None:
+        self._path, self._setup = path, setup
+        self.start_afresh()
+        _databases.add(self)
+
+    def start_afresh(self) -> None:
+        self._lock = threading.Lock()
+        self._keeper: _Keeper | None = None
+
+    def run(self, statement: str, row: type[Row], **values: Any) -> list[Row]:
+        with self._lock:
+            # Kept only after a whole exchange, so that no call reads an earlier call's answer.
+            keeper, self._keeper = self._keeper, None
+            try:
+                if keeper is None or keeper.process.poll() is not None:
+                    keeper = _Keeper(self._path, self._setup)
+                answer = keeper.ask(msgspec.json.encode([statement, values]))
+            except OSError as error:
+                raise RegistryUnavailable(f"{self._path}: {error}") from error
+            self._keeper = keeper
+        rows: list[Row] | str = msgspec.json.decode(answer, type=list[row] | str)  # type: ignore[valid-type]
+        if isinstance(rows, str):
+            raise RegistryUnavailable(f"{self._path}: {rows}")
+        return rows
+
+
+class _Keeper:
+    """The near end of a `sqlite_keeper` process."""
+
+    def __init__(self, path: Path, setup: str) -> None:
+        make_folder(path.parent)
+        os.close(os.open(path, os.O_CREAT | os.O_RDONLY, 0o600))
+        script = Path(__file__).with_name("sqlite_keeper.py")
+        self._socket, far_end = socket.socketpair()
+        with far_end:
+            self.process = subprocess.Popen(
+                [sys.executable, "-I", "-S", script, path, setup],
+                stdin=far_end.fileno(),
+                stdout=far_end.fileno(),
+                stderr=subprocess.DEVNULL,
+                start_new_session=True,
+            )
+        self._socket.settimeout(ANSWER_SECONDS)
+        self._stop = weakref.finalize(self, _stop, self.process, self._socket)
+
+    def ask(self, request: bytes) -> bytes:
+        try:
+            self._socket.sendall(request + b"\n")
+            with self._socket.makefile("rb") as answers:
+                answer = answers.readline()
+            if not answer.endswith(b"\n"):
+                raise ConnectionError("the SQLite process ended")
+        except BaseException:
+            self._stop()  # so that the statement cannot land after later ones
+            raise
+        return answer
+
+
+def _stop(process: subprocess.Popen[bytes], near_end: socket.socket) -> None:
+    # In a fork of its parent, Popen finds that the process is no child, and leaves it alone.
+    process.kill()
+    process.wait()
+    near_end.close()
+
+
+def _after_fork() -> None:
+    for database in _databases:
+        database.start_afresh()
+
+
+_databases: weakref.WeakSet[_Database] = weakref.WeakSet()
+os.register_at_fork(after_in_child=_after_fork)
