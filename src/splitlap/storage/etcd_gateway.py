@@ -1,0 +1,89 @@
+"""Calls to etcd's JSON gateway, each tried on one member after another."""
+
+import http.client
+import ssl
+import tempfile
+from contextlib import closing
+from typing import Any, TypeVar
+from urllib.parse import urlsplit
+
+import msgspec
+
+from splitlap.errors import UserError
+from splitlap.storage.registry import RegistrySettings, RegistryUnavailable
+
+Answer = TypeVar("Answer")
+
+MEMBER_SECONDS = 2
+ANSWER_LIMIT = 256 << 20
+
+
+class Gateway:
+    """Each call has a connection of its own, so threads and forks share nothing."""
+
+    def __init__(self, settings: RegistrySettings) -> None:
+        self._endpoints = settings.endpoints
+        self._tls = _tls_context(settings)
+        self._first = 0  # the member that answered last
+        for endpoint in self._endpoints:
+            _check_endpoint(endpoint, tls_given=bool(settings.ca or settings.certificate))
+
+    def call(self, method: str, request: dict[str, Any], answer: type[Answer]) -> Answer:
+        """The request may reach several members, so it must be safe to repeat."""
+        body = msgspec.json.encode(request)
+        first, count = self._first, len(self._endpoints)
+        problems = []
+        for member in [(first + step) % count for step in range(count)]:
+            endpoint = self._endpoints[member]
+            try:
+                reply = self._post(endpoint, method, body)
+                # Not strict, because the gateway writes 64-bit numbers as strings.
+                decoded = msgspec.json.decode(reply, type=answer, strict=False)
+            except (OSError, http.client.HTTPException, msgspec.DecodeError) as error:
+                problems.append(f"{endpoint}: {error}")
+            else:
+                self._first = member
+                return decoded
+        raise RegistryUnavailable(f"no etcd member answered ({'; '.join(problems)})")
+
+    def _post(self, endpoint: str, method: str, body: bytes) -> bytes:
+        url = urlsplit(endpoint)
+        connection = (
+            http.client.HTTPSConnection(url.netloc, timeout=MEMBER_SECONDS, context=self._tls)
+            if url.scheme == "https"
+            else http.client.HTTPConnection(url.netloc, timeout=MEMBER_SECONDS)
+        )
+        with closing(connection):
+            connection.request("POST", f"/v3/{method}", body)
+            with connection.getresponse() as response:
+                if response.status != http.client.OK:
+                    raise http.client.HTTPException(f"{response.status} {response.read(200)!r}")
+                return response.read(ANSWER_LIMIT)
+
+
+def _check_endpoint(endpoint: str, tls_given: bool) -> None:
+    try:
+        url = urlsplit(endpoint)
+        valid = url.scheme in ("http", "https") and url.hostname and url.port and not url.username
+    except ValueError:
+        valid = False
+    if not valid:
+        raise UserError(f"{endpoint!r} is not an etcd endpoint. Write https://HOST:2379.")
+    if tls_given and url.scheme == "http":
+        raise UserError(f"{endpoint} would not use the given certificates. Write https://.")
+
+
+def _tls_context(settings: RegistrySettings) -> ssl.SSLContext:
+    try:
+        context = ssl.create_default_context(cadata=settings.ca)
+        if settings.certificate or settings.key:
+            with tempfile.NamedTemporaryFile("w") as pair:  # ssl reads a key only from a file
+                pair.write(f"{settings.certificate}\n{settings.key}")
+                pair.flush()
+                context.load_cert_chain(pair.name, password="")
+    except (ssl.SSLError, TypeError, ValueError) as error:
+        raise UserError(
+            f"cannot use etcd's TLS material: {error}. Give the authority, and a client "
+            "certificate with its unencrypted key, all in PEM."
+        ) from error
+    return context

@@ -1,0 +1,13 @@
+"""Settings for every test, and for the processes that tests start."""
+
+import os
+
+from hypothesis import settings
+
+# Tests run side by side, so each keeps to one core.
+os.environ["OMP_NUM_THREADS"] = "1"
+os.environ["MKL_NUM_THREADS"] = "1"
+os.environ["TOKENIZERS_PARALLELISM"] = "false"
+
+settings.register_profile("repeatable", derandomize=True, deadline=None, database=None)
+settings.load_profile("repeatable")
