@@ -107,7 +107,7 @@ class Local(Section, frozen=True):
 
 class Job(Section, frozen=True):
     model: Model
-    seed: Annotated[int, Meta(ge=0, lt=2**63)] = 1
+    seed: Annotated[int, Meta(ge=0, le=2**62)] = 1
     train: Train = field(default_factory=Train)
     wire: Wire = field(default_factory=Wire)
     server: Server = field(default_factory=Server)
