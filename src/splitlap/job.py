@@ -17,6 +17,8 @@ Positive = Annotated[float, Meta(gt=0, le=1e12)]
 NonNegative = Annotated[float, Meta(ge=0, le=1e12)]
 Percent = Annotated[float, Meta(ge=0, lt=100)]
 Bits = Annotated[int, Meta(ge=1, le=8)]
+# Not tuple[X, X]: msgspec crashes on a fixed-length tuple in a union with a bounded number.
+RANGE = Meta(min_length=2, max_length=2)
 
 
 class Section(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -94,9 +96,9 @@ class Local(Section, frozen=True):
     server_cores: Count | None = None
     clients: Annotated[int, Meta(ge=1, le=2000)] | None = None
     skew: Annotated[float, Meta(ge=0, le=10)] = 0.7
-    mbps: Positive | tuple[Positive, Positive] = (20, 50)
-    rtt_ms: NonNegative | tuple[NonNegative, NonNegative] = (80, 300)
-    loss_percent: Percent | tuple[Percent, Percent] = (0, 1)
+    mbps: Positive | Annotated[tuple[Positive, ...], RANGE] = (20, 50)
+    rtt_ms: NonNegative | Annotated[tuple[NonNegative, ...], RANGE] = (80, 300)
+    loss_percent: Percent | Annotated[tuple[Percent, ...], RANGE] = (0, 1)
     link: tuple[Link, ...] = ()
     shaper: Literal["stream", "packet", "none"] = "stream"
     tier_mbps: Positive = 1000
