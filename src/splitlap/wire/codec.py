@@ -1,0 +1,139 @@
+"""Tensors to bytes and back. It keeps no state between messages, so a retry is always safe."""
+
+import math
+import random
+from collections.abc import Sequence
+
+import torch
+from torch import Tensor
+
+from splitlap.job import Job
+from splitlap.wire.quantiser import LARGEST, Quantiser
+
+_REFRESHED_BITS = (5, 3, 3, 3)
+_UNREFRESHED_BITS = (5, 6, 3, 3)
+_CHANGE_BITS = 4
+_CHANGE_WIDTH = 128
+_CHANGE_ROWS = 4096  # in one piece: bounds the scratch memory for a block of 200 MB
+
+
+class CodecError(Exception):
+    """A payload of the wrong length, or one that holds a NaN or an absurd number."""
+
+
+class Codec:
+    """Codes the four tensors of a trip (slots 1-4), and the client block in both directions."""
+
+    def __init__(self, job: Job, width: int, seed: int | None = None) -> None:
+        train = job.train
+        refreshing = train.mode == "async" and train.correction == "refresh"
+        bits = job.wire.bits or (_REFRESHED_BITS if refreshing else _UNREFRESHED_BITS)
+        self._compact = job.wire.codec == "compact"
+        self._shape = (train.micro_batch, train.sequence_length, width)
+        self._rows = train.micro_batch * train.sequence_length
+        self._seeds = random.Random(seed)
+        self._plain = torch.float32 if job.wire.codec == "fp32" else torch.bfloat16
+        # Weights have no use for bf16's range, and a small update would vanish in its rounding.
+        self._weights = torch.float32 if job.wire.codec == "fp32" else torch.float16
+        self._quantisers = {
+            slot: Quantiser(self._rows, width, bits[slot - 1], centred=slot <= 2)
+            for slot in (1, 2, 3, 4)
+        }
+        self.cancels_output_error = self._compact and refreshing and bits[1] < _UNREFRESHED_BITS[1]
+
+    def size(self, slot: int) -> int:
+        if self._compact:
+            return self._quantisers[slot].size
+        return math.prod(self._shape) * self._plain.itemsize
+
+    def encode(self, slot: int, tensors: Tensor) -> list[bytes]:
+        """One payload for each micro-batch of [N * B, T, D]."""
+        matrices = tensors.detach().reshape(-1, self._rows, self._shape[2])
+        if self._compact and len(matrices):
+            return self._quantisers[slot].encode(matrices.float(), self._seeds)
+        return [_to_bytes(matrix, self._plain) for matrix in matrices]
+
+    def decode(self, slot: int, payloads: list[bytes], device: str = "cpu") -> Tensor:
+        if not payloads:
+            return torch.empty(0, *self._shape[1:], device=device)
+        if self._compact:
+            matrices = _dequantise(self._quantisers[slot], payloads, device)
+        else:
+            count = math.prod(self._shape)
+            matrices = torch.stack([_from_bytes(p, self._plain, count) for p in payloads])
+        return matrices.to(device).float().view(-1, *self._shape[1:])
+
+    def check(self, slot: int, payload: bytes) -> bool:
+        """Whether `decode` would take this payload."""
+        if self._compact:
+            return self._quantisers[slot].check(payload)
+        try:
+            _from_bytes(payload, self._plain, math.prod(self._shape))
+        except CodecError:
+            return False
+        return True
+
+    def encode_change(self, flat: Tensor) -> bytes:
+        """A client's summed updates. The error is unbiased, and the merge averages it away."""
+        if not self._compact:
+            return _to_bytes(flat, self._plain)
+        payloads = []
+        for piece in flat.detach().split(_CHANGE_ROWS * _CHANGE_WIDTH):
+            rows = torch.constant_pad_nd(piece, (0, -len(piece) % _CHANGE_WIDTH))
+            quantiser = _change_quantiser(len(piece))
+            payloads += quantiser.encode(rows.view(1, -1, _CHANGE_WIDTH), self._seeds)
+        return b"".join(payloads)
+
+    def decode_change(self, payload: bytes, size: int) -> Tensor:
+        if not self._compact:
+            return _from_bytes(payload, self._plain, size).float()
+        flat, start = torch.empty(size), 0
+        for piece in flat.split(_CHANGE_ROWS * _CHANGE_WIDTH):
+            quantiser = _change_quantiser(len(piece))
+            rows = _dequantise(quantiser, [payload[start : start + quantiser.size]], "cpu")
+            piece.copy_(rows.flatten()[: len(piece)])
+            start += quantiser.size
+        if start != len(payload):
+            raise CodecError(f"a change of {len(payload)} bytes, where {start} were expected")
+        return flat
+
+    def encode_block(self, flat: Tensor) -> bytes:
+        """The shared client block. Servers keep it in fp32, so the rounding never adds up."""
+        return _to_bytes(flat, self._weights)
+
+    def decode_block(self, payload: bytes, size: int) -> Tensor:
+        return _from_bytes(payload, self._weights, size).float()
+
+
+def pack(tensor: Tensor) -> bytes:
+    """Lossless fp32."""
+    return _to_bytes(tensor, torch.float32)
+
+
+def unpack(payload: bytes, shape: Sequence[int]) -> Tensor:
+    return _from_bytes(payload, torch.float32, math.prod(shape)).view(*shape)
+
+
+def _change_quantiser(count: int) -> Quantiser:
+    return Quantiser(-(-count // _CHANGE_WIDTH), _CHANGE_WIDTH, _CHANGE_BITS, centred=False)
+
+
+def _dequantise(quantiser: Quantiser, payloads: list[bytes], device: str) -> Tensor:
+    if not all(map(quantiser.check, payloads)):
+        raise CodecError(f"a payload is not {quantiser.size} bytes with finite scales")
+    return quantiser.decode(payloads, torch.device(device))
+
+
+def _to_bytes(tensor: Tensor, dtype: torch.dtype) -> bytes:
+    return tensor.detach().to(dtype).contiguous().view(-1).view(torch.uint8).cpu().numpy().tobytes()
+
+
+def _from_bytes(payload: bytes, dtype: torch.dtype, count: int) -> Tensor:
+    if len(payload) != count * dtype.itemsize:
+        raise CodecError(f"{len(payload)} bytes, where {count * dtype.itemsize} were expected")
+    if not count:
+        return torch.empty(0, dtype=dtype)
+    values = torch.frombuffer(bytearray(payload), dtype=dtype)
+    if not all(abs(end.item()) <= LARGEST for end in values.aminmax()):
+        raise CodecError(f"a payload holds a NaN or a number beyond {LARGEST:g}")
+    return values

@@ -1,0 +1,174 @@
+import math
+import random
+
+import pytest
+import torch
+from torch import Tensor
+
+from splitlap.job import Job, Model, Train, Wire
+from splitlap.wire.codec import Codec, CodecError, pack, unpack
+
+SLOTS = (1, 2, 3, 4)
+KINDS = ("compact", "bf16", "fp32")
+# The least mean squared error of a quantiser of a unit Gaussian (Max, 1960).
+LLOYD_MAX = {1: 0.3634, 2: 0.1175, 3: 0.03455, 4: 0.009501, 5: 0.002505, 6: 0.000644, 7: 0.000163}
+
+
+@pytest.fixture(autouse=True)
+def seeded():
+    torch.manual_seed(0)
+
+
+def make(kind="compact", width=128, bits=None, length=32, micro_batch=1, **train) -> Codec:
+    job = Job(
+        model=Model(name="unused"),
+        train=Train(sequence_length=length, micro_batch=micro_batch, **train),
+        wire=Wire(codec=kind, bits=bits and (bits,) * 4),
+    )
+    return Codec(job, width, seed=0)
+
+
+def through(codec: Codec, slot: int, tensors: Tensor) -> Tensor:
+    return codec.decode(slot, codec.encode(slot, tensors))
+
+
+def error(decoded: Tensor, original: Tensor) -> float:
+    return ((decoded - original).square().sum() / original.square().sum()).item()
+
+
+@pytest.mark.parametrize("bits", LLOYD_MAX)
+@pytest.mark.parametrize("width", [128, 257, 576, 2048])
+def test_error_is_that_of_lloyd_max(bits, width):
+    tensors = torch.randn(2, 32, width)
+    unbiased = LLOYD_MAX[bits] / (1 - LLOYD_MAX[bits])
+    for slot in (1, 3):
+        assert error(through(make(width=width, bits=bits), slot, tensors), tensors) < 1.1 * unbiased
+
+
+@pytest.mark.parametrize("kind", KINDS)
+@pytest.mark.parametrize(("width", "length"), [(1, 2), (7, 3), (33, 5), (195, 9), (768, 4)])
+def test_any_shape_has_an_exact_size_and_payloads_stand_alone(kind, width, length):
+    codec = make(kind, width, 8, length, micro_batch=2)
+    tensors = torch.randn(6, length, width)
+    for slot in SLOTS:
+        payloads = codec.encode(slot, tensors)
+        assert [len(payload) for payload in payloads] == [codec.size(slot)] * 3
+        together = codec.decode(slot, payloads)
+        assert error(together, tensors) < 1e-3
+        torch.testing.assert_close(codec.decode(slot, payloads[1:2]), together[2:4])
+        assert codec.encode(slot, tensors[:0]) == []
+        assert codec.decode(slot, []).shape == (0, length, width)
+
+
+def test_side_information_is_small():
+    codec = make(bits=4, length=128)
+    assert [codec.size(slot) - 128 * 128 // 2 for slot in (1, 3)] == [408, 140]
+
+
+@pytest.mark.parametrize("slot", [1, 3])
+def test_error_averages_out_over_messages(slot):
+    tensors = torch.randn(1, 32, 128)
+    copies = through(make(bits=2), slot, tensors.expand(400, -1, -1))
+    assert error(copies.mean(0), tensors[0]) < error(copies[0], tensors[0]) / 100
+
+
+def test_like_tokens_in_one_message_get_unlike_errors():
+    token = torch.randn(128)
+    decoded = through(make(bits=2), 3, token.expand(1, 32, -1))[0]
+    assert error(decoded.mean(0), token) < error(decoded[0], token) / 10
+
+
+@pytest.mark.parametrize("slot", SLOTS)
+def test_zero_rows_stay_zero(slot):
+    tensors = torch.randn(3, 32, 128) + 5
+    tensors[0, 10:] = tensors[1] = tensors[2, 1:] = 0
+    decoded = through(make(bits=4), slot, tensors)
+    assert torch.equal(decoded.any(-1), tensors.any(-1))
+    assert error(decoded, tensors) < 0.02
+
+
+@pytest.mark.parametrize("slot", [1, 4])
+def test_a_huge_first_token_does_not_cost_the_others(slot):
+    tensors = torch.randn(1, 32, 128)
+    tensors[0, 0, :3] = 30_000
+    assert error(through(make(bits=4), slot, tensors)[0, 1:], tensors[0, 1:]) < 0.012
+
+
+@pytest.mark.parametrize("scale", [1e-12, 1e-6, 1e6])
+def test_scale_does_not_matter(scale):
+    tensors = torch.randn(1, 32, 128) * scale
+    for slot in (1, 3):
+        assert error(through(make(bits=4), slot, tensors), tensors) < 0.012
+
+
+def test_constant_activations_come_back():
+    tensors = torch.full((1, 32, 128), 3.0)
+    torch.testing.assert_close(through(make(), 1, tensors), tensors)
+
+
+@pytest.mark.parametrize("kind", KINDS)
+@pytest.mark.parametrize("bad", [math.nan, math.inf, -1e30])
+def test_a_bad_number_spoils_only_its_own_payload(kind, bad):
+    codec, tensors = make(kind), torch.randn(2, 32, 128)
+    tensors[1, 5, 7] = bad
+    for slot in SLOTS:
+        payloads = codec.encode(slot, tensors)
+        assert [codec.check(slot, payload) for payload in payloads] == [True, False]
+        with pytest.raises(CodecError):
+            codec.decode(slot, payloads)
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_fuzzed_payloads_are_refused_or_finite(kind):
+    codec, draw, outcomes = make(kind, width=12, length=3), random.Random(1), set()
+    for _ in range(1500):
+        slot = draw.choice(SLOTS)
+        payload = bytearray(codec.encode(slot, torch.randn(1, 3, 12))[0])
+        start = draw.randrange(len(payload))
+        length = draw.choice([1, 4, 20])
+        payload[start : start + length] = draw.choice(
+            [draw.randbytes(length), bytes(length), b"\xff" * length, b""]
+        )
+        outcomes.add(accepted := codec.check(slot, bytes(payload)))
+        if accepted:
+            assert codec.decode(slot, [bytes(payload)]).square().sum().isfinite()
+        else:
+            with pytest.raises(CodecError):
+                codec.decode(slot, [bytes(payload)])
+    assert outcomes == {True, False}
+
+
+@pytest.mark.parametrize("size", [1, 1000, 600_001])
+def test_changes_are_small_and_close(size):
+    codec, change = make(), torch.randn(size) * 1e-3
+    payload = codec.encode_change(change)
+    assert len(payload) < 0.52 * size + 100
+    assert error(codec.decode_change(payload, size), change) < 0.011
+    assert not codec.decode_change(codec.encode_change(change * 0), size).any()
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_blocks_and_changes_of_the_wrong_length_are_refused(kind):
+    codec, flat = make(kind), torch.randn(1000)
+    assert error(codec.decode_block(codec.encode_block(flat), 1000), flat) < 1e-6
+    pairs = [(codec.encode_change, codec.decode_change), (codec.encode_block, codec.decode_block)]
+    for encode, decode in pairs:
+        for payload in (b"", encode(flat)[:-1], encode(flat) + b"\0", encode(flat / 0)):
+            with pytest.raises(CodecError):
+                decode(payload, 1000)
+
+
+def test_fp32_is_lossless():
+    codec, tensors = make("fp32"), torch.randn(2, 128, 32).mT
+    flat = tensors.flatten()
+    assert torch.equal(through(codec, 1, tensors), tensors)
+    assert torch.equal(codec.decode_change(codec.encode_change(flat), len(flat)), flat)
+    assert torch.equal(codec.decode_block(codec.encode_block(flat), len(flat)), flat)
+    assert torch.equal(unpack(pack(tensors), tensors.shape), tensors)
+
+
+def test_only_a_refreshing_job_gets_a_coarse_output():
+    assert make().cancels_output_error
+    for codec in (make(mode="sync"), make(correction="none"), make("bf16")):
+        assert not codec.cancels_output_error
+        assert codec.size(2) > make().size(2)
