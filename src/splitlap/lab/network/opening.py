@@ -16,11 +16,18 @@ def open_network(
     extra_hosts: Sequence[str] = (),
     cores: Sequence[int] | None = None,
 ) -> Iterator[Network]:
-    """`extra_hosts` join the servers' network. The relays run on `cores`."""
+    """`extra_hosts` join the servers' network. The relays run on `cores`.
+
+    Under the packet shaper the calling thread joins that network too, and leaves the machine's.
+    """
     with ExitStack() as cleanup:
         if job.local.shaper == "stream":
             from splitlap.lab.network.stream import StreamNetwork
 
             yield StreamNetwork(cleanup, server_names, extra_hosts, links, job.seed, cores)
+        elif job.local.shaper == "packet":
+            from splitlap.lab.network.packet import PacketNetwork
+
+            yield PacketNetwork(cleanup, server_names, extra_hosts, links, job, cores)
         else:
             yield Network(loopback_hosts([*server_names, *extra_hosts]))

@@ -3,6 +3,7 @@
 import math
 import os
 import subprocess
+import sys
 import threading
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
@@ -12,6 +13,7 @@ class Relay:
     def __init__(self, process: "subprocess.Popen[str]") -> None:
         assert process.stdin and process.stdout
         self._commands, self._answers = process.stdin, process.stdout
+        self.pid = process.pid
         self._lock = threading.Lock()
 
     def ask(self, command: str) -> str:
@@ -26,14 +28,14 @@ class Relay:
 
 @contextmanager
 def start_relay(
-    command: Sequence[str], cores: Sequence[int] | None, descriptors: Sequence[int] = ()
+    module: str, cores: Sequence[int] | None, descriptors: Sequence[int] = ()
 ) -> Iterator[Relay]:
-    """Starts `command OUR_PID`. A relay ends by itself once its parent is no longer that one.
+    """Runs a module with our process id as its argument, so that it can end when we have died.
 
     It has its own session, so that the links outlast a Ctrl-C until the nodes have saved.
     """
     with subprocess.Popen(
-        [*command, str(os.getpid())],
+        [sys.executable, "-P", "-m", module, str(os.getpid())],
         stdin=subprocess.PIPE,
         stdout=subprocess.PIPE,
         text=True,

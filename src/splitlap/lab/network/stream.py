@@ -1,6 +1,5 @@
 """The stream shaper: client links as proxies on loopback. It needs no root."""
 
-import sys
 from collections.abc import Sequence
 from contextlib import ExitStack
 
@@ -28,8 +27,9 @@ class StreamNetwork(Network):
         self._ports: dict[str, str] = {}
         self._places: dict[str, tuple[Relay, int]] = {}
         shares = share_out(list(links), CLIENTS_PER_RELAY)
-        command = [sys.executable, "-P", "-m", proxy.__name__]
-        relays = [cleanup.enter_context(start_relay(command, cores)) for _ in shares]
+        relays = [
+            cleanup.enter_context(start_relay("splitlap.lab.network.proxy", cores)) for _ in shares
+        ]
         hosts = [self.host(server) for server in servers]
         for relay, names in zip(relays, shares, strict=True):
             plan = proxy.Plan({name: links[name] for name in names}, hosts, seed)
