@@ -1,0 +1,107 @@
+"""The two sides of the split. Each is used from one thread at a time."""
+
+from pathlib import Path
+
+import torch
+from torch import Tensor
+
+from splitlap.job import Job
+from splitlap.learning.base import Base
+from splitlap.learning.head import Head
+from splitlap.learning.stack import Graph, Stack, Stem
+
+NO_LOSS = -100
+
+
+def _load(base: Base, server: bool, device: torch.device) -> tuple[Stem, Stack, Head]:
+    cut = base.job.model.client_layers
+    span = range(cut, len(base.layers)) if server else range(cut)
+    layout = base.layouts()[server]
+    bias = None if base.head.bias is None else base.stored(base.head, "bias")
+    head = Head(base.stored(base.head, "weight"), bias, device)
+    base.forget_read_pages()
+    stem = Stem(base)
+    base.forget_read_pages()
+    dtype = torch.bfloat16 if base.job.model.precision == "bf16" else torch.float32
+    return stem, Stack(base, stem, span, layout, dtype, device), head
+
+
+class ClientBlock:
+    """The embedding, the bottom layers and the frozen head."""
+
+    def __init__(self, folder: Path, job: Job, *, depth: int | None = None) -> None:
+        base = Base(folder, job, depth)
+        self.layout, self.width = base.layouts()[0], base.width
+        self._stem, self._stack, self._head = _load(base, False, torch.device("cpu"))
+
+    def forward(self, weights: Tensor, input_ids: Tensor) -> tuple[Tensor, Graph]:
+        tape = self._stack.trace(weights, self._stem.embed(torch.as_tensor(input_ids)))
+        return tape.outputs.detach(), tape
+
+    def backward(self, tape: Graph, gradient: Tensor) -> Tensor:
+        """The flat gradient, through the weights of the tape's own forward pass."""
+        flat, _ = tape.backward(gradient, need_weights=True)
+        assert flat is not None
+        return flat
+
+    @torch.no_grad()
+    def loss(self, output: Tensor, labels: Tensor) -> tuple[float, Tensor]:
+        """The sum of the token losses, and its gradient g = m(h) - W[label]."""
+        labels = torch.as_tensor(labels)
+        labelled = labels != NO_LOSS
+        losses, rows = self._head.loss(output[labelled], labels[labelled])
+        return float(losses.sum()), torch.zeros_like(output).index_put_((labelled,), rows)
+
+
+class ServerBlock:
+    """The other layers, the final norm, and the frozen head for refreshing gradients."""
+
+    def __init__(
+        self, folder: Path, job: Job, device: str = "cpu", *, depth: int | None = None
+    ) -> None:
+        base = Base(folder, job, depth)
+        self.layout, self.width = base.layouts()[1], base.width
+        self._device = torch.device(device)
+        _, self._stack, self._head = _load(base, True, self._device)
+        self.gradient_limit = self._head.gradient_limit
+
+    def forward(
+        self, weights: Tensor, activations: Tensor, keep: bool = False
+    ) -> tuple[Tensor, Graph | None]:
+        if not keep:
+            return self._stack.run(weights, activations.to(self._device)), None
+        graph = self._trace(weights, activations)
+        return graph.outputs.detach(), graph
+
+    @torch.no_grad()
+    def expected(self, outputs: Tensor) -> Tensor:
+        """m(h), less the head's mean row: a constant, which cancels in a refresh."""
+        return self._head.expected(outputs.to(self._device).flatten(0, -2))[0].view(outputs.shape)
+
+    def backward(
+        self,
+        weights: Tensor,
+        activations: Tensor,
+        gradients: Tensor,
+        mask: Tensor,
+        expected_sent: Tensor | None,
+        graph: Graph | None = None,
+        need_weights: bool = True,
+    ) -> tuple[Tensor | None, Tensor]:
+        """The summed flat gradient and the gradients of the activations.
+
+        With `expected_sent`, m of the outputs as the client decoded them, `gradients` is first
+        refreshed to what the client would have returned for this pass's own outputs.
+        """
+        graph = graph or self._trace(weights, activations)
+        mask = mask.to(self._device)
+        gradients = gradients.to(self._device) * mask.unsqueeze(-1)
+        if expected_sent is not None:
+            expected_now = self.expected(graph.outputs.detach()[mask])
+            gradients[mask] += expected_now - expected_sent.to(self._device)[mask]
+        flat, input_gradients = graph.backward(gradients, need_weights)
+        assert input_gradients is not None
+        return flat, input_gradients
+
+    def _trace(self, weights: Tensor, activations: Tensor) -> Graph:
+        return self._stack.trace(weights, activations.detach().to(self._device).requires_grad_())

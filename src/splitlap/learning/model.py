@@ -1,0 +1,160 @@
+"""Finds, identifies, describes and checks the base model before any training starts."""
+
+import hashlib
+from pathlib import Path
+
+import msgspec
+import torch
+from huggingface_hub import snapshot_download
+from msgspec.structs import replace
+from torch import Tensor
+
+from splitlap.errors import UserError
+from splitlap.job import Job
+from splitlap.learning import stock
+from splitlap.learning.base import Base, map_weights, weight_files
+from splitlap.learning.blocks import NO_LOSS, ClientBlock, ServerBlock
+from splitlap.learning.layout import Layout
+
+TEXT_FILES = (
+    "config.json",
+    "tokenizer.json",
+    "tokenizer.model",
+    "tokenizer_config.json",
+    "special_tokens_map.json",
+    "added_tokens.json",
+    "vocab.json",
+    "merges.txt",
+    "chat_template.jinja",
+)
+DOWNLOADS = [*TEXT_FILES, "generation_config.json", "model*.safetensors", "model*.index.json"]
+SAMPLES, SAMPLE_VALUES = 8, 1024
+# An exact split differs by fp32 rounding alone: under 1e-3 on every pretrained model measured.
+TOLERANCE = 0.02
+
+
+class Shape(msgspec.Struct, frozen=True):
+    width: int
+    client: Layout
+    server: Layout
+
+
+def resolve_model(name: str) -> Path:
+    """A folder as it is; a hub model from the cache if it is whole there, else downloaded."""
+    if (folder := Path(name).expanduser()).is_dir():
+        return folder.resolve()
+    for local in (True, False):
+        try:
+            folder = Path(snapshot_download(name, allow_patterns=DOWNLOADS, local_files_only=local))
+        except Exception as error:  # the hub's client raises its HTTP library's errors too
+            problem = str(error).strip().partition("\n")[0]
+            continue
+        if not local or _is_whole(folder):
+            return folder
+    raise UserError(
+        f"model.name {name!r} is not a folder, and the Hugging Face hub did not supply it "
+        f"({problem}). Check the name and the connection, or give the model's folder."
+    )
+
+
+def _is_whole(folder: Path) -> bool:
+    """A cache may hold only what another program asked for, such as the tokenizer."""
+    try:
+        needed = [folder / "config.json", *weight_files(folder)]
+    except UserError:
+        return False
+    vocabularies = ("tokenizer.json", "tokenizer.model", "vocab.json")
+    return all(map(Path.is_file, needed)) and any((folder / v).is_file() for v in vocabularies)
+
+
+def fingerprint(folder: Path) -> str:
+    """Tells models apart by their config, tokenizer and samples from every tensor.
+
+    It catches another model or revision. It is no checksum: one damaged value can pass.
+    """
+    digest = hashlib.sha256()
+    for name in TEXT_FILES:
+        if (folder / name).is_file():
+            digest.update(name.encode() + (folder / name).read_bytes())
+    for name, tensor in sorted(map_weights(folder).items()):
+        digest.update(f"{name} {tuple(tensor.shape)} {tensor.dtype}".encode())
+        for part in tensor.reshape(-1).chunk(SAMPLES):
+            digest.update(part[:SAMPLE_VALUES].view(torch.uint8).numpy())
+    return digest.hexdigest()
+
+
+def describe(folder: Path, job: Job) -> Shape:
+    base = Base(folder, job)
+    return Shape(base.width, *base.layouts())
+
+
+def initial_weights(folder: Path, job: Job) -> tuple[Tensor, Tensor]:
+    """The client's and the server's flat vectors, which together compute the base model."""
+    return _initial_weights(Base(folder, job))
+
+
+def _initial_weights(base: Base) -> tuple[Tensor, Tensor]:
+    generator = torch.Generator().manual_seed(base.job.seed)
+
+    def filled(layout: Layout) -> Tensor:
+        flat = torch.zeros(layout.size)
+        for name, view in layout.views(flat).items():
+            if base.job.model.adapter == "full":
+                module, _, parameter = name.rpartition(".")
+                view.copy_(base.stored(base.model.get_submodule(module), parameter))
+            elif name.endswith("lora_A.weight"):
+                bound = view.shape[1] ** -0.5  # peft's default: Kaiming-uniform A, zero B
+                view.uniform_(-bound, bound, generator=generator)
+        return flat
+
+    client, server = base.layouts()
+    return filled(client), filled(server)
+
+
+def check_split(folder: Path, job: Job) -> None:
+    """Refuses a model whose split loss or refreshed gradient is not the unsplit model's.
+
+    The numbers come from the real embedding, head and first two layers, so that a model of
+    billions of parameters is checked in seconds. Of the rest, every tensor must be present.
+    """
+    whole = Base(folder, job)
+    for module in whole.names:
+        for parameter, _ in module.named_parameters(recurse=False):
+            whole.stored(module, parameter)
+    job = replace(job, model=replace(job.model, client_layers=1, precision="fp32"))
+    try:
+        error = _split_error(Base(folder, job, depth=2))
+    except (TypeError, ValueError, AttributeError, IndexError, KeyError, RuntimeError) as failure:
+        raise whole.refusal(f"has layers that do not run apart from it ({failure})") from failure
+    if not error <= TOLERANCE:
+        raise whole.refusal(f"gives results that differ by {error:.0%} once it is split")
+
+
+def _split_error(base: Base) -> float:
+    """The worst relative error of one trip whose gradient is refreshed after an update."""
+    generator = torch.Generator().manual_seed(0)
+    length = min(8, base.job.train.sequence_length)
+    input_ids, labels = torch.randint(base.head.out_features, (2, 2, length), generator=generator)
+    labels[0, 0] = NO_LOSS
+    client_weights, old = _initial_weights(base)
+    new = old + 1e-3 * torch.randn(len(old), generator=generator)
+
+    client = ClientBlock(base.folder, base.job, depth=2)
+    server = ServerBlock(base.folder, base.job, depth=2)
+    activation, tape = client.forward(client_weights, input_ids)
+    sent, _ = server.forward(old, activation)
+    _, stale = client.loss(sent, labels)
+    server_gradient, returned = server.backward(
+        new, activation, stale, labels != NO_LOSS, server.expected(sent)
+    )
+    client_gradient = client.backward(tape, returned)
+    loss, _ = client.loss(server.forward(new, activation)[0], labels)
+    del client, server, tape
+
+    model = stock.load_unsplit(base)
+    stock.set_weights(base, model, client_weights, new)
+    true_loss = stock.loss_sum(model, input_ids, labels)
+    true_client, true_server = stock.gradients(base, model, true_loss)
+    pairs = [(loss, true_loss), (client_gradient, true_client), (server_gradient, true_server)]
+    with torch.no_grad():
+        return float(torch.stack([(true - got).norm() / true.norm() for got, true in pairs]).max())

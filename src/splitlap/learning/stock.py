@@ -1,0 +1,85 @@
+"""The unsplit model in stock transformers and peft: the reference, the scorer, the export."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Any
+
+import torch
+from peft import LoraConfig, get_peft_model, set_peft_model_state_dict
+from torch import Tensor
+from transformers import AutoModelForCausalLM
+from transformers.pytorch_utils import Conv1D
+from transformers.utils import logging
+
+from splitlap.learning.base import Base, projections
+
+PEFT_PREFIX = "base_model.model."
+
+
+@contextmanager
+def quiet() -> Iterator[None]:
+    """Keeps transformers' progress bars and load reports out of our own progress display."""
+    verbosity, bars = logging.get_verbosity(), logging.is_progress_bar_enabled()
+    logging.set_verbosity_error()
+    logging.disable_progress_bar()
+    try:
+        yield
+    finally:
+        logging.set_verbosity(verbosity)
+        if bars:
+            logging.enable_progress_bar()
+
+
+def lora_config(base: Base) -> LoraConfig:
+    rank = base.job.model.lora_rank
+    return LoraConfig(
+        task_type="CAUSAL_LM",
+        r=rank,
+        lora_alpha=rank,
+        target_modules=sorted({name for layer in base.layers for name in projections(layer)}),
+        fan_in_fan_out=any(isinstance(module, Conv1D) for module in base.names),
+    )
+
+
+def named_weights(base: Base, client: Tensor, server: Tensor) -> dict[str, Tensor]:
+    client_layout, server_layout = base.layouts()
+    return client_layout.views(client.cpu()) | server_layout.views(server.cpu())
+
+
+def load_unsplit(base: Base) -> Any:
+    """In fp32 with dropout off, wrapped by peft if the job trains an adapter."""
+    with quiet():
+        model = AutoModelForCausalLM.from_pretrained(
+            base.folder, config=base.config, dtype=torch.float32, trust_remote_code=False
+        )
+    if base.job.model.adapter == "lora":
+        return get_peft_model(model, lora_config(base)).eval()
+    return model.eval()
+
+
+def set_weights(base: Base, model: Any, client: Tensor, server: Tensor) -> None:
+    tensors = named_weights(base, client, server)
+    if base.job.model.adapter == "lora":
+        set_peft_model_state_dict(model, {PEFT_PREFIX + name: t for name, t in tensors.items()})
+    else:
+        model.load_state_dict(tensors, strict=False)
+
+
+def loss_sum(model: Any, input_ids: Tensor, labels: Tensor) -> Tensor:
+    """`labels` are already shifted."""
+    logits = model(input_ids=input_ids, use_cache=False).logits
+    return torch.nn.functional.cross_entropy(
+        logits.flatten(0, 1), labels.flatten(), reduction="sum"
+    )
+
+
+def gradients(base: Base, model: Any, loss: Tensor) -> tuple[Tensor, Tensor]:
+    """Autograd's gradients of the unsplit model, as the client's and the server's flat vectors."""
+    parameters = {
+        name.removeprefix(PEFT_PREFIX).replace(".default.", "."): parameter
+        for name, parameter in model.named_parameters()
+    }
+    client, server = base.layouts()
+    parts = torch.autograd.grad(loss, [parameters[name] for name in client.names + server.names])
+    flat = torch.cat([part.reshape(-1) for part in parts])
+    return flat[: client.size], flat[client.size :]
