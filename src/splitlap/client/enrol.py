@@ -1,0 +1,170 @@
+"""An office's credentials: the key made on its own box, the invite spent on it, and renewal."""
+
+import asyncio
+import logging
+import random
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from splitlap.errors import UserError
+from splitlap.storage.files import write_file
+from splitlap.wire.channel import ChannelClosed
+from splitlap.wire.connect import dial
+from splitlap.wire.credentials import Credentials, key_from_text, key_to_text, new_key, public_bytes
+from splitlap.wire.invite import (
+    ENROL_PATH,
+    CertificateReply,
+    CertificateRequest,
+    Invite,
+    read_invite,
+)
+
+_CREDENTIALS = "credentials.json"
+_PATIENCE_SECONDS = 20.0
+_LONGEST_PAUSE_SECONDS = 30.0
+_REPLY = msgspec.msgpack.Decoder(CertificateReply)
+
+log = logging.getLogger(__name__)
+
+
+class _Kept(msgspec.Struct, frozen=True):
+    name: str
+    serial: str
+    root: str
+    key: str
+    servers: list[str]
+    chain: str = ""  # empty until a server has answered
+
+
+async def enrol(
+    invite_path: Path, node_dir: Path, proxy: str | None = None
+) -> tuple[Credentials, list[str]]:
+    """Returns the office's credentials, and the servers in the order to try them."""
+    kept = _load(node_dir / _CREDENTIALS)
+    if kept is None or invite_path.exists():  # a spent invite may be thrown away
+        invite = read_invite(invite_path, "client")
+        if kept and (kept.root, kept.name) != (invite.root, invite.name):
+            whose = "another cluster" if kept.root != invite.root else repr(kept.name)
+            raise UserError(f"{node_dir} belongs to {whose}. Choose another folder with --dir.")
+        if kept is None or kept.serial != invite.serial:
+            kept = await _spend(invite, node_dir, proxy)
+    credentials = Credentials(kept.root, kept.key, kept.chain)
+    await renew_if_due(credentials, node_dir, proxy)
+    return credentials, kept.servers
+
+
+async def renew_if_due(credentials: Credentials, node_dir: Path, proxy: str | None = None) -> None:
+    """Tries each server once. A failure can wait: months are left when renewal falls due."""
+    if not credentials.due:
+        return
+    try:
+        kept = _load(node_dir / _CREDENTIALS)
+        if kept is None:
+            raise UserError(f"{node_dir / _CREDENTIALS} is gone.")
+        kept = await _certify(kept, credentials, proxy)
+        credentials.replace(kept.chain)
+        _save(node_dir / _CREDENTIALS, kept)
+    except (ChannelClosed, UserError) as error:
+        log.warning(
+            "The certificate ends on %s. Not renewed: %s", credentials.expires.date(), error
+        )
+
+
+def remember_servers(node_dir: Path, servers: list[str]) -> None:
+    """Keeps today's addresses for the next start, when those in the invite may all be gone."""
+    kept = _load(node_dir / _CREDENTIALS)
+    if kept and servers and set(servers) != set(kept.servers):
+        _save(node_dir / _CREDENTIALS, _with_servers(kept, servers))
+
+
+async def _spend(invite: Invite, node_dir: Path, proxy: str | None) -> _Kept:
+    # The key is on disk before any server sees it, so a crash or a lost reply costs only a retry.
+    pending_path = node_dir / f"enrolling-{invite.serial}.json"
+    pending = _load(pending_path)
+    if pending is None:
+        key = key_to_text(new_key())
+        pending = _Kept(invite.name, invite.serial, invite.root, key, invite.servers)
+        _save(pending_path, pending)
+    bootstrap = Credentials(invite.root, invite.key, invite.chain)
+    pause, warned = 0.1, False
+    while True:
+        try:
+            kept = await _certify(pending, bootstrap, proxy)
+            break
+        except ChannelClosed as closed:
+            if closed.refused:
+                raise UserError(closed.reason) from closed
+            if pause > 5 and not warned:
+                log.warning("No server has answered yet (%s). Still trying.", closed.reason)
+                warned = True
+        await asyncio.sleep(pause * random.uniform(0.5, 1))
+        pause = min(pause * 1.3, _LONGEST_PAUSE_SECONDS)
+    _save(node_dir / _CREDENTIALS, kept)
+    pending_path.unlink(missing_ok=True)
+    return kept
+
+
+async def _certify(kept: _Kept, credentials: Credentials, proxy: str | None) -> _Kept:
+    """Asks the servers in turn. They share one roster, so one refusal speaks for all."""
+    request = CertificateRequest(public_bytes(key_from_text(kept.key).public_key()))
+    failure = ChannelClosed("no server is known")
+    for address in kept.servers:
+        try:
+            reply = await _ask(address, credentials, request, proxy)
+        except ChannelClosed as closed:
+            if closed.refused:
+                raise
+            failure = closed
+        else:
+            return _with_servers(replace(kept, chain=reply.chain), reply.servers)
+    raise failure
+
+
+async def _ask(
+    address: str, credentials: Credentials, request: CertificateRequest, proxy: str | None
+) -> CertificateReply:
+    channel = await dial(
+        address, credentials, proxy=proxy, silence=_PATIENCE_SECONDS, path=ENROL_PATH
+    )
+    try:
+        channel.send(request)
+        reply = await channel.receive(_REPLY)
+    finally:
+        channel.close()
+    if reply.refusal:
+        raise ChannelClosed(reply.refusal, refused=True)
+    return reply
+
+
+def _with_servers(kept: _Kept, servers: list[str]) -> _Kept:
+    """Keeps the invite's order, which spreads the offices over the servers."""
+    known = [address for address in kept.servers if address in servers]
+    new = [address for address in servers if address not in known]
+    return replace(kept, servers=known + new or kept.servers)
+
+
+def _load(path: Path) -> _Kept | None:
+    try:
+        kept = msgspec.json.decode(path.read_bytes(), type=_Kept)
+        key_from_text(kept.key)
+        if kept.chain:
+            Credentials(kept.root, kept.key, kept.chain)
+    except FileNotFoundError:
+        return None
+    except (OSError, ValueError, msgspec.DecodeError) as error:
+        raise UserError(
+            f"cannot use {path} ({error}). Restore it from a backup, or remove it and ask the "
+            "operator for a new invite."
+        ) from error
+    return kept
+
+
+def _save(path: Path, kept: _Kept) -> None:
+    try:
+        write_file(path, msgspec.json.encode(kept))
+    except OSError as error:
+        raise UserError(
+            f"cannot write {path}: {error.strerror}. Make room, or choose another --dir."
+        ) from error

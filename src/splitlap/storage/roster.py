@@ -1,0 +1,177 @@
+"""Who may take part: one registry entry for each office and server."""
+
+import time
+from dataclasses import dataclass, field
+from functools import cached_property
+from typing import Literal
+
+import msgspec
+from msgspec.structs import replace
+
+from splitlap.errors import UserError
+from splitlap.storage.registry import Entry, Registry
+from splitlap.wire.credentials import Identity
+
+# Rewritten after each change, so that a reader can tell with one small read that nothing changed.
+_CHANGES = "roster/changes"
+_FOLDERS = {"client": "roster/clients/", "server": "roster/servers/"}
+_RESCAN_SECONDS = 30  # in case a writer died between its change and the marker
+
+
+class Member(msgspec.Struct, frozen=True, omit_defaults=True):
+    role: Literal["client", "server"]
+    name: str
+    serial: str  # of the one invite that counts
+    state: Literal["active", "revoked", "left"] = "active"
+    address: str = ""  # a server's
+    key: str = ""  # an office's, once it has enrolled
+
+
+_decode = msgspec.json.Decoder(Member).decode
+
+
+def _role(identity: Identity) -> str:
+    return "client" if identity.role == "invite" else identity.role
+
+
+def _objection(member: Member | None, identity: Identity) -> str | None:
+    """Why this peer is turned away. Its key is judged apart, since enrolment changes no view."""
+    if identity.role == "operator":
+        return None
+    if member is None or member.role != _role(identity):
+        cause = "is not in this cluster"
+    elif member.serial != identity.serial:
+        cause = "was invited again, which ended this credential"
+    elif member.state == "revoked":
+        cause = "was revoked"
+    elif member.state == "left":
+        cause = "has left the job"
+    else:
+        return None
+    return f"{identity.name!r} {cause}. Ask the operator for a new invite."
+
+
+def _full_objection(member: Member | None, identity: Identity) -> str | None:
+    if objection := _objection(member, identity):
+        return objection
+    if member and identity.role == "client" and member.key != identity.key:
+        return f"{identity.name!r} did not enrol with this key. Ask the operator for a new invite."
+    return None
+
+
+@dataclass(frozen=True)
+class RosterView:
+    members: dict[str, Member] = field(default_factory=dict)
+
+    @cached_property
+    def clients(self) -> frozenset[str]:
+        """Invited or enrolled, and neither revoked nor gone."""
+        return frozenset(member.name for member in self._active("client"))
+
+    @cached_property
+    def servers(self) -> dict[str, str]:
+        return {member.name: member.address for member in self._active("server")}
+
+    def allows(self, identity: Identity) -> bool:
+        """Whether a connection that was admitted may stay."""
+        return _objection(self.members.get(identity.name), identity) is None
+
+    def _active(self, role: str) -> list[Member]:
+        return [m for m in self.members.values() if m.role == role and m.state == "active"]
+
+
+class Roster:
+    """Every call but `vouches_for` blocks, and may raise `RegistryUnavailable`."""
+
+    def __init__(self, registry: Registry) -> None:
+        self._registry = registry
+        self._scanned: tuple[Entry | None, float, RosterView] = (
+            None,
+            -_RESCAN_SECONDS,
+            RosterView(),
+        )
+
+    def read(self) -> RosterView:
+        marker = self._registry.get(_CHANGES)
+        seen, seen_at, view = self._scanned
+        if marker != seen or time.monotonic() - seen_at > _RESCAN_SECONDS:
+            view = self._scan("roster/")
+            self._scanned = (marker, time.monotonic(), view)
+        return view
+
+    def servers(self) -> dict[str, str]:
+        return self._scan(_FOLDERS["server"]).servers
+
+    def changes(self) -> int:
+        marker = self._registry.get(_CHANGES)
+        return int(marker.value) if marker else 0
+
+    def vouches_for(self, identity: Identity) -> bool:
+        """Whether the last `read` is enough to admit this peer. If not, ask for `objection`."""
+        return _full_objection(self._scanned[2].members.get(identity.name), identity) is None
+
+    def objection(self, identity: Identity) -> str | None:
+        """Why the registry, as it is now, does not admit this peer."""
+        return _full_objection(self._get(_role(identity), identity.name)[0], identity)
+
+    def claim(self, identity: Identity, key: str) -> str | None:
+        """Spends an invite on `key`, or returns why not. The same key may ask again."""
+        while True:
+            member, revision = self._get("client", identity.name)
+            if objection := _objection(member, identity):
+                return objection
+            assert member is not None
+            if member.key == key:
+                return None
+            if member.key or identity.role != "invite":
+                return (
+                    f"the invite of {identity.name!r} was already used. Start with the folder "
+                    "(--dir) that used it, or ask the operator for a new invite."
+                )
+            if self._swap(replace(member, key=key), revision):
+                return None
+
+    def require_free(self, role: str, name: str) -> None:
+        other, _ = self._get("server" if role == "client" else "client", name)
+        if other:
+            raise UserError(f"{name!r} is the name of a {other.role}. Choose another name.")
+
+    def add(self, member: Member) -> None:
+        """Ends any earlier credential of the same name."""
+        self._registry.put(_FOLDERS[member.role] + member.name, msgspec.json.encode(member))
+        self._mark_change()
+
+    def revoke(self, name: str) -> None:
+        self._end(name, "revoked")
+
+    def leave(self, name: str) -> None:
+        self._end(name, "left")
+
+    def _end(self, name: str, state: Literal["revoked", "left"]) -> None:
+        while True:
+            member, revision = self._get("client", name)
+            if member is None:
+                member, revision = self._get("server", name)
+            if member is None:
+                raise UserError(f"nobody named {name!r} was invited. Check the spelling.")
+            if self._swap(replace(member, state=state), revision):
+                self._mark_change()
+                return
+
+    def _get(self, role: str, name: str) -> tuple[Member | None, int]:
+        entry = self._registry.get(_FOLDERS[role] + name) if role in _FOLDERS else None
+        return (_decode(entry.value), entry.revision) if entry else (None, 0)
+
+    def _swap(self, member: Member, revision: int) -> bool:
+        key = _FOLDERS[member.role] + member.name
+        return self._registry.swap(key, revision, msgspec.json.encode(member)) is not None
+
+    def _scan(self, prefix: str) -> RosterView:
+        entries = self._registry.scan(prefix)
+        members = [
+            _decode(entry.value) for key, entry in sorted(entries.items()) if key != _CHANGES
+        ]
+        return RosterView({member.name: member for member in members})
+
+    def _mark_change(self) -> None:
+        self._registry.put(_CHANGES, b"%d" % (self.changes() + 1))

@@ -1,0 +1,308 @@
+"""An open connection: typed messages in order, with bounded buffers and a watch for silence.
+
+Each message is one binary WebSocket message, sent in fragments. Heartbeats are unsolicited pongs,
+which may pass between fragments and need no answer.
+"""
+
+import asyncio
+import math
+import time
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import TypeVar, cast
+
+import msgspec
+from websockets.frames import Close, CloseCode, Frame, Opcode
+from websockets.protocol import Protocol, State
+
+from splitlap.wire.credentials import Identity
+from splitlap.wire.meter import LinkMeter
+from splitlap.wire.tls import ChannelClosed, TlsStream
+
+__all__ = ["Channel", "ChannelClosed", "Terms"]
+
+FRAGMENT_BYTES = 32 * 1024
+DEFAULT_LIMIT = 64 * 1024
+INBOX_BYTES = 64 * 1024  # with this much unread, the socket is left alone
+MAX_QUEUED_MESSAGES = 50_000
+FINISH_SECONDS = 10.0  # without progress
+_FRAME_OVERHEAD = 256  # so that empty frames fill the inbox too
+_FRAGMENTS_A_TURN = 32  # then other connections get the loop
+_BURST_SECONDS = 0.05
+_LONGEST_TICK = 0.5
+_LONGEST_HEARTBEAT = 15.0  # well inside any firewall's idle timeout
+
+T = TypeVar("T")
+_encode = msgspec.msgpack.Encoder().encode
+
+
+@dataclass(frozen=True)
+class Terms:
+    """What the handshake settled."""
+
+    peer: Identity
+    path: str
+    silence: float
+    peer_silence: float
+    bytes_per_second: float = math.inf  # each end holds its own sending to this
+
+
+class Channel:
+    def __init__(self, stream: TlsStream, websocket: Protocol, terms: Terms, early: bytes) -> None:
+        """`early` is what arrived right behind the handshake."""
+        self.peer = terms.peer
+        self.path = terms.path
+        self.limit = DEFAULT_LIMIT
+        self.last_progress = time.monotonic()
+        self.queued = 0
+        self._stream = stream
+        self._websocket = websocket
+        self._terms = terms
+        self._loop = asyncio.get_running_loop()
+        self._meter = LinkMeter(stream.handshake_rtt)
+
+        self._outbox: deque[tuple[memoryview, Callable[[], None] | None]] = deque()
+        self._offset = 0  # into the first message of the outbox
+        self._fragment = int(max(256, min(FRAGMENT_BYTES, terms.bytes_per_second * _BURST_SECONDS)))
+        self._paid_until = 0.0  # when the bandwidth cap allows the next fragment
+        self._pump_timer: asyncio.TimerHandle | None = None
+        self._finishing = False
+
+        self._inbox: deque[Frame] = deque()
+        self._inbox_bytes = 0
+        self._message = bytearray()
+        self._counted = stream.bytes_received
+        self._reading = True
+        self._arrival = asyncio.Event()
+        self._ended = asyncio.Event()
+
+        self._heartbeat = min(terms.peer_silence / 5, _LONGEST_HEARTBEAT)
+        self._tick_seconds = min(terms.silence / 5, self._heartbeat, _LONGEST_TICK)
+        self._quiet_seconds = 0.0
+        self._ticked_at = self._reported_at = time.monotonic()
+        self._ticker = self._loop.call_later(self._tick_seconds, self._tick)
+
+        stream.on_data = self._on_data
+        stream.on_writable = self._pump
+        stream.on_closed = self._on_closed
+        self._on_data(early)
+        if stream.closed:
+            self._on_closed(stream.closed)
+
+    @property
+    def closed(self) -> bool:
+        return self._stream.closed is not None
+
+    @property
+    def bytes_sent(self) -> int:
+        return self._stream.bytes_sent
+
+    @property
+    def bytes_received(self) -> int:
+        return self._stream.bytes_received
+
+    @property
+    def rtt(self) -> float:
+        return self._meter.rtt
+
+    @property
+    def upload_rate(self) -> float:
+        return self._meter.upload_rate
+
+    @property
+    def download_rate(self) -> float:
+        return self._meter.download_rate
+
+    def send(self, message: msgspec.Struct, on_flushed: Callable[[], None] | None = None) -> None:
+        """`on_flushed` runs later, once the message has left the queue, unless we close first."""
+        if self.closed or self._finishing:
+            return
+        if len(self._outbox) >= MAX_QUEUED_MESSAGES:
+            self.close("the peer does not read what it is sent")
+            return
+        data = _encode(message)
+        self.queued += len(data)
+        self._outbox.append((memoryview(data), on_flushed))
+        self._pump()
+
+    async def receive(self, decoder: msgspec.msgpack.Decoder[T]) -> T:
+        """The next message. It is safe to cancel."""
+        while (data := self._assemble()) is None:
+            if closed := self._stream.closed:
+                raise ChannelClosed(closed.reason, refused=closed.refused)
+            self._arrival.clear()
+            await self._arrival.wait()
+        try:
+            return decoder.decode(data)
+        except (msgspec.DecodeError, ValueError, RecursionError) as error:
+            raise self._reject(f"a malformed message: {str(error)[:200]!r}") from error
+
+    def close(self, reason: str = "closed") -> None:
+        """Drops whatever is unsent or unread. The peer learns the reason if the way is clear."""
+        self._clear_inbox()
+        if self._stream.writable and not self._offset:
+            self._say_goodbye(reason)
+        self._stream.close(ChannelClosed(reason))
+
+    async def finish(self) -> None:
+        """Closes once the peer has everything that was sent, or has stopped taking it."""
+        self._finishing = True
+        self._clear_inbox()
+        self._pump()
+        try:
+            while not self.closed:
+                before = self._meter.acknowledged
+                try:
+                    async with asyncio.timeout(min(self._terms.silence, FINISH_SECONDS)):
+                        await self._ended.wait()
+                except TimeoutError:
+                    if self._meter.acknowledged == before:
+                        break
+        finally:
+            self.close("finished")
+
+    def _pump(self) -> None:
+        """Writes fragments while the socket and the bandwidth cap take them."""
+        for _ in range(_FRAGMENTS_A_TURN):
+            if self._pump_timer or self.closed or not self._stream.writable:
+                return
+            if not self._outbox:
+                if self._finishing:
+                    self._say_goodbye("finished")
+                return
+            now = time.monotonic()
+            if now < self._paid_until:
+                break
+            seconds = self._write_fragment() / self._terms.bytes_per_second
+            self._paid_until = max(self._paid_until, now - _BURST_SECONDS) + seconds
+        self._pump_timer = self._loop.call_later(self._paid_until - now, self._pump_again)
+
+    def _pump_again(self) -> None:
+        self._pump_timer = None
+        self._pump()
+
+    def _write_fragment(self) -> int:
+        """Returns the bytes that it put on the wire."""
+        data, on_flushed = self._outbox[0]
+        fragment = data[self._offset : self._offset + self._fragment]
+        last = self._offset + len(fragment) == len(data)
+        send = self._websocket.send_continuation if self._offset else self._websocket.send_binary
+        send(fragment, last)
+        self._offset = 0 if last else self._offset + len(fragment)
+        self._meter.sent += len(fragment)
+        self.queued -= len(fragment)
+        if last:
+            self._outbox.popleft()
+            if on_flushed:
+                self._loop.call_soon(self._tell_flushed, on_flushed)
+        before = self.bytes_sent
+        self._write()
+        return self.bytes_sent - before
+
+    def _tell_flushed(self, on_flushed: Callable[[], None]) -> None:
+        if not self.closed:
+            on_flushed()
+
+    def _say_goodbye(self, reason: str) -> None:
+        if self._websocket.state is State.OPEN and not self.closed:
+            fitting = reason.encode(errors="replace")[:120].decode(errors="ignore")
+            self._websocket.send_close(CloseCode.NORMAL_CLOSURE, fitting)
+            self._write()
+
+    def _write(self) -> None:
+        self._stream.write(b"".join(self._websocket.data_to_send()))
+
+    def _on_data(self, data: bytes) -> None:
+        now = time.monotonic()
+        self._quiet_seconds = 0.0
+        self._websocket.receive_data(data)
+        frames = self._websocket.events_received()
+        size, self._counted = self.bytes_received - self._counted, self.bytes_received
+        inside = (size > 0 and not frames) or self._websocket.current_size is not None
+        self._meter.arrived(size, now, more_coming=inside)
+        try:
+            for frame in frames:
+                self._on_frame(cast(Frame, frame), now)
+        except ValueError as error:
+            self._reject(str(error))
+        if fault := self._websocket.parser_exc:
+            self._stream.close(ChannelClosed(f"a malformed frame: {fault}"))
+        if self._inbox_bytes > INBOX_BYTES and self._reading and not self.closed:
+            self._reading = False
+            self._stream.transport.pause_reading()
+
+    def _on_frame(self, frame: Frame, now: float) -> None:
+        if frame.opcode is Opcode.BINARY or frame.opcode is Opcode.CONT:
+            self.last_progress = now
+            self._meter.received += len(frame.data)
+            if not self._finishing:
+                self._inbox.append(frame)
+                self._inbox_bytes += len(frame.data) + _FRAME_OVERHEAD
+                self._arrival.set()
+        elif frame.opcode is Opcode.PONG:
+            if self._meter.hear(bytes(frame.data), now):
+                self.last_progress = now
+        elif frame.opcode is Opcode.CLOSE:
+            self._write()
+            reason = Close.parse(frame.data).reason
+            self._stream.close(ChannelClosed(f"the peer closed the connection: {reason!r}"))
+        else:
+            raise ValueError(f"an unexpected {frame.opcode.name} frame")
+
+    def _assemble(self) -> bytes | bytearray | memoryview | None:
+        """Moves fragments out of the inbox, and returns a message when one is whole."""
+        while self._inbox:
+            frame = self._inbox.popleft()
+            self._inbox_bytes -= len(frame.data) + _FRAME_OVERHEAD
+            if len(self._message) + len(frame.data) > self.limit:
+                raise self._reject(f"a message larger than the limit of {self.limit} bytes")
+            if frame.fin and not self._message:
+                return frame.data
+            self._message += frame.data
+            if frame.fin:
+                message, self._message = self._message, bytearray()
+                return message
+        self._resume_reading()
+        return None
+
+    def _clear_inbox(self) -> None:
+        self._inbox.clear()
+        self._inbox_bytes = 0
+        self._message = bytearray()
+        self._resume_reading()
+
+    def _resume_reading(self) -> None:
+        if not self._reading and not self.closed:
+            self._reading = True
+            self._stream.transport.resume_reading()
+
+    def _reject(self, reason: str) -> ChannelClosed:
+        self.close(reason)
+        return ChannelClosed(reason)
+
+    def _tick(self) -> None:
+        now = time.monotonic()
+        if self._reading:
+            # A late tick means that we were paused or starved, and could not have heard the peer.
+            self._quiet_seconds += min(now - self._ticked_at, 2 * self._tick_seconds)
+        self._ticked_at = now
+        if self._quiet_seconds > self._terms.silence + self._tick_seconds:
+            reason = f"nothing was heard for {self._terms.silence:g} s"
+            self._stream.close(ChannelClosed(reason))
+            return
+        self._ticker = self._loop.call_later(self._tick_seconds, self._tick)
+        due = self._meter.has_news or now - self._reported_at > self._heartbeat - self._tick_seconds
+        if due and self._stream.writable and self._websocket.state is State.OPEN:
+            self._reported_at = now
+            self._websocket.send_pong(self._meter.report(now))
+            self._write()
+
+    def _on_closed(self, closed: ChannelClosed) -> None:
+        self._ticker.cancel()
+        if self._pump_timer:
+            self._pump_timer.cancel()
+        self._outbox.clear()
+        self.queued = 0
+        self._arrival.set()
+        self._ended.set()

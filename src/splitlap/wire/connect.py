@@ -1,0 +1,267 @@
+"""Dialling and listening: TCP, then mutual TLS, then the WebSocket handshake, one trip each."""
+
+import asyncio
+import logging
+import math
+from collections.abc import Awaitable, Callable
+from http import HTTPStatus
+
+from websockets.client import ClientProtocol
+from websockets.datastructures import Headers
+from websockets.http11 import Request, Response
+from websockets.protocol import Protocol
+from websockets.server import ServerProtocol
+from websockets.uri import WebSocketURI
+
+from splitlap.errors import UserError
+from splitlap.wire.channel import FRAGMENT_BYTES, Channel, ChannelClosed, Terms
+from splitlap.wire.credentials import Credentials, Identity
+from splitlap.wire.sockets import open_socket, split_address
+from splitlap.wire.tls import TlsStream
+
+PROTOCOL_VERSION = 1
+HANDSHAKE_SECONDS = 30.0
+MAX_HANDSHAKE_BYTES = 32 * 1024  # then reading waits until there is a channel
+MAX_HANDSHAKES = 2048  # beyond this many at once, the oldest gives way
+
+_VERSION, _SILENCE, _RATE = "Splitlap-Version", "Splitlap-Silence", "Splitlap-Rate"
+_SIZES = (None, FRAGMENT_BYTES)  # the channel limits whole messages itself
+
+Handler = Callable[[Channel], Awaitable[None]]
+Admit = Callable[[Identity], Awaitable[None]]
+
+log = logging.getLogger(__name__)
+_library_log = log.getChild("websockets")
+_library_log.setLevel(logging.WARNING)  # at DEBUG it would print the tensors
+
+
+async def dial(
+    address: str,
+    credentials: Credentials,
+    *,
+    silence: float,
+    proxy: str | None = None,
+    max_mbps: float | None = None,
+    path: str = "/",
+) -> Channel:
+    """Connects to a server of this cluster. Each step may take `silence` seconds."""
+    host, port = split_address(address)
+    uri = WebSocketURI(True, host, port, path, "")
+    websocket = ClientProtocol(uri, max_size=_SIZES, logger=_library_log)
+    try:
+        stream = TlsStream(credentials.context(listening=False), host)
+        opening = _Opening(stream, websocket)
+        async with asyncio.timeout(silence):
+            sock = await open_socket(uri, proxy)
+        await asyncio.get_running_loop().create_connection(lambda: stream, sock=sock)
+    except OSError as error:
+        raise ChannelClosed(f"cannot reach {address}: {str(error) or 'no answer'}") from error
+    rate = max_mbps * 1e6 / 8 if max_mbps else math.inf
+    try:
+        peer = await opening.peer(silence)
+        if peer.role != "server":
+            raise ChannelClosed(f"{address} is not a server")
+        request = websocket.connect()
+        request.headers.update({_VERSION: str(PROTOCOL_VERSION), _SILENCE: str(silence)})
+        request.headers[_RATE] = str(rate)
+        websocket.send_request(request)
+        opening.write()
+        response = await opening.head(silence)
+        assert isinstance(response, Response)
+        if websocket.handshake_exc is not None:
+            text = bytes(response.body[:500]).decode(errors="replace")
+            reason = text if text.isprintable() else repr(text)
+            raise ChannelClosed(reason, refused=response.status_code == HTTPStatus.FORBIDDEN)
+        peer_silence = _number(response.headers, _SILENCE)
+        return opening.channel(Terms(peer, path, silence, peer_silence, rate))
+    except BaseException:
+        stream.close(ChannelClosed("the handshake failed"))
+        raise
+
+
+async def listen(
+    host: str,
+    port: int,
+    credentials: Credentials,
+    handler: Handler,
+    silence: Callable[[Identity], float],
+    admit: Admit | None = None,
+) -> "Listener":
+    """Runs `handler` for each peer. `admit` turns one away by raising ChannelClosed."""
+    listener = Listener(credentials, handler, silence, admit)
+    await listener.bind(host, port)
+    return listener
+
+
+class Listener:
+    port: int
+    _server: asyncio.Server
+
+    def __init__(
+        self,
+        credentials: Credentials,
+        handler: Handler,
+        silence: Callable[[Identity], float],
+        admit: Admit | None,
+    ) -> None:
+        self._credentials = credentials
+        self._handler = handler
+        self._silence = silence
+        self._admit = admit
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._strangers: dict[TlsStream, None] = {}  # oldest first
+
+    async def bind(self, host: str, port: int) -> None:
+        self._credentials.context(listening=True)
+        loop = asyncio.get_running_loop()
+        try:
+            self._server = await loop.create_server(self._accept, host, port, backlog=4096)
+        except OSError as error:
+            raise UserError(
+                f"cannot listen on {host}:{port}: {error.strerror}. Stop what is using the port, "
+                "or choose an address of this machine with --listen."
+            ) from error
+        self.port = self._server.sockets[0].getsockname()[1]
+
+    def close(self) -> None:
+        """Stops listening, and ends every connection and its handler."""
+        self._server.close()
+        for task in self._tasks:
+            task.cancel()
+
+    def _accept(self) -> TlsStream:
+        stream = TlsStream(self._credentials.context(listening=True))
+        websocket = ServerProtocol(max_size=_SIZES, logger=_library_log)
+        if len(self._strangers) >= MAX_HANDSHAKES:
+            oldest = next(iter(self._strangers))
+            del self._strangers[oldest]
+            oldest.close(ChannelClosed("too many handshakes at once"))
+        self._strangers[stream] = None
+        task = asyncio.create_task(self._serve(stream, websocket, _Opening(stream, websocket)))
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+        return stream
+
+    async def _serve(
+        self, stream: TlsStream, websocket: ServerProtocol, opening: "_Opening"
+    ) -> None:
+        try:
+            try:
+                channel = await self._answer(websocket, opening)
+            finally:
+                self._strangers.pop(stream, None)
+            await self._handler(channel)
+            await channel.finish()
+        except ChannelClosed as closed:
+            log.debug("connection of %r ended: %s", stream.peer, closed)
+        except Exception:
+            log.exception("the handler of %r failed", stream.peer)
+        finally:
+            stream.close(ChannelClosed("the server closed the connection"))
+
+    async def _answer(self, websocket: ServerProtocol, opening: "_Opening") -> Channel:
+        peer = await opening.peer(HANDSHAKE_SECONDS)
+        request = await opening.head(HANDSHAKE_SECONDS)
+        assert isinstance(request, Request)
+        try:
+            _require_our_version(request.headers)
+            if self._admit:
+                await self._admit(peer)
+            peer_silence, rate = _number(request.headers, _SILENCE), _number(request.headers, _RATE)
+            response = websocket.accept(request)
+        except ChannelClosed as closed:
+            status = HTTPStatus.FORBIDDEN if closed.refused else HTTPStatus.SERVICE_UNAVAILABLE
+            response = websocket.reject(status, closed.reason)
+        opening.require_open()
+        silence = self._silence(peer)
+        response.headers[_SILENCE] = str(silence)
+        websocket.send_response(response)
+        opening.write()
+        if response.status_code != HTTPStatus.SWITCHING_PROTOCOLS:
+            await opening.hang_up()
+            raise ChannelClosed(bytes(response.body).decode())
+        return opening.channel(Terms(peer, request.path, silence, peer_silence, rate))
+
+
+class _Opening:
+    """A connection that is not a channel yet."""
+
+    def __init__(self, stream: TlsStream, websocket: Protocol) -> None:
+        self._stream = stream
+        self._websocket = websocket
+        self._changed = asyncio.Event()
+        self._received = bytearray()
+        stream.on_data = self._on_data
+        stream.on_closed = lambda _: self._changed.set()
+
+    async def peer(self, seconds: float) -> Identity:
+        await self._until(lambda: self._stream.peer is not None, seconds)
+        assert self._stream.peer is not None
+        return self._stream.peer
+
+    async def head(self, seconds: float) -> object:
+        """The HTTP request or response. It is fed by lines, so that no frame is parsed early."""
+        events: list[object] = []
+
+        def parsed() -> bool:
+            while self._received and not events:
+                size = self._received.find(b"\n") + 1 or len(self._received)
+                self._websocket.receive_data(self._received[:size])
+                del self._received[:size]
+                events.extend(self._websocket.events_received())
+                if self._websocket.handshake_exc and not events:
+                    raise ChannelClosed("the peer does not speak WebSocket")
+            return bool(events)
+
+        await self._until(parsed, seconds)
+        return events[0]
+
+    def write(self) -> None:
+        self._stream.write(b"".join(self._websocket.data_to_send()))
+
+    async def hang_up(self) -> None:
+        """Lets the peer read a refusal and close first."""
+        await self._until(lambda: self._stream.closed is not None, 5)
+
+    def require_open(self) -> None:
+        if closed := self._stream.closed:
+            raise ChannelClosed(closed.reason, refused=closed.refused)
+
+    def channel(self, terms: Terms) -> Channel:
+        if self._stream.closed is None:
+            self._stream.transport.resume_reading()
+        return Channel(self._stream, self._websocket, terms, bytes(self._received))
+
+    def _on_data(self, data: bytes) -> None:
+        self._received += data
+        if self._received and self._stream.bytes_received > MAX_HANDSHAKE_BYTES:
+            self._stream.transport.pause_reading()
+        self._changed.set()
+
+    async def _until(self, ready: Callable[[], bool], seconds: float) -> None:
+        try:
+            async with asyncio.timeout(seconds):
+                while not ready():
+                    self.require_open()
+                    self._changed.clear()
+                    await self._changed.wait()
+        except TimeoutError:
+            raise ChannelClosed(f"no answer to the handshake in {seconds:g} s") from None
+
+
+def _require_our_version(headers: Headers) -> None:
+    theirs = ",".join(headers.get_all(_VERSION))
+    if theirs != str(PROTOCOL_VERSION):
+        raise ChannelClosed(
+            f"the server speaks protocol {PROTOCOL_VERSION} and this node {theirs[:20]!r}. "
+            "Install the same release of splitlap on both.",
+            refused=True,
+        )
+
+
+def _number(headers: Headers, name: str) -> float:
+    """A duration or rate. The floor keeps a peer from making us spin."""
+    try:
+        return max(0.25, float(headers[name]))
+    except (LookupError, ValueError):
+        raise ChannelClosed(f"the handshake has no valid {name}") from None

@@ -1,0 +1,102 @@
+"""TCP: addresses, socket options, and the way out through an HTTP proxy."""
+
+import asyncio
+import contextlib
+import functools
+import logging
+import socket
+from urllib.parse import urlsplit
+
+from websockets.exceptions import InvalidProxy
+from websockets.proxy import Proxy, parse_proxy, prepare_connect_request
+from websockets.uri import WebSocketURI
+
+from splitlap.errors import UserError
+
+# What the kernel may hold beyond the bytes in flight. The rest waits where it can be counted.
+UNSENT_BYTES = 128 * 1024
+MAX_PROXY_REPLY = 16 * 1024
+
+log = logging.getLogger(__name__)
+
+
+def split_address(address: str) -> tuple[str, int]:
+    with contextlib.suppress(ValueError):
+        parts = urlsplit(f"//{address}")
+        plain = parts.netloc == address and address.isprintable() and not {" ", "@"} & {*address}
+        if plain and parts.hostname and parts.port:
+            return parts.hostname.encode("idna").decode(), parts.port
+    raise UserError(f"{address!r} is not an address. Write HOST:PORT, such as 10.0.0.5:443.")
+
+
+def check_proxy(url: str) -> Proxy:
+    with contextlib.suppress(InvalidProxy, ValueError):
+        proxy = parse_proxy(url)
+        if proxy.scheme == "http":
+            return proxy
+    # The URL is not repeated, since it may hold a password.
+    raise UserError("the proxy's URL is not usable. Write http://[USER:PASSWORD@]HOST:PORT.")
+
+
+@functools.cache
+def bbr_available() -> bool:
+    try:
+        with socket.socket() as probe:
+            probe.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
+    except (OSError, AttributeError):
+        log.warning(
+            "BBR congestion control is not available, so a link that loses packets will be many "
+            "times slower. On Linux, run `modprobe tcp_bbr` and add bbr to the sysctl "
+            "net.ipv4.tcp_allowed_congestion_control."
+        )
+        return False
+    return True
+
+
+def tune(sock: socket.socket) -> None:
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, UNSENT_BYTES)
+    if bbr_available():
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
+
+
+async def open_socket(target: WebSocketURI, proxy_url: str | None) -> socket.socket:
+    """A connected socket whose next byte goes to `target`."""
+    if proxy_url is None:
+        return await _connect(target.host, target.port)
+    proxy = check_proxy(proxy_url)
+    try:
+        sock = await _connect(proxy.host, proxy.port)
+    except OSError as error:
+        raise ConnectionError(f"the proxy cannot be reached ({error})") from error
+    try:
+        await _tunnel(sock, prepare_connect_request(proxy, target, None))
+    except BaseException:
+        sock.close()
+        raise
+    return sock
+
+
+async def _connect(host: str, port: int) -> socket.socket:
+    loop = asyncio.get_running_loop()
+    transport, _ = await loop.create_connection(asyncio.Protocol, host, port)
+    try:
+        sock: socket.socket = transport.get_extra_info("socket").dup()
+    finally:
+        transport.abort()
+    sock.setblocking(False)
+    return sock
+
+
+async def _tunnel(sock: socket.socket, request: bytes) -> None:
+    loop = asyncio.get_running_loop()
+    await loop.sock_sendall(sock, request)
+    reply = b""
+    while b"\r\n\r\n" not in reply:  # nothing follows the reply: in TLS the dialler speaks first
+        more = await loop.sock_recv(sock, MAX_PROXY_REPLY)
+        reply += more
+        if not more or len(reply) > MAX_PROXY_REPLY:
+            raise ConnectionError("the proxy did not answer in HTTP")
+    status = reply.partition(b"\r\n")[0].partition(b" ")[2].decode("latin-1")
+    if not status.startswith("2"):
+        raise ConnectionError(f"the proxy answered {status[:80]!r}")

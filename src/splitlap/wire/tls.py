@@ -1,0 +1,174 @@
+"""Mutual TLS over one TCP connection.
+
+asyncio's own TLS transport drops the alert that tells a peer why its certificate was refused,
+hides the arrival of bytes until a record is whole, and keeps 256 KiB for each connection.
+"""
+
+import asyncio
+import ssl
+import threading
+import time
+from collections.abc import Callable
+from typing import cast
+
+from cryptography import x509
+
+from splitlap.wire.credentials import Identity, identify
+from splitlap.wire.sockets import tune
+
+READ_BYTES = 64 * 1024
+RECORD_BYTES = 16 * 1024
+_ALERTS = {
+    "SSLV3_ALERT_CERTIFICATE_EXPIRED": "this node's certificate or invite has expired",
+    "SSLV3_ALERT_BAD_CERTIFICATE": "this node's certificate is not valid there",
+    "TLSV1_ALERT_UNKNOWN_CA": "this node's certificate is from another cluster",
+}
+_NOT_YET_VALID, _EXPIRED = 9, 10  # OpenSSL's verification codes
+
+
+class ChannelClosed(Exception):
+    """`refused` means that the credentials were the cause, so dialling again will not help."""
+
+    def __init__(self, reason: str, *, refused: bool = False) -> None:
+        super().__init__(reason)
+        self.reason = reason
+        self.refused = refused
+
+
+class _Scratch(threading.local):
+    """One read buffer serves all of a loop's connections: each read is consumed at once."""
+
+    def __init__(self) -> None:
+        self.buffer = memoryview(bytearray(READ_BYTES))
+
+
+_scratch = _Scratch()
+
+
+class TlsStream(asyncio.BufferedProtocol):
+    """Its owner sets the three callbacks. `on_data` runs for every read, even of half a record."""
+
+    transport: asyncio.Transport
+
+    def __init__(self, context: ssl.SSLContext, host: str | None = None) -> None:
+        """Dials `host`, or answers if there is none."""
+        self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+        self._tls = context.wrap_bio(self._incoming, self._outgoing, host is None, host)
+        self._spoke_at = 0.0
+        self.peer: Identity | None = None
+        self.closed: ChannelClosed | None = None
+        self.writable = True
+        self.handshake_rtt = 0.0
+        self.bytes_sent = 0
+        self.bytes_received = 0
+        self.on_data: Callable[[bytes], None] = lambda data: None
+        self.on_writable: Callable[[], None] = lambda: None
+        self.on_closed: Callable[[ChannelClosed], None] = lambda closed: None
+
+    def write(self, data: bytes) -> None:
+        if data and self.closed is None:
+            self._tls.write(data)
+            self._flush()
+
+    def close(self, closed: ChannelClosed) -> None:
+        if self.closed is None:
+            if hasattr(self, "transport"):
+                self.transport.abort()
+            self._report(closed)
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
+        if self.closed:
+            self.transport.abort()
+            return
+        self.transport.set_write_buffer_limits(0)
+        tune(transport.get_extra_info("socket"))
+        self._advance()
+
+    def get_buffer(self, sizehint: int) -> memoryview:
+        return _scratch.buffer
+
+    def buffer_updated(self, nbytes: int) -> None:
+        if self.closed is None:
+            self.bytes_received += nbytes
+            self._incoming.write(_scratch.buffer[:nbytes])
+            self._advance()
+
+    def pause_writing(self) -> None:
+        self.writable = False
+
+    def resume_writing(self) -> None:
+        self.writable = True
+        self.on_writable()
+
+    def eof_received(self) -> None:
+        self.close(ChannelClosed("the peer closed the connection"))
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        if self.closed is None:
+            self._report(ChannelClosed(f"the connection was lost ({exc})"))
+
+    def _advance(self) -> None:
+        records = []
+        try:
+            if self.peer is None:
+                self._shake_hands()
+            while self._incoming.pending:
+                if not (record := self._tls.read(RECORD_BYTES)):
+                    raise ssl.SSLZeroReturnError("the peer ended the session")
+                records.append(record)
+        except ssl.SSLWantReadError:
+            pass
+        except (ssl.SSLError, ValueError) as error:
+            self._fail(error)
+            return
+        if self._outgoing.pending:
+            if self.peer is not None and not self.writable:
+                self.close(ChannelClosed("the peer asks for TLS replies and does not read them"))
+                return
+            self._spoke_at = time.monotonic()
+            self._flush()
+        if self.peer is not None:
+            self.on_data(b"".join(records))
+
+    def _shake_hands(self) -> None:
+        self._tls.do_handshake()
+        self.handshake_rtt = time.monotonic() - self._spoke_at
+        self.peer = identify(x509.load_der_x509_certificate(self._tls.getpeercert(True) or b""))
+
+    def _flush(self) -> None:
+        data = self._outgoing.read()
+        if data and not self.transport.is_closing():
+            self.bytes_sent += len(data)
+            self.transport.write(data)
+
+    def _fail(self, error: Exception) -> None:
+        if self.peer is None and self._outgoing.pending:
+            # Closing over unread bytes would reset the connection, and the alert would be lost.
+            self._flush()
+            asyncio.get_running_loop().call_later(1, self.transport.abort)
+            self._report(_explain(error))
+        else:
+            self.close(_explain(error))
+
+    def _report(self, closed: ChannelClosed) -> None:
+        self.closed = closed
+        on_closed = self.on_closed
+        # Without the cycle through the owner, buffers are freed now and not at a later collection.
+        self.on_data = self.on_closed = lambda _: None
+        self.on_writable = lambda: None
+        on_closed(closed)
+
+
+def _explain(error: Exception) -> ChannelClosed:
+    if isinstance(error, ssl.SSLCertVerificationError):
+        # Not a refusal: a hotel's login page or a wrong clock says nothing about our credentials.
+        if error.verify_code in (_NOT_YET_VALID, _EXPIRED):
+            return ChannelClosed("the peer's certificate is out of date. Check both clocks")
+        return ChannelClosed(
+            f"the peer is not of this cluster ({error.verify_message}). Check the address, and "
+            "exempt it from any firewall that inspects TLS"
+        )
+    if cause := _ALERTS.get(getattr(error, "reason", "")):
+        return ChannelClosed(f"{cause}. Ask the operator for a new invite.", refused=True)
+    return ChannelClosed(f"TLS failed: {error}")
