@@ -15,6 +15,7 @@ from splitlap.storage.etcd_gateway import Gateway
 from splitlap.storage.registry import Entry, RegistrySettings, RegistryUnavailable
 
 RECEIPT_SECONDS = 60
+LEASE_TRIES = 5
 
 
 class Pair(Struct):
@@ -94,13 +95,14 @@ class EtcdRegistry:
     def hold(self, key: str, holder: str, ttl: float) -> str:
         """A renewal is a keep-alive, which adds nothing to etcd's history."""
         name = self._leases + key.encode()
-        while True:
+        for _ in range(LEASE_TRIES):
             pair = self._read(name)
             if pair is None:
                 lease = self._grant(math.ceil(ttl))
                 self._change(name, 0, _put(name, holder.encode(), lease))
             elif pair.value != holder.encode() or self._renew(pair.lease):
                 return pair.value.decode()
+        raise RegistryUnavailable(f"the lease {key} has ended, and etcd has yet to remove it")
 
     def holders(self, prefix: str) -> dict[str, str]:
         pairs = self._read_all(self._leases, prefix)
