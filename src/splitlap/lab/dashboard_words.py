@@ -1,0 +1,129 @@
+"""A job's status in words and rounded figures, the same in the terminal and on the live page."""
+
+from collections import Counter
+from collections.abc import Callable
+from typing import Any
+
+from splitlap.protocol.status import ClientStatus, ServerStatus, Stage, Status
+
+NOTHING = "–"  # noqa: RUF001
+NO_STATUS = "No server has reported yet. The job is starting, or its servers are down."
+
+ADVICE: dict[Stage, str] = {
+    "client compute": "Offices wait for their own processors. Give them more cores.",
+    "upload": "Offices wait for their uplinks. Fewer wire.bits, or faster links, would help.",
+    "download": "Offices wait for their downlinks. Fewer wire.bits, or faster links, would help.",
+    "round trips": "Offices wait for answers. Use async mode, or a larger train.window.",
+    "servers": "The servers are busy all the time. Add servers, cores or a GPU.",
+    "data plan": "Small offices are paced so that their text lasts. The largest sets the length.",
+}
+
+_URGENCY = {"absent": 0, "departed": 1, "invited": 2, "training": 3, "done": 4}
+
+ORDERS: dict[str, Callable[[ClientStatus], Any]] = {
+    "attention": lambda office: (_URGENCY[office.state], share_saved(office), office.name),
+    "name": lambda office: office.name.casefold(),
+    "progress": lambda office: share_saved(office),
+    "size": lambda office: -office.micro_batches,
+    "round trip": lambda office: -office.load.rtt_seconds,
+    "upload": lambda office: -office.load.upload_seconds,
+    "compute": lambda office: -office.load.compute_seconds,
+}
+
+OFFICE_COLUMNS = ("Saved", "Server", "Round trip", "Upload", "Download", "Compute")
+SERVER_COLUMNS = ("Offices", "Busy", "Held/budget", "RSS", "Refused", "Stale", "Abandoned")
+
+
+def printable(text: str) -> str:
+    """Spells out control and direction characters, which a terminal or a page would obey."""
+    return "".join(c if c.isprintable() else ascii(c)[1:-1] for c in text)
+
+
+def duration(seconds: float | None) -> str:
+    if seconds is None:
+        return NOTHING
+    if seconds < 1:
+        return f"{seconds * 1000:.0f} ms"
+    if seconds < 120:
+        return f"{seconds:.1f} s"
+    if seconds < 2 * 3600:
+        return f"{seconds / 60:.1f} min"
+    if seconds < 48 * 3600:
+        return f"{seconds / 3600:.1f} h"
+    return f"{seconds / 86400:.1f} days"
+
+
+def figure(value: float | None, style: str, unit: str = "") -> str:
+    return NOTHING if value is None else format(value, style) + unit
+
+
+def share_saved(office: ClientStatus) -> float:
+    return office.saved / office.micro_batches if office.micro_batches else 0
+
+
+def ages(status: Status) -> dict[int, int]:
+    """How many updates the whole tier applied at each age, youngest first."""
+    total = sum((Counter(server.load.ages) for server in status.servers), Counter[int]())
+    return dict(sorted(total.items()))
+
+
+def state(status: Status) -> str:
+    return {None: "running", "limit": "reached its limit"}.get(status.ending, str(status.ending))
+
+
+def attendance(status: Status) -> str:
+    counts = Counter(office.state for office in status.clients)
+    return ", ".join(f"{count:,} {name}" for name, count in counts.most_common()) or "none yet"
+
+
+def facts(status: Status) -> list[tuple[str, str, str]]:
+    """The headline figures: label, value and detail."""
+    loads = [server.load for server in status.servers]
+    counts = ages(status)
+    applied = sum(counts.values())
+    mean_age = sum(age * count for age, count in counts.items()) / applied if applied else None
+    loss = status.losses[-1].loss if status.losses else status.loss_after
+    left = None if status.ending else status.seconds_left
+    return [
+        ("Held-out loss", figure(loss, ".4f"), f"from {figure(status.loss_before, '.4f')}"),
+        (
+            "Saved step",
+            f"checkpoint {status.checkpoint:,}",
+            f"{status.saved:,} of {status.micro_batches:,} micro-batches",
+        ),
+        ("Time left", duration(left), f"{duration(status.seconds)} so far"),
+        ("Tokens a second", f"{status.tokens_per_second:,.0f}", f"{status.tokens_saved:,} saved"),
+        ("Mean age", figure(mean_age, ".1f"), f"oldest {max(counts, default=NOTHING)}"),
+        (
+            "Dropped as stale",
+            f"{sum(load.dropped_stale for load in loads):,}",
+            f"{sum(load.refused for load in loads):,} refused",
+        ),
+        ("Rollbacks", f"{status.rollbacks:,}", f"version {status.version:,}"),
+    ]
+
+
+def office_cells(office: ClientStatus) -> list[str]:
+    load = office.load
+    stages = (load.rtt_seconds, load.upload_seconds, load.download_seconds, load.compute_seconds)
+    return [
+        f"{office.saved:,}/{office.micro_batches:,}",
+        printable(office.server or NOTHING),
+        *(duration(seconds or None) for seconds in stages),
+    ]
+
+
+def server_name(server: ServerStatus, status: Status) -> str:
+    roles = ["leader"] * (server.name == status.leader) + ["slow"] * server.slow
+    return printable(server.name) + (f" ({', '.join(roles)})" if roles else "")
+
+
+def server_cells(server: ServerStatus) -> list[str]:
+    load = server.load
+    return [
+        f"{server.clients:,}",
+        f"{load.busy_share:.0%}",
+        f"{load.held_bytes / 2**20:,.1f}/{load.budget_bytes / 2**20:,.0f} MiB",
+        f"{load.rss_bytes / 2**20:,.0f} MiB",
+        *(f"{count:,}" for count in (load.refused, load.dropped_stale, load.abandoned)),
+    ]
