@@ -1,0 +1,108 @@
+"""The leader's live ledger, and which server has each client.
+
+A client has one session in the whole tier. A new one begins only after the old one has handed back
+its ledger, and after any checkpoint that the old one may have contributed to has been decided.
+"""
+
+from collections import Counter
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from splitlap.protocol import tier_messages as t
+from splitlap.protocol.effects import Core, Effect
+from splitlap.protocol.ledger import Account
+from splitlap.protocol.messages import Message
+
+MOST_OFFENCES = 5
+INCARNATIONS_A_GENERATION = 2**28
+
+
+@dataclass(slots=True)
+class ToShard(Effect):
+    server: str
+    message: Message
+
+
+class Directory:
+    def __init__(
+        self, core: Core, generation: int, accounts: dict[str, Account], model: str
+    ) -> None:
+        self.core, self.model = core, model
+        self.accounts = dict(accounts)
+        self.owners: dict[str, str] = {}
+        self.unsettled: set[str] = set()  # connected at the cut of the open checkpoint
+        self.has_unsaved_work = False
+        self._waiting: dict[str, tuple[str, t.Claim]] = {}
+        self._issued = generation * INCARNATIONS_A_GENERATION
+        self._newest_alive: dict[str, int] = {}
+        self._offences: Counter[str] = Counter()
+        self._barred: dict[str, tuple[float, str]] = {}
+
+    def claim(self, server: str, claim: t.Claim, now: float) -> None:
+        client = claim.client
+        if denial := self._objection(claim, now):
+            self.core.emit(ToShard(server, denial))
+            return
+        if client in self._waiting:
+            other_server, other = self._waiting.pop(client)
+            denial = t.Deny(other.link, "the client connected again", for_good=False)
+            self.core.emit(ToShard(other_server, denial))
+        if client in self.owners:
+            self.core.emit(ToShard(self.owners[client], t.Evict(client)))
+        if client in self.owners or client in self.unsettled:
+            self._waiting[client] = (server, claim)
+            return
+        hello = claim.hello
+        self._issued += 1
+        self.owners[client] = server
+        self.has_unsaved_work |= hello.has_unsaved_work
+        account = self.accounts.setdefault(client, Account(hello.digest, hello.per_epoch))
+        admit = t.Admit(client, claim.link, hello.incarnation or self._issued, account)
+        self.core.emit(ToShard(server, admit))
+
+    def confirm(self, confirm: t.Confirm) -> None:
+        newest = max(confirm.incarnation, self._newest_alive.get(confirm.client, 0))
+        self._newest_alive[confirm.client] = newest
+
+    def release(self, release: t.Release, now: float) -> None:
+        client = release.client
+        del self.owners[client]
+        self.accounts[client] = replace(self.accounts[client], server_set=release.server_set)
+        if release.offence:
+            self._offences[client] += 1
+            self._barred[client] = (now + 2 ** self._offences[client], release.offence)
+        self._retry(client, now)
+
+    def forgive(self, client: str) -> None:
+        self._offences.pop(client, None)
+
+    def settle(self, now: float) -> None:
+        self.unsettled = set()
+        for client in list(self._waiting):
+            self._retry(client, now)
+
+    def _retry(self, client: str, now: float) -> None:
+        if client in self._waiting:
+            self.claim(*self._waiting.pop(client), now)
+
+    def _objection(self, claim: t.Claim, now: float) -> t.Deny | None:
+        client, hello = claim.client, claim.hello
+        known = self.accounts.get(client)
+        barred_until, offence = self._barred.get(client, (now, ""))
+        if hello.model != self.model:
+            reason = "this office has another base model than the servers. Give it the job's model."
+        elif known and (known.digest, known.per_epoch) != (hello.digest, hello.per_epoch):
+            reason = (
+                "this office has other data than it joined with. Restore those files and delete "
+                "its snapshot, or ask for an invite under a new name."
+            )
+        elif 0 < hello.incarnation < self._newest_alive.get(client, 0):
+            reason = "a newer process of this office has joined. Run only one."
+        elif now >= barred_until:
+            return None
+        elif self._offences[client] >= MOST_OFFENCES:
+            reason = f"this office was cut off repeatedly, last because {offence}. Check its box."
+        else:
+            return t.Deny(claim.link, f"cut off for a moment because {offence}", for_good=False)
+        return t.Deny(claim.link, reason, for_good=True)

@@ -1,0 +1,102 @@
+"""The leader's state as the operator sees it."""
+
+from statistics import median
+
+from splitlap.protocol.leader import Leader
+from splitlap.protocol.ledger import Account
+from splitlap.protocol.status import (
+    ClientLoad,
+    ClientStatus,
+    ServerLoad,
+    ServerStatus,
+    Stage,
+    Status,
+)
+from splitlap.protocol.tier_messages import Report
+
+BUSY_SERVERS = 0.85
+NAMES_SHOWN = 5
+
+
+def overview(leader: Leader, tokens_per_second: float, progress_per_second: float) -> Status:
+    reports, owners = leader.placement.reports, leader.directory.owners
+    loads = {client: load for report in reports.values() for client, load in report.clients.items()}
+    before, after = leader.history.before_and_after()
+    servers = [
+        ServerStatus(
+            server,
+            sum(owner == server for owner in owners.values()),
+            leader.placement.is_slow(server, leader.now),
+            reports[server].load if server in reports else ServerLoad(),
+        )
+        for server in leader.servers
+    ]
+    return Status(
+        mode=leader.job.train.mode,
+        notice=_notice(leader),
+        leader=leader.servers[0],
+        generation=leader.generation,
+        version=leader.version,
+        checkpoint=leader.record.number,
+        saved=leader.saved,
+        micro_batches=leader.micro_batches,
+        tokens_saved=leader.record.tokens_saved,
+        progress=leader.progress,
+        seconds=leader.seconds,
+        seconds_left=(1 - leader.progress) / progress_per_second
+        if progress_per_second > 0
+        else None,
+        tokens_per_second=tokens_per_second,
+        bottleneck=_bottleneck(list(reports.values()), leader.job.train.most_in_flight),
+        loss_before=before,
+        loss_after=after,
+        losses=list(leader.history.points),
+        clients=[
+            _client(leader, name, loads.get(name, ClientLoad())) for name in sorted(leader.roster)
+        ],
+        servers=servers,
+    )
+
+
+def _client(leader: Leader, name: str, load: ClientLoad) -> ClientStatus:
+    account = leader.directory.accounts.get(name, Account("", 0))
+    server = leader.directory.owners.get(name)
+    total = account.per_epoch * leader.job.train.epochs
+    status = ClientStatus(name, "training", server, len(account.client_set), total, load)
+    if name not in leader.unfinished:
+        status.state = "done"
+    elif server is None:
+        status.state = "departed" if leader.is_departed(name) else "absent" if total else "invited"
+    return status
+
+
+def _notice(leader: Leader) -> str:
+    if leader.history.diverged:
+        good = leader.history.best_checkpoint
+        return (
+            f"Held-out loss rose. Checkpoint {good} is the best: resume with a lower learning rate."
+        )
+    if not leader.roster:
+        return "No office has been invited yet."
+    absent = sorted(leader.unfinished - leader.directory.owners.keys())
+    if not absent:
+        return ""
+    names = ", ".join(absent[:NAMES_SHOWN]) + (", ..." if len(absent) > NAMES_SHOWN else "")
+    return f"{len(absent)} of {len(leader.roster)} offices are absent with work left: {names}"
+
+
+def _bottleneck(reports: list[Report], window: int) -> Stage | None:
+    loads = [load for report in reports for load in report.clients.values() if load.compute_seconds]
+    if not loads:
+        return None
+    if median(report.load.busy_share for report in reports) > BUSY_SERVERS:
+        return "servers"
+    if 2 * sum(report.paced for report in reports) > len(loads):
+        return "data plan"
+    stages: dict[Stage, float] = {
+        "client compute": median(load.compute_seconds for load in loads),
+        "upload": median(load.upload_seconds for load in loads),
+        "download": median(load.download_seconds for load in loads),
+        "round trips": median(2 * load.rtt_seconds / window for load in loads),
+    }
+    return max(stages, key=stages.__getitem__)

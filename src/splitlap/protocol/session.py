@@ -1,0 +1,104 @@
+"""What a server knows of one connected client, and of each micro-batch that it has accepted."""
+
+from dataclasses import dataclass, field
+from typing import Any, Literal
+
+from splitlap.protocol.ledger import Account
+from splitlap.protocol.ranges import Ranges
+from splitlap.protocol.status import ClientLoad
+
+PLAN_SLACK = 2  # micro-batches beyond its window by which a client may lead the data plan
+
+
+@dataclass(slots=True, eq=False)
+class Session:
+    client: str
+    link: int
+    incarnation: int
+    account: Account  # as of the newest checkpoint
+    server_set: Ranges  # live
+    held_out: int
+    window: int
+    heard_at: float  # when it last did something that we were waiting for
+    confirmed: bool = False
+    ended: bool = False
+    wanted: int = 0
+    granted: int = 0
+    used: int = 0
+    trips: dict[int, "Trip"] = field(default_factory=dict)
+    awaited_gradients: int = 0
+    unflushed: int = 0
+    told_busy: bool = False
+    turnaround: float = 1.0  # seconds from an Output to its Gradient
+    stale_in_a_row: int = 0
+    resting_until: float = 0
+    missed_cuts: int = 0
+    owes_contribution: bool = False
+    evaluation: Literal["no", "due", "asked", "computing"] = "no"
+    evaluated: int = 0
+    moving_to: str | None = None
+    load: ClientLoad = field(default_factory=ClientLoad)
+    anchor: tuple[float, int] = (1, 0)  # the plan's clock and the work left, when it joined
+
+    @property
+    def open_trips(self) -> int:
+        return self.granted - self.used + len(self.trips)
+
+    @property
+    def remaining(self) -> int:
+        return self.wanted - self.granted + self.open_trips
+
+    @property
+    def owes(self) -> bool:
+        return bool(
+            self.granted > self.used
+            or self.awaited_gradients
+            or self.unflushed
+            or self.owes_contribution
+            or self.evaluation == "asked"
+            or not self.confirmed
+        )
+
+    def expect(self, now: float) -> None:
+        """Call before asking it for something: its silence counts only from then."""
+        if not self.owes:
+            self.heard_at = now
+
+    def is_stalled(self, now: float) -> bool:
+        return now - self.heard_at > 1.5 + 3 * self.turnaround and self.owes
+
+    @property
+    def left(self) -> float:
+        """Where the plan's clock would stand if it followed this client."""
+        clock, work = self.anchor
+        return clock * self.remaining / work if work else 0
+
+    def allowed_by_plan(self, left: float) -> int:
+        """Enforces the data plan: no client runs dry before the job's expected end."""
+        clock, work = self.anchor
+        must_keep = int(work * left / clock) - self.window - PLAN_SLACK if clock > 0 else 0
+        return self.wanted - self.granted - max(0, must_keep)
+
+
+@dataclass(slots=True, eq=False)
+class Trip:
+    session: Session
+    seq: int
+    activation: bytes
+    replay: bool  # the server's half exists, so only the client is to get a gradient
+    seated: bool
+    computed_at: int | None = None
+    output: bytes = b""
+    output_at: float = 0
+    gradient: bytes | None = None
+    mask: bytes = b""
+    tokens: int = 0
+    expiring_since: float | None = None
+    # Work that the shell may keep for the backward pass, while the budget has room to spare.
+    kept: Any = None
+    kept_bytes: int = 0
+    kept_is_graph: bool = False
+
+    @property
+    def alive(self) -> bool:
+        return self.session.trips.get(self.seq) is self
