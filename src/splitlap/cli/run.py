@@ -1,0 +1,41 @@
+"""`splitlap run`: a whole job on this machine."""
+
+import signal
+import sys
+from argparse import ArgumentParser, Namespace
+from pathlib import Path
+
+from splitlap.job import load_job
+from splitlap.lab.fault_plan import load_fault_plan
+from splitlap.lab.launcher import RunError
+from splitlap.lab.run import run_job
+
+
+def add_arguments(parser: ArgumentParser) -> None:
+    parser.add_argument("job", type=Path, metavar="JOB", help="the job file")
+    parser.add_argument(
+        "--out", type=Path, metavar="DIR", required=True, help="a new folder, or one to resume"
+    )
+    parser.add_argument("--mode", choices=["async", "sync"], help="replaces train.mode")
+    parser.add_argument(
+        "--set", action="append", default=[], metavar="KEY=VALUE", help="replaces one of its keys"
+    )
+    parser.add_argument("--faults", type=Path, metavar="PLAN", help="a file of faults to inject")
+
+
+def run(arguments: Namespace) -> int:
+    mode = [f"train.mode={arguments.mode}"] if arguments.mode else []
+    job = load_job(arguments.job, [*arguments.set, *mode])
+    faults = load_fault_plan(arguments.faults) if arguments.faults else None
+    signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))  # cleans up on the way
+    try:
+        summary = run_job(job, arguments.out, faults=faults)
+    except RunError as error:
+        print(f"splitlap: {error}", file=sys.stderr)
+        return 1
+    print(summary.describe(), file=sys.stdout if summary.succeeded else sys.stderr)
+    if (arguments.out / "model").exists():
+        print(f"The model is in {arguments.out / 'model'}.")
+    if summary.ending == "stopped":
+        print("The same command resumes it.")
+    return 0 if summary.succeeded else 1

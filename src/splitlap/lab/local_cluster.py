@@ -1,0 +1,168 @@
+"""A job's nodes on this machine: their names, registry, invites and command lines."""
+
+import re
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+import msgspec
+
+from splitlap.errors import UserError
+from splitlap.job import Job
+from splitlap.lab import forkserver
+from splitlap.lab.cores import CorePlan
+from splitlap.lab.etcd import LocalEtcd
+from splitlap.lab.forkserver import Launch
+from splitlap.lab.launcher import Launcher
+from splitlap.lab.network import draw_links, open_network
+from splitlap.lab.nodes import LOG, Node, Role, Supervisor
+from splitlap.lab.operator import CLUSTER_FILE, Cluster, init_cluster
+from splitlap.storage.files import write_file
+from splitlap.storage.registry import RegistrySettings, RegistryUnavailable
+from splitlap.wire.invite import check_name
+
+FIRST_PORT = 7443
+ETCD_MEMBERS = 3
+CLIENT_CREDENTIALS = "credentials.json"
+RESERVED_NAME = re.compile(r"(server|etcd)(-\d+)?|client|leader")
+
+
+def name_nodes(job: Job, offices: dict[str, Path]) -> dict[str, Role]:
+    for name in offices:
+        check_name(name)
+        if RESERVED_NAME.fullmatch(name):
+            raise UserError(f"a run keeps the name {name!r} for itself. Rename {offices[name]}.")
+    members = ETCD_MEMBERS if job.local.registry == "etcd" else 0
+    roles: dict[str, Role] = {f"etcd-{index}": "etcd" for index in range(members)}
+    roles |= {f"server-{index}": "server" for index in range(job.local.servers)}
+    roles |= dict.fromkeys(offices, "client")
+    return roles
+
+
+class LocalCluster:
+    """Making one opens the network and the registry. Servers and clients start with `tend`."""
+
+    def __init__(
+        self,
+        cleanup: ExitStack,
+        job: Job,
+        out: Path,
+        offices: dict[str, Path],
+        cores: CorePlan,
+        launcher: Launcher,
+    ) -> None:
+        self._out, self._offices, self._cores = out, offices, cores
+        roles = name_nodes(job, offices)
+        self._servers = [name for name in roles if roles[name] == "server"]
+        members = [name for name in roles if roles[name] == "etcd"]
+        links = draw_links(job, list(offices))
+        self.network = cleanup.enter_context(
+            open_network(job, self._servers, links, members, cores.others)
+        )
+        self.supervisor = Supervisor(self._enrol, self._is_invited)
+        self._fresh_invites: set[str] = set()
+        self._enrolled: set[str] = set()
+        if members:
+            registry = self._start_etcd(cleanup, members)
+        else:
+            registry = RegistrySettings(path=str(out / "cluster" / "registry.sqlite"))
+        self._operator = _open_operator(out / "cluster", job, registry)
+        for name in [*self._servers, *offices]:
+            folder = out / "nodes" / name
+            launch = self._launch(name, folder)
+            self.supervisor.add(Node(name, roles[name], folder, launcher, launch))
+
+    def invite_all(self) -> None:
+        """Addresses differ from run to run, so each run invites every node again."""
+        members = self._operator.roster.read().members
+        for node in self.supervisor.nodes.values():
+            if node.name in members and members[node.name].state != "active":
+                node.held = True
+            if node.role != "etcd" and not node.held:
+                self._invite(node)
+
+    def use_model(self, folder: str) -> None:
+        for node in self.supervisor.nodes.values():
+            if node.role != "etcd":
+                node.launch.arguments += ["--model", folder]
+
+    def _launch(self, name: str, folder: Path) -> Launch:
+        if name in self._offices:
+            cores, threads = self._cores.others, self._cores.client_threads(len(self._offices))
+            words = ["client", str(self._invite_file(name)), "--data", str(self._offices[name])]
+            if proxy := self.network.proxy(name):
+                words += ["--proxy", proxy]
+        else:
+            cores = self._cores.servers[self._servers.index(name)]
+            threads = len(cores)
+            words = ["server", str(self._invite_file(name)), "--listen", self._address(name)]
+        words += ["--dir", str(folder), "--cores", str(threads)]
+        return Launch(
+            "splitlap.cli.main:main",
+            words,
+            str(folder / LOG),
+            cores,
+            self.network.namespace(name),
+            {"RAYON_NUM_THREADS": str(threads)},  # the tokenizer's pool
+        )
+
+    def _start_etcd(self, cleanup: ExitStack, members: list[str]) -> RegistrySettings:
+        etcd = LocalEtcd(self._out / "etcd", [self.network.host(name) for name in members])
+        launcher = cleanup.enter_context(Launcher())  # the other one is busy importing
+        entry = f"{forkserver.__name__}:{forkserver.execute.__name__}"
+        for index, name in enumerate(members):
+            folder = etcd.folder / name
+            namespace = self.network.namespace(name)
+            launch = Launch(
+                entry, etcd.command(index), str(folder / LOG), self._cores.others, namespace
+            )
+            self.supervisor.add(Node(name, "etcd", folder, launcher, launch))
+        self.supervisor.tend(time.monotonic())
+        etcd.wait_until_ready()
+        return etcd.settings
+
+    def _address(self, server: str) -> str:
+        return f"{self.network.host(server)}:{FIRST_PORT + self._servers.index(server)}"
+
+    def _invite_file(self, name: str) -> Path:
+        return self._out / "cluster" / "invites" / name
+
+    def _invite(self, node: Node) -> None:
+        invite = self._invite_file(node.name)
+        if node.role == "server":
+            self._operator.invite_server(node.name, self._address(node.name), invite)
+        else:
+            self._operator.invite_client(node.name, invite)
+        self._enrolled.add(node.name)
+        self._fresh_invites.add(node.name)
+
+    def _enrol(self, node: Node) -> bool:
+        spent = node.role == "client" and node.name not in self._fresh_invites
+        emptied = spent and not (node.folder / CLIENT_CREDENTIALS).exists()
+        if node.role != "etcd" and (emptied or node.name not in self._enrolled):
+            try:
+                if self._is_invited(node):
+                    self._invite(node)
+            except UserError as error:
+                if isinstance(error.__cause__, RegistryUnavailable):
+                    return False
+                raise
+            except RegistryUnavailable:
+                return False
+        self._fresh_invites.discard(node.name)
+        return True
+
+    def _is_invited(self, node: Node) -> bool:
+        """False for a node that was revoked, or has left."""
+        member = self._operator.roster.read().members.get(node.name)
+        return member is None or member.state == "active"
+
+
+def _open_operator(folder: Path, job: Job, registry: RegistrySettings) -> Cluster:
+    file = folder / CLUSTER_FILE
+    if not file.exists():
+        return init_cluster(folder, job, registry)
+    if registry.endpoints:  # this run's etcd has new addresses and a new certificate
+        kept = msgspec.json.decode(file.read_bytes())
+        write_file(file, msgspec.json.encode(kept | {"registry": registry}))
+    return Cluster.open(folder)

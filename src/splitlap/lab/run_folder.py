@@ -1,0 +1,115 @@
+"""A run's folder: its lock, and the record that tells a new job from one to resume."""
+
+import fcntl
+import shutil
+from collections.abc import Collection, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import msgspec
+
+from splitlap.errors import UserError
+from splitlap.job import Job, require_resumable
+from splitlap.lab.summary import Summary
+from splitlap.storage.files import make_folder, write_file
+
+LOCK = "run.lock"
+RECORD = "run.json"
+SUMMARY = "summary.json"
+MADE_BEFORE_NODES = ("cluster", "etcd")
+MADE_BY_A_RUN = (*MADE_BEFORE_NODES, "nodes", "model", "dealt", RECORD, SUMMARY)
+
+
+class Record(msgspec.Struct):
+    """Written once every check has passed, just before the nodes start."""
+
+    job: Job
+    nodes: list[str]
+    starts: list[float]
+
+
+class RunFolder:
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self.record: Record | None = None
+        if (path / RECORD).exists():
+            try:
+                self.record = msgspec.json.decode((path / RECORD).read_bytes(), type=Record)
+            except msgspec.DecodeError as error:
+                raise UserError(
+                    f"{path / RECORD} is damaged ({error}). Restore it, or use a new folder."
+                ) from error
+        elif (path / "nodes").exists():
+            raise UserError(f"{path} has nodes but no {RECORD}. Restore it, or use a new folder.")
+        else:  # an earlier attempt may have failed a check, with a job that has since been mended
+            for name in MADE_BEFORE_NODES:
+                shutil.rmtree(path / name, ignore_errors=True)
+
+    def finished(self, job: Job) -> Summary | None:
+        """The summary, if this very job has nothing left to do."""
+        if self.record is None or self.record.job != job or not (self.path / "model").exists():
+            return None
+        try:
+            summary = msgspec.json.decode((self.path / SUMMARY).read_bytes(), type=Summary)
+        except (FileNotFoundError, msgspec.DecodeError):
+            return None
+        return summary if summary.ending in ("complete", "limit") else None
+
+    def require_same_job(self, job: Job) -> None:
+        if self.record is None:
+            return
+        require_resumable(self.record.job, job)
+        if (registry := self.record.job.local.registry) != job.local.registry:
+            raise UserError(
+                f"the job in {self.path} is recorded in {registry}, so local.registry cannot "
+                "change. Change it back, or use a new folder."
+            )
+
+    def require_same_nodes(self, names: Collection[str]) -> None:
+        """A node may be added. One that is left out may hold the only copy of something."""
+        for name in self.record.nodes if self.record else []:
+            if name not in names:
+                raise UserError(
+                    f"the job in {self.path} has {name}, which local.servers or local.data now "
+                    "leaves out. Put it back, or use a new folder."
+                )
+
+    def begin(self, job: Job, names: Collection[str], started: float) -> Record:
+        earlier = self.record.starts if self.record else []
+        self.record = Record(job, list(names), [*earlier, started])
+        for stale in [self.path / SUMMARY, *self.path.glob("nodes/*/status.json")]:
+            stale.unlink(missing_ok=True)
+        self._write(RECORD, self.record)
+        make_folder(self.path / "nodes")
+        return self.record
+
+    def end(self, summary: Summary) -> None:
+        self._write(SUMMARY, summary)
+
+    def _write(self, name: str, value: msgspec.Struct) -> None:
+        write_file(self.path / name, msgspec.json.format(msgspec.json.encode(value)) + b"\n")
+
+
+@contextmanager
+def claim_folder(path: Path) -> Iterator[RunFolder]:
+    """Locks the folder. Refuses one in which a run would overwrite what it did not make."""
+    try:
+        taken = [name for name in MADE_BY_A_RUN if (path / name).exists()]
+        if taken and not {LOCK, RECORD} & {each.name for each in path.iterdir()}:
+            raise UserError(
+                f"{path / taken[0]} is not from a run, and a run would overwrite it. "
+                "Give --out a new folder."
+            )
+        make_folder(path)
+        lock = (path / LOCK).open("a")
+    except OSError as error:
+        raise UserError(f"cannot write to {path}: {error.strerror}. Give another --out.") from error
+    with lock:
+        try:
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError as error:
+            raise UserError(
+                f"another run is using {path}. Wait for it, end it with `splitlap stop`, "
+                "or give another --out."
+            ) from error
+        yield RunFolder(path)

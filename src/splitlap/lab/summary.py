@@ -1,0 +1,130 @@
+"""summary.json: a run's result, from the leader's last status and the nodes' event logs."""
+
+from bisect import bisect_right
+from collections import Counter
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from splitlap.protocol.status import Ending, LossPoint, Status
+from splitlap.storage.events import read_events
+
+
+class Summary(msgspec.Struct, kw_only=True):
+    """Counts and times cover every run in the folder, but not the pauses between them."""
+
+    mode: str
+    ending: Ending
+    notice: str = ""
+    started: float  # Unix time of the last run's start
+    seconds: float
+    tokens_saved: int
+    tokens_per_second: float
+    loss_before: float | None
+    loss_after: float | None
+    micro_batches: int
+    saved: int
+    checkpoint: int
+    version: int
+    dropped_stale: int
+    refused: int
+    max_age_applied: int
+    rollbacks: int
+    wire_bytes: int
+    peak_server_rss_mib: float
+    peak_held_bytes: int
+    losses: list[LossPoint] = []
+
+    @property
+    def succeeded(self) -> bool:
+        return self.ending in ("complete", "limit", "stopped")
+
+    def describe(self) -> str:
+        outcome = {
+            "complete": "The job is complete",
+            "limit": "The job reached its limit",
+            "stopped": "The job was stopped",
+            "incomplete": "The job is incomplete",
+            "diverged": "The job diverged",
+            "failed": "The job failed",
+        }[self.ending]
+        lines = [
+            f"{outcome}: {self.notice}" if self.notice else f"{outcome}.",
+            f"Checkpoint {self.checkpoint} has {self.saved:,} of {self.micro_batches:,} "
+            f"micro-batches: {self.tokens_saved:,} tokens in {self.seconds:,.0f} s, "
+            f"{self.tokens_per_second:,.0f} a second while training.",
+        ]
+        if self.loss_before is not None and self.loss_after is not None:
+            lines.append(
+                f"Held-out loss went from {self.loss_before:.3f} to {self.loss_after:.3f}."
+            )
+        return "\n".join(lines)
+
+
+class _Tally:
+    """What one pass over the logs finds. `starts` are the times at which each run began."""
+
+    def __init__(self, starts: Sequence[float]) -> None:
+        self.starts = starts
+        self.last_event = list(starts)
+        self.first_update: dict[int, float] = {}
+        self.last_update: dict[int, float] = {}
+        self.counts: Counter[str] = Counter()
+        self.max_age = self.wire_bytes = self.peak_rss = self.peak_held = 0
+
+    def add_node(self, events: Iterable[dict[str, Any]]) -> None:
+        wire_so_far = (0, 0)
+        for event in events:
+            at = event["time"]
+            run = max(0, bisect_right(self.starts, at) - 1)
+            self.last_event[run] = max(self.last_event[run], at)
+            match event["event"]:
+                case "apply":
+                    self.max_age = max(self.max_age, event["applied_at"] - event["computed_at"])
+                    self.first_update[run] = min(self.first_update.get(run, at), at)
+                    self.last_update[run] = max(self.last_update.get(run, at), at)
+                case "drop":
+                    self.counts[event["reason"]] += 1
+                case "refuse":
+                    self.counts["refused"] += 1
+                case "load":
+                    # Each process counts from 0, so a smaller count or a new run is a restart.
+                    count = event["wire_bytes"]
+                    restarted = run != wire_so_far[0] or count < wire_so_far[1]
+                    self.wire_bytes += count if restarted else count - wire_so_far[1]
+                    wire_so_far = (run, count)
+                    self.peak_rss = max(self.peak_rss, event["rss_bytes"])
+                    self.peak_held = max(self.peak_held, event["peak_held_bytes"])
+
+
+def summarise(status: Status, nodes: Path, starts: Sequence[float], ended: float) -> Summary:
+    tally = _Tally(starts)
+    for folder in sorted(nodes.iterdir()):
+        tally.add_node(read_events(folder))
+    ends = [*tally.last_event[:-1], ended]
+    training = sum(tally.last_update[run] - first for run, first in tally.first_update.items())
+    return Summary(
+        mode=status.mode,
+        ending=status.ending or "failed",
+        notice=status.notice,
+        started=starts[-1],
+        seconds=sum(end - start for start, end in zip(starts, ends, strict=True)),
+        tokens_saved=status.tokens_saved,
+        tokens_per_second=status.tokens_saved / training if training else 0,
+        loss_before=status.loss_before,
+        loss_after=status.loss_after,
+        micro_batches=status.micro_batches,
+        saved=status.saved,
+        checkpoint=status.checkpoint,
+        version=status.version,
+        dropped_stale=tally.counts["stale"],
+        refused=tally.counts["refused"],
+        max_age_applied=tally.max_age,
+        rollbacks=status.rollbacks,
+        wire_bytes=tally.wire_bytes,
+        peak_server_rss_mib=tally.peak_rss / 2**20,
+        peak_held_bytes=tally.peak_held,
+        losses=status.losses,
+    )
