@@ -6,12 +6,15 @@ AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo)
 # pytest-xdist's "auto" counts the machine's cores, not those that this process may use.
 WORKERS ?= $(shell $(BIN)/python -c "import os; print(min(8, len(os.sched_getaffinity(0))))")
 
-.PHONY: demo test lint programs
+PROGRAMS := $(if $(shell command -v etcd),,$(BIN)/etcd)
+PROGRAMS += $(if $(AS_ROOT)$(shell command -v ip),,iproute2)
+
+.PHONY: demo test lint iproute2
 
 demo: .venv/installed
 	$(BIN)/splitlap demo
 
-test: .venv/installed-dev programs
+test: .venv/installed-dev $(PROGRAMS)
 	$(BIN)/pytest --numprocesses $(WORKERS) --dist worksteal $(TESTS)
 
 lint: .venv/installed-dev
@@ -20,16 +23,18 @@ lint: .venv/installed-dev
 	$(BIN)/mypy
 	$(BIN)/lint-imports
 
-# The tests start etcd themselves, and the packet shaper needs ip and tc.
-MISSING := $(if $(shell command -v etcd),,etcd-server) \
-           $(if $(shell PATH="$$PATH:/usr/sbin:/sbin" command -v tc),,iproute2)
+# Unpacked and not installed, so that no system service starts. The tests start etcd themselves.
+$(BIN)/etcd: | $(BIN)/pip
+	@command -v apt-get >/dev/null || { echo "Install etcd 3.4 or later, then try again."; exit 1; }
+	rm -rf .venv/etcd && mkdir .venv/etcd
+	cd .venv/etcd && { apt-get -qq download etcd-server || \
+	    { $(AS_ROOT) apt-get -qq update && apt-get -qq download etcd-server; }; }
+	dpkg-deb --extract .venv/etcd/*.deb .venv/etcd
+	ln -sf ../etcd/usr/bin/etcd $@
 
-programs:
-ifneq ($(strip $(MISSING)),)
-	@command -v apt-get >/dev/null || { echo "Install $(strip $(MISSING)), then try again."; exit 1; }
-	$(AS_ROOT) apt-get update -qq
-	$(AS_ROOT) env DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends $(MISSING)
-endif
+# For the packet shaper, whose tests run only as root.
+iproute2:
+	apt-get -qq update && apt-get -qq install --no-install-recommends iproute2
 
 $(BIN)/pip:
 	$(PYTHON) -m venv .venv

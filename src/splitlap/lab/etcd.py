@@ -10,6 +10,7 @@ import ipaddress
 import os
 import shutil
 import subprocess
+import sys
 import time
 from collections.abc import Sequence
 from pathlib import Path
@@ -38,7 +39,7 @@ class LocalEtcd:
     def __init__(
         self, folder: Path, hosts: Sequence[str], namespaces: Sequence[str | None] = ()
     ) -> None:
-        program = shutil.which("etcd")
+        program = shutil.which("etcd") or shutil.which("etcd", path=Path(sys.executable).parent)
         if program is None:
             raise UserError(
                 'local.registry = "etcd" needs the etcd program. '

@@ -12,7 +12,7 @@ import re
 import threading
 import time
 import zlib
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -104,13 +104,14 @@ class EventLog:
 def read_events(node_dir: Path) -> Iterator[dict[str, Any]]:
     """Every kept event, oldest first. A last line that is still being written is left out."""
     log = node_dir / LOG_NAME
-    for path in [*_parts(log).values(), log]:
-        try:
-            for line in _lines(path):
-                if line.endswith(b"\n"):
-                    yield _decoder.decode(line)
-        except (OSError, EOFError, ValueError, RecursionError, zlib.error) as error:
-            raise UserError(f"cannot read {path}: {error}. Restore it from a backup.") from error
+    try:
+        with contextlib.ExitStack() as files:
+            for file in _open_all(log, files):
+                yield from (_decoder.decode(line) for line in file if line.endswith(b"\n"))
+    except (OSError, EOFError, ValueError, RecursionError, zlib.error) as error:
+        raise UserError(
+            f"cannot read {log} or an older part of it: {error}. Restore it from a backup."
+        ) from error
 
 
 def is_complete(node_dir: Path) -> bool:
@@ -118,13 +119,17 @@ def is_complete(node_dir: Path) -> bool:
     return min(_parts(node_dir / LOG_NAME), default=1) == 1
 
 
-def _lines(part: Path) -> Iterator[bytes]:
-    try:
-        with part.open("rb") as file:
-            yield from file
-    except FileNotFoundError:
-        with contextlib.suppress(FileNotFoundError), gzip.open(f"{part}.gz") as compressed:
-            yield from compressed
+def _open_all(log: Path, files: contextlib.ExitStack) -> list[Iterable[bytes]]:
+    """Opens every part before any is read, so that a rotation meanwhile leaves no gap."""
+    parts = _parts(log)
+    opened: list[Iterable[bytes]] = []
+    for part in [*parts.values(), log]:
+        try:
+            opened.append(files.enter_context(part.open("rb")))
+        except FileNotFoundError:
+            with contextlib.suppress(FileNotFoundError):
+                opened.append(files.enter_context(gzip.GzipFile(f"{part}.gz")))
+    return opened if _parts(log) == parts else _open_all(log, files)
 
 
 def _parts(log: Path) -> dict[int, Path]:

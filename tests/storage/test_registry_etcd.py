@@ -1,0 +1,182 @@
+"""etcd under faults: members that fail, and transactions whose answers are lost."""
+
+import contextlib
+import http.client
+import signal
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+from msgspec.structs import replace
+
+from splitlap.errors import UserError
+from splitlap.lab.etcd import LocalEtcd
+from splitlap.lab.network.base import loopback_hosts
+from splitlap.storage import etcd_gateway
+from splitlap.storage.etcd import Answer
+from splitlap.storage.etcd_gateway import Gateway
+from splitlap.storage.registry import Entry, RegistrySettings, RegistryUnavailable, open_registry
+
+
+@pytest.fixture
+def registry(etcd_settings):
+    return open_registry(etcd_settings)
+
+
+@pytest.fixture
+def impatient(monkeypatch):
+    monkeypatch.setattr(etcd_gateway, "MEMBER_SECONDS", 0.5)
+
+
+@pytest.fixture
+def through_relay(etcd_settings):
+    """A registry whose next transactions go unanswered, each after `fault(deliver)` has run."""
+    gateway = Gateway(etcd_settings)
+    faults = []
+
+    class Relay(BaseHTTPRequestHandler):
+        def do_POST(self):
+            method = self.path.removeprefix("/v3/")
+            body = self.rfile.read(int(self.headers["Content-Length"]))
+
+            def deliver():
+                with contextlib.suppress(http.client.HTTPException):
+                    return gateway._post(etcd_settings.endpoints[0], method, body)
+
+            if method == "kv/txn" and faults:
+                faults.pop(0)(deliver)
+            elif answer := deliver():
+                self.send_response_only(200)
+                self.end_headers()
+                self.wfile.write(answer)
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Relay) as server:
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        endpoints = (f"http://127.0.0.1:{server.server_port}",) * 2
+
+        def with_faults(*next_faults):
+            faults.extend(next_faults)
+            return open_registry(RegistrySettings(endpoints=endpoints, prefix=etcd_settings.prefix))
+
+        yield with_faults
+        server.shutdown()
+
+
+def test_a_swap_whose_answer_was_lost_is_read_back(registry, through_relay):
+    revision = through_relay(lambda deliver: deliver()).swap("key", 0, b"mine")
+    assert registry.get("key") == Entry(b"mine", revision)
+
+
+def test_it_is_read_back_even_after_a_rival_overwrote_it(registry, through_relay):
+    seen = []
+
+    def overwrite(deliver):
+        deliver()
+        seen.append(registry.get("key"))
+        registry.put("key", b"rival's")
+
+    revision = through_relay(overwrite).swap("key", 0, b"mine")
+    assert seen == [Entry(b"mine", revision)]
+
+
+def test_a_rival_with_the_same_value_is_not_taken_for_our_own_write(registry, through_relay):
+    assert through_relay(lambda _: registry.put("key", b"same")).swap("key", 0, b"same") is None
+
+
+def test_a_swap_that_lands_late_changes_nothing(registry, through_relay):
+    late = []
+    assert through_relay(late.append).swap("key", 0, b"mine")
+    registry.delete("key")  # which makes its condition true again
+    late[0]()
+    assert registry.get("key") is None
+
+
+@pytest.mark.parametrize("write", [lambda r: r.put("key", b"late"), lambda r: r.delete("key")])
+def test_a_late_put_or_deletion_does_not_undo_a_newer_write(registry, through_relay, write):
+    registry.put("key", b"old")
+    late = []
+    write(through_relay(late.append))
+    registry.put("key", b"new")
+    late[0]()
+    assert registry.get("key").value == b"new"
+
+
+def test_a_swap_raises_when_it_cannot_tell(registry, through_relay):
+    with pytest.raises(RegistryUnavailable):
+        through_relay(lambda deliver: deliver(), lambda _: None).swap("key", 0, b"mine")
+    assert registry.get("key").value == b"mine"
+
+
+def test_an_expired_receipt_is_not_taken_for_a_lost_race(etcd_settings, through_relay):
+    gateway = Gateway(etcd_settings)
+    receipts = f"{etcd_settings.prefix}receipts/".encode()
+
+    def expire(deliver):
+        deliver()
+        everything = {"key": receipts, "range_end": receipts + b"\xff"}
+        (receipt,) = gateway.call("kv/range", everything, Answer).kvs
+        gateway.call("lease/revoke", {"ID": str(receipt.lease)}, Answer)
+
+    with pytest.raises(RegistryUnavailable, match="too late"):
+        through_relay(expire).swap("key", 0, b"mine")
+
+
+def test_renewals_add_nothing_to_the_history(registry):
+    registry.hold("leader", "me", 600)
+    first = registry.swap("mark", 0, b"")
+    second = registry.swap("mark", first, b"")
+    for _ in range(10):
+        registry.hold("leader", "me", 600)
+    # Leases of earlier tests may end meanwhile, each with a revision.
+    assert registry.swap("mark", second, b"") - second < second - first + 5
+
+
+@pytest.mark.parametrize("missing", [{"certificate": None, "key": None}, {"ca": None}])
+def test_both_ends_check_certificates(etcd_settings, missing):
+    with pytest.raises(RegistryUnavailable):
+        open_registry(replace(etcd_settings, **missing)).get("key")
+
+
+def test_certificates_are_never_ignored_or_shown(etcd_settings):
+    with pytest.raises(UserError, match="https"):
+        open_registry(replace(etcd_settings, endpoints=("http://127.0.0.1:1",)))
+    assert "PRIVATE" not in repr(etcd_settings)
+
+
+def test_a_paused_member_is_passed_over(etcd, etcd_settings, registry, impatient, eventually):
+    revision = eventually(lambda: registry.swap("key", 0, b"before"))
+    etcd.processes[0].send_signal(signal.SIGSTOP)
+    try:
+        assert eventually(lambda: registry.get("key")) == Entry(b"before", revision)
+        eventually(lambda: registry.put("key", b"during") or True)
+    finally:
+        etcd.processes[0].send_signal(signal.SIGCONT)
+    woken = open_registry(replace(etcd_settings, endpoints=etcd_settings.endpoints[:1]))
+    assert eventually(lambda: woken.get("key")).value == b"during"
+
+
+def test_one_member_may_die_but_two_stop_everything(tmp_path, impatient, eventually):
+    def hosts():
+        return list(loopback_hosts(["a", "b", "c"]).values())
+
+    with LocalEtcd(tmp_path / "first", hosts()) as etcd:
+        registry = open_registry(etcd.settings)
+        etcd.stop(0)
+        assert eventually(lambda: registry.hold("leader", "me", 600)) == "me"
+        eventually(lambda: registry.put("commit", b"saved") or True)
+        etcd.stop(1)
+        for call in lambda: registry.put("commit", b"no"), lambda: registry.hold("leader", "me", 1):
+            with pytest.raises(RegistryUnavailable):
+                call()
+    # All three are killed now. Their folder resumes in another place, on other addresses.
+    with LocalEtcd((tmp_path / "first").rename(tmp_path / "second"), hosts()) as etcd:
+        assert eventually(lambda: open_registry(etcd.settings).get("commit")).value == b"saved"
+
+
+def test_a_new_run_ends_the_members_that_a_killed_run_left(tmp_path):
+    hosts = list(loopback_hosts(["a"]).values())
+    with LocalEtcd(tmp_path, hosts) as killed:
+        open_registry(killed.settings).put("commit", b"saved")
+        with LocalEtcd(tmp_path, hosts) as resumed:
+            assert killed.processes[0].wait() == -signal.SIGKILL
+            assert open_registry(resumed.settings).get("commit").value == b"saved"

@@ -1,0 +1,116 @@
+import contextlib
+import multiprocessing
+import os
+import signal
+import sqlite3
+import time
+
+import psutil
+import pytest
+
+from splitlap.storage.registry import RegistrySettings, RegistryUnavailable, open_registry
+
+fork = multiprocessing.get_context("fork")
+
+
+@pytest.fixture
+def path(tmp_path):
+    return tmp_path / "private" / "registry.sqlite"
+
+
+@pytest.fixture
+def registry(path):
+    return open_registry(RegistrySettings(path=str(path)))
+
+
+def keepers(path):
+    return [child for child in psutil.Process().children() if str(path) in child.cmdline()]
+
+
+@pytest.fixture
+def busy_node(registry, eventually):
+    def write_without_rest():
+        os.setpgid(0, 0)
+        while True:
+            registry.put("busy", b"x")
+            registry.hold("busy", "node", 600)
+
+    node = fork.Process(target=write_without_rest)
+    node.start()
+    eventually(lambda: registry.holders("busy"))
+    yield node
+    node.kill()
+    node.join()
+
+
+def test_a_node_paused_while_it_writes_blocks_nobody(registry, busy_node):
+    revision = 0
+    for _ in range(25):
+        os.killpg(busy_node.pid, signal.SIGSTOP)
+        revision = registry.swap("commit", revision, b"saved")
+        assert revision
+        assert registry.hold("leader", "me", 600) == "me"
+        os.killpg(busy_node.pid, signal.SIGCONT)
+        time.sleep(0.005)
+    assert busy_node.is_alive()
+
+
+def test_keepers_end_with_a_killed_node(busy_node, eventually):
+    children = psutil.Process(busy_node.pid).children()
+    assert len(children) == 2
+    busy_node.kill()
+
+    def ended(child):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            return child.status() == psutil.STATUS_ZOMBIE
+        return True
+
+    eventually(lambda: all(map(ended, children)))
+
+
+def test_sixteen_nodes_open_a_new_file_at_once(registry):
+    nodes = [fork.Process(target=registry.put, args=[f"node/{i}", b""]) for i in range(16)]
+    for node in nodes:
+        node.start()
+    for node in nodes:
+        node.join()
+    assert len(registry.scan("node/")) == 16
+
+
+def test_a_write_outlives_its_keeper(registry, path, eventually):
+    registry.put("key", b"value")
+    (keeper,) = keepers(path)
+    keeper.kill()
+    assert eventually(lambda: registry.get("key")).value == b"value"
+
+
+def test_a_foreign_lock_stops_writes_but_not_reads_or_leases(registry, path):
+    revision = registry.swap("key", 0, b"old")
+    with contextlib.closing(sqlite3.connect(path)) as foreign:
+        foreign.execute("BEGIN IMMEDIATE")
+        with pytest.raises(RegistryUnavailable, match="locked"):
+            registry.swap("key", revision, b"new")
+        assert registry.get("key").value == b"old"
+        assert registry.hold("leader", "me", 600) == "me"
+    assert registry.swap("key", revision, b"new")
+
+
+def test_a_lease_from_before_a_reboot_is_void(registry, path):
+    registry.hold("leader", "old", 600)
+    with contextlib.closing(sqlite3.connect(f"{path}.leases", isolation_level=None)) as leases:
+        leases.execute("UPDATE leases SET renewed = renewed + 1e6")
+    assert open_registry(RegistrySettings(path=str(path))).hold("leader", "new", 600) == "new"
+
+
+def test_a_damaged_file_is_reported_and_left_alone(registry, path):
+    path.parent.mkdir()
+    path.write_bytes(b"damaged" * 1000)
+    with pytest.raises(RegistryUnavailable, match="not a database"):
+        registry.get("commit")
+    assert path.read_bytes() == b"damaged" * 1000
+
+
+def test_the_files_are_private(registry, path):
+    registry.put("key", b"value")
+    registry.hold("key", "me", 600)
+    assert {each.stat().st_mode & 0o777 for each in path.parent.iterdir()} == {0o600}
