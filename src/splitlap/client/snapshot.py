@@ -21,6 +21,7 @@ from splitlap.client.snapshot_file import FORMAT, Damaged, Recipe, Writer, open_
 from splitlap.client.tokenising import NO_LOSS, Tokeniser
 from splitlap.errors import UserError
 from splitlap.job import Job
+from splitlap.storage.files import make_folder
 
 Batch = tuple[NDArray[np.int64], NDArray[np.int64]]
 
@@ -108,8 +109,7 @@ def open_snapshot(
     tokenizer = _tokenizer_digest(model_folder)
     recipe = Recipe(FORMAT, tokenizer, train.sequence_length, train.micro_batch, job.seed)
     try:
-        node_dir.mkdir(mode=0o700, parents=True, exist_ok=True)
-        path.parent.mkdir(mode=0o700, exist_ok=True)
+        make_folder(path.parent)
         folder = os.open(path.parent, os.O_RDONLY)
         try:
             fcntl.flock(folder, fcntl.LOCK_EX)

@@ -7,6 +7,7 @@ left for chat templates, and for models that have no tokenizer.json.
 import json
 import os
 import re
+import threading
 from collections import deque
 from collections.abc import Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -21,6 +22,7 @@ from numpy.typing import NDArray
 from tokenizers import Encoding, Tokenizer
 
 from splitlap.client.documents import Chat, Document, Pair, Text, Unusable
+from splitlap.client.word_cache import WordCache, cuts_at_lone_spaces
 from splitlap.errors import UserError
 
 Tokens = NDArray[np.uint32]
@@ -47,6 +49,8 @@ class Tokeniser:
         self._settings = _json_file(model_folder / "tokenizer_config.json")
         self._plain = self._load()
         self._plain.encode_special_tokens = True  # "<|endoftext|>" in a case note is just text
+        self._words = WordCache(self._plain) if cuts_at_lone_spaces(self._plain) else None
+        self._using_words = threading.Lock()
         self.end_of_text = self._find_end_of_text()
         probe = self._plain.encode("a")
         starts = sum(takewhile(bool, probe.special_tokens_mask))
@@ -80,12 +84,20 @@ class Tokeniser:
         return str(self._plain.decode(ids, skip_special_tokens=False))
 
     def _encode_task(self, passages: list[Passage]) -> list[Tokens]:
-        texts = [passage.text for passage in passages if passage.answers is None]
-        encoded = iter(self._plain.encode_batch_fast(texts, add_special_tokens=False))
+        encoded = iter(self._encode_texts([p.text for p in passages if p.answers is None]))
         return [
-            self._encode_answers(passage) if passage.answers else self._framed(next(encoded).ids)
+            self._encode_answers(passage) if passage.answers else self._framed(next(encoded))
             for passage in passages
         ]
+
+    def _encode_texts(self, texts: list[str]) -> list[Any]:
+        # The cache holds the interpreter's lock, so one thread uses it and the others the library.
+        if self._words and self._using_words.acquire(blocking=False):
+            try:
+                return [self._words.encode(text) for text in texts]
+            finally:
+                self._using_words.release()
+        return [one.ids for one in self._plain.encode_batch_fast(texts, add_special_tokens=False)]
 
     def _framed(self, ids: Any) -> Tokens:
         return np.concatenate(

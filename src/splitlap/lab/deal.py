@@ -16,6 +16,7 @@ from splitlap.client.records import is_clutter, read_documents
 from splitlap.client.report import Report, counted, printable
 from splitlap.errors import UserError
 from splitlap.job import Job
+from splitlap.storage.files import write_file
 
 DEFAULT_CLIENTS = 8
 
@@ -82,17 +83,15 @@ def _own_folders(entries: list[Path]) -> dict[str, Path]:
 def _dealt_folders(deal: Deal, out: Path) -> dict[str, Path]:
     dealt, record = out / "dealt", msgspec.json.encode(deal)
     stamp = dealt / "deal.json"
-    if not stamp.exists():
+    if not (out / "nodes").exists() or not stamp.exists():
+        stamp.unlink(missing_ok=True)
         _deal(deal, dealt)
-        stamp.write_bytes(record)  # last, so that an interrupted deal is done again
+        write_file(stamp, record)  # last, so that an interrupted deal is done again
     elif stamp.read_bytes() != record:
-        if (out / "nodes").exists() and stamp.stat().st_size:
-            raise UserError(
-                f"the run in {out} began with {stamp.read_text()}, and local.data, local.clients "
-                "and local.skew cannot change. Change them back, or use a new folder."
-            )
-        stamp.unlink()
-        return _dealt_folders(deal, out)
+        raise UserError(
+            f"the run in {out} began with {stamp.read_text()}, and local.data, local.clients "
+            "and local.skew cannot change. Change them back, or use a new folder."
+        )
     names = [f"client-{number}" for number in range(len(list(dealt.glob("client-*"))))]
     return {name: dealt / name for name in names}
 
