@@ -1,6 +1,7 @@
 """A server's door: its own credentials, who is let in, and certificates for offices."""
 
 import asyncio
+import contextlib
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
@@ -8,6 +9,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
+from splitlap.errors import UserError
 from splitlap.storage.registry import Registry, RegistrySettings, RegistryUnavailable, open_registry
 from splitlap.storage.roster import Roster
 from splitlap.wire.channel import Channel, ChannelClosed
@@ -41,7 +43,11 @@ def open_server(invite_path: Path) -> ServerIdentity:
     identity = Identity("server", invite.name, invite.serial)
     credentials = SelfIssuedCredentials(invite.root, authority, identity)
     registry = open_registry(msgspec.convert(invite.registry, RegistrySettings))
-    return ServerIdentity(invite.name, invite.address, credentials, registry, Roster(registry))
+    roster = Roster(registry)
+    with contextlib.suppress(RegistryUnavailable):  # after a power cut, etcd may come up last
+        if objection := roster.objection(identity):
+            raise UserError(objection)
+    return ServerIdentity(invite.name, invite.address, credentials, registry, roster)
 
 
 async def serve(
@@ -54,13 +60,9 @@ async def serve(
     """Listens. `handler` sees only members of the roster, and never an enrolment or a renewal."""
 
     async def admit(peer: Identity) -> None:
-        if server.roster.vouches_for(peer):
-            return
-        try:
-            objection = await asyncio.to_thread(server.roster.objection, peer)
-        except RegistryUnavailable as error:
-            raise ChannelClosed(_NO_REGISTRY) from error
-        if objection:
+        if await _objection(server.roster, server.credentials.identity):
+            raise ChannelClosed("this server is no longer part of the cluster")
+        if objection := await _objection(server.roster, peer):
             raise ChannelClosed(objection, refused=True)
 
     async def dispatch(channel: Channel) -> None:
@@ -73,6 +75,16 @@ async def serve(
         return HANDSHAKE_SECONDS if peer.role == "invite" else silence(peer)
 
     return await listen(host, port, server.credentials, dispatch, patience, admit)
+
+
+async def _objection(roster: Roster, identity: Identity) -> str | None:
+    """Nobody is refused on the word of an old view, and known peers need no registry."""
+    if roster.vouches_for(identity):
+        return None
+    try:
+        return await asyncio.to_thread(roster.objection, identity)
+    except RegistryUnavailable as error:
+        raise ChannelClosed(_NO_REGISTRY) from error
 
 
 async def _serve_enrolment(channel: Channel, server: ServerIdentity) -> None:

@@ -126,6 +126,8 @@ class Listener:
     def close(self) -> None:
         """Stops listening, and ends every connection and its handler."""
         self._server.close()
+        for stream in self._strangers:
+            stream.close(ChannelClosed("the server is stopping"))
         for task in self._tasks:
             task.cancel()
 

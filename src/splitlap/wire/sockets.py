@@ -78,6 +78,7 @@ async def open_socket(target: WebSocketURI, proxy_url: str | None) -> socket.soc
 
 
 async def _connect(host: str, port: int) -> socket.socket:
+    """The loop resolves the name and tries each address. Only its socket is kept."""
     loop = asyncio.get_running_loop()
     transport, _ = await loop.create_connection(asyncio.Protocol, host, port)
     try:

@@ -23,6 +23,7 @@ _ALERTS = {
     "SSLV3_ALERT_BAD_CERTIFICATE": "this node's certificate is not valid there",
     "TLSV1_ALERT_UNKNOWN_CA": "this node's certificate is from another cluster",
 }
+_CURE = "Ask the operator to check the server's clock, or for a new invite."
 _NOT_YET_VALID, _EXPIRED = 9, 10  # OpenSSL's verification codes
 
 
@@ -155,7 +156,8 @@ class TlsStream(asyncio.BufferedProtocol):
         self.closed = closed
         on_closed = self.on_closed
         # Without the cycle through the owner, buffers are freed now and not at a later collection.
-        self.on_data = self.on_closed = lambda _: None
+        self.on_data = lambda data: None
+        self.on_closed = lambda closed: None
         self.on_writable = lambda: None
         on_closed(closed)
 
@@ -170,5 +172,5 @@ def _explain(error: Exception) -> ChannelClosed:
             "exempt it from any firewall that inspects TLS"
         )
     if cause := _ALERTS.get(getattr(error, "reason", "")):
-        return ChannelClosed(f"{cause}. Ask the operator for a new invite.", refused=True)
+        return ChannelClosed(f"{cause}. {_CURE}", refused=True)
     return ChannelClosed(f"TLS failed: {error}")
