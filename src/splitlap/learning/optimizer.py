@@ -35,6 +35,7 @@ class Optimizer:
             for offset, shape in zip(_offsets(layout), layout.shapes, strict=False)
             if _orthogonalises(job.train) and len(shape) == 2 and start <= offset < stop
         ]
+        self.betas = BETAS
         self._steps = 0
         self._momentum = torch.zeros(stop - start, device=device)
         self._variance = torch.zeros(stop - start, device=device)
@@ -51,13 +52,13 @@ class Optimizer:
         self._steps += 1
         gradient = mean_gradient * min(1.0, CLIP_NORM / (norm + 1e-6))
         # New tensors each step, so a state that was handed out stays as it was.
-        self._momentum = self._momentum.lerp(gradient, 1 - BETAS[0])
-        self._variance = self._variance.lerp(gradient.square(), 1 - BETAS[1])
-        first, second = (1 - beta**self._steps for beta in BETAS)
+        self._momentum = self._momentum.lerp(gradient, 1 - self.betas[0])
+        self._variance = self._variance.lerp(gradient.square(), 1 - self.betas[1])
+        first, second = (1 - beta**self._steps for beta in self.betas)
         direction = self._momentum / self._variance.sqrt().div_(second**0.5).add_(EPSILON)
         direction /= first
         for part, shape in self._matrices:
-            ahead = gradient[part].lerp(self._momentum[part], BETAS[0])
+            ahead = gradient[part].lerp(self._momentum[part], self.betas[0])
             direction[part] = _orthogonalised(ahead.view(shape)).flatten()
         return direction.mul_(-rate * min(1.0, self._steps / WARM_UP_STEPS))
 

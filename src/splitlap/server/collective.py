@@ -7,6 +7,7 @@ as many as there are servers. A group that has failed once is closed, and never 
 import atexit
 import socket
 import threading
+from concurrent.futures import Future
 from contextlib import suppress
 from datetime import timedelta
 
@@ -15,6 +16,7 @@ import torch.distributed as dist
 from torch import Tensor
 
 _POLL = timedelta(milliseconds=50)  # how soon a waiting thread sees that the group was closed
+_LATE_SECONDS = 1.0  # lets gloo's timeout come first, since it says more
 
 
 class CollectiveError(Exception):
@@ -63,16 +65,21 @@ class Collective:
         self._group: dist.ProcessGroupGloo | None = None
         if size == 1:
             return
-        limit = timedelta(seconds=timeout)
+        met: Future[dist.ProcessGroupGloo] = Future()
+
+        def meet() -> None:
+            try:
+                met.set_result(_join(rank, size, host, leader_host, port, timeout))
+            except RuntimeError as error:
+                met.set_exception(error)
+
+        # The store's own timeout does not cover a leader that accepts and then says nothing.
+        threading.Thread(target=meet, name="rendezvous", daemon=True).start()
         try:
-            store = dist.TCPStore(leader_host, port, timeout=limit)
-            options = dist.ProcessGroupGloo._Options()
-            options._devices = [dist.ProcessGroupGloo.create_device(hostname=host)]
-            options._timeout = limit
-            options._threads = 1
-            self._group = dist.ProcessGroupGloo(store, rank, size, options)
-        except RuntimeError as error:
-            raise CollectiveError(f"the servers did not all meet: {_first_line(error)}") from None
+            self._group = met.result(timeout + _LATE_SECONDS)
+        except (RuntimeError, TimeoutError) as error:
+            reason = _first_line(error) or "the leader is silent"
+            raise CollectiveError(f"the servers did not all meet: {reason}") from None
         atexit.register(self.close)
 
     def exchange(self, outgoing: list[Tensor], sizes: list[int]) -> list[Tensor]:
@@ -88,7 +95,7 @@ class Collective:
         raise CollectiveError(f"a server stopped answering: {reason}")
 
     def close(self) -> None:
-        """Fails the exchange under way, here and at every other member. Any thread may call it."""
+        """Fails the exchange under way, and any member's wait for this one. For any thread."""
         self._closed = True
         with self._in_use:
             group, self._group = self._group, None
@@ -114,6 +121,18 @@ class Collective:
                 work.wait(_POLL)
         work.wait()
         return list(received.to(self.device).split_with_sizes(sizes))
+
+
+def _join(
+    rank: int, size: int, host: str, leader_host: str, port: int, timeout: float
+) -> dist.ProcessGroupGloo:
+    limit = timedelta(seconds=timeout)
+    store = dist.TCPStore(leader_host, port, timeout=limit)
+    options = dist.ProcessGroupGloo._Options()
+    options._devices = [dist.ProcessGroupGloo.create_device(hostname=host)]
+    options._timeout = limit
+    options._threads = 1
+    return dist.ProcessGroupGloo(store, rank, size, options)
 
 
 def _first_line(error: Exception) -> str:
