@@ -1,0 +1,96 @@
+import io
+import json
+
+import pytest
+
+from splitlap.errors import UserError
+from splitlap.job import Job, Model, with_settings
+from splitlap.lab.progress import Progress
+from splitlap.lab.run_folder import claim_folder
+from splitlap.lab.summary import summarise
+from splitlap.protocol.status import Status
+
+JOB = Job(model=Model(name="some/model"))
+
+
+def write_events(folder, *events):
+    folder.mkdir(parents=True)
+    lines = [json.dumps({"time": at, "event": event, **fields}) for at, event, fields in events]
+    (folder / "events.jsonl").write_text("\n".join(lines) + "\n")
+
+
+def load(wire_bytes, rss_mib=1):
+    return {"wire_bytes": wire_bytes, "rss_bytes": rss_mib << 20, "peak_held_bytes": 0}
+
+
+def test_the_summary_spans_restarts_and_leaves_out_the_pause_between_runs(tmp_path):
+    write_events(
+        tmp_path / "server-0",
+        (102, "apply", {"computed_at": 0, "applied_at": 3}),
+        (103, "load", load(50)),
+        (104, "load", load(80, rss_mib=7)),
+        (105, "load", load(10)),  # restarted
+        (106, "apply", {"computed_at": 4, "applied_at": 4}),
+        (110, "refuse", {}),
+        (1001, "load", load(20)),  # the second run
+        (1002, "apply", {"computed_at": 4, "applied_at": 5}),
+        (1003, "drop", {"reason": "abandoned"}),
+    )
+    write_events(
+        tmp_path / "client-0",
+        (1004, "drop", {"reason": "stale"}),
+        (1008, "apply", {"computed_at": 1, "applied_at": 6}),
+    )
+    status = Status(mode="async", ending="complete", tokens_saved=500)
+    summary = summarise(status, tmp_path, starts=[100, 1000], ended=1010)
+    assert (summary.seconds, summary.tokens_per_second) == (20, 50)
+    assert (summary.wire_bytes, summary.peak_server_rss_mib) == (110, 7)
+    assert (summary.max_age_applied, summary.dropped_stale, summary.refused) == (5, 1, 1)
+
+
+def finish(path, ending):
+    with claim_folder(path) as folder:
+        folder.begin(JOB, ["server-0", "server-1"], 1)
+        folder.end(summarise(Status(mode="async", ending=ending), path / "nodes", [1], 2))
+    (path / "model").mkdir()
+
+
+@pytest.mark.parametrize(("ending", "over"), [("complete", 1), ("limit", 1), ("stopped", 0)])
+def test_only_an_unchanged_finished_job_is_reported_again(tmp_path, ending, over):
+    finish(tmp_path, ending)
+    with claim_folder(tmp_path) as folder:
+        assert bool(folder.finished(JOB)) == over
+        assert folder.finished(with_settings(JOB, ["train.epochs=2"])) is None
+
+
+def test_a_resumed_job_keeps_its_model_registry_and_nodes(tmp_path):
+    finish(tmp_path, "stopped")
+    with claim_folder(tmp_path) as folder:
+        folder.require_same_nodes(["server-0", "server-1", "server-2"])
+        with pytest.raises(UserError, match="server-1"):
+            folder.require_same_nodes(["server-0"])
+        for key, value in [("model.lora_rank", "4"), ("local.registry", "etcd")]:
+            with pytest.raises(UserError, match=key):
+                folder.require_same_job(with_settings(JOB, [f"{key}={value}"]))
+
+
+def test_two_runs_cannot_share_a_folder(tmp_path):
+    with claim_folder(tmp_path), pytest.raises(UserError, match="another run"):  # noqa: SIM117
+        with claim_folder(tmp_path):
+            pass
+
+
+def test_a_run_does_not_overwrite_what_it_did_not_make(tmp_path):
+    (tmp_path / "cluster").mkdir()
+    for _ in range(2):
+        with pytest.raises(UserError, match="not from a run"), claim_folder(tmp_path):
+            pass
+    assert (tmp_path / "cluster").exists()
+
+
+def test_progress_without_a_terminal_is_a_few_plain_lines():
+    stream = io.StringIO()
+    with Progress(stream) as progress:
+        for _ in range(100):
+            progress.show(Status(mode="sync", progress=0.5, seconds_left=75, notice="a\x1b[2Jb"))
+    assert stream.getvalue() == " 50% 01:15 left, 0 tokens saved, version 0\na?[2Jb\n"
