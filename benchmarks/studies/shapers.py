@@ -4,7 +4,9 @@ Run it as root for the packet shaper: python benchmarks/studies/shapers.py accur
 """
 
 import argparse
+import itertools
 import os
+import selectors
 import socket
 import statistics
 import time
@@ -18,6 +20,7 @@ from splitlap.job import Job, Model, with_settings
 from splitlap.lab.network import LinkSettings, Network, draw_links, inside, open_network
 
 Pair = tuple[socket.socket, socket.socket]
+MESSAGE = bytes(10_000)  # about one coded tensor of 128 x 128
 PAYLOAD_SHARE = 1448 / 1500
 
 
@@ -55,27 +58,27 @@ def round_trip_ms(near: socket.socket, far: socket.socket, count: int) -> float:
     return statistics.median(trips) * 1000
 
 
-def goodput_mbps(flows: list[Pair], warm_up: float, seconds: float) -> float:
-    """Floods every flow at once, and sums what arrives after the warm-up."""
-    start = time.monotonic() + warm_up
-
-    def flood(sender: socket.socket) -> None:
-        with suppress(OSError):
-            while True:
-                sender.sendall(bytes(65536))
-
-    def count(flow: Pair) -> int:
-        total, buffer = 0, bytearray(1 << 20)
-        while (size := flow[1].recv_into(buffer)) and time.monotonic() < start + seconds:
-            total += size * (time.monotonic() > start)
-        with suppress(OSError):
-            flow[0].shutdown(socket.SHUT_WR)
-        return total
-
-    with ThreadPoolExecutor(2 * len(flows)) as pool:
-        for sender, _ in flows:
-            pool.submit(flood, sender)
-        return sum(pool.map(count, flows)) * 8 / seconds / 1e6
+def goodput_mbps(flows: list[Pair], warm_up: float, seconds: float, offered: float = 0) -> float:
+    """Sums what arrives after the warm-up, of a flood or of `offered` Mbit/s in messages."""
+    buffer, total = bytearray(1 << 18), 0
+    with selectors.DefaultSelector() as selector:
+        for sender, receiver in flows:
+            sender.setblocking(False)
+            if not offered:
+                selector.register(sender, selectors.EVENT_WRITE, sender.send)
+            selector.register(receiver, selectors.EVENT_READ, receiver.recv_into)
+        start = time.monotonic() + warm_up
+        due, turns = time.monotonic(), itertools.cycle(flows)
+        while time.monotonic() < start + seconds:
+            while offered and due < time.monotonic():
+                due += len(MESSAGE) * 8 / offered / 1e6
+                with suppress(BlockingIOError):
+                    next(turns)[0].send(MESSAGE)
+            for key, event in selector.select(0.001):
+                size = key.data(buffer)
+                if event == selectors.EVENT_READ and time.monotonic() > start:
+                    total += size
+    return total * 8 / seconds / 1e6
 
 
 def relay_seconds() -> float:
@@ -119,8 +122,8 @@ def accuracy(shapers: list[str]) -> None:
 def cost(shapers: list[str]) -> None:
     print("| shaper | load | ceiling | goodput | round trip of an idle link, ms | relay cores |")
     for shaper in shapers:
-        for clients, servers, mbps in ((16, 2, 6.25), (16, 2, 35), (400, 16, 2.5)):
-            job = job_with(f"shaper={shaper}", f"mbps={mbps}")
+        for clients, servers, offered in ((16, 2, 100), (16, 2, 0), (400, 16, 1000)):
+            job = job_with(f"shaper={shaper}")
             links = draw_links(job, [f"c{index}" for index in range(clients)])
             names = [f"s{index}" for index in range(servers)]
             idle_link = {"idle": LinkSettings(50, 100, 0)}
@@ -130,10 +133,11 @@ def cost(shapers: list[str]) -> None:
                     pairs = pool.map(connect, [network] * clients, links, names * clients)
                 flows = [pair[:: (-1) ** index] for index, pair in enumerate(pairs)]
                 with cores_used(), ThreadPoolExecutor() as pool:
-                    trip = pool.submit(round_trip_ms, *idle, 60)
-                    rate = goodput_mbps(flows, 3, 5)
-                    ceiling = clients * mbps * PAYLOAD_SHARE
-                    print(f"| {shaper} | {clients} x {mbps} Mbit/s | {ceiling:.0f} |", end="")
+                    trip = pool.submit(round_trip_ms, *idle, 80)
+                    rate = goodput_mbps(flows, 4, 5, offered)
+                    load = "messages" if offered else "flood"
+                    ceiling = offered or sum(link.mbps for link in links.values()) * PAYLOAD_SHARE
+                    print(f"| {shaper} | {clients} clients, {load} | {ceiling:.0f} |", end="")
                     print(f" {rate:.0f} | {trip.result():.1f} of 100 |", end="")
     if "packet" in shapers:
         with open_network(job_with("shaper=packet"), ["s0", "s1"], {}) as network:

@@ -8,7 +8,7 @@ from splitlap.lab.network.links import LinkSettings
 SEGMENT_BYTES = 1448
 HEADER_BYTES = 52
 QUEUE_SECONDS = 0.02
-CHUNK_SECONDS = 0.004
+CHUNK_SECONDS = 0.01
 
 
 class Line:

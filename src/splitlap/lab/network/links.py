@@ -21,7 +21,7 @@ def draw_links(job: Job, client_names: Sequence[str]) -> dict[str, LinkSettings]
     """Draws from the job's ranges. An override leaves every other value as it was."""
     draws = random.Random(f"links {job.seed}")
 
-    def draw(value: float | tuple[float, float]) -> float:
+    def draw(value: float | tuple[float, ...]) -> float:
         low, high = value if isinstance(value, tuple) else (value, value)
         return draws.uniform(low, high)
 

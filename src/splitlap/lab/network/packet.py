@@ -16,8 +16,6 @@ from splitlap.lab.network.namespaces import create_device, create_namespace, ins
 from splitlap.lab.network.relays import Relay, share_out, start_relay
 from splitlap.lab.network.router import Plan, Port
 
-CLIENTS_PER_RELAY = 100
-HOSTS_PER_RELAY = 4
 # From the range that RFC 2544 keeps for tests, so that no name server's address leads here.
 TIER = "198.18.0"
 OFFICES = "198.19"
@@ -47,7 +45,7 @@ class PacketNetwork(Network):
         with ExitStack() as ours:
             tier = _create_namespaces(ours, hosts)
             self._join_tier(tier, tier_link)
-            for group, names in enumerate(share_out(list(links), CLIENTS_PER_RELAY)):
+            for group, names in enumerate(share_out(list(links))):
                 offices = {name: links[name] for name in names}
                 self._join_offices(group, offices, {name: tier[name] for name in servers})
         for relay, plan in self._plans.items():
@@ -70,7 +68,7 @@ class PacketNetwork(Network):
         """Every relay writes to every host, but reads and shapes only its own share."""
         with ExitStack() as ours:
             devices = self._create_devices(ours, tier, "tier", f"{TIER}.0/24")
-            for share in share_out(list(tier), HOSTS_PER_RELAY):
+            for share in share_out(list(tier)):
                 ports = [
                     Port(self._hosts[name], device, up=link, read_here=name in share)
                     for name, device in devices.items()

@@ -58,18 +58,20 @@ class Flow:
         self._chunks.put_nowait((line.send(time.monotonic(), 1), b""))
 
     async def deliver(self, writer: asyncio.StreamWriter) -> None:
-        """Returns when the sender's close has arrived, or the receiver is gone."""
-        with suppress(OSError):
-            while True:
-                arrival, chunk = await self._chunks.get()
-                await sleep_until(arrival)
-                await self._passable()
-                if not chunk or writer.is_closing():
-                    return
-                writer.write(chunk)
-                await writer.drain()
-                self._held_bytes -= len(chunk)
-                self._delivered.set()
+        """Returns when the sender's close has arrived."""
+        while True:
+            arrival, chunk = await self._chunks.get()
+            await sleep_until(arrival)
+            await self._passable()
+            if not chunk:
+                return
+            # If the receiver is gone, its last words and its close are still on their way back.
+            if not writer.is_closing():
+                with suppress(OSError):
+                    writer.write(chunk)
+                    await writer.drain()
+            self._held_bytes -= len(chunk)
+            self._delivered.set()
 
     async def _passable(self) -> None:
         await self._lane.open.wait()
@@ -123,14 +125,12 @@ class Proxy:
             with closing(far_writer):
                 writer.write(b"HTTP/1.1 200 Connected\r\n\r\n")
                 up, down = Flow(self._out, remembered), Flow(self._in, remembered)
-                takers = asyncio.gather(up.take(reader), down.take(far_reader))
+                takers = [up.take(reader), down.take(far_reader)]
                 deliveries = [up.deliver(far_writer), down.deliver(writer)]
-                _, rest = await asyncio.wait(
-                    map(asyncio.create_task, deliveries), return_when=asyncio.FIRST_COMPLETED
-                )
-                for task in (takers, *rest):
+                tasks = [asyncio.create_task(work) for work in takers + deliveries]
+                await asyncio.wait(tasks[len(takers) :], return_when=asyncio.FIRST_COMPLETED)
+                for task in tasks:
                     task.cancel()
-                await asyncio.gather(takers, *rest, return_exceptions=True)
 
 
 async def sleep_until(moment: float) -> None:

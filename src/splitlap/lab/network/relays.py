@@ -47,9 +47,10 @@ def start_relay(
                 os.sched_setaffinity(process.pid, cores)
             yield Relay(process)
         finally:
-            process.kill()
+            process.terminate()
 
 
-def share_out(names: Sequence[str], most_each: int) -> list[Sequence[str]]:
-    count = math.ceil(len(names) / most_each)
+def share_out(names: Sequence[str]) -> list[Sequence[str]]:
+    """A share for each relay: 2 of them for 16 nodes, 10 for 400 and 16 for 1,000."""
+    count = math.ceil(math.sqrt(len(names)) / 2)
     return [names[index::count] for index in range(count)]

@@ -2,12 +2,16 @@
 
 import heapq
 import itertools
+import math
 import os
 import select
+import signal
 import socket
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from pathlib import Path
 
 import msgspec
 
@@ -74,12 +78,13 @@ class Router:
             if port.read_here:
                 self._readable.register(port.device, select.EPOLLIN)
         self._readable.register(sys.stdin, select.EPOLLIN)
-        # Waking costs more than relaying, so long links are served in turns, 1% of a trip apart.
+        # Waking costs more than relaying, so long links are served in turns, 0.5% of a trip apart.
         shortest_ms = min(port.up.rtt_ms for port in plan.ports if port.up)
-        self._rest = min(shortest_ms / 100, 1) / 1000 if shortest_ms >= 10 else 0
+        self._turn_seconds = min(shortest_ms / 200, 1) / 1000
 
     def run(self, parent: int) -> None:
         while os.getppid() == parent:
+            turn_ends = time.monotonic() + self._turn_seconds
             for device, _ in self._readable.poll(0):
                 if device in self._senders:
                     self._take(self._senders[device])
@@ -87,11 +92,17 @@ class Router:
                     self._obey(*command.split())
                 else:
                     return
-            wait = self._deliver()
-            if self._rest:
-                time.sleep(self._rest)
-            if wait > self._rest:  # select, because epoll's timeout counts whole milliseconds
-                select.select([self._readable], [], [], min(wait - self._rest, IDLE_SECONDS))
+            next_due = self._deliver()
+            if (rest := turn_ends - time.monotonic()) > 0:
+                time.sleep(rest)
+            if (wait := next_due - time.monotonic()) > 0:
+                # select, because epoll's own timeout counts whole milliseconds
+                select.select([self._readable], [], [], min(wait, IDLE_SECONDS))
+
+    def close(self) -> None:
+        """All at once: the kernel waits about 30 ms on each device, but they can wait together."""
+        with ThreadPoolExecutor(len(self._senders)) as pool:
+            pool.map(os.close, self._senders)
 
     def _take(self, sender: Node) -> None:
         for _ in range(FRAMES_A_TURN):
@@ -110,12 +121,12 @@ class Router:
                 heapq.heappush(self._in_flight, (arrival, next(self._order), receiver.device, run))
 
     def _deliver(self) -> float:
-        """Returns the time until the next frame is due."""
+        """Returns when the next frame is due."""
         in_flight, now = self._in_flight, time.monotonic()
         while in_flight and in_flight[0][0] <= now:
             _, _, device, frame = heapq.heappop(in_flight)
             os.write(device, frame)
-        return in_flight[0][0] - time.monotonic() if in_flight else IDLE_SECONDS
+        return in_flight[0][0] if in_flight else math.inf
 
     def _obey(self, action: str, address: str) -> None:
         if node := self._nodes.get(socket.inet_aton(address)):
@@ -124,8 +135,13 @@ class Router:
 
 
 if __name__ == "__main__":
-    with suppress(PermissionError):
+    with suppress(OSError):
         os.nice(-10)  # a real link does not slow down when its hosts are busy
+        Path("/proc/self/timerslack_ns").write_text("1")
     router = Router(msgspec.json.decode(sys.stdin.readline(), type=Plan))
-    print("ready", flush=True)
-    router.run(int(sys.argv[1]))
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit())
+    try:
+        print("ready", flush=True)
+        router.run(int(sys.argv[1]))
+    finally:
+        router.close()

@@ -10,8 +10,6 @@ from splitlap.lab.network.base import Network, loopback_hosts
 from splitlap.lab.network.links import LinkSettings
 from splitlap.lab.network.relays import Relay, share_out, start_relay
 
-CLIENTS_PER_RELAY = 64
-
 
 class StreamNetwork(Network):
     def __init__(
@@ -26,7 +24,7 @@ class StreamNetwork(Network):
         super().__init__(loopback_hosts([*servers, *extra_hosts]))
         self._ports: dict[str, str] = {}
         self._places: dict[str, tuple[Relay, int]] = {}
-        shares = share_out(list(links), CLIENTS_PER_RELAY)
+        shares = share_out(list(links))
         relays = [
             cleanup.enter_context(start_relay("splitlap.lab.network.proxy", cores)) for _ in shares
         ]
