@@ -1,6 +1,5 @@
 """The three kinds of document, and how the fields of a row or a JSON line become one."""
 
-import re
 from collections.abc import Iterator, Mapping
 from typing import Any, TextIO
 
@@ -55,8 +54,8 @@ def from_fields(fields: Mapping[str, Any]) -> Document | None:
         return _chat(fields["messages"])
     if isinstance(prompt, list) and isinstance(completion, list):
         return _chat(prompt + completion)
-    if answer := _string(completion, "completion").rstrip():
-        pair = Pair(_string(prompt, "prompt"), answer)
+    if answer := _plain(_string(completion, "completion")).rstrip():
+        pair = Pair(_plain(_string(prompt, "prompt")), answer)
         _require_short(len(pair.prompt) + len(pair.completion))
         return pair
     if text := tidy(_string(fields.get("text"), "text")):
@@ -68,7 +67,7 @@ def from_fields(fields: Mapping[str, Any]) -> Document | None:
 
 def tidy(text: str) -> str:
     """Drops blank lines at both ends, and keeps the first line's indentation."""
-    return _unix_lines(text).lstrip("\n").rstrip()
+    return _plain(text).lstrip("\n").rstrip()
 
 
 def cut_text(stream: TextIO) -> Iterator[Text]:
@@ -88,14 +87,18 @@ def _by_name(fields: Mapping[str, Any]) -> dict[str, Any]:
     return {field_name(key): value for key, value in fields.items()}
 
 
-def _unix_lines(text: str) -> str:
-    return re.sub("\r\n?", "\n", text) if "\r" in text else text
+def _plain(text: str) -> str:
+    """Removes differences that a reader cannot see but a tokenizer can."""
+    text = text.replace("\r\n", "\n").replace("\r", "\n")
+    text = text.replace("\xa0", " ").replace("\0", "").replace("\ufeff", "")
+    *lines, last = text.split("\n")
+    return "\n".join([*(line.rstrip(" \t") for line in lines), last])
 
 
 def _string(value: Any, name: str) -> str:
     if not isinstance(value, str | None):
         raise Unusable(f"`{name}` is not a string; put it in quotes")
-    return _unix_lines(value or "").removeprefix("\ufeff")
+    return value or ""
 
 
 def _require_short(characters: int) -> None:

@@ -85,7 +85,7 @@ def read_eml(path: Path) -> Iterator[Found]:
     if "\ufffd" in subject:
         yield "subject", Unusable("is not in its declared character set; save it again")
         subject = ""
-    for attachment in message.iter_attachments():
+    for attachment in _attachments(message, body):
         name = attachment.get_filename() or attachment.get_content_type()
         yield name, Unusable("has an attachment, which is not read; save it as a file")
     yield from _whole(f"{subject}\n\n{tidy(_body_text(body))}")
@@ -128,6 +128,16 @@ def _is_meaningless(character: str) -> bool:
     """What a font with no Unicode table leaves: control, private-use or replacement codes."""
     unmapped = unicodedata.category(character) in ("Cc", "Co", "Cs", "Cn")
     return character == "\ufffd" or (unmapped and not character.isspace())
+
+
+def _attachments(part: Any, body: Any, alternative: bool = False) -> Iterator[Any]:
+    """Every part, however deep, except the body and its other renderings."""
+    if part.get_content_maintype() == "multipart":
+        alternative = alternative or part.get_content_subtype() == "alternative"
+        for child in part.iter_parts():
+            yield from _attachments(child, body, alternative)
+    elif part is not body and (part.get_filename() or not alternative):
+        yield part
 
 
 def _body_text(body: Any) -> str:

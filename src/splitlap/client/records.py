@@ -59,8 +59,8 @@ def read_documents(
         if name not in report.read and name not in report.skipped:
             report.skip(name, "has no text")
     if not report.read:
-        problem = f"{data} has no usable text. Give it {FORMATS} files."
-        raise UserError("\n".join([problem, *report.lines(most_names=10)[1:]]))
+        summary = f"{data} has no usable text. Give it {FORMATS} files."
+        raise UserError("\n".join([summary, *report.lines(most_names=10)[1:]]))
 
 
 def _within_limit(found: Document | Unusable) -> Iterator[Document]:

@@ -20,6 +20,7 @@ HEADER_WITHIN = 50  # lines
 DELIMITERS = ",;\t|"
 NO_DELIMITER = "\0"  # which `_require_utf8` has shown to be absent
 NOT_UTF8 = "is not UTF-8 text; save it again as UTF-8"
+HAS_NUL = "is not UTF-8 text (it has NUL bytes); save it again as UTF-8"
 LONG_LINE = f"has a line of over {LONGEST_LINE:,} characters; split it"
 
 # A reader yields each document, or the reason why there is none, with its place in the file.
@@ -90,7 +91,7 @@ def _require_utf8(path: Path) -> None:
         with _open(path) as stream:
             while text := stream.read(2**20):
                 if "\0" in text:
-                    raise Unusable(NOT_UTF8)
+                    raise Unusable(HAS_NUL)
     except UnicodeDecodeError as error:
         raise Unusable(NOT_UTF8) from error
 
@@ -112,7 +113,7 @@ def _found(place: str, parse: Callable[..., Document | None], *parts: Any) -> It
 
 def _json(text: str) -> Any:
     if "\0" in text:
-        raise Unusable(NOT_UTF8)
+        raise Unusable(HAS_NUL)
     try:
         return msgspec.json.decode(text.removeprefix("\ufeff"))  # files joined with `cat`
     except UnicodeError as error:
@@ -157,9 +158,9 @@ def _as_header(line: str) -> tuple[str, list[str]] | None:
 def _row_document(header: list[str], row: list[str]) -> Document | None:
     if any(cell.strip() for cell in row[len(header) :]):
         raise Unusable("has more cells than the header; put text with delimiters in quotes")
-    fields: dict[str, Any] = dict(zip(header, row, strict=False))
+    fields: dict[str, Any] = dict(zip(header, map(str.strip, row), strict=False))
     if not documents.names_a_document(set(fields)):
         raise Unusable("has fewer cells than the header; complete the row")
-    if fields.get("messages", "").strip():
+    if fields.get("messages"):
         fields["messages"] = _json(fields["messages"])
     return documents.from_fields(fields)

@@ -9,7 +9,7 @@ import os
 import re
 import threading
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from datetime import date
 from functools import cached_property
@@ -22,7 +22,7 @@ from numpy.typing import NDArray
 from tokenizers import Encoding, Tokenizer
 
 from splitlap.client.documents import Chat, Document, Pair, Text, Unusable
-from splitlap.client.word_cache import WordCache, cuts_at_lone_spaces
+from splitlap.client.word_cache import WordCache, cuts_at_lone_spaces, short_pieces
 from splitlap.errors import UserError
 
 Tokens = NDArray[np.uint32]
@@ -84,25 +84,26 @@ class Tokeniser:
         return str(self._plain.decode(ids, skip_special_tokens=False))
 
     def _encode_task(self, passages: list[Passage]) -> list[Tokens]:
-        encoded = iter(self._encode_texts([p.text for p in passages if p.answers is None]))
-        return [
-            self._encode_answers(passage) if passage.answers else self._framed(next(encoded))
-            for passage in passages
-        ]
-
-    def _encode_texts(self, texts: list[str]) -> list[Any]:
         # The cache holds the interpreter's lock, so one thread uses it and the others the library.
         if self._words and self._using_words.acquire(blocking=False):
             try:
-                return [self._words.encode(text) for text in texts]
+                return [self._encode(passage, self._words.encode) for passage in passages]
             finally:
                 self._using_words.release()
-        return [one.ids for one in self._plain.encode_batch_fast(texts, add_special_tokens=False)]
+        return [self._encode(passage, self._library_encode) for passage in passages]
 
-    def _framed(self, ids: Any) -> Tokens:
-        return np.concatenate(
-            [self._start, np.array(ids, np.uint32), [np.uint32(self.end_of_text)]]
-        )
+    def _encode(self, passage: Passage, encode: Callable[[str], Tokens]) -> Tokens:
+        if passage.answers:
+            return self._encode_answers(passage)
+        pieces = short_pieces(passage.text) if self._words else [passage.text]
+        return self._framed(*map(encode, pieces))
+
+    def _library_encode(self, text: str) -> Tokens:
+        (encoding,) = self._plain.encode_batch_fast([text], add_special_tokens=False)
+        return np.array(encoding.ids, np.uint32)
+
+    def _framed(self, *pieces: Tokens) -> Tokens:
+        return np.concatenate([self._start, *pieces, [np.uint32(self.end_of_text)]])
 
     def _encode_answers(self, passage: Passage) -> Tokens:
         tokenizer = self._with_controls if passage.templated else self._plain

@@ -6,12 +6,14 @@ cut. So the tokens of a text are exactly those of its words, one after another.
 
 import json
 import re
+from collections.abc import Iterator
 
 import numpy as np
 from numpy.typing import NDArray
 from tokenizers import Tokenizer, normalizers
 
 LONE_SPACE = re.compile(r" (?<=\S )(?=\S)")
+PIECE_CHARACTERS = 2**14
 MOST_CHARACTERS = 2**21  # of remembered words; beyond it they are all forgotten
 
 
@@ -30,6 +32,15 @@ def cuts_at_lone_spaces(tokenizer: Tokenizer) -> bool:
         and not any(token.rstrip or token.single_word for token in added)
         and not any(re.search(r"^ $|\S | \S", token.content) for token in added)
     )
+
+
+def short_pieces(text: str) -> Iterator[str]:
+    """Cuts at lone spaces. A tokenizer needs about 150 bytes for each character that it holds."""
+    start = 0
+    while space := LONE_SPACE.search(text, start + PIECE_CHARACTERS):
+        yield text[start : space.start()]
+        start = space.start()
+    yield text[start:]
 
 
 class WordCache:
