@@ -18,7 +18,9 @@ def _load(base: Base, server: bool, device: torch.device) -> tuple[Stem, Stack, 
     span = range(cut, len(base.layers)) if server else range(cut)
     layout = base.layouts()[server]
     bias = None if base.head.bias is None else base.stored(base.head, "bias")
-    head = Head(base.stored(base.head, "weight"), bias, device)
+    precision = base.job.model.precision
+    allow_bf16 = precision == "bf16" or (precision == "auto" and base.job.wire.codec != "fp32")
+    head = Head(base.stored(base.head, "weight"), bias, device, allow_bf16)
     base.forget_read_pages()
     stem = Stem(base)
     base.forget_read_pages()

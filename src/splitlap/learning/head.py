@@ -1,26 +1,82 @@
-"""The frozen head: m(h) = softmax(hWᵀ + b)·W, without ever holding all the logits."""
+"""The frozen head: m(h) = softmax(hWᵀ + b)·W, without ever holding all the logits.
+
+The mean row is taken off W. That changes no probability, loss or gradient, and it removes the
+large offset that a model's logits share, which would otherwise use up bf16's eight bits.
+"""
 
 import torch
 from torch import Tensor
 
+from splitlap.learning import fused_head
+from splitlap.learning.projection import linear
+
+ROWS_AT_ONCE = 2048  # of the head while it is loaded, and of a block of logits on a processor
+TOKENS_A_CORE, TOKENS_A_GPU = 128, 2048
+IMPOSSIBLE = -1e30  # the bias of a row that only pads the vocabulary
+
 
 class Head:
-    def __init__(self, weight: Tensor, bias: Tensor | None, device: torch.device) -> None:
-        weight = weight.to(device, torch.float32)
-        self._weight = weight - weight.mean(0)
-        self._bias = torch.zeros(len(weight)) if bias is None else bias.float()
-        self._bias = self._bias.to(device)
-        self.gradient_limit = 2 * float(self._weight.norm(dim=1).max())
+    def __init__(
+        self, weight: Tensor, bias: Tensor | None, device: torch.device, allow_bf16: bool
+    ) -> None:
+        vocabulary, width = weight.shape
+        on_cpu = device.type == "cpu"
+        self._fused = (
+            allow_bf16 and on_cpu and width % fused_head.LANES == 0 and bool(fused_head.library())
+        )
+        dtype = torch.bfloat16 if self._fused or (allow_bf16 and not on_cpu) else torch.float32
+        padded = vocabulary + -vocabulary % fused_head.CHUNK
+        self._weight = torch.zeros(padded, width, dtype=dtype, device=device)
+        self._bias = torch.full((padded,), IMPOSSIBLE, device=device)
+        self._bias[:vocabulary] = 0 if bias is None else bias.to(device)
+
+        # Piece by piece: a second whole copy in fp32 would not fit a small client.
+        pieces = weight.split(ROWS_AT_ONCE)
+        centre = torch.stack([piece.float().sum(0) for piece in pieces]).sum(0) / vocabulary
+        longest = 0.0
+        for piece, target in zip(pieces, self._weight.split(ROWS_AT_ONCE), strict=True):
+            centred = piece.float() - centre
+            longest = max(longest, float(centred.norm(dim=1).max()))
+            target[: len(piece)] = centred
+        # g is a mean of rows less one row. The margin covers rounding.
+        self.gradient_limit = 2.02 * longest
 
     def expected(self, hidden: Tensor) -> tuple[Tensor, Tensor]:
-        means, totals = [], []
-        for rows in hidden.split(128):
-            logits = torch.addmm(self._bias, rows, self._weight.T)
-            totals.append(logits.logsumexp(1))
-            means.append(logits.softmax(1) @ self._weight)
-        return torch.cat(means), torch.cat(totals)
+        """For [tokens, width]: m(h), and the log of the sum of exp(logits)."""
+        if len(hidden) == 0:
+            return hidden, hidden.sum(1)
+        if self._fused:
+            return fused_head.sweep(self._weight, self._bias, hidden)
+        if hidden.is_cpu:
+            parts = map(self._in_blocks, hidden.split(TOKENS_A_CORE * torch.get_num_threads()))
+        else:
+            parts = map(self._on_gpu, hidden.split(TOKENS_A_GPU))
+        means, log_totals = zip(*parts, strict=True)
+        return torch.cat(means), torch.cat(log_totals)
 
     def loss(self, hidden: Tensor, labels: Tensor) -> tuple[Tensor, Tensor]:
+        """Each token's cross-entropy and its gradient."""
         mean, log_total = self.expected(hidden)
-        rows = self._weight[labels]
-        return log_total - (hidden * rows).sum(1) - self._bias[labels], mean - rows
+        rows = self._weight[labels].float()
+        logits = (hidden.to(self._weight.dtype) * rows).sum(1) + self._bias[labels]
+        return log_total - logits, mean - rows
+
+    def _in_blocks(self, hidden: Tensor) -> tuple[Tensor, Tensor]:
+        """A running softmax over blocks of logits that stay in the cache."""
+        peak = torch.full((len(hidden), 1), -torch.inf)
+        total, weighted = torch.zeros_like(peak), torch.zeros_like(hidden)
+        blocks = zip(self._weight.split(ROWS_AT_ONCE), self._bias.split(ROWS_AT_ONCE), strict=True)
+        for rows, bias in blocks:
+            logits = linear(hidden, rows, bias)
+            top = torch.maximum(peak, logits.amax(1, keepdim=True))
+            # The floor keeps subnormal numbers, which are slow, out of the second product.
+            odds, shrink = logits.sub_(top).clamp_(min=-60).exp_(), (peak - top).exp_()
+            total = total.mul_(shrink).add_(odds.sum(1, keepdim=True))
+            weighted = weighted.mul_(shrink).add_(linear(odds, rows.T))
+            peak = top
+        return weighted / total, (peak + total.log()).squeeze(1)
+
+    def _on_gpu(self, hidden: Tensor) -> tuple[Tensor, Tensor]:
+        logits = linear(hidden.to(self._weight.dtype), self._weight).float().add_(self._bias)
+        mean = logits.softmax(1).to(self._weight.dtype) @ self._weight
+        return mean.float(), logits.logsumexp(1)

@@ -1,6 +1,45 @@
-"""A linear layer with an optional LoRA pair, computing what peft's does with less Python."""
+"""A linear layer with an optional LoRA pair, computing what peft's does in less time."""
 
+from typing import Any
+
+import torch
 from torch import Tensor, nn
+
+# torch gives fp32 products to MKL, which runs at a third of oneDNN's speed on AMD processors.
+ONEDNN = torch.backends.mkldnn.is_available() and torch.backends.mkl.is_available()
+FEWEST_ONEDNN_PRODUCTS = 2**21  # below this its set-up costs more than it saves
+
+
+def linear(rows: Tensor, weight: Tensor, bias: Tensor | None = None) -> Tensor:
+    """rows·weightᵀ + bias, outside autograd."""
+    if _suits_onednn(rows, weight):
+        outputs: Tensor = torch.ops.mkldnn._linear_pointwise(rows, weight, bias, "none", [], "")
+        return outputs
+    return nn.functional.linear(rows, weight, bias)
+
+
+def _suits_onednn(rows: Tensor, weight: Tensor) -> bool:
+    large = len(rows) * weight.numel() >= FEWEST_ONEDNN_PRODUCTS
+    return ONEDNN and large and rows.is_cpu and rows.dtype == torch.float32
+
+
+class _Linear(torch.autograd.Function):
+    """`linear` inside autograd."""
+
+    @staticmethod
+    def forward(ctx: Any, rows: Tensor, weight: Tensor, bias: Tensor | None) -> Tensor:
+        ctx.save_for_backward(rows if weight.requires_grad else None, weight)
+        return linear(rows, weight, bias)
+
+    @staticmethod
+    def backward(ctx: Any, gradient: Tensor) -> tuple[Tensor | None, ...]:
+        rows, weight = ctx.saved_tensors
+        for_rows, for_weight, for_bias = ctx.needs_input_grad
+        return (
+            linear(gradient, weight.T) if for_rows else None,
+            linear(gradient.T, rows.T) if for_weight else None,
+            gradient.sum(0) if for_bias else None,
+        )
 
 
 class Projection(nn.Module):
@@ -17,7 +56,8 @@ class Projection(nn.Module):
     def forward(self, inputs: Tensor) -> Tensor:
         rows = inputs.flatten(0, -2).to(self.weight.dtype)
         weight = self.weight.T if self._transposed else self.weight
-        outputs = nn.functional.linear(rows, weight, self.bias)
+        product = _Linear.apply if _suits_onednn(rows, weight) else nn.functional.linear
+        outputs: Tensor = product(rows, weight, self.bias)
         if self.down is not None:
             outputs.addmm_(nn.functional.linear(rows, self.down), self.up.T)
         return outputs.view(*inputs.shape[:-1], -1)
