@@ -3,12 +3,12 @@
 import importlib
 from typing import TYPE_CHECKING
 
-__all__ = ["Comparison", "Job", "Summary", "UserError", "compare", "export", "run"]
+__all__ = ["Comparison", "Job", "RunError", "Summary", "UserError", "compare", "export", "run"]
 
 if TYPE_CHECKING:
-    from splitlap.api import Comparison, Job, Summary, UserError, compare, export, run
+    from splitlap.api import Comparison, Job, RunError, Summary, UserError, compare, export, run
 else:
-    # The API imports torch, which takes seconds, and most commands do not need it.
+    # Every node imports this package, and none of them needs the API or what it imports.
     def __getattr__(name: str) -> object:
         if name not in __all__:
             raise AttributeError(f"module {__name__!r} has no attribute {name!r}")

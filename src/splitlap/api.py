@@ -10,10 +10,11 @@ from splitlap.job import Job, load_job, with_settings
 from splitlap.lab.compare import HELD_OUT_TOKENS, compare_modes
 from splitlap.lab.compare_measures import Comparison
 from splitlap.lab.control import export_checkpoint
-from splitlap.lab.fresh import run_fresh
+from splitlap.lab.launcher import RunError
+from splitlap.lab.run import run_job
 from splitlap.lab.summary import Summary
 
-__all__ = ["Comparison", "Job", "Summary", "UserError", "compare", "export", "run"]
+__all__ = ["Comparison", "Job", "RunError", "Summary", "UserError", "compare", "export", "run"]
 
 PathLike = str | os.PathLike[str]
 Settings = Mapping[str, object]
@@ -26,7 +27,7 @@ def run(
 
     `settings` changes keys of the job, as in `{"train.mode": "sync"}`.
     """
-    return run_fresh(_job(job, settings), Path(out), progress=progress)
+    return run_job(_job(job, settings), Path(out), progress=progress)
 
 
 def compare(

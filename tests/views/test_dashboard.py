@@ -45,7 +45,14 @@ def names_on(browser):
 
 def test_the_terminal_shows_the_headline_and_the_offices_in_trouble(status, markup):
     text = printed(status)
-    for fact in ("checkpoint 31", "3.8 h", "2.5156", "upload", "server-7 (slow)", "48 refused"):
+    for fact in (
+        "376,000 of 940,000",
+        "3.8 h",
+        "2.5156",
+        "upload",
+        "server-7 (slow)",
+        "48 refused",
+    ):
         assert fact in text
     assert markup in text
     assert text.count("office-") == 19

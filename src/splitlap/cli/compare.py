@@ -1,13 +1,16 @@
 """`splitlap compare`: run a job in both modes and write a report."""
 
 import argparse
+import signal
+import sys
+from collections.abc import Sequence
 from pathlib import Path
 
 from rich.console import Console
 
-from splitlap.job import load_job
+from splitlap.job import Job, load_job
 from splitlap.lab.compare import HELD_OUT_TOKENS, compare_modes
-from splitlap.lab.compare_measures import Comparison
+from splitlap.lab.launcher import RunError
 from splitlap.lab.report import as_text
 
 
@@ -32,17 +35,30 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(arguments: argparse.Namespace) -> int:
-    result = compare_modes(
+    return compare_and_show(
         load_job(arguments.job, arguments.set),
         arguments.out,
-        set_sync=arguments.set_sync,
-        set_async=arguments.set_async,
-        held_out_tokens=arguments.held_out_tokens,
+        arguments.held_out_tokens,
+        arguments.set_sync,
+        arguments.set_async,
     )
-    return show(result, arguments.out)
 
 
-def show(result: Comparison, out: Path) -> int:
+def compare_and_show(
+    job: Job,
+    out: Path,
+    held_out_tokens: int,
+    set_sync: Sequence[str] = (),
+    set_async: Sequence[str] = (),
+) -> int:
+    signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))  # cleans up on the way
+    try:
+        result = compare_modes(
+            job, out, set_sync=set_sync, set_async=set_async, held_out_tokens=held_out_tokens
+        )
+    except RunError as error:
+        print(f"splitlap: {error}", file=sys.stderr)
+        return 1
     Console(highlight=False).print(as_text(result))
     print(f"\nReport: {out / 'report.html'}\nPlot:   {out / 'compare.png'}")
     return 0 if result.sync.succeeded and result.async_.succeeded else 1

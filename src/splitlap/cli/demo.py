@@ -4,10 +4,9 @@ import argparse
 import itertools
 from pathlib import Path
 
-from splitlap.cli.compare import show
+from splitlap.cli.compare import compare_and_show
 from splitlap.errors import UserError
 from splitlap.job import load_job
-from splitlap.lab.compare import compare_modes
 from splitlap.lab.notes import write_case_notes
 from splitlap.learning.builtin import write_builtin_model
 
@@ -51,8 +50,7 @@ def run(arguments: argparse.Namespace) -> int:
         f"slow links.\nFirst in lockstep, then overlapped. About two minutes, in {out}.",
         flush=True,
     )
-    job = load_job(write_demo(out))
-    return show(compare_modes(job, out, held_out_tokens=HELD_OUT_TOKENS), out)
+    return compare_and_show(load_job(write_demo(out)), out, HELD_OUT_TOKENS)
 
 
 def write_demo(out: Path) -> Path:

@@ -19,13 +19,10 @@ from splitlap.lab.compare_measures import (
     seconds_to,
     target_loss,
 )
-from splitlap.lab.compare_runs import Runs
-from splitlap.lab.compare_scoring import Judge
-from splitlap.lab.report import write_report
-from splitlap.learning.model import resolve_model
+from splitlap.lab.compare_runs import branch, finish, require_same_job
+from splitlap.storage.files import write_file
 
 HELD_OUT_TOKENS = 32_768
-EXTENDED = "async-extended"
 
 
 def compare_modes(
@@ -37,43 +34,46 @@ def compare_modes(
     held_out_tokens: int = HELD_OUT_TOKENS,
     progress: bool = True,
 ) -> Comparison:
-    say = Console(stderr=True, quiet=not progress, markup=False, highlight=False).print
+    """Each run imports what it needs in a new interpreter, so both modes pay the same start-up."""
     if held_out_tokens < 1:
         raise UserError(f"cannot score on {held_out_tokens} held-out tokens. Ask for at least 1.")
     jobs = mode_jobs(job, set_sync, set_async)
-    model = resolve_model(jobs["sync"].model.name)  # so that neither mode pays for a download
-    runs = Runs(out, progress=progress)
+    require_same_job(jobs["sync"], out / "sync")
     if job.train.max_seconds is None:  # otherwise async's length is not known yet
-        runs.require_same("async", jobs["async"])
+        require_same_job(jobs["async"], out / "async")
 
-    say("Running sync.")
-    summaries = {"sync": runs.finish("sync", jobs["sync"])}
+    # These take seconds to import, which a mistake above should not wait for.
+    from splitlap.lab.compare_scoring import Judge
+    from splitlap.lab.report import write_report
+    from splitlap.learning.model import resolve_model
+
+    say = Console(stderr=True, quiet=not progress, markup=False, highlight=False).print
+    model = resolve_model(job.model.name)  # so that neither mode pays for a download
+    summaries = {"sync": finish(jobs["sync"], out / "sync", progress=progress)}
     tokens = summaries["sync"].tokens_saved
     judge = Judge(model, jobs["sync"], out / "sync", held_out_tokens)
-    say("Running async.")
     jobs["async"] = at_equal_tokens(jobs["async"], tokens)
-    summaries["async"] = runs.finish("async", jobs["async"])
+    require_same_job(jobs["async"], out / "async")
+    summaries["async"] = finish(jobs["async"], out / "async", progress=progress)
 
     histories = {mode: read_history(out / mode) for mode in jobs}
     count = sum(len(history.commits) for history in histories.values())
     say(f"Scoring {count} checkpoints on {judge.tokens:,} held-out tokens.")
     sync, async_ = (
-        [judge.base, *judge.points(out / mode, histories[mode].commits, runs[mode].starts)]
-        for mode in ("sync", "async")
+        [judge.base, *judge.points(out / mode, histories[mode].commits)] for mode in jobs
     )
     curves = Curves(sync=sync, async_=async_)
     target = target_loss(sync)
     if target is not None and seconds_to(target, async_) is None and summaries["async"].succeeded:
-        say("Async is short of sync's quality. Resuming a copy of it, to twice the tokens.")
-        longer = at_twice_the_tokens(jobs["async"], tokens)
-        runs.branch("async", EXTENDED, longer)
-        runs.finish(EXTENDED, longer)
-        commits = read_history(out / EXTENDED).commits
-        later = judge.points(out / EXTENDED, commits, runs[EXTENDED].starts, async_[-1].checkpoint)
+        say("Async is short of sync's quality, so a copy of it runs on, to twice the tokens.")
+        copy = out / "async-extended"
+        branch(out / "async", copy)
+        finish(at_twice_the_tokens(jobs["async"], tokens), copy, progress=progress)
+        later = judge.points(copy, read_history(copy).commits, after=async_[-1].checkpoint)
         curves.extension = _until_reached(later, target)
 
     comparison = measure(jobs, summaries, curves, judge.tokens)
-    (out / "compare.json").write_bytes(msgspec.json.format(msgspec.json.encode(comparison)))
+    write_file(out / "compare.json", msgspec.json.format(msgspec.json.encode(comparison)) + b"\n")
     write_report(comparison, jobs, histories, out)
     return comparison
 

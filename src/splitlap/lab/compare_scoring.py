@@ -13,6 +13,7 @@ from splitlap.errors import UserError
 from splitlap.job import Job
 from splitlap.lab.compare_history import Commit, commit_seconds
 from splitlap.lab.compare_measures import Point
+from splitlap.lab.compare_runs import starts
 from splitlap.lab.control import kept_checkpoints, load_checkpoint, read_status
 from splitlap.learning.model import initial_weights
 from splitlap.learning.score import Scorer
@@ -49,11 +50,9 @@ class Judge:
         loss = self._scorer.loss(*initial_weights(model, job), self._batches)
         self.base = Point(checkpoint=0, version=0, tokens=0, seconds=0, loss=loss)
 
-    def points(
-        self, run: Path, commits: dict[int, Commit], starts: Sequence[float], after: int = 0
-    ) -> Iterator[Point]:
+    def points(self, run: Path, commits: dict[int, Commit], after: int = 0) -> Iterator[Point]:
         """Scores the run's checkpoints with numbers above `after`, oldest first, as asked for."""
-        seconds = commit_seconds(commits, starts)
+        seconds = commit_seconds(commits, starts(run))
         for number in sorted(commits.keys() & set(kept_checkpoints(run))):
             commit = commits[number]
             if number > after and commit.tokens_saved:

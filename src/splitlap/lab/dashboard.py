@@ -70,7 +70,7 @@ class _Server(ThreadingHTTPServer):
 
     def answers_to(self, host_header: str) -> bool:
         """Another site could point its own name at loopback, and read the page from a browser."""
-        if not ipaddress.ip_address(self.server_address[0]).is_loopback:
+        if not ipaddress.ip_address(self.socket.getsockname()[0]).is_loopback:
             return True
         return host_header.lower().partition(":")[0] in {"localhost", "127.0.0.1", self._host}
 

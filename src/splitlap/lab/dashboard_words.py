@@ -64,7 +64,7 @@ def share_saved(office: ClientStatus) -> float:
 def ages(status: Status) -> dict[int, int]:
     """How many updates the whole tier applied at each age, youngest first."""
     total = sum((Counter(server.load.ages) for server in status.servers), Counter[int]())
-    return dict(sorted(total.items()))
+    return {age: total[age] for age in range(min(total, default=0), max(total, default=-1) + 1)}
 
 
 def state(status: Status) -> str:
@@ -87,8 +87,8 @@ def facts(status: Status) -> list[tuple[str, str, str]]:
     return [
         ("Held-out loss", figure(loss, ".4f"), f"from {figure(status.loss_before, '.4f')}"),
         (
-            "Saved step",
-            f"checkpoint {status.checkpoint:,}",
+            "Saved checkpoint",
+            f"{status.checkpoint:,}",
             f"{status.saved:,} of {status.micro_batches:,} micro-batches",
         ),
         ("Time left", duration(left), f"{duration(status.seconds)} so far"),

@@ -115,7 +115,7 @@ def _headlines(result: Comparison) -> list[tuple[str, str, str]]:
         (
             "Time to quality",
             figure(result.time_to_quality_speedup, ".2f", "x"),
-            "sync's time over async's, to 99% of sync's final gain",
+            "sooner to 99% of sync's final gain",
         ),
         (
             "Throughput",
@@ -145,8 +145,8 @@ def _results(result: Comparison) -> list[tuple[str, ...]]:
 
 
 def _settings(jobs: dict[str, Job]) -> Iterator[tuple[str, ...]]:
-    def span(value: float | tuple[float, float]) -> str:
-        return f"{value[0]:g} to {value[1]:g}" if isinstance(value, tuple) else f"{value:g}"
+    def span(value: float | tuple[float, ...]) -> str:
+        return f"{value[0]:g} to {value[-1]:g}" if isinstance(value, tuple) else f"{value:g}"
 
     def column(job: Job) -> dict[str, object]:
         train, local = job.train, job.local
