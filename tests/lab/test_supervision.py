@@ -94,12 +94,12 @@ def test_a_crash_loop_ends_the_run_with_the_nodes_last_words(launcher, tmp_path)
     assert len(starts) == MOST_CRASHES
 
 
-def test_a_refused_node_ends_the_run_and_is_not_retried(launcher, tmp_path):
+def test_a_refused_node_ends_the_run_after_one_more_try(launcher, tmp_path):
     node = make_node(launcher, tmp_path, "client-0", "client", "leave", "2", "no usable text.")
     supervisor, starts = supervise(node)
     with pytest.raises(UserError, match=r"^client-0 cannot run: no usable text\.$"):
         tend_until(supervisor, lambda: False)
-    assert len(starts) == 1
+    assert len(starts) == 2
 
 
 def test_a_revoked_node_is_let_go(launcher, tmp_path):

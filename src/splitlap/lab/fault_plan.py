@@ -40,6 +40,7 @@ ROLES: dict[Kind, tuple[Role, ...]] = {
     "damage": ("server",),
 }
 NETWORK_KINDS = ("cut", "firewall", "reconnect")
+OVER_AT_ONCE = ("kill", "wipe", "damage", "late", "firewall", "reconnect")
 LOSES_COPIES = ("wipe", "restore", "damage")
 # The others change which data a job ends with, or make the logs' times hard to read.
 DRAWN_BY_DEFAULT = tuple(kind for kind in get_args(Kind) if kind not in ("vanish", "late", "skew"))
@@ -62,7 +63,7 @@ class Fault(Section, frozen=True):
     def duration(self) -> float:
         if self.seconds is not None:
             return self.seconds
-        return 0 if self.kind in ("kill", "wipe", "damage") else DEFAULT_SECONDS
+        return 0 if self.kind in OVER_AT_ONCE else DEFAULT_SECONDS
 
 
 class Draw(Section, frozen=True):

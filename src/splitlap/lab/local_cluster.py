@@ -59,9 +59,8 @@ class LocalCluster:
         self.network = cleanup.enter_context(
             open_network(job, self._servers, links, members, cores.others)
         )
-        self.supervisor = Supervisor(self._enrol, self._is_invited)
-        self._fresh_invites: set[str] = set()
-        self._enrolled: set[str] = set()
+        self.supervisor = Supervisor(self._enrol, self._is_member)
+        self._invited: set[str] = set()
         if members:
             registry = self._start_etcd(cleanup, members)
         else:
@@ -133,28 +132,27 @@ class LocalCluster:
             self._operator.invite_server(node.name, self._address(node.name), invite)
         else:
             self._operator.invite_client(node.name, invite)
-        self._enrolled.add(node.name)
-        self._fresh_invites.add(node.name)
+        self._invited.add(node.name)
 
     def _enrol(self, node: Node) -> bool:
-        spent = node.role == "client" and node.name not in self._fresh_invites
-        emptied = spent and not (node.folder / CLIENT_CREDENTIALS).exists()
-        if node.role != "etcd" and (emptied or node.name not in self._enrolled):
+        emptied = node.started_at and not (node.folder / CLIENT_CREDENTIALS).exists()
+        lost_invite = node.role == "client" and (emptied or node.refused)
+        late = node.role != "etcd" and node.name not in self._invited
+        if (lost_invite or late) and self._is_member(node):
             try:
-                if self._is_invited(node):
-                    self._invite(node)
+                self._invite(node)
             except UserError as error:
                 if isinstance(error.__cause__, RegistryUnavailable):
                     return False
                 raise
-            except RegistryUnavailable:
-                return False
-        self._fresh_invites.discard(node.name)
         return True
 
-    def _is_invited(self, node: Node) -> bool:
-        """False for a node that was revoked, or has left."""
-        member = self._operator.roster.read().members.get(node.name)
+    def _is_member(self, node: Node) -> bool:
+        """False only for a node that is known to be revoked, or to have left."""
+        try:
+            member = self._operator.roster.read().members.get(node.name)
+        except RegistryUnavailable:
+            return True
         return member is None or member.state == "active"
 
 

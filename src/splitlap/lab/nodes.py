@@ -44,6 +44,7 @@ class Node:
     start_at: float = 0
     crashes: int = 0
     kills: int = 0
+    refused: bool = False  # at its last exit
 
     @property
     def running(self) -> bool:
@@ -72,8 +73,11 @@ class Node:
 
 
 class Supervisor:
-    """`enrol` readies a node's disk, and says whether it can start. `invited` is asked about a
-    node that was refused: one that the operator revoked is let go, and any other ends the run."""
+    """`enrol` invites a node if need be, and says whether it can start now.
+
+    A node that is refused and no longer `invited` is let go. Any other gets one more try, since
+    its disk may only be older than its invite.
+    """
 
     def __init__(self, enrol: Callable[[Node], bool], invited: Callable[[Node], bool]) -> None:
         self.nodes: dict[str, Node] = {}
@@ -118,13 +122,14 @@ class Supervisor:
     def _plan_restart(self, node: Node, code: int, now: float) -> None:
         node.process = None
         log = node.folder / LOG
-        if code == REFUSED and node.role != "etcd" and log.exists():  # no log: a wiped disk
-            if self._invited(node):
-                raise UserError(f"{node.name} cannot run: {last_words(log)}")
+        if now - node.started_at > STEADY_SECONDS:
+            node.crashes, node.kills, node.refused = 0, 0, False
+        refused_before, node.refused = node.refused, code == REFUSED and node.role != "etcd"
+        if node.refused and not self._invited(node):
             node.held = True
             return
-        if now - node.started_at > STEADY_SECONDS:
-            node.crashes = node.kills = 0
+        if node.refused and refused_before:
+            raise UserError(f"{node.name} cannot run: {last_words(log)}")
         if code in (0, -signal.SIGKILL, -signal.SIGTERM):
             node.kills += 1
         else:

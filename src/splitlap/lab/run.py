@@ -35,6 +35,7 @@ NODE_MODULES = [
     "splitlap.client.node",
     "splitlap.client.learner",
 ]
+SLOW_CHECK_SECONDS = 15
 TICK_SECONDS = 0.05
 STATUS_SECONDS = 0.2
 CLIENT_EXIT_SECONDS = 1  # they exit by themselves once they hear that the job has ended
@@ -83,7 +84,11 @@ def _run(
     supervisor = cluster.supervisor
     injector = Injector(faults, supervisor.nodes, cluster.network, out / "faults.jsonl")
     cluster.invite_all()
+    reminder = threading.Timer(SLOW_CHECK_SECONDS, display.say, ["Getting and checking the model."])
+    cleanup.callback(reminder.cancel)
+    reminder.start()
     model = checked_model()
+    reminder.cancel()
     launcher.preload(model.modules)
     cluster.use_model(model.folder)
 

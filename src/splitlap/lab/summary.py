@@ -66,7 +66,8 @@ class Summary(msgspec.Struct, kw_only=True):
 class _Tally:
     """What one pass over the logs finds. `starts` are the times at which each run began."""
 
-    def __init__(self, starts: Sequence[float]) -> None:
+    def __init__(self, starts: Sequence[float], ended: float) -> None:
+        self.ended = ended
         self.starts = starts
         self.last_event = list(starts)
         self.first_update: dict[int, float] = {}
@@ -79,12 +80,11 @@ class _Tally:
         for event in events:
             at = event["time"]
             run = max(0, bisect_right(self.starts, at) - 1)
-            self.last_event[run] = max(self.last_event[run], at)
+            if self.starts[0] <= at <= self.ended:  # or its clock is skewed
+                self._note_time(run, at, is_update=event["event"] == "apply")
             match event["event"]:
                 case "apply":
                     self.max_age = max(self.max_age, event["applied_at"] - event["computed_at"])
-                    self.first_update[run] = min(self.first_update.get(run, at), at)
-                    self.last_update[run] = max(self.last_update.get(run, at), at)
                 case "drop":
                     self.counts[event["reason"]] += 1
                 case "refuse":
@@ -98,9 +98,15 @@ class _Tally:
                     self.peak_rss = max(self.peak_rss, event["rss_bytes"])
                     self.peak_held = max(self.peak_held, event["peak_held_bytes"])
 
+    def _note_time(self, run: int, at: float, *, is_update: bool) -> None:
+        self.last_event[run] = max(self.last_event[run], at)
+        if is_update:
+            self.first_update[run] = min(self.first_update.get(run, at), at)
+            self.last_update[run] = max(self.last_update.get(run, at), at)
+
 
 def summarise(status: Status, nodes: Path, starts: Sequence[float], ended: float) -> Summary:
-    tally = _Tally(starts)
+    tally = _Tally(starts, ended)
     for folder in sorted(nodes.iterdir()):
         tally.add_node(read_events(folder))
     ends = [*tally.last_event[:-1], ended]
