@@ -80,8 +80,8 @@ def _read_file(path: Path) -> Iterator[Found]:
             yield place, found
     except Unusable as problem:
         yield rest, problem
-    except (ImportError, MemoryError):
-        raise  # the box's fault and not the file's: skipping would change the data unnoticed
+    except ImportError:
+        raise  # the installation is at fault, and not the file
     except Exception as error:  # the parsers of damaged files raise anything at all
         yield rest, Unusable(_reason(error))
 

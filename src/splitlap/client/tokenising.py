@@ -9,11 +9,11 @@ import os
 import re
 import threading
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from datetime import date
 from functools import cached_property
-from itertools import takewhile
+from itertools import chain, islice, takewhile
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -84,23 +84,28 @@ class Tokeniser:
         return str(self._plain.decode(ids, skip_special_tokens=False))
 
     def _encode_task(self, passages: list[Passage]) -> list[Tokens]:
+        pieces = [self._pieces(passage) for passage in passages]
+        encoded = iter(self._encode_texts(list(chain.from_iterable(pieces))))
+        return [
+            self._framed(*islice(encoded, len(own))) if own else self._encode_answers(passage)
+            for passage, own in zip(passages, pieces, strict=True)
+        ]
+
+    def _pieces(self, passage: Passage) -> list[str]:
+        """None for a passage with answers, which is encoded whole to find their positions."""
+        if passage.answers:
+            return []
+        return list(short_pieces(passage.text)) if self._words else [passage.text]
+
+    def _encode_texts(self, texts: list[str]) -> list[Tokens]:
         # The cache holds the interpreter's lock, so one thread uses it and the others the library.
         if self._words and self._using_words.acquire(blocking=False):
             try:
-                return [self._encode(passage, self._words.encode) for passage in passages]
+                return [self._words.encode(text) for text in texts]
             finally:
                 self._using_words.release()
-        return [self._encode(passage, self._library_encode) for passage in passages]
-
-    def _encode(self, passage: Passage, encode: Callable[[str], Tokens]) -> Tokens:
-        if passage.answers:
-            return self._encode_answers(passage)
-        pieces = short_pieces(passage.text) if self._words else [passage.text]
-        return self._framed(*map(encode, pieces))
-
-    def _library_encode(self, text: str) -> Tokens:
-        (encoding,) = self._plain.encode_batch_fast([text], add_special_tokens=False)
-        return np.array(encoding.ids, np.uint32)
+        encodings = self._plain.encode_batch_fast(texts, add_special_tokens=False)
+        return [np.array(encoding.ids, np.uint32) for encoding in encodings]
 
     def _framed(self, *pieces: Tokens) -> Tokens:
         return np.concatenate([self._start, *pieces, [np.uint32(self.end_of_text)]])

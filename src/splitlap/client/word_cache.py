@@ -35,7 +35,7 @@ def cuts_at_lone_spaces(tokenizer: Tokenizer) -> bool:
 
 
 def short_pieces(text: str) -> Iterator[str]:
-    """Cuts at lone spaces. A tokenizer needs about 150 bytes for each character that it holds."""
+    """Cuts at lone spaces. A tokenizer's working memory is many times the text that it holds."""
     start = 0
     while space := LONE_SPACE.search(text, start + PIECE_CHARACTERS):
         yield text[start : space.start()]
