@@ -2,7 +2,7 @@
 
 import os
 import secrets
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from functools import cached_property
 from pathlib import Path
@@ -67,33 +67,31 @@ class Cluster:
         return SelfIssuedCredentials(self._root.text, self._root, operator)
 
     def invite_client(self, name: str, out: Path) -> None:
+        self.invite_clients({name: out})
+
+    def invite_clients(self, files: Mapping[str, Path]) -> None:
         """Inviting a name again ends its earlier invite and credentials."""
-        check_name(name)
-        with _reaching_registry():
+        for name in files:
+            check_name(name)
+        with reaching_registry():
+            self.roster.require_free("client", files)
             servers = list(self.roster.servers().values())
             if not servers:
                 raise UserError(
                     "an office's invite lists the servers, and there is none yet. Invite one "
                     "first, with `splitlap invite CLUSTER NAME --server HOST:PORT`."
                 )
-            first = self.roster.changes() % len(servers)  # so that offices start evenly spread
-            identity, key = Identity("invite", name, secrets.token_hex(16)), new_key()
-            invite = Invite(
-                format=1,
-                role="client",
-                name=name,
-                serial=identity.serial,
-                servers=servers[first:] + servers[:first],
-                root=self._root.text,
-                key=key_to_text(key),
-                chain=self._root.issue(identity, key.public_key()),
-            )
-            self._hand_out(invite, out)
+            invites = {}
+            for turn, (name, out) in enumerate(files.items(), self.roster.changes()):
+                first = turn % len(servers)  # so that offices start evenly spread
+                invites[out] = self._office_invite(name, servers[first:] + servers[:first])
+            self._hand_out(invites)
 
     def invite_server(self, name: str, address: str, out: Path) -> None:
         check_name(name)
         split_address(address)
-        with _reaching_registry():
+        with reaching_registry():
+            self.roster.require_free("server", [name])
             others = {at: other for other, at in self.roster.servers().items() if other != name}
             if address in others:
                 raise UserError(
@@ -114,19 +112,35 @@ class Cluster:
                 address=address,
                 registry=msgspec.to_builtins(self.settings),
             )
-            self._hand_out(invite, out)
+            self._hand_out({out: invite})
 
     def revoke(self, name: str) -> None:
         check_name(name)
-        with _reaching_registry():
+        with reaching_registry():
             self.roster.revoke(name)
 
-    def _hand_out(self, invite: Invite, out: Path) -> None:
-        self.roster.require_free(invite.role, invite.name)
-        # The file comes first: if it cannot be written, the earlier credential still works.
-        with _writing(out):
-            write_file(out, encode_invite(invite))
-        self.roster.add(Member(invite.role, invite.name, invite.serial, address=invite.address))
+    def _office_invite(self, name: str, servers: list[str]) -> Invite:
+        identity, key = Identity("invite", name, secrets.token_hex(16)), new_key()
+        return Invite(
+            format=1,
+            role="client",
+            name=name,
+            serial=identity.serial,
+            servers=servers,
+            root=self._root.text,
+            key=key_to_text(key),
+            chain=self._root.issue(identity, key.public_key()),
+        )
+
+    def _hand_out(self, invites: dict[Path, Invite]) -> None:
+        # The files come first: if one cannot be written, the earlier credentials still work.
+        for out, invite in invites.items():
+            with _writing(out):
+                write_file(out, encode_invite(invite))
+        self.roster.add(
+            Member(invite.role, invite.name, invite.serial, address=invite.address)
+            for invite in invites.values()
+        )
 
 
 def init_cluster(folder: Path, job: Job, registry: RegistrySettings) -> Cluster:
@@ -141,7 +155,7 @@ def init_cluster(folder: Path, job: Job, registry: RegistrySettings) -> Cluster:
     root = Authority.create()
     kept = _Kept(1, key_to_text(root.key), root.text, registry)
     cluster = Cluster(folder, kept)
-    with _reaching_registry():
+    with reaching_registry():
         if cluster.roster.changes():
             raise UserError(
                 f"{cluster.settings} already serves another cluster. Choose another --etcd-prefix."
@@ -153,7 +167,7 @@ def init_cluster(folder: Path, job: Job, registry: RegistrySettings) -> Cluster:
 
 
 @contextmanager
-def _reaching_registry() -> Iterator[None]:
+def reaching_registry() -> Iterator[None]:
     try:
         yield
     except RegistryUnavailable as error:

@@ -25,6 +25,7 @@ from splitlap.protocol.status import Ending
 PLAN_GAP_SECONDS = 0.01  # for each server
 USUAL_CHECKPOINT_SECONDS = 30
 LEAST_EVALUATION_GAP_SECONDS = 60
+RETURN_SECONDS = 15
 
 
 @dataclass(slots=True)
@@ -89,7 +90,7 @@ class Leader(Core):
         self._results_at_cut = self._result_tokens_saved = 0
         self._evaluation: tuple[float, dict[str, Scores]] | None = None
         self._evaluate_after = now
-        self._plan_at = self._swept_at = self._closed_at = now
+        self._plan_at = self._swept_at = self._closed_at = self._began_at = now
         self._count_work()
 
     # Events.
@@ -390,6 +391,11 @@ class Leader(Core):
             self.directory.has_unsaved_work = False
 
     def _wrap_up(self, ending: Ending | Literal["regroup"]) -> None:
+        # After a restart, the offices need a moment to return and score the last checkpoint.
+        patience = min(self.job.clients.gather_seconds, RETURN_SECONDS)
+        returning = self.now - self._began_at < patience
+        if ending != "regroup" and returning and not self.roster <= self.directory.owners.keys():
+            return
         if ending == "regroup" or not self._evaluate():
             self._finish(ending)
 

@@ -454,7 +454,7 @@ class Shard(Core):
         evaluation_waits = self._scores is not None and any(
             session.evaluation == "due" for session in self.sessions.values()
         )
-        credited = {}
+        credited: dict[Session, None] = {}
         if not evaluation_waits and (self._free_seats or not needs_seat):
             for session in admission.in_turn(room) if self._fits(size) else ():
                 if (needs_seat and not self._free_seats) or not self.budget.reserve(size):

@@ -58,6 +58,7 @@ class LossPoint(Struct):
 
 class Status(Struct, kw_only=True):
     mode: str
+    time: float = 0  # Unix seconds, when the leader made it
     ending: Ending | None = None
     notice: str = ""  # why nothing is being saved, whom the job waits for, or why it ended
     leader: str = ""

@@ -1,0 +1,79 @@
+"""What the commands that run on a node share."""
+
+import argparse
+import asyncio
+import logging
+import os
+import signal
+from collections.abc import Coroutine
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+import uvloop
+
+from splitlap.client.dialler import OfficeOptions
+
+
+def add_node_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("invite", type=Path, metavar="INVITE", help="the file from the operator")
+    parser.add_argument(
+        "--dir", type=Path, help="this node's own folder (default: beside INVITE, ending in .state)"
+    )
+    parser.add_argument("--model", type=Path, metavar="FOLDER", help="the base model, if local")
+    parser.add_argument("--cores", type=positive_count, metavar="N", help="most cores to use")
+
+
+def add_office_arguments(parser: argparse.ArgumentParser) -> None:
+    add_node_arguments(parser)
+    parser.add_argument("--proxy", metavar="URL", help="an HTTP proxy, such as http://proxy:3128")
+    parser.add_argument("--max-mbps", type=positive_rate, metavar="N", help="a cap, each way")
+
+
+def positive_count(text: str) -> int:
+    if not text.isdecimal() or int(text) < 1:
+        raise argparse.ArgumentTypeError("give a whole number of at least 1")
+    return int(text)
+
+
+def positive_rate(text: str) -> float:
+    with suppress(ValueError):
+        if 0.01 <= float(text) <= 1e6:
+            return float(text)
+    raise argparse.ArgumentTypeError("give a number of Mbit/s from 0.01")
+
+
+def node_folder(arguments: argparse.Namespace) -> Path:
+    folder: Path = arguments.dir or arguments.invite.with_suffix(".state")
+    return folder
+
+
+def node_cores(arguments: argparse.Namespace) -> int:
+    cores: int = arguments.cores or len(os.sched_getaffinity(0))
+    return cores
+
+
+def office_options(arguments: argparse.Namespace, **more: Any) -> OfficeOptions:
+    return OfficeOptions(
+        arguments.invite,
+        node_folder(arguments),
+        model=arguments.model,
+        proxy=arguments.proxy,
+        max_mbps=arguments.max_mbps,
+        cores=node_cores(arguments),
+        **more,
+    )
+
+
+def run_node(work: Coroutine[Any, Any, Any]) -> Any:
+    """Runs until the work ends, or SIGTERM cancels it, in which case the result is None."""
+    logging.basicConfig(format="%(asctime)s %(message)s", datefmt="%Y-%m-%d %H:%M:%S")
+    logging.getLogger("splitlap").setLevel(logging.INFO)
+
+    async def until_terminated() -> Any:
+        task = asyncio.create_task(work)
+        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
+        with suppress(asyncio.CancelledError):
+            return await task
+
+    return uvloop.run(until_terminated())

@@ -1,0 +1,25 @@
+"""`splitlap server`"""
+
+import argparse
+
+from splitlap.cli.node import add_node_arguments, node_cores, node_folder, run_node
+from splitlap.server.node import ServerOptions, run_server
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    add_node_arguments(parser)
+    parser.add_argument("--listen", metavar="HOST:PORT", help="default: the invite's address")
+    parser.add_argument("--device", choices=["cpu", "cuda"], default="cpu")
+
+
+def run(arguments: argparse.Namespace) -> int:
+    options = ServerOptions(
+        arguments.invite,
+        node_folder(arguments),
+        arguments.listen,
+        arguments.model,
+        node_cores(arguments),
+        arguments.device,
+    )
+    run_node(run_server(options))
+    return 0

@@ -1,0 +1,174 @@
+"""Carries out the client's decisions on its tensors. Nothing else makes a payload to send.
+
+That enforces *private*: the only things coded here are the block's output, the gradient at the
+server's output, and the block's summed updates. Token ids and labels stay in this object.
+"""
+
+import time
+from contextlib import suppress
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import numpy as np
+import safetensors.torch
+import torch
+from msgspec.structs import replace
+from safetensors import SafetensorError
+from torch import Tensor
+
+from splitlap.client.snapshot import Snapshot
+from splitlap.job import Job
+from splitlap.learning.blocks import NO_LOSS, ClientBlock
+from splitlap.learning.optimizer import Optimizer, client_rate
+from splitlap.learning.stack import Graph
+from splitlap.protocol import client as c
+from splitlap.protocol import messages as m
+from splitlap.protocol.effects import Effect
+from splitlap.storage.files import write_file
+from splitlap.wire.codec import Codec, pack, unpack
+
+MOMENTS_KEPT = 3
+
+
+@dataclass(slots=True)
+class Held:
+    tape: Graph
+    labels: Tensor
+    tokens: int
+
+
+@dataclass(slots=True)
+class Change:
+    """Summed updates, and the tokens behind them."""
+
+    delta: Tensor
+    tokens: int = 0
+
+
+@dataclass(slots=True)
+class Scoring:
+    index: int = 0
+    loss: float = 0
+    tokens: int = 0
+    labels: Tensor = field(default_factory=torch.Tensor)
+
+
+class Learner:
+    """Use it from one thread."""
+
+    def __init__(self, job: Job, block: ClientBlock, snapshot: Snapshot, folder: Path) -> None:
+        self.job, self.block, self.snapshot = job, block, snapshot
+        self.codec = Codec(job, block.width)
+        self.size = block.layout.size
+        self.busy_seconds = 0.0
+        self.shared = self.weights = torch.zeros(self.size)
+        self._moments = folder / "moments"
+        self._optimizer = Optimizer(block.layout, job)
+        self._unmerged = Change(torch.zeros(self.size))
+        self._offered: Change | None = None
+        self._gradient: Change | None = None
+        self._held: dict[int, Held] = {}
+        self._scoring = Scoring()
+
+    def carry_out(self, work: Effect | m.Evaluate | m.HeldOutOutput) -> m.Message | None:
+        began = time.monotonic()
+        try:
+            return self._carry_out(work)
+        finally:
+            if isinstance(work, Effect):
+                self.busy_seconds += time.monotonic() - began
+
+    def _carry_out(self, work: Effect | m.Evaluate | m.HeldOutOutput) -> m.Message | None:
+        match work:
+            case c.Forward(seq):
+                return self._forward(seq)
+            case c.Loss(seq, payload):
+                return self._loss(seq, payload)
+            case c.Backward(seq, payload):
+                self._backward(seq, payload)
+            case c.Update(delay, progress):
+                self._update(client_rate(self.job.train, progress, delay))
+            case c.Forget(seq):
+                del self._held[seq]
+            case c.Contribute(message, steps_saved_if_merged):
+                self._offered, self._unmerged = self._unmerged, Change(torch.zeros(self.size))
+                self._keep_moments(steps_saved_if_merged)
+                payload = self.codec.encode_change(self._offered.delta)
+                return replace(message, tokens=self._offered.tokens, payload=payload)
+            case c.Settle(merged):
+                offered, self._offered = self._offered, None
+                if offered is not None and not merged:
+                    self._unmerged.delta += offered.delta
+                    self._unmerged.tokens += offered.tokens
+            case c.Adopt(block):
+                self.shared = self.codec.decode_block(block, self.size)
+                self.weights = self.shared + self._unmerged.delta
+            case c.Discard(steps_saved):
+                self._unmerged, self._offered = Change(torch.zeros(self.size)), None
+                self.weights = self.shared
+                self._restore_moments(steps_saved)
+            case m.Evaluate():
+                self._scoring = Scoring()
+                return self._score_next()
+            case m.HeldOutOutput(payload):
+                scoring = self._scoring
+                output = unpack(payload, (*scoring.labels.shape, self.block.width))
+                scoring.loss += self.block.loss(output, scoring.labels)[0]
+                scoring.tokens += int((scoring.labels != NO_LOSS).sum())
+                return self._score_next()
+        return None
+
+    def _forward(self, seq: int) -> m.Activation:
+        input_ids, labels = map(
+            torch.tensor, self.snapshot.batch(*divmod(seq, self.snapshot.per_epoch))
+        )
+        activation, tape = self.block.forward(self.weights, input_ids)
+        self._held[seq] = Held(tape, labels, int((labels != NO_LOSS).sum()))
+        return m.Activation(seq, self.codec.encode(1, activation)[0])
+
+    def _loss(self, seq: int, payload: bytes) -> m.Gradient:
+        labels = self._held[seq].labels
+        _, gradient = self.block.loss(self.codec.decode(2, [payload]), labels)
+        mask = np.packbits((labels != NO_LOSS).numpy()).tobytes()
+        return m.Gradient(seq, mask, self.codec.encode(3, gradient)[0])
+
+    def _backward(self, seq: int, payload: bytes) -> None:
+        held = self._held.pop(seq)
+        gradient = self.block.backward(held.tape, self.codec.decode(4, [payload]))
+        if self._gradient is None:
+            self._gradient = Change(gradient, held.tokens)
+        else:
+            self._gradient.delta += gradient
+            self._gradient.tokens += held.tokens
+
+    def _update(self, rate: float) -> None:
+        gradient, self._gradient = self._gradient, None
+        if gradient is not None and gradient.tokens:
+            change = self._optimizer.change(gradient.delta / gradient.tokens, rate)
+            self.weights = self.weights + change
+            self._unmerged.delta += change
+            self._unmerged.tokens += gradient.tokens
+
+    def _score_next(self) -> m.HeldOutActivation | m.Score:
+        scoring = self._scoring
+        if scoring.index >= min(self.snapshot.held_out, self.job.train.held_out_batches):
+            return m.Score(min(1e15, scoring.loss), scoring.tokens)  # a NaN counts as the worst
+        input_ids, scoring.labels = map(torch.tensor, self.snapshot.held_out_batch(scoring.index))
+        scoring.index += 1
+        return m.HeldOutActivation(pack(self.block.forward(self.shared, input_ids)[0]))
+
+    def _keep_moments(self, steps_saved: int) -> None:
+        """Under the number of saved steps that they go with. Losing them costs only a warm-up."""
+        with suppress(OSError):
+            state = safetensors.torch.save(self._optimizer.state())
+            write_file(self._moments / str(steps_saved), state, sync=False)
+            by_age = sorted(self._moments.iterdir(), key=lambda path: path.stat().st_mtime)
+            for path in by_age[:-MOMENTS_KEPT]:
+                path.unlink()
+
+    def _restore_moments(self, steps_saved: int) -> None:
+        self._optimizer = Optimizer(self.block.layout, self.job)
+        with suppress(OSError, SafetensorError):
+            state = safetensors.torch.load((self._moments / str(steps_saved)).read_bytes())
+            if len(state["momentum"]) == self.size and (state["variance"] >= 0).all():
+                self._optimizer.load(state)

@@ -1,0 +1,188 @@
+"""One office's process: the event loop moves bytes while one thread computes."""
+
+import asyncio
+import logging
+import time
+from concurrent.futures import Executor
+from contextlib import suppress
+from datetime import datetime
+from functools import partial
+from typing import Any
+
+from splitlap.client.dialler import FROM_SERVER, Dialler, OfficeOptions
+from splitlap.client.learner import Learner
+from splitlap.client.preparation import prepare
+from splitlap.client.tracing import STAGES, Tracer
+from splitlap.errors import UserError
+from splitlap.learning.threads import executor
+from splitlap.protocol import client as c
+from splitlap.protocol import messages as m
+from splitlap.protocol.effects import Effect, Log, Send
+from splitlap.protocol.status import ClientLoad, Ending
+from splitlap.storage.events import EventLog
+from splitlap.storage.folder import occupy
+from splitlap.wire.channel import Channel, ChannelClosed
+
+LOAD_SECONDS = 2.0
+WAIT_SECONDS = 15.0  # outside working hours, and while the job is stopped
+LEDGER_BYTES = 2**24
+
+_log = logging.getLogger(__name__)
+
+
+async def run_client(options: OfficeOptions) -> Ending:
+    """Trains until the job is over, through any number of connections."""
+    assert options.data is not None
+    with occupy(options.folder) as log:
+        dialler, office = await Dialler.open(options), None
+        compute = executor("compute", options.cores)
+        while True:
+            while not options.hours.include(datetime.now().time()):
+                await asyncio.sleep(WAIT_SECONDS)
+            channel, settings = await dialler.connect()
+            if office is None or office.settings != (settings.job, settings.model):
+                office = None  # its memory is needed for the new one
+                learner = await asyncio.wrap_future(compute.submit(prepare, options, settings))
+                office = Office(dialler, settings, learner, compute, log)
+                _log.info("%s", learner.snapshot.describe())
+            ending = await office.session(channel)
+            if ending in ("complete", "incomplete", "limit"):
+                return ending
+            if ending is not None:
+                _log.info("The job is %s. Waiting for the operator to resume it.", ending)
+                await asyncio.sleep(WAIT_SECONDS)
+
+
+class Office:
+    def __init__(
+        self,
+        dialler: Dialler,
+        settings: m.Settings,
+        learner: Learner,
+        compute: Executor,
+        log: EventLog,
+    ) -> None:
+        self.dialler, self.learner, self.compute, self.log = dialler, learner, compute, log
+        self.settings = (settings.job, settings.model)
+        snapshot, train = learner.snapshot, settings.job.train
+        self.core = c.Client(
+            dialler.name,
+            train,
+            snapshot.digest,
+            snapshot.per_epoch,
+            snapshot.held_out,
+            settings.model,
+        )
+        values = train.micro_batch * train.sequence_length * learner.block.width
+        self._largest_message = LEDGER_BYTES + 4 * max(values, learner.size)
+        self._loop = asyncio.get_running_loop()
+        self._tracer = Tracer()
+        self._failure: BaseException | None = None
+        self._results = 0
+        self._measured = (0, 0.0)
+
+    async def session(self, channel: Channel) -> Ending | None:
+        """One connection. Returns the job's ending, if that is what the server had to say."""
+        channel.limit = self._largest_message
+        channel.send(self.core.hello())
+        reporter = asyncio.create_task(self._keep_reporting(channel))
+        try:
+            with suppress(ChannelClosed):
+                return await self._listen(channel)
+            return None
+        finally:
+            reporter.cancel()
+            channel.close("the office has gone")
+            self._carry_out(self.core.disconnected(), channel)
+            if self._failure is not None:
+                raise self._failure
+
+    async def _listen(self, channel: Channel) -> Ending | None:
+        while True:
+            match message := await channel.receive(FROM_SERVER):
+                case m.Output(seq):
+                    self._tracer.note(seq, "got2", time.time())
+                case m.Result(seq):
+                    self._tracer.note(seq, "got4", time.time())
+                    self._results += 1
+                case m.Evaluate() | m.HeldOutOutput():
+                    self.compute.submit(self._compute, [message], channel)
+                    continue
+                case m.Welcome(generation):
+                    if generation < self.core.generation:
+                        return None  # this server has been left behind
+                    self.dialler.served()
+                    _log.info("Training with %s.", self.dialler.address)
+                case m.Redirect(address):
+                    self.dialler.redirect(address)
+                    return None
+                case m.Refused(reason):
+                    raise UserError(reason)
+                case m.Ended(ending):
+                    return ending
+            self._carry_out(self.core.receive(message), channel)
+
+    def _carry_out(self, effects: list[Effect], channel: Channel) -> None:
+        work = []
+        for effect in effects:
+            match effect:
+                case Log(event, fields):
+                    self.log.write(event, self.core.generation, **fields)
+                case Send(message):
+                    channel.send(message)
+                case _:
+                    work.append(effect)
+        self.log.flush()
+        if work:
+            self.compute.submit(self._compute, work, channel)
+
+    def _compute(self, work: list[Any], channel: Channel) -> None:
+        """On the compute thread. What it makes for a connection that has closed goes nowhere."""
+        try:
+            for each in work:
+                if self._failure is None:
+                    began = time.time()
+                    message = self.learner.carry_out(each)
+                    if message is not None or isinstance(each, c.Backward | c.Forget):
+                        span = (began, time.time())
+                        self._loop.call_soon_threadsafe(self._done, each, span, message, channel)
+        except Exception as error:
+            self._failure = error
+            self._loop.call_soon_threadsafe(channel.close, "the office has failed")
+
+    def _done(
+        self, work: Any, span: tuple[float, float], message: m.Message | None, channel: Channel
+    ) -> None:
+        on_flushed, tracer = None, self._tracer
+        if isinstance(work, c.Forward):
+            tracer.begin(work.seq)
+        if stage := STAGES.get(type(work)):
+            tracer.note(work.seq, stage, span)
+            on_flushed = partial(self._sent, work.seq, "sent1" if stage == "forward" else "sent3")
+        if isinstance(work, c.Backward | c.Forget):
+            trace = tracer.end(work.seq)
+            if trace and isinstance(work, c.Backward):
+                self.log.write("trip", self.core.generation, trace=trace)
+        if message is not None:
+            channel.send(message, on_flushed)
+
+    def _sent(self, seq: int, name: str) -> None:
+        self._tracer.note(seq, name, time.time())
+
+    async def _keep_reporting(self, channel: Channel) -> None:
+        codec = self.learner.codec
+        up, down = codec.size(1) + codec.size(3), codec.size(2) + codec.size(4)
+        while self.dialler.options.hours.include(datetime.now().time()):
+            await asyncio.sleep(LOAD_SECONDS)
+            results, busy = self._results, self.learner.busy_seconds
+            if results > self._measured[0]:
+                load = ClientLoad(
+                    (busy - self._measured[1]) / (results - self._measured[0]),
+                    up / channel.upload_rate if channel.upload_rate else 0,
+                    down / channel.download_rate if channel.download_rate else 0,
+                    channel.rtt,
+                )
+                channel.send(m.Load(load))
+                self._measured = (results, busy)
+        _log.info("Working hours are over.")
+        channel.close("the office's working hours are over")

@@ -1,0 +1,58 @@
+"""The base model on this server, loaded once and used by every generation."""
+
+import asyncio
+from pathlib import Path
+
+import torch
+
+from splitlap.errors import UserError
+from splitlap.job import Job, require_resumable
+from splitlap.learning.blocks import ServerBlock
+from splitlap.learning.model import describe, initial_weights
+from splitlap.learning.threads import executor
+from splitlap.protocol.ledger import Record
+from splitlap.server.collective import Collective
+from splitlap.server.replica import Replica
+from splitlap.server.worker import Worker
+from splitlap.storage.contents import Saved
+from splitlap.storage.head import Head
+
+
+class Engine:
+    def __init__(self, folder: Path, fingerprint: str, job: Job, device: str, cores: int) -> None:
+        if device != "cpu" and not torch.cuda.is_available():
+            raise UserError("this machine's torch sees no GPU. Use --device cpu, or a CUDA build.")
+        self.folder, self.fingerprint, self.device = folder, fingerprint, device
+        self.compute = executor("compute", cores)
+        self.shape = describe(folder, job)
+        self._block = self.compute.submit(ServerBlock, folder, job, device).result()
+        self._loaded_for = job
+
+    def require_model(self, head: Head) -> None:
+        if head.model not in ("", self.fingerprint):
+            raise UserError(
+                f"{self.folder} is not the base model that this job began with. "
+                "Give that one with --model."
+            )
+
+    async def starting_point(self, job: Job, files: dict[str, bytes] | None) -> Saved:
+        require_resumable(self._loaded_for, job)
+        if files is not None:
+            return await asyncio.to_thread(Saved.from_files, files)
+        client, server = await asyncio.to_thread(initial_weights, self.folder, job)
+        return Saved(Record(), job, client, server, {})
+
+    async def worker(self, job: Job) -> Worker:
+        building = self.compute.submit(
+            Worker, self._block, job, self.device, self.shape.client.size
+        )
+        worker = await asyncio.wrap_future(building)
+        needed = max(worker.costs.trip_bytes, worker.costs.evaluation_bytes) / 2**20
+        if needed > job.server.memory_mib:
+            raise UserError(
+                f"one micro-batch needs {needed:.2f} MiB, more than server.memory_mib. Raise it."
+            )
+        return worker
+
+    def replica(self, job: Job, collective: Collective, start: Saved) -> Replica:
+        return Replica(self.shape.server, job, collective, start.server, start.optimizer)

@@ -1,0 +1,151 @@
+"""The leader's part in one generation: carries out what the leader's rules decide."""
+
+import asyncio
+import time
+from collections import deque
+from collections.abc import Callable
+from typing import cast
+
+from msgspec.structs import replace
+
+from splitlap.learning.merge import Merge
+from splitlap.protocol import tier_messages as t
+from splitlap.protocol.directory import ToShard
+from splitlap.protocol.effects import Log
+from splitlap.protocol.leader import Finish, Leader, Persist
+from splitlap.protocol.messages import Message
+from splitlap.protocol.overview import overview
+from splitlap.protocol.status import Status
+from splitlap.server.copies import COPIES, Copies
+from splitlap.server.member import AtCut, Member
+from splitlap.server.peers import Begin, Peer
+from splitlap.server.poller import Poller
+from splitlap.server.watch import GenerationOver, Watch
+from splitlap.storage.checkpoints import Reference, seal
+from splitlap.storage.contents import Saved
+from splitlap.storage.head import Kept
+
+RETRY_SECONDS = 1.0
+RATE_SECONDS = 20
+
+
+class Leadership:
+    def __init__(
+        self,
+        begin: Begin,
+        start: Saved,
+        member: Member,
+        watch: Watch,
+        copies: Copies,
+        members: dict[str, Peer],
+        joined: dict[str, Peer],
+    ) -> None:
+        """`joined` is live, and also has the servers that wait for the next generation."""
+        self.job, self.member, self.watch, self.copies = begin.job, member, watch, copies
+        self.joined, self.shared_block = joined, start.client
+        self.leader = Leader(
+            begin.job,
+            begin.generation,
+            start.record,
+            watch.own_head.next_checkpoint,
+            list(begin.members),
+            watch.own_head.model,
+            time.monotonic(),
+        )
+        self.leader.set_roster(watch.roster.clients)
+        self.poller = Poller(self._poll)
+        self.finished = asyncio.Event()
+        self.obstacle = ""
+        self._samples: deque[tuple[float, int, float]] = deque(maxlen=RATE_SECONDS)
+        self._send: dict[str, Callable[[Message], None]] = {copies.name: member.from_leader}
+        self._send |= {name: peer.channel.send for name, peer in members.items()}
+
+    def from_shard(self, server: str, message: Message) -> None:
+        self.leader.from_shard(server, cast(t.ToLeaderMessage, message), time.monotonic())
+        self.poller.soon()
+
+    def status(self) -> Status:
+        leader = self.leader
+        now = (leader.seconds, leader.tokens, leader.progress)
+        self._samples.append(now)
+        seconds, tokens, progress = (a - b for a, b in zip(now, self._samples[0], strict=True))
+        status = overview(leader, tokens / (seconds or 1), progress / (seconds or 1))
+        status.time, status.rollbacks = time.time(), self.watch.own_head.rollbacks
+        status.notice = self.obstacle or self.watch.obstacle or status.notice
+        return status
+
+    def _poll(self, now: float) -> None:
+        for effect in self.leader.poll(now):
+            match effect:
+                case ToShard(server, message):
+                    self._send[server](message)
+                case Log(event, fields):
+                    self.member.log.write(event, self.leader.generation, **fields)
+                    self.member.log.flush()
+                case Persist():
+                    self.poller.spawn(self._persist(effect))
+                case Finish():
+                    self.poller.spawn(self._finish(effect))
+
+    async def _persist(self, effect: Persist) -> None:
+        if len({part.weights_digest for part in effect.parts}) != 1:
+            raise GenerationOver("the servers' copies of the weights differ")
+        assert self.member.at_cut is not None
+        saved, reference, files = await asyncio.to_thread(
+            self._assemble, effect, self.member.at_cut.result()
+        )
+        holders = await self._store(reference, files)
+        head = self.watch.own_head
+        kept = (*head.checkpoints, Kept(reference, holders))
+        best = self.leader.history.best_checkpoint
+        older, newer = kept[: -self.job.checkpoint.keep], kept[-self.job.checkpoint.keep :]
+        kept = (*(each for each in older if each.reference.number == best), *newer)
+        await self.watch.swap(replace(head, checkpoints=kept, next_checkpoint=reference.number + 1))
+        self.shared_block = saved.client
+        block = self.member.worker.codec.encode_block(saved.client) if saved.record.merged else None
+        self.leader.committed(block, time.monotonic())
+        self.poller.now()
+
+    def _assemble(self, effect: Persist, state: AtCut) -> tuple[Saved, Reference, dict[str, bytes]]:
+        merge, record = Merge(len(self.shared_block)), effect.record
+        for part in effect.parts:
+            merge.absorb(part.partial_merge)
+        block = merge.apply(self.shared_block)
+        saved = Saved(record, self.job, block, state.weights, state.optimizer)
+        return saved, *seal(record.number, record.generation, saved.to_files())
+
+    async def _store(self, reference: Reference, files: dict[str, bytes]) -> tuple[str, ...]:
+        while True:
+            needed = min(COPIES, len(self.watch.roster.servers))
+            peers = sorted(self.joined.values(), key=self._preference)
+            problems = await self.copies.spread(reference, files, peers, needed)
+            holders = tuple(name for name, problem in problems.items() if not problem)
+            if len(holders) >= needed:
+                self.obstacle = ""
+                return holders
+            causes = [f"{name}: {problem}" for name, problem in problems.items() if problem]
+            self.obstacle = (
+                f"Nothing is being saved: checkpoint {reference.number} has {len(holders)} of "
+                f"{needed} copies ({'; '.join(causes) or 'too few servers are up'})."
+            )
+            await asyncio.sleep(RETRY_SECONDS)
+
+    def _preference(self, peer: Peer) -> tuple[bool, bool, str]:
+        is_member = peer.name in self._send
+        slow = is_member and self.leader.placement.is_slow(peer.name, self.leader.now)
+        return not is_member, slow, peer.name
+
+    async def _finish(self, effect: Finish) -> None:
+        head = replace(self.watch.own_head, running=False)
+        if effect.ending != "regroup":
+            final = self.status()
+            final.ending, final.seconds_left, final.bottleneck = effect.ending, None, None
+            if effect.ending in ("complete", "limit"):
+                final.progress = 1
+            head = replace(head, final=final)
+        if effect.ending == "diverged":
+            best = self.leader.history.best_checkpoint
+            good = tuple(each for each in head.checkpoints if each.reference.number <= best)
+            head = replace(head, checkpoints=good)
+        await self.watch.swap(head)
+        self.finished.set()

@@ -1,0 +1,248 @@
+"""One server's part in one generation: carries out what its shard decides."""
+
+import asyncio
+import hashlib
+import itertools
+import time
+from collections.abc import Callable
+from concurrent.futures import Executor
+from dataclasses import dataclass
+from functools import partial
+from typing import Any, cast
+
+import msgspec
+import psutil
+from msgspec.structs import replace
+from torch import Tensor
+
+from splitlap.learning.merge import Merge, plausible_change
+from splitlap.learning.threads import executor
+from splitlap.protocol import messages as m
+from splitlap.protocol import shard as s
+from splitlap.protocol import tier_messages as t
+from splitlap.protocol.effects import Effect, Log, Send
+from splitlap.protocol.pipeline import Outcome, Pass
+from splitlap.protocol.status import ServerLoad
+from splitlap.server.peers import Begin
+from splitlap.server.poller import Poller
+from splitlap.server.replica import Replica
+from splitlap.server.worker import Worker
+from splitlap.storage.contents import Saved
+from splitlap.storage.events import EventLog
+from splitlap.wire.channel import Channel, ChannelClosed
+from splitlap.wire.codec import CodecError, pack, unpack
+
+FROM_CLIENT: msgspec.msgpack.Decoder[m.Message] = msgspec.msgpack.Decoder(m.FromClient)
+LEDGER_BYTES = 2**20  # the ranges in a contribution
+MALFORMED = "it sent a tensor of the wrong size, or one that is not finite"
+
+
+@dataclass(frozen=True)
+class AtCut:
+    weights: Tensor
+    optimizer: dict[str, Tensor]
+    digest: str
+
+
+class Member:
+    def __init__(
+        self,
+        begin: Begin,
+        start: Saved,
+        worker: Worker,
+        replica: Replica,
+        compute: Executor,
+        log: EventLog,
+        to_leader: Callable[[m.Message], None],
+    ) -> None:
+        self.generation, self.job = begin.generation, begin.job
+        self.worker, self.replica, self.compute = worker, replica, compute
+        self.log, self.to_leader = log, to_leader
+        block = worker.codec.encode_block(start.client)
+        self.shard = s.Shard(
+            begin.job, worker.costs, begin.generation, start.record, block, begin.members
+        )
+        self.poller = Poller(self._poll)
+        self.at_cut: asyncio.Future[AtCut] | None = None
+        self._client_size = len(start.client)
+        self._weights = {start.record.version: replica.weights}
+        self._saved_weights = replica.weights
+        self._gradient: Tensor | None = None
+        self._merge = Merge(self._client_size)
+        self._change: Tensor | None = None
+        self._channels: dict[int, Channel] = {}
+        self._links = itertools.count()
+        # Apart from compute, so that a slow pass does not hold up the other servers.
+        self._tier = executor("tier", 1)
+        self._merger = executor("merge", 1)
+        self._measured_at = (time.monotonic(), worker.busy_seconds)
+
+    async def serve(self, channel: Channel, hello: m.Hello) -> None:
+        link, name, costs = next(self._links), channel.peer.name, self.worker.costs
+        self._channels[link] = channel
+        channel.limit = LEDGER_BYTES + max(costs.evaluation_bytes, costs.contribution_bytes)
+        message: m.Message = hello
+        try:
+            while link in self._channels:
+                if isinstance(message, m.Contribution) and message.seqs.edges:
+                    await self._take_contribution(link, name, message)
+                elif self._is_sound(message):
+                    self.shard.from_client(link, name, message, time.monotonic())
+                else:
+                    self.shard.expel(link, MALFORMED)
+                self.poller.soon()
+                message = await channel.receive(FROM_CLIENT)
+        except ChannelClosed:
+            pass
+        finally:
+            self._channels.pop(link, None)
+            self.shard.disconnected(link)
+            self.poller.soon()
+
+    def from_leader(self, message: m.Message) -> None:
+        if isinstance(message, t.Committed):
+            assert self.at_cut is not None
+            self._saved_weights, self.at_cut = self.at_cut.result().weights, None
+        self.shard.from_leader(cast(t.ToShardMessage, message), time.monotonic())
+        self.poller.soon()
+
+    def report(self, wire_bytes: int) -> ServerLoad:
+        now, busy = time.monotonic(), self.worker.busy_seconds
+        (then, busy_then), self._measured_at = self._measured_at, (now, busy)
+        measured = ServerLoad(
+            rss_bytes=psutil.Process().memory_info().rss,
+            wire_bytes=wire_bytes,
+            busy_share=min(1, (busy - busy_then) / max(now - then, 1e-3)),
+            seconds_per_micro_batch=self.worker.seconds_per_micro_batch,
+        )
+        report = self.shard.report(measured)
+        self.to_leader(report)
+        return report.load
+
+    def close(self) -> None:
+        self.poller.stop()
+        for effect in self.shard.shut_down():
+            if isinstance(effect, Log):
+                self._carry_out(effect)
+        self.log.flush()
+        for channel in self._channels.values():
+            channel.close("the servers are regrouping")
+        self._channels.clear()
+        self._tier.shutdown(wait=False, cancel_futures=True)
+        self._merger.shutdown(wait=False, cancel_futures=True)
+
+    def _is_sound(self, message: m.Message) -> bool:
+        worker = self.worker
+        match message:
+            case m.Activation(_, payload):
+                return worker.codec.check(1, payload)
+            case m.Gradient(_, mask, payload):
+                positions = worker.shape[0] * worker.shape[1]
+                padding = int.from_bytes(mask) % 2 ** (-positions % 8)
+                sized = len(mask) == worker.mask_bytes and not padding
+                return sized and worker.codec.check(3, payload)
+            case m.HeldOutActivation(payload):
+                try:
+                    unpack(payload, worker.shape)
+                except CodecError:
+                    return False
+        return True
+
+    async def _take_contribution(self, link: int, name: str, offer: m.Contribution) -> None:
+        def decode() -> Tensor | None:
+            try:
+                change = self.worker.codec.decode_change(offer.payload, self._client_size)
+            except CodecError:
+                return None
+            return change if plausible_change(change, offer.steps, self.job.train) else None
+
+        self._change = await asyncio.to_thread(decode)
+        if self._change is None:
+            offence = "its block's change was not finite, or absurdly large"
+            self.shard.expel(link, offence, m.Rejected("invalid"))
+        else:
+            self.shard.from_client(link, name, offer, time.monotonic())
+        self.poller.now()  # a Fold refers to this change
+        self._change = None
+
+    def _poll(self, now: float) -> float | None:
+        for effect in self.shard.poll(now):
+            self._carry_out(effect)
+        self.log.flush()
+        return self.shard.wake_at
+
+    def _carry_out(self, effect: Effect) -> None:
+        match effect:
+            case Log(event, fields):
+                self.log.write(event, self.generation, **fields)
+            case s.ToClient(link, message, report_flush) if link in self._channels:
+                flushed = partial(self._flushed, link) if report_flush else None
+                self._channels[link].send(message, flushed)
+            case Send(message):
+                self.to_leader(message)
+            case Pass():
+                weights = self._weights[effect.version]
+                self._run(self.compute, self._pass_finished, self.worker.run, effect, weights)
+            case s.Accumulate(tokens, count):
+                gradient, self._gradient = self._gradient, None
+                self._run(self._tier, None, self.replica.accumulate, gradient, tokens, count)
+            case s.Step(close):
+                self._run(self._tier, self._stepped, self.replica.step, close.batch, close.progress)
+                if close.cut is not None:
+                    self.at_cut = self._run(self._tier, None, self._copy_state)
+            case s.HeldOutPass(requests):
+                payloads = [payload for _, payload in requests]
+                evaluate = partial(self.worker.evaluate, payloads, self._saved_weights)
+                self._run(self.compute, self._pass_finished, lambda: (evaluate(), None))
+            case s.Fold(offer):
+                self._run(
+                    self._merger, None, self._merge.add, self._change, offer.steps, offer.tokens
+                )
+            case s.Deliver(collected):
+                merge, self._merge = self._merge, Merge(self._client_size)
+                self.poller.spawn(self._deliver(collected, merge))
+            case s.HangUp(link, reason, last_words) if link in self._channels:
+                channel = self._channels.pop(link)
+                if last_words is None:
+                    channel.close(reason)
+                else:
+                    channel.send(last_words)
+                    self.poller.spawn(channel.finish())
+
+    def _run(
+        self,
+        threads: Executor,
+        then: Callable[[Any], None] | None,
+        work: Callable[..., Any],
+        *arguments: Any,
+    ) -> asyncio.Future[Any]:
+        return self.poller.watch(asyncio.wrap_future(threads.submit(work, *arguments)), then)
+
+    def _pass_finished(self, result: tuple[list[Outcome], Tensor | None]) -> None:
+        outcomes, self._gradient = result
+        self.shard.pass_finished(outcomes, time.monotonic())
+        self.poller.now()  # an Accumulate refers to this gradient
+
+    def _stepped(self, weights: Tensor) -> None:
+        self.shard.stepped()
+        pipeline = self.shard.pipeline
+        self._weights[pipeline.weights_version] = weights
+        stashed = 0 if pipeline.on_current_weights else pipeline.bound
+        self.poller.now()
+        self._weights.pop(pipeline.weights_version - stashed - 1, None)
+
+    def _flushed(self, link: int) -> None:
+        self.shard.flushed(link)
+        self.poller.soon()
+
+    def _copy_state(self) -> AtCut:
+        weights = self.replica.weights
+        digest = hashlib.sha256(pack(weights)).hexdigest()
+        return AtCut(weights, self.replica.optimizer_state(), digest)
+
+    async def _deliver(self, collected: t.Collected, merge: Merge) -> None:
+        assert self.at_cut is not None
+        digest = (await self.at_cut).digest
+        partial_merge = await asyncio.wrap_future(self._merger.submit(merge.to_bytes))
+        self.log.flush(sync=True)  # so that the audit can account for whatever is committed
+        self.to_leader(replace(collected, partial_merge=partial_merge, weights_digest=digest))
