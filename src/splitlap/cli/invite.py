@@ -34,15 +34,14 @@ def run(arguments: argparse.Namespace) -> int:
         check_name(name)
         if os.path.lexists(out) and not is_invite_for(out, name):
             raise UserError(f"{out} exists and is not {name!r}'s invite. Choose another --out.")
-    for name, out in files.items():
-        file = shlex.quote(str(out))
-        if arguments.server is not None:
-            cluster.invite_server(name, arguments.server, out)
-            print(f"Wrote {file}. Keep it secret. On the server: splitlap server {file} --dir DIR")
-        else:
-            cluster.invite_client(name, out)
-            print(
-                f"Wrote {file}. It works once, within {INVITE_LIFETIME.days} days. "
-                f"At the office: splitlap client {file} --data FOLDER"
-            )
+    quoted = shlex.quote(str(files[arguments.names[0]])) if len(files) == 1 else "NAME.invite"
+    if arguments.server is not None:
+        cluster.invite_server(arguments.names[0], arguments.server, *files.values())
+        print(f"Wrote {quoted}. Keep it secret. On the server: splitlap server {quoted} --dir DIR")
+    else:
+        cluster.invite_clients(files)
+        print(
+            f"Wrote {quoted}. An invite works once, within {INVITE_LIFETIME.days} days. "
+            f"At the office: splitlap client {quoted} --data FOLDER"
+        )
     return 0

@@ -102,7 +102,8 @@ async def _spend(invite: Invite, node_dir: Path, proxy: str | None) -> _Kept:
         await asyncio.sleep(pause * random.uniform(0.5, 1))
         pause = min(pause * 1.3, _LONGEST_PAUSE_SECONDS)
     _save(node_dir / _CREDENTIALS, kept)
-    pending_path.unlink(missing_ok=True)
+    for spent in node_dir.glob("enrolling-*.json"):
+        spent.unlink()
     return kept
 
 

@@ -1,6 +1,8 @@
 """Who may take part: one registry entry for each office and server."""
 
 import time
+from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from functools import cached_property
 from typing import Literal
@@ -15,6 +17,7 @@ from splitlap.wire.credentials import Identity
 # Rewritten after each change, so that a reader can tell with one small read that nothing changed.
 _CHANGES = "roster/changes"
 _FOLDERS = {"client": "roster/clients/", "server": "roster/servers/"}
+_WRITERS = 16  # a write to etcd is mostly waiting
 _RESCAN_SECONDS = 30  # in case a writer died between its change and the marker
 
 
@@ -131,15 +134,21 @@ class Roster:
             if self._swap(replace(member, key=key), revision):
                 return None
 
-    def require_free(self, role: str, name: str) -> None:
-        other, _ = self._get("server" if role == "client" else "client", name)
-        if other:
-            raise UserError(f"{name!r} is the name of a {other.role}. Choose another name.")
+    def require_free(self, role: str, names: Iterable[str]) -> None:
+        """An office and a server never share a name."""
+        other = "server" if role == "client" else "client"
+        for name in self._scan(_FOLDERS[other]).members.keys() & set(names):
+            raise UserError(f"{name!r} is the name of a {other}. Choose another name.")
 
-    def add(self, member: Member) -> None:
-        """Ends any earlier credential of the same name."""
-        self._registry.put(_FOLDERS[member.role] + member.name, msgspec.json.encode(member))
-        self._mark_change()
+    def add(self, members: Iterable[Member]) -> None:
+        """Ends any earlier credentials of the same names."""
+
+        def put(member: Member) -> None:
+            self._registry.put(_FOLDERS[member.role] + member.name, msgspec.json.encode(member))
+
+        with ThreadPoolExecutor(_WRITERS) as writers:
+            added = len(list(writers.map(put, members)))
+        self._mark_change(added)
 
     def revoke(self, name: str) -> None:
         self._end(name, "revoked")
@@ -173,5 +182,5 @@ class Roster:
         ]
         return RosterView({member.name: member for member in members})
 
-    def _mark_change(self) -> None:
-        self._registry.put(_CHANGES, b"%d" % (self.changes() + 1))
+    def _mark_change(self, count: int = 1) -> None:
+        self._registry.put(_CHANGES, b"%d" % (self.changes() + count))

@@ -1,7 +1,7 @@
 """Mutual TLS over one TCP connection.
 
-asyncio's own TLS transport drops the alert that tells a peer why its certificate was refused,
-hides the arrival of bytes until a record is whole, and keeps 256 KiB for each connection.
+asyncio's own TLS transport drops the alert that tells a peer why its certificate was refused, and
+hides the arrival of bytes until a record is whole, which on a slow link looks like silence.
 """
 
 import asyncio
