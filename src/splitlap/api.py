@@ -52,10 +52,18 @@ def compare(
 
 
 def export(
-    folder: PathLike, out: PathLike, *, checkpoint: int | None = None, merged: bool = False
+    folder: PathLike,
+    out: PathLike,
+    *,
+    checkpoint: int | None = None,
+    merged: bool = False,
+    model: PathLike | None = None,
 ) -> Path:
-    """Writes a run's or a cluster's checkpoint as a model. The default is the newest."""
-    export_checkpoint(Path(folder), Path(out), checkpoint, merged)
+    """Writes a run's or a cluster's checkpoint as a model. The default is the newest.
+
+    `model` is the base model's folder, if it is not where the job says.
+    """
+    export_checkpoint(Path(folder), Path(out), checkpoint, merged, Path(model) if model else None)
     return Path(out)
 
 

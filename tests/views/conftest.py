@@ -3,6 +3,7 @@
 import os
 import random
 import shutil
+import time
 
 import pytest
 from selenium import webdriver
@@ -45,6 +46,7 @@ def status(markup):
     )
     return Status(
         mode="async",
+        time=time.time() + 3600,  # never old, however slow the test
         leader="server-0",
         generation=2,
         version=940,

@@ -67,6 +67,15 @@ def test_names_and_notices_cannot_steer_the_terminal(status):
     assert all(line.isprintable() for line in text.split("\n"))
 
 
+def test_a_killed_run_is_not_shown_as_running(status):
+    status.time = 1
+    text = printed(status)
+    assert "not reporting" in text
+    assert "Bottleneck" not in text
+    status.ending = "complete"
+    assert "report" not in printed(status)
+
+
 def test_no_figure_is_cut_on_a_narrow_terminal(status):
     status.clients.pop()
     text = printed(status, width=80)

@@ -17,9 +17,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--merged", action="store_true", help="write a whole model instead of an adapter"
     )
+    parser.add_argument(
+        "--model", metavar="FOLDER", type=Path, help="the base model, if not where the job says"
+    )
 
 
 def run(arguments: argparse.Namespace) -> int:
-    export_checkpoint(arguments.dir, arguments.out, arguments.checkpoint, arguments.merged)
-    print(f"Wrote {arguments.out}")
+    number = export_checkpoint(
+        arguments.dir, arguments.out, arguments.checkpoint, arguments.merged, arguments.model
+    )
+    print(f"Wrote checkpoint {number} to {arguments.out}.")
     return 0

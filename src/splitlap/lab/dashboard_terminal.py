@@ -21,10 +21,10 @@ def render(status: Status, *, every_office: bool = False) -> RenderableType:
 def _headline(status: Status) -> Iterator[RenderableType]:
     title = f"{status.mode} job, {words.state(status)}, {status.progress:.0%} done"
     yield Text(words.printable(title), style="bold")
-    if status.notice:
-        yield Text(words.printable(status.notice), style="yellow")
+    if notice := words.notice(status):
+        yield Text(notice, style="yellow")
     rows = words.facts(status)
-    if status.bottleneck and not status.ending:
+    if status.bottleneck and words.is_running(status):
         rows.append(("Bottleneck", status.bottleneck, words.ADVICE[status.bottleneck]))
     grid = Table.grid(padding=(0, 2))
     for label, value, detail in rows:

@@ -1,5 +1,6 @@
 """A job's status in words and rounded figures, the same in the terminal and on the live page."""
 
+import time
 from collections import Counter
 from collections.abc import Callable
 from typing import Any
@@ -7,6 +8,7 @@ from typing import Any
 from splitlap.protocol.status import ClientStatus, ServerStatus, Stage, Status
 
 NOTHING = "–"  # noqa: RUF001
+SILENT_SECONDS = 30
 NO_STATUS = "No server has reported yet. The job is starting, or its servers are down."
 
 ADVICE: dict[Stage, str] = {
@@ -67,8 +69,21 @@ def ages(status: Status) -> dict[int, int]:
     return {age: total[age] for age in range(min(total, default=0), max(total, default=-1) + 1)}
 
 
+def is_running(status: Status) -> bool:
+    """A run that is killed leaves its last status behind, with no ending."""
+    return not status.ending and time.time() - status.time < SILENT_SECONDS
+
+
 def state(status: Status) -> str:
-    return {None: "running", "limit": "reached its limit"}.get(status.ending, str(status.ending))
+    if status.ending:
+        return "reached its limit" if status.ending == "limit" else status.ending
+    return "running" if is_running(status) else "not reporting"
+
+
+def notice(status: Status) -> str:
+    if status.ending or is_running(status):
+        return printable(status.notice)
+    return f"The leader last reported {duration(time.time() - status.time)} ago. Is it running?"
 
 
 def attendance(status: Status) -> str:
@@ -83,7 +98,7 @@ def facts(status: Status) -> list[tuple[str, str, str]]:
     applied = sum(counts.values())
     mean_age = sum(age * count for age, count in counts.items()) / applied if applied else None
     loss = status.losses[-1].loss if status.losses else status.loss_after
-    left = None if status.ending else status.seconds_left
+    left = status.seconds_left if is_running(status) else None
     return [
         ("Held-out loss", figure(loss, ".4f"), f"from {figure(status.loss_before, '.4f')}"),
         (

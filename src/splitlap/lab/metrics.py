@@ -20,6 +20,7 @@ AGE_BUCKETS = (0, 1, 2, 4, 6, 8, 10, 16, 32, 64)
 
 # Each row is a metric's name, the field that it reports, and its help text.
 _JOB_GAUGES = (
+    ("report_timestamp_seconds", "time", "When the leader made this report, in Unix time."),
     ("generation", "generation", "The current generation."),
     ("version", "version", "The server block's version."),
     ("checkpoint", "checkpoint", "The last committed checkpoint."),
