@@ -6,6 +6,7 @@ import torch
 from torch import Tensor
 
 from splitlap.job import Job, Model, Train, Wire
+from splitlap.wire import fused_quantiser
 from splitlap.wire.codec import Codec, CodecError, pack, unpack
 
 SLOTS = (1, 2, 3, 4)
@@ -14,9 +15,11 @@ KINDS = ("compact", "bf16", "fp32")
 LLOYD_MAX = {1: 0.3634, 2: 0.1175, 3: 0.03455, 4: 0.009501, 5: 0.002505, 6: 0.000644, 7: 0.000163}
 
 
-@pytest.fixture(autouse=True)
-def seeded():
+@pytest.fixture(autouse=True, params=["c", "torch"])
+def kernel(request, monkeypatch):
     torch.manual_seed(0)
+    if request.param == "torch":
+        monkeypatch.setattr(fused_quantiser, "compiled", lambda *_: None)
 
 
 def make(kind="compact", width=128, bits=None, length=32, micro_batch=1, **train) -> Codec:
@@ -172,3 +175,18 @@ def test_only_a_refreshing_job_gets_a_coarse_output():
     for codec in (make(mode="sync"), make(correction="none"), make("bf16")):
         assert not codec.cancels_output_error
         assert codec.size(2) > make().size(2)
+
+
+@pytest.mark.parametrize("bits", range(1, 9))
+@pytest.mark.parametrize("width", [33, 576])
+def test_a_node_without_a_compiler_reads_and_writes_the_same_payloads(bits, width, monkeypatch):
+    first = make(width=width, bits=bits, length=21)
+    monkeypatch.setattr(fused_quantiser, "compiled", lambda *_: None)
+    second = make(width=width, bits=bits, length=21)
+    tensors = torch.randn(2, 21, width) * torch.rand(width) + torch.randn(width)
+    tensors[0, 15:] = 0
+    for slot in (1, 3):
+        payloads = first.encode(slot, tensors)
+        decoded = first.decode(slot, payloads)
+        torch.testing.assert_close(second.decode(slot, payloads), decoded)
+        assert error(first.decode(slot, second.encode(slot, tensors)), decoded) < 1e-4

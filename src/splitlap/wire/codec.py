@@ -8,6 +8,7 @@ import torch
 from torch import Tensor
 
 from splitlap.job import Job
+from splitlap.wire.fused_quantiser import fastest_quantiser
 from splitlap.wire.quantiser import LARGEST, Quantiser
 
 _REFRESHED_BITS = (5, 3, 3, 3)
@@ -36,7 +37,7 @@ class Codec:
         # Weights have no use for bf16's range, and a small update would vanish in its rounding.
         self._weights = torch.float32 if job.wire.codec == "fp32" else torch.float16
         self._quantisers = {
-            slot: Quantiser(self._rows, width, bits[slot - 1], centred=slot <= 2)
+            slot: fastest_quantiser(self._rows, width, bits[slot - 1], centred=slot <= 2)
             for slot in (1, 2, 3, 4)
         }
         self.cancels_output_error = self._compact and refreshing and bits[1] < _UNREFRESHED_BITS[1]
@@ -115,7 +116,7 @@ def unpack(payload: bytes, shape: Sequence[int]) -> Tensor:
 
 
 def _change_quantiser(count: int) -> Quantiser:
-    return Quantiser(-(-count // _CHANGE_WIDTH), _CHANGE_WIDTH, _CHANGE_BITS, centred=False)
+    return fastest_quantiser(-(-count // _CHANGE_WIDTH), _CHANGE_WIDTH, _CHANGE_BITS, centred=False)
 
 
 def _dequantise(quantiser: Quantiser, payloads: list[bytes], device: str) -> Tensor:

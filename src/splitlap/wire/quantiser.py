@@ -19,12 +19,11 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 LARGEST = 1e12  # far above any activation, and its square still fits in fp32
+SEED_BYTES = 4
 
-_SEED_BYTES = 4
 _TINY = 1e-30
 _SCALE_RANGE = 2.0**-20  # a row this much smaller than the largest is coded at that size
 _CELLS, _REACH = 8192, 6.0  # a table over ±6 deviations finds a level faster than a search
-_LARGEST_DENSE = 192  # wider rotations are cheaper as two small ones
 
 
 class Quantiser:
@@ -32,14 +31,14 @@ class Quantiser:
 
     def __init__(self, rows: int, width: int, bits: int, *, centred: bool) -> None:
         self._rows, self._width, self._bits, self._centred = rows, width, bits, centred
-        self._ranges_end = _SEED_BYTES + 4 * (5 if centred else 2)
+        self._ranges_end = SEED_BYTES + 4 * (5 if centred else 2)
         self._sides = [rows, width, width] if centred else [rows]
         self._level_bytes = -(-rows * width // 8) * bits
         self.size = self._ranges_end + sum(self._sides) + self._level_bytes
 
     def encode(self, matrices: Tensor, seeds: random.Random) -> list[bytes]:
         """One payload for each of [N, rows, width]. A NaN gives a payload that fails `check`."""
-        messages = [seeds.randbytes(_SEED_BYTES) for _ in range(len(matrices))]
+        messages = [seeds.randbytes(SEED_BYTES) for _ in range(len(matrices))]
         device = matrices.device
         signs = _message_signs(messages, self._width).to(device)
         lengths = torch.linalg.vector_norm(matrices, dim=-1, keepdim=True)
@@ -51,11 +50,11 @@ class Quantiser:
             matrices.mul_(signs / spread)
         else:
             matrices = matrices * signs
-        rotated = _rotate(matrices.mul_(_row_signs(self._rows, self._width, device)))
+        rotated = _rotate(matrices.mul_(row_signs(self._rows, self._width, device)))
         power = torch.linalg.vector_norm(rotated, dim=-1, keepdim=True)
         per_cell = (_CELLS / (2 * _REACH) * self._width**0.5) / power.clamp_min(_TINY)
         cells = (rotated * per_cell).add_(_CELLS / 2).int().clamp_(0, _CELLS - 1).flatten()
-        _, code_of_cell, level_of_cell = _tables(self._bits, device)
+        _, code_of_cell, level_of_cell = tables(self._bits, device)
         levels = level_of_cell.index_select(0, cells).view_as(rotated)
         # |y|² / <y, q> leaves the error at right angles to the row, which is what removes the bias.
         scales = power.square() / levels.mul_(rotated).sum(-1, keepdim=True).clamp_min(_TINY)
@@ -71,14 +70,14 @@ class Quantiser:
         header, scale_codes, *sides, packed = data.to(device).split_with_sizes(
             [self._ranges_end, *self._sides, self._level_bytes], 1
         )
-        ranges = header[:, _SEED_BYTES:].flatten().clone().view(torch.float32).view(len(data), -1)
+        ranges = header[:, SEED_BYTES:].flatten().clone().view(torch.float32).view(len(data), -1)
         codes = _unpack(packed, self._bits)[:, : self._rows * self._width]
-        levels = _tables(self._bits, device)[0].index_select(0, codes.int().flatten())
+        levels = tables(self._bits, device)[0].index_select(0, codes.int().flatten())
         rows = _rotate(levels.view(-1, self._rows, self._width))
-        rows.mul_(_row_signs(self._rows, self._width, device))
+        rows.mul_(row_signs(self._rows, self._width, device))
         live = (scale_codes != 0).unsqueeze(-1)
         rows.mul_(_from_log_bytes(ranges[:, :2], scale_codes).unsqueeze(-1) * live)
-        signs = _message_signs([p[:_SEED_BYTES] for p in payloads], self._width).to(device)
+        signs = _message_signs([p[:SEED_BYTES] for p in payloads], self._width).to(device)
         if not self._centred:
             return rows.mul_(signs)
         rows.mul_(signs * _from_log_bytes(ranges[:, 2:4], sides[0]).unsqueeze(1))
@@ -88,7 +87,7 @@ class Quantiser:
         """Every other byte decodes to something within these ranges, whatever its value."""
         if len(payload) != self.size:
             return False
-        ranges = np.frombuffer(payload[_SEED_BYTES : self._ranges_end], np.float32).tolist()
+        ranges = np.frombuffer(payload[SEED_BYTES : self._ranges_end], np.float32).tolist()
         largest = max(ranges[:2]) * max(ranges[2:4], default=1)
         return all(0 <= value <= LARGEST for value in ranges) and largest <= LARGEST
 
@@ -119,7 +118,7 @@ def _to_log_bytes(values: Tensor, live: Tensor) -> tuple[Tensor, Tensor]:
 
 
 def _from_log_bytes(ranges: Tensor, codes: Tensor) -> Tensor:
-    low, high = ranges.clamp_min(_TINY**1.25).log_().split_with_sizes([1, 1], 1)
+    low, high = ranges.clamp_min(_TINY * _SCALE_RANGE).log_().split_with_sizes([1, 1], 1)
     return torch.lerp(low, high, codes.float().sub_(1).div_(254)).exp_()
 
 
@@ -135,9 +134,13 @@ def _from_root_bytes(peak: Tensor, codes: Tensor) -> Tensor:
     return roots.abs().mul_(roots).mul_(peak)
 
 
-def _signs(seed: bytes, count: int) -> NDArray[np.float32]:
+def sign_bits(seed: bytes, count: int) -> bytes:
     """From a hash, since a library's random stream may differ between two nodes' versions."""
-    stream = np.frombuffer(hashlib.shake_128(seed).digest(-(-count // 8)), np.uint8)
+    return hashlib.shake_128(seed).digest(-(-count // 8))
+
+
+def _signs(seed: bytes, count: int) -> NDArray[np.float32]:
+    stream = np.frombuffer(sign_bits(seed, count), np.uint8)
     return np.unpackbits(stream, count=count).astype(np.float32) * np.float32(2) - np.float32(1)
 
 
@@ -146,7 +149,7 @@ def _message_signs(seeds: list[bytes], width: int) -> Tensor:
 
 
 @cache
-def _row_signs(rows: int, width: int, device: torch.device) -> Tensor:
+def row_signs(rows: int, width: int, device: torch.device) -> Tensor:
     """A fixed pattern on top of the message's signs, so that like tokens get unlike errors."""
     return torch.from_numpy(_signs(b"rows", rows * width)).view(rows, width).to(device)
 
@@ -154,31 +157,27 @@ def _row_signs(rows: int, width: int, device: torch.device) -> Tensor:
 def _rotate(rows: Tensor) -> Tensor:
     """An orthogonal mix of the whole width that is its own inverse."""
     width = rows.shape[-1]
-    outer = _outer_factor(width)
+    outer = outer_factor(width)
     inner = width // outer
-    mixed = rows.reshape(-1, inner) @ _hartley(inner, rows.device)
-    if outer > 1:
-        blocks = mixed.view(-1, outer, inner)
-        mixed = torch.bmm(_hartley(outer, rows.device).expand(len(blocks), -1, -1), blocks)
-    return mixed.view_as(rows)
+    blocks = rows.reshape(-1, outer, inner) @ hartley(inner, rows.device)
+    return torch.bmm(hartley(outer, rows.device).expand(len(blocks), -1, -1), blocks).view_as(rows)
 
 
 @cache
-def _outer_factor(width: int) -> int:
-    if width <= _LARGEST_DENSE:
-        return 1
+def outer_factor(width: int) -> int:
+    """The rotation is two small ones, over the factors of the width nearest its root."""
     return max(n for n in range(1, math.isqrt(width) + 1) if width % n == 0)
 
 
 @cache
-def _hartley(size: int, device: torch.device) -> Tensor:
+def hartley(size: int, device: torch.device) -> Tensor:
     steps = torch.arange(size, dtype=torch.float64)
     angles = torch.outer(steps, steps) * (2 * math.pi / size)
     return ((angles.cos() + angles.sin()) / size**0.5).float().to(device)
 
 
 @cache
-def _tables(bits: int, device: torch.device) -> tuple[Tensor, Tensor, Tensor]:
+def tables(bits: int, device: torch.device) -> tuple[Tensor, Tensor, Tensor]:
     """Lloyd-Max levels for a unit Gaussian, and for each cell the nearest one's code and level."""
     count = 2**bits
     levels = torch.special.ndtri((torch.arange(count, dtype=torch.float64) + 0.5) / count) * 3**0.5

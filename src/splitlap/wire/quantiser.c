@@ -1,0 +1,241 @@
+// One payload of quantiser.py, which defines the format, without torch's cost for each operation.
+// Sixteen rows are rotated at once, one in each lane of a vector, so any width is vectorised.
+
+#include <math.h>
+#include <stdint.h>
+#include <stdlib.h>
+#include <string.h>
+
+#define LANES 16
+#define TINY 1e-30f
+#define SCALE_RANGE 0x1p-20f
+#define CELLS 8192
+#define REACH 6.0f
+#define EACH(index, count) for (long index = 0; index < (count); index++)
+
+typedef float lanes __attribute__((vector_size(4 * LANES), aligned(4)));
+typedef int32_t int_lanes __attribute__((vector_size(4 * LANES), aligned(4)));
+
+typedef struct {
+    long rows, width, bits, centred, outer;
+    const float *outer_matrix, *inner_matrix, *row_signs, *levels;
+    const uint8_t *code_of_cell;
+} Plan;
+
+// Pointers into one zeroed allocation, which starts at `block`.
+typedef struct {
+    void *block;
+    lanes *tile, *spare;
+    float *mean, *factor, *scales, *lengths;
+    uint8_t *codes;
+} Scratch;
+
+static long word_count(const Plan *plan) { return (plan->rows * plan->width + 7) / 8; }
+static long range_count(const Plan *plan) { return plan->centred ? 5 : 2; }
+static float larger(float a, float b) { return a > b ? a : b; }
+static float smaller(float a, float b) { return a < b ? a : b; }
+static float sign_at(const uint8_t *bits, long i) { return (bits[i / 8] >> (7 - i % 8) & 1) * 2 - 1; }
+
+static int allocate(const Plan *plan, Scratch *s) {
+    long width = plan->width, floats = (2 * LANES + 2) * width + 2 * plan->rows;
+    if (!(s->block = calloc(4 * floats + 8 * word_count(plan) + 64, 1))) return 0;
+    s->tile = (lanes *)(((uintptr_t)s->block + 63) / 64 * 64);
+    s->spare = s->tile + width;
+    s->mean = (float *)(s->spare + width);
+    s->factor = s->mean + width;
+    s->scales = s->factor + width;
+    s->lengths = s->scales + plan->rows;
+    s->codes = (uint8_t *)(s->lengths + plan->rows);
+    return 1;
+}
+
+// Multiplies `size` vectors, `stride` apart, by a symmetric matrix.
+static void mix(const float *matrix, long size, long stride, const lanes *in, lanes *out) {
+    long k = 0;
+    for (; k + 8 <= size; k += 8) {
+        lanes sums[8] = {0};
+        EACH(j, size) EACH(n, 8) sums[n] += in[j * stride] * matrix[j * size + k + n];
+        EACH(n, 8) out[(k + n) * stride] = sums[n];
+    }
+    for (; k < size; k++) {
+        lanes sum = {0};
+        EACH(j, size) sum += in[j * stride] * matrix[j * size + k];
+        out[k * stride] = sum;
+    }
+}
+
+static void rotate(const Plan *plan, const Scratch *s) {
+    long outer = plan->outer, inner = plan->width / outer;
+    EACH(i, outer) mix(plan->inner_matrix, inner, 1, s->tile + i * inner, s->spare + i * inner);
+    EACH(i, inner) mix(plan->outer_matrix, outer, inner, s->spare + i, s->tile + i);
+}
+
+// A value is live where `live` is not zero.
+static void to_log_bytes(const float *values, const float *live, long count, float *range,
+                         uint8_t *codes) {
+    float high = TINY, low = INFINITY;
+    EACH(i, count) if (live[i]) high = larger(high, values[i]), low = smaller(low, values[i]);
+    range[0] = low = larger(smaller(low, high), high * SCALE_RANGE);
+    range[1] = high;
+    float span = larger(logf(high / low), 1e-6f);
+    EACH(i, count) {
+        float position = smaller(logf(larger(values[i] / low, 1)) / span, 1);
+        codes[i] = live[i] ? position * 254 + 1.5f : 0;
+    }
+}
+
+static void from_log_bytes(const float *range, const uint8_t *codes, long count, float *values) {
+    float low = logf(larger(range[0], TINY * SCALE_RANGE));
+    float step = (logf(larger(range[1], TINY * SCALE_RANGE)) - low) / 254;
+    EACH(i, count) values[i] = expf(low + step * (codes[i] - 1));
+}
+
+static void from_root_bytes(float peak, const uint8_t *codes, long count, float *values) {
+    EACH(i, count) values[i] = abs(codes[i] - 128) * (codes[i] - 128) * (peak / (127 * 127));
+}
+
+static int ascending(const void *a, const void *b) {
+    return (*(const float *)a > *(const float *)b) - (*(const float *)a < *(const float *)b);
+}
+
+// Leaves each column's mean and spread, as the decoder will see them, in `mean` and `factor`.
+static void centre(const Plan *plan, const Scratch *s, const float *matrix, float *ranges,
+                   uint8_t *spread_codes) {
+    long rows = plan->rows, width = plan->width, live = 0;
+    float *weights = s->scales, total = TINY, peak = TINY;
+    EACH(r, rows) if (s->lengths[r]) weights[live++] = s->lengths[r];
+    qsort(weights, live, sizeof(float), ascending);
+    float typical = weights[live ? (live - 1) / 2 : 0];
+    EACH(r, rows) {
+        float share = s->lengths[r] ? smaller(typical / s->lengths[r], 1) : 0;
+        total += weights[r] = share * share;
+    }
+    EACH(r, rows) weights[r] /= total;
+
+    uint8_t *mean_codes = spread_codes + width;
+    EACH(r, rows) EACH(c, width) s->mean[c] += weights[r] * matrix[r * width + c];
+    EACH(c, width) peak = larger(peak, fabsf(s->mean[c]));
+    EACH(c, width)
+        mean_codes[c] = copysignf(sqrtf(fabsf(s->mean[c]) / peak), s->mean[c]) * 127 + 128.5f;
+    from_root_bytes(ranges[4] = peak, mean_codes, width, s->mean);
+
+    EACH(r, rows) EACH(c, width) {
+        float offset = matrix[r * width + c] - s->mean[c];
+        s->factor[c] += weights[r] * offset * offset;
+    }
+    EACH(c, width) s->factor[c] = sqrtf(sqrtf(s->factor[c] + TINY));
+    to_log_bytes(s->factor, s->factor, width, ranges + 2, spread_codes);
+    from_log_bytes(ranges + 2, spread_codes, width, s->factor);
+}
+
+// Finds the codes and scales of the rotated tile, which holds `count` rows from `first`.
+static void quantise(const Plan *plan, const Scratch *s, long first, long count) {
+    long width = plan->width;
+    lanes power = {0}, per_cell;
+    EACH(c, width) power += s->tile[c] * s->tile[c];
+    EACH(n, LANES) per_cell[n] = CELLS / (2 * REACH) * sqrtf(width) / larger(sqrtf(power[n]), TINY);
+    int_lanes *cells = (int_lanes *)s->spare;
+    EACH(c, width) {
+        int_lanes cell = __builtin_convertvector(s->tile[c] * per_cell + CELLS / 2, int_lanes);
+        cell &= ~(cell >> 31);
+        cells[c] = (cell | (CELLS - 1 - cell) >> 31) & (CELLS - 1);
+    }
+    float along[LANES] = {0};
+    uint8_t *restrict codes = s->codes + first * width;
+    EACH(c, width) EACH(n, count) {
+        uint8_t code = codes[n * width + c] = plan->code_of_cell[cells[c][n]];
+        along[n] += plan->levels[code] * s->tile[c][n];
+    }
+    EACH(n, count) s->scales[first + n] = power[n] / larger(along[n], TINY);
+}
+
+// The low `group` codes of every `2 * group` bytes.
+static uint64_t kept(long group, long bits) {
+    uint64_t mask = 0;
+    for (long start = 0; start < 64; start += 16 * group)
+        mask |= ((1ull << group * bits) - 1) << start;
+    return mask;
+}
+
+static void pack(uint64_t *restrict words, long count, long bits, uint8_t *restrict planes) {
+    for (long group = 1; group <= 4; group *= 2) {
+        uint64_t keep = kept(group, bits), move = keep << group * bits;
+        EACH(i, count) words[i] = (words[i] & keep) | (words[i] >> group * (8 - bits) & move);
+    }
+    EACH(plane, bits) EACH(i, count) planes[plane * count + i] = words[i] >> 8 * plane;
+}
+
+static void unpack(const uint8_t *restrict planes, long count, long bits, uint64_t *restrict words) {
+    EACH(plane, bits) EACH(i, count) words[i] |= (uint64_t)planes[plane * count + i] << 8 * plane;
+    for (long group = 4; group >= 1; group /= 2) {
+        uint64_t keep = kept(group, bits), move = keep << group * bits;
+        EACH(i, count) words[i] = (words[i] & keep) | (words[i] & move) << group * (8 - bits);
+    }
+}
+
+// `body` is the payload after its seed, zeroed. Both functions return 0 if memory ran out.
+int encode(const Plan *plan, const uint8_t *signs, const float *matrix, uint8_t *body) {
+    Scratch s;
+    if (!allocate(plan, &s)) return 0;
+    long rows = plan->rows, width = plan->width;
+    uint8_t *scale_codes = body + 4 * range_count(plan);
+    float ranges[5] = {NAN}, total = 0;
+    EACH(r, rows) {
+        float sum = 0;
+#pragma omp simd reduction(+ : sum)
+        EACH(c, width) sum += matrix[r * width + c] * matrix[r * width + c];
+        total += s.lengths[r] = sqrtf(sum);
+    }
+    if (isfinite(total)) {
+        if (plan->centred) centre(plan, &s, matrix, ranges, scale_codes + rows);
+        EACH(c, width) s.factor[c] = sign_at(signs, c) / (plan->centred ? s.factor[c] : 1);
+        for (long first = 0; first < rows; first += LANES) {
+            long count = rows - first < LANES ? rows - first : LANES;
+            float *restrict row = (float *)s.spare, *restrict tile = (float *)s.tile;
+            EACH(n, count) {
+                long at = (first + n) * width;
+                EACH(c, width)
+                    row[c] = (matrix[at + c] - s.mean[c]) * s.factor[c] * plan->row_signs[at + c];
+                EACH(c, width) tile[c * LANES + n] = row[c];
+            }
+            rotate(plan, &s);
+            quantise(plan, &s, first, count);
+        }
+        to_log_bytes(s.scales, s.lengths, rows, ranges, scale_codes);
+        uint8_t *planes = scale_codes + rows + 2 * width * plan->centred;
+        pack((uint64_t *)s.codes, word_count(plan), plan->bits, planes);
+    }
+    memcpy(body, ranges, 4 * range_count(plan));
+    free(s.block);
+    return 1;
+}
+
+int decode(const Plan *plan, const uint8_t *signs, const uint8_t *body, float *restrict matrix) {
+    Scratch s;
+    if (!allocate(plan, &s)) return 0;
+    long rows = plan->rows, width = plan->width;
+    const uint8_t *scale_codes = body + 4 * range_count(plan), *sides = scale_codes + rows;
+    float ranges[5], *tile = (float *)s.tile;
+    memcpy(ranges, body, 4 * range_count(plan));
+    from_log_bytes(ranges, scale_codes, rows, s.scales);
+    if (plan->centred) {
+        from_log_bytes(ranges + 2, sides, width, s.factor);
+        from_root_bytes(ranges[4], sides + width, width, s.mean);
+    }
+    EACH(c, width) s.factor[c] = sign_at(signs, c) * (plan->centred ? s.factor[c] : 1);
+    unpack(sides + 2 * width * plan->centred, word_count(plan), plan->bits, (uint64_t *)s.codes);
+    for (long first = 0; first < rows; first += LANES) {
+        long count = rows - first < LANES ? rows - first : LANES;
+        EACH(n, count) EACH(c, width)
+            tile[c * LANES + n] = plan->levels[s.codes[(first + n) * width + c]];
+        rotate(plan, &s);
+        EACH(n, count) {
+            long at = (first + n) * width;
+            float live = scale_codes[first + n] != 0, scale = s.scales[first + n] * live;
+            EACH(c, width) matrix[at + c] =
+                tile[c * LANES + n] * plan->row_signs[at + c] * scale * s.factor[c] + live * s.mean[c];
+        }
+    }
+    free(s.block);
+    return 1;
+}
