@@ -94,6 +94,7 @@ class Local(Section, frozen=True):
     data: str | None = None
     servers: Annotated[int, Meta(ge=1, le=64)] = 2
     server_cores: Count | None = None
+    device: Literal["cpu", "cuda"] = "cpu"
     clients: Annotated[int, Meta(ge=1, le=2000)] | None = None
     skew: Annotated[float, Meta(ge=0, le=10)] = 0.7
     mbps: Positive | Annotated[tuple[Positive, ...], RANGE] = (20, 50)

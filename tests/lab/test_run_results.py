@@ -90,7 +90,8 @@ def test_a_run_does_not_overwrite_what_it_did_not_make(tmp_path):
 
 def test_progress_without_a_terminal_is_a_few_plain_lines():
     stream = io.StringIO()
+    status = Status(mode="sync", version=3, progress=0.5, seconds_left=75, notice="a\x1b[2Jb")
     with Progress(stream) as progress:
         for _ in range(100):
-            progress.show(Status(mode="sync", progress=0.5, seconds_left=75, notice="a\x1b[2Jb"))
-    assert stream.getvalue() == " 50% 01:15 left, 0 tokens saved, version 0\na?[2Jb\n"
+            progress.show(status)
+    assert stream.getvalue() == " 50% 01:15 left, 0 tokens saved, version 3\na?[2Jb\n"

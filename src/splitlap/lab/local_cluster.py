@@ -52,6 +52,7 @@ class LocalCluster:
         launcher: Launcher,
     ) -> None:
         self._out, self._offices, self._cores = out, offices, cores
+        self._device = job.local.device
         roles = name_nodes(job, offices)
         self._servers = [name for name in roles if roles[name] == "server"]
         members = [name for name in roles if roles[name] == "etcd"]
@@ -95,6 +96,7 @@ class LocalCluster:
             cores = self._cores.servers[self._servers.index(name)]
             threads = len(cores)
             words = ["server", str(self._invite_file(name)), "--listen", self._address(name)]
+            words += ["--device", self._device]
         words += ["--dir", str(folder), "--cores", str(threads)]
         return Launch(
             "splitlap.cli.main:main",

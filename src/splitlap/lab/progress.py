@@ -8,6 +8,7 @@ from tqdm import tqdm
 from splitlap.protocol.status import Status
 
 LINE_SECONDS = 10
+START_SECONDS = 30  # that nodes are still absent is no news before this
 
 
 class Progress:
@@ -17,6 +18,7 @@ class Progress:
         self._stream = stream
         self._line_due = 0.0
         self._notice = ""
+        self._settled_at = time.monotonic() + START_SECONDS
         self._bar = None
         if stream and stream.isatty():
             layout = "{percentage:3.0f}% |{bar:20}| {desc}"
@@ -43,7 +45,9 @@ class Progress:
             self.say(f"{status.progress:4.0%} {describe(status)}")
         else:
             return  # a notice that changes every second must not flood a log
-        if status.notice and status.notice != self._notice and not status.ending:
+        if status.ending or not (status.version or time.monotonic() > self._settled_at):
+            return
+        if status.notice and status.notice != self._notice:
             self.say(status.notice)
         self._notice = status.notice
 

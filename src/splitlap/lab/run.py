@@ -27,14 +27,7 @@ from splitlap.protocol.status import Status
 __all__ = ["Summary", "run_job"]
 
 HEAVY_MODULES = ["splitlap.learning.model", "splitlap.wire.codec"]
-NODE_MODULES = [
-    "splitlap.cli.main",
-    "splitlap.cli.server",
-    "splitlap.cli.client",
-    "splitlap.server.node",
-    "splitlap.client.node",
-    "splitlap.client.learner",
-]
+NODE_MODULES = ["splitlap.cli.main", "splitlap.cli.server", "splitlap.cli.client"]
 SLOW_CHECK_SECONDS = 15
 TICK_SECONDS = 0.05
 STATUS_SECONDS = 0.2

@@ -77,8 +77,7 @@ class RunFolder:
     def begin(self, job: Job, names: Collection[str], started: float) -> Record:
         earlier = self.record.starts if self.record else []
         self.record = Record(job, list(names), [*earlier, started])
-        for stale in [self.path / SUMMARY, *self.path.glob("nodes/*/status.json")]:
-            stale.unlink(missing_ok=True)
+        (self.path / SUMMARY).unlink(missing_ok=True)
         self._write(RECORD, self.record)
         make_folder(self.path / "nodes")
         return self.record
