@@ -124,4 +124,4 @@ def _orthogonalised(matrix: Tensor) -> Tensor:
     for _ in range(5):
         gram = wide @ wide.T
         wide = 3.4445 * wide + (-4.775 * gram + 2.0315 * gram @ gram) @ wide
-    return (wide.T if tall else wide) * (0.2 * max(matrix.shape) ** 0.5)
+    return (wide.T if tall else wide) * (0.2 * math.sqrt(max(matrix.shape)))

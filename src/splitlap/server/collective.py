@@ -2,6 +2,7 @@
 
 Its one operation is a direct exchange between all servers: one network hop, where a ring takes
 as many as there are servers. A group that has failed once is closed, and never used again.
+A GPU's tensors go through host memory, so that this holds for every kind of server.
 """
 
 import atexit
@@ -10,6 +11,7 @@ import threading
 from concurrent.futures import Future
 from contextlib import suppress
 from datetime import timedelta
+from typing import Any
 
 import torch
 import torch.distributed as dist
@@ -62,7 +64,7 @@ class Collective:
         self.rank, self.size, self.device = rank, size, device
         self._closed = False
         self._in_use = threading.Lock()
-        self._group: dist.ProcessGroupGloo | None = None
+        self._group: Any = None  # torch's stubs leave out the methods of a gloo group
         if size == 1:
             return
         met: Future[dist.ProcessGroupGloo] = Future()
@@ -108,7 +110,6 @@ class Collective:
                 group.recv([torch.empty(1)], peer, 0).wait(timedelta(milliseconds=1))
 
     def _all_to_all(self, outgoing: list[Tensor], sizes: list[int]) -> list[Tensor]:
-        assert self._group is not None
         sent = torch.cat(outgoing).cpu()
         received = sent.new_empty(sum(sizes))
         work = self._group.alltoall_base(
@@ -128,7 +129,7 @@ def _join(
 ) -> dist.ProcessGroupGloo:
     limit = timedelta(seconds=timeout)
     store = dist.TCPStore(leader_host, port, timeout=limit)
-    options = dist.ProcessGroupGloo._Options()
+    options = dist.ProcessGroupGloo._Options()  # type: ignore[attr-defined]
     options._devices = [dist.ProcessGroupGloo.create_device(hostname=host)]
     options._timeout = limit
     options._threads = 1

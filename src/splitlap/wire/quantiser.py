@@ -173,7 +173,7 @@ def outer_factor(width: int) -> int:
 def hartley(size: int, device: torch.device) -> Tensor:
     steps = torch.arange(size, dtype=torch.float64)
     angles = torch.outer(steps, steps) * (2 * math.pi / size)
-    return ((angles.cos() + angles.sin()) / size**0.5).float().to(device)
+    return ((angles.cos() + angles.sin()) / math.sqrt(size)).float().to(device)
 
 
 @cache
