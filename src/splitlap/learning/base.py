@@ -90,7 +90,7 @@ class Base:
         self.norm: nn.Module = children[self.norm_key]
         self.width: int = self.head.in_features
         self._check_job()
-        self._mapped = map_weights(folder)
+        self._mapped: dict[str, Tensor] = {}
 
     def refusal(self, reason: str) -> UserError:
         return UserError(
@@ -100,6 +100,7 @@ class Base:
 
     def stored(self, module: nn.Module, parameter: str) -> Tensor:
         """One parameter as the file has it, in the file's own dtype. Never write to it."""
+        self._mapped = self._mapped or map_weights(self.folder)
         name = f"{self.names[module]}.{parameter}"
         keys = [name, name.removeprefix(f"{self.model.base_model_prefix}.")]
         if module is self.head:
@@ -107,7 +108,7 @@ class Base:
         tensor = next((self._mapped[key] for key in keys if key in self._mapped), None)
         if tensor is None and module is self.head and self.config.tie_word_embeddings:
             return self.stored(self.model.get_input_embeddings(), parameter)
-        if tensor is None or tensor.shape != module.get_parameter(parameter).shape:
+        if tensor is None or tensor.shape != getattr(module, parameter).shape:
             raise UserError(
                 f"the weights in {self.folder} have no {name} of the shape that config.json "
                 f"({self.config.model_type}) calls for. Copy the whole model again, or choose "
@@ -116,8 +117,8 @@ class Base:
         return tensor
 
     def forget_read_pages(self) -> None:
-        """Maps the files afresh, so that what has been copied out no longer counts as resident."""
-        self._mapped = map_weights(self.folder)
+        """Drops the mapping, so that what has been copied out no longer counts as resident."""
+        self._mapped = {}
 
     def layouts(self) -> tuple[Layout, Layout]:
         """The client's and the server's. Names are those of transformers and peft."""

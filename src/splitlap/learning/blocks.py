@@ -8,6 +8,7 @@ from torch import Tensor
 from splitlap.job import Job
 from splitlap.learning.base import Base
 from splitlap.learning.head import Head
+from splitlap.learning.precision import allows_bf16, layer_dtype
 from splitlap.learning.stack import Graph, Stack, Stem
 
 NO_LOSS = -100
@@ -16,16 +17,14 @@ NO_LOSS = -100
 def _load(base: Base, server: bool, device: torch.device) -> tuple[Stem, Stack, Head]:
     cut = base.job.model.client_layers
     span = range(cut, len(base.layers)) if server else range(cut)
-    layout = base.layouts()[server]
-    bias = None if base.head.bias is None else base.stored(base.head, "bias")
-    precision = base.job.model.precision
-    allow_bf16 = precision == "bf16" or (precision == "auto" and base.job.wire.codec != "fp32")
-    head = Head(base.stored(base.head, "weight"), bias, device, allow_bf16)
-    base.forget_read_pages()
     stem = Stem(base)
+    base.forget_read_pages()  # the stem keeps its mapping, which must stay untouched
+    dtype = layer_dtype(base, stem, span.stop, device)
+    stack = Stack(base, stem, span, base.layouts()[server], dtype, device, final_norm=server)
+    bias = None if base.head.bias is None else base.stored(base.head, "bias")
+    head = Head(base.stored(base.head, "weight"), bias, device, allows_bf16(base.job, device))
     base.forget_read_pages()
-    dtype = torch.bfloat16 if base.job.model.precision == "bf16" else torch.float32
-    return stem, Stack(base, stem, span, layout, dtype, device), head
+    return stem, stack, head
 
 
 class ClientBlock:
@@ -35,6 +34,7 @@ class ClientBlock:
         base = Base(folder, job, depth)
         self.layout, self.width = base.layouts()[0], base.width
         self._stem, self._stack, self._head = _load(base, False, torch.device("cpu"))
+        self.dtype = self._stack.dtype
 
     def forward(self, weights: Tensor, input_ids: Tensor) -> tuple[Tensor, Graph]:
         tape = self._stack.trace(weights, self._stem.embed(torch.as_tensor(input_ids)))
@@ -65,7 +65,7 @@ class ServerBlock:
         self.layout, self.width = base.layouts()[1], base.width
         self._device = torch.device(device)
         _, self._stack, self._head = _load(base, True, self._device)
-        self.gradient_limit = self._head.gradient_limit
+        self.dtype, self.gradient_limit = self._stack.dtype, self._head.gradient_limit
 
     def forward(
         self, weights: Tensor, activations: Tensor, keep: bool = False

@@ -10,7 +10,7 @@ from torch import Tensor
 from splitlap.learning import fused_head
 from splitlap.learning.projection import linear
 
-ROWS_AT_ONCE = 2048  # of the head while it is loaded, and of a block of logits on a processor
+ROWS_A_PIECE, ROWS_A_BLOCK = 512, 2048
 TOKENS_A_CORE, TOKENS_A_GPU = 128, 2048
 IMPOSSIBLE = -1e30  # the bias of a row that only pads the vocabulary
 
@@ -31,13 +31,14 @@ class Head:
         self._bias[:vocabulary] = 0 if bias is None else bias.to(device)
 
         # Piece by piece: a second whole copy in fp32 would not fit a small client.
-        pieces = weight.split(ROWS_AT_ONCE)
-        centre = torch.stack([piece.float().sum(0) for piece in pieces]).sum(0) / vocabulary
-        longest = 0.0
-        for piece, target in zip(pieces, self._weight.split(ROWS_AT_ONCE), strict=True):
-            centred = piece.float() - centre
+        pieces, targets = weight.split(ROWS_A_PIECE), self._weight[:vocabulary].split(ROWS_A_PIECE)
+        centre, longest = torch.zeros(width), 0.0
+        for piece in pieces:
+            centre += piece.float().sum(0) / vocabulary
+        for piece, target in zip(pieces, targets, strict=True):
+            centred = piece - centre
             longest = max(longest, float(centred.norm(dim=1).max()))
-            target[: len(piece)] = centred
+            target.copy_(centred)
         # g is a mean of rows less one row. The margin covers rounding.
         self.gradient_limit = 2.02 * longest
 
@@ -65,7 +66,7 @@ class Head:
         """A running softmax over blocks of logits that stay in the cache."""
         peak = torch.full((len(hidden), 1), -torch.inf)
         total, weighted = torch.zeros_like(peak), torch.zeros_like(hidden)
-        blocks = zip(self._weight.split(ROWS_AT_ONCE), self._bias.split(ROWS_AT_ONCE), strict=True)
+        blocks = zip(self._weight.split(ROWS_A_BLOCK), self._bias.split(ROWS_A_BLOCK), strict=True)
         for rows, bias in blocks:
             logits = linear(hidden, rows, bias)
             top = torch.maximum(peak, logits.amax(1, keepdim=True))

@@ -12,7 +12,7 @@ from torch import Tensor
 from splitlap.errors import UserError
 from splitlap.job import Job
 from splitlap.learning import stock
-from splitlap.learning.base import Base, map_weights, weight_files
+from splitlap.learning.base import Base, weight_files
 from splitlap.learning.blocks import NO_LOSS, ClientBlock, ServerBlock
 from splitlap.learning.layout import Layout
 
@@ -28,8 +28,8 @@ TEXT_FILES = (
     "chat_template.jinja",
 )
 DOWNLOADS = [*TEXT_FILES, "generation_config.json", "model*.safetensors", "model*.index.json"]
-SAMPLES, SAMPLE_VALUES = 8, 1024
-# An exact split differs by fp32 rounding alone: under 1e-3 on every pretrained model measured.
+SAMPLES, SAMPLE_BYTES = 4096, 4096
+# An exact split differs by fp32 rounding alone: under 1e-4 on every pretrained model measured.
 TOLERANCE = 0.02
 
 
@@ -68,7 +68,7 @@ def _is_whole(folder: Path) -> bool:
 
 
 def fingerprint(folder: Path) -> str:
-    """Tells models apart by their config, tokenizer and samples from every tensor.
+    """Tells models apart by their config, tokenizer and 16 MiB sampled from each weight file.
 
     It catches another model or revision. It is no checksum: one damaged value can pass.
     """
@@ -76,10 +76,16 @@ def fingerprint(folder: Path) -> str:
     for name in TEXT_FILES:
         if (folder / name).is_file():
             digest.update(name.encode() + (folder / name).read_bytes())
-    for name, tensor in sorted(map_weights(folder).items()):
-        digest.update(f"{name} {tuple(tensor.shape)} {tensor.dtype}".encode())
-        for part in tensor.reshape(-1).chunk(SAMPLES):
-            digest.update(part[:SAMPLE_VALUES].view(torch.uint8).numpy())
+    try:
+        for path in weight_files(folder):
+            size = path.stat().st_size
+            digest.update(str(size).encode())
+            with path.open("rb", buffering=0) as file:
+                for offset in range(0, size, max(SAMPLE_BYTES, size // SAMPLES)):
+                    file.seek(offset)
+                    digest.update(file.read(SAMPLE_BYTES))
+    except OSError as error:
+        raise UserError(f"cannot read {error.filename}. Download or copy it again.") from error
     return digest.hexdigest()
 
 

@@ -48,10 +48,10 @@ class Projection(nn.Module):
     down: Tensor | None = None
     up: Tensor
 
-    def __init__(self, transposed: bool) -> None:
-        """`transposed`: the weight is stored [inputs, outputs], as in GPT-2."""
+    def __init__(self, transposed: bool, widen: bool) -> None:
+        """`transposed`: the weight is [inputs, outputs], as in GPT-2. `widen`: return fp32."""
         super().__init__()
-        self._transposed = transposed
+        self._transposed, self._widen = transposed, widen
 
     def forward(self, inputs: Tensor) -> Tensor:
         rows = inputs.flatten(0, -2).to(self.weight.dtype)
@@ -60,4 +60,6 @@ class Projection(nn.Module):
         outputs: Tensor = product(rows, weight, self.bias)
         if self.down is not None:
             outputs.addmm_(nn.functional.linear(rows, self.down), self.up.T)
+        if self._widen:
+            outputs = outputs.float()
         return outputs.view(*inputs.shape[:-1], -1)

@@ -1,5 +1,7 @@
 """A run of the model's own layers, as a function of one flat vector of trainable weights."""
 
+from contextlib import nullcontext
+from copy import deepcopy
 from dataclasses import dataclass
 from typing import Any
 
@@ -78,7 +80,7 @@ class Graph:
 
 
 class Stack:
-    """Layers `span` of the model, and its final norm if they are the last. For one thread."""
+    """Layers `span` of the model, and its final norm if asked for. For one thread at a time."""
 
     def __init__(
         self,
@@ -88,15 +90,14 @@ class Stack:
         layout: Layout,
         dtype: torch.dtype,
         device: torch.device,
+        final_norm: bool = False,
     ) -> None:
         self.dtype, self._device = dtype, device
         self._stem, self._span, self._layout = stem, span, layout
-        self._layers = [base.layers[index] for index in span]
-        self._norm = base.norm if span.stop == len(base.layers) else nn.Identity()
         self._slots: dict[str, tuple[nn.Module, str]] = {}
         self._resident: set[int] = set()
-        for module in [*self._layers, self._norm]:
-            self._load(base, module)
+        self._layers = [self._load(base, base.layers[index]) for index in span]
+        self._norm = self._load(base, base.norm) if final_norm else nn.Identity()
         self._bound: Tensor | None = None
         self._leaves: list[Tensor] = []
         self._calls: dict[int, list[Call]] = {}
@@ -122,7 +123,8 @@ class Stack:
             self._calls[length] = self._stem.calls(length, self._device)
         calls = self._calls[length][self._span.start : self._span.stop]
         # Only the matrix products are bf16: the residual stream and the norms stay fp32.
-        with torch.autocast(self._device.type, torch.bfloat16, self.dtype == torch.bfloat16):
+        mixed = hidden.is_cuda and self.dtype == torch.bfloat16
+        with torch.autocast("cuda", torch.bfloat16) if mixed else nullcontext():
             for layer, (args, kwargs) in zip(self._layers, calls, strict=True):
                 hidden = layer(hidden, *args, **kwargs)
         outputs: Tensor = self._norm(hidden)
@@ -157,12 +159,16 @@ class Stack:
     def _dtype_for(self, module: nn.Module) -> torch.dtype:
         return self.dtype if isinstance(module, Projection) else torch.float32
 
-    def _load(self, base: Base, root: nn.Module) -> None:
+    def _load(self, base: Base, weightless: nn.Module) -> nn.Module:
+        """A copy of the module with its frozen weights, and slots for the trainable ones."""
+        root = deepcopy(weightless, memo={id(base.config): base.config})
         adapted = projections(root)
-        for path, original in list(root.named_modules()):
-            module = original
+        for path, original in weightless.named_modules():
+            module = root.get_submodule(path)
             if path in adapted:
-                module = Projection(transposed=isinstance(original, Conv1D))
+                # A processor's attention kernel is slower in bf16 than in fp32.
+                widen = self._device.type == "cpu" and not path.startswith("mlp.")
+                module = Projection(isinstance(original, Conv1D), widen)
                 self._slots[f"{base.names[original]}.lora_A.weight"] = (module, "down")
                 self._slots[f"{base.names[original]}.lora_B.weight"] = (module, "up")
             elif isinstance(original, NewGELUActivation | FastGELUActivation):
@@ -174,8 +180,10 @@ class Stack:
                     frozen = base.stored(original, name).to(self._device, self._dtype_for(module))
                     self._resident.add(_address(frozen))
                     _set(module, name, frozen)
-            if module is not original:
+            if path:
                 root.set_submodule(path, module)
+        base.forget_read_pages()
+        return root
 
 
 def _set(module: nn.Module, name: str, tensor: Tensor) -> None:

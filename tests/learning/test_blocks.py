@@ -1,0 +1,177 @@
+import pytest
+import torch
+from safetensors.torch import load_file, save_file
+from tiny_models import (
+    FAMILIES,
+    LENGTH,
+    Unsplit,
+    job_for,
+    moved_weights,
+    random_batch,
+    relative_error,
+    write_model,
+)
+
+from splitlap.job import with_settings
+from splitlap.learning import projection
+from splitlap.learning.blocks import NO_LOSS, ClientBlock, ServerBlock
+from splitlap.learning.model import initial_weights
+from splitlap.learning.precision import allows_bf16
+from splitlap.wire.codec import Codec
+
+EXACT = 2e-5
+CPU = torch.device("cpu")
+DEVICES = ["cpu", "cuda"] if torch.cuda.is_available() else ["cpu"]
+
+
+def trip(client, server, client_weights, server_weights, input_ids, labels, keep=False):
+    activation, tape = client.forward(client_weights, input_ids)
+    output, graph = server.forward(server_weights, activation, keep)
+    loss, gradient = client.loss(output.cpu(), labels)
+    server_gradient, returned = server.backward(
+        server_weights, activation, gradient, labels != NO_LOSS, None, graph
+    )
+    return loss, client.backward(tape, returned.cpu()), server_gradient.cpu()
+
+
+def assert_same(got, true, tolerance=EXACT):
+    assert got[0] == pytest.approx(true[0], rel=tolerance)
+    assert relative_error(got[1], true[1]) < tolerance
+    assert relative_error(got[2], true[2]) < tolerance
+
+
+@pytest.mark.parametrize("device", DEVICES)
+@pytest.mark.parametrize("adapter", ["lora", "full"])
+@pytest.mark.parametrize("family", FAMILIES)
+def test_split_gives_the_unsplit_loss_and_gradients(model_folder, family, adapter, device):
+    folder = model_folder(family)
+    for layers, precision, tolerance in [(1, "fp32", EXACT), (2, "fp32", EXACT), (1, "bf16", 0.05)]:
+        job = job_for(folder, adapter=adapter, client_layers=layers, precision=precision)
+        blocks = ClientBlock(folder, job), ServerBlock(folder, job, device)
+        inputs = *moved_weights(folder, job), *random_batch(0)
+        true = Unsplit(folder, job).loss_and_gradients(*inputs)
+        for keep in (False, True):
+            got = trip(*blocks, *inputs, keep)
+            assert got[1].dtype == got[2].dtype == torch.float32
+            assert_same(got, true, tolerance)
+
+
+@pytest.mark.parametrize("adapter", ["lora", "full"])
+@pytest.mark.parametrize("family", ["gpt2", "phi"])
+def test_the_products_for_large_matrices_agree_too(model_folder, family, adapter, monkeypatch):
+    monkeypatch.setattr(projection, "FEWEST_ONEDNN_PRODUCTS", 0)
+    folder = model_folder(family)
+    job = job_for(folder, adapter=adapter)
+    inputs = *moved_weights(folder, job), *random_batch(0)
+    got = trip(ClientBlock(folder, job), ServerBlock(folder, job), *inputs)
+    assert_same(got, Unsplit(folder, job).loss_and_gradients(*inputs))
+
+
+@pytest.mark.parametrize("family", FAMILIES)
+def test_fifty_steps_follow_unsplit_peft_training(model_folder, family):
+    folder = model_folder(family)
+    job = job_for(folder)
+    blocks, unsplit = (ClientBlock(folder, job), ServerBlock(folder, job)), Unsplit(folder, job)
+    ours = theirs = initial_weights(folder, job)
+    for step in range(50):
+        batch = random_batch(step % 3)
+        loss, *gradients = trip(*blocks, *ours, *batch)
+        true_loss, *true_gradients = unsplit.loss_and_gradients(*theirs, *batch)
+        assert loss == pytest.approx(true_loss, rel=1e-4)
+        ours = [w - 0.003 * g for w, g in zip(ours, gradients, strict=True)]
+        theirs = [w - 0.003 * g for w, g in zip(theirs, true_gradients, strict=True)]
+    start = torch.cat(initial_weights(folder, job))
+    assert relative_error(torch.cat(ours) - start, torch.cat(theirs) - start) < 1e-3
+
+
+@pytest.mark.parametrize("adapter", ["lora", "full"])
+def test_a_refreshed_gradient_is_autograds_at_the_current_weights(model_folder, adapter):
+    folder = model_folder("phi")  # its head has a bias
+    job = with_settings(job_for(folder, adapter=adapter), ["train.micro_batch=2"])
+    client, server = ClientBlock(folder, job), ServerBlock(folder, job)
+    codec = Codec(with_settings(job, ["wire.bits=[6,2,4,4]"]), server.width)
+    client_weights, weights = moved_weights(folder, job)
+    input_ids, labels = random_batch(0)
+    activation, tape = client.forward(client_weights, input_ids)
+    decoded = codec.decode(2, codec.encode(2, server.forward(weights, activation)[0]))
+    _, stale = client.loss(decoded, labels)
+
+    # Both sides move on, and the client's tape must not follow.
+    later = client_weights
+    for step in range(1, 11):
+        _, *gradients = trip(client, server, later, weights, *random_batch(step))
+        later, weights = later - 0.005 * gradients[0], weights - 0.005 * gradients[1]
+
+    _, *true = Unsplit(folder, job).loss_and_gradients(client_weights, weights, input_ids, labels)
+    late = weights, activation, stale, labels != NO_LOSS
+    refreshed, returned = server.backward(*late, server.expected(decoded))
+    assert relative_error(client.backward(tape, returned), true[0]) < EXACT
+    assert relative_error(refreshed, true[1]) < EXACT
+    assert relative_error(server.backward(*late, None)[0], true[1]) > 1000 * EXACT
+
+    nothing, replayed = server.backward(*late, server.expected(decoded), need_weights=False)
+    assert nothing is None
+    assert torch.equal(replayed, returned)
+
+
+def test_micro_batches_of_5_and_500_tokens_sum_to_one_batch(model_folder):
+    folder = model_folder("llama")
+    job = job_for(folder, length=512)
+    blocks = ClientBlock(folder, job), ServerBlock(folder, job)
+    weights = moved_weights(folder, job)
+    input_ids = random_batch(0, length=512)[0]
+    labels = input_ids.roll(-1, 1)
+    labels[0, 5:] = labels[1, 500:] = NO_LOSS
+    short, long = (trip(*blocks, *weights, input_ids[[i]], labels[[i]]) for i in (0, 1))
+    true = Unsplit(folder, job).loss_and_gradients(*weights, input_ids, labels)
+    assert_same([a + b for a, b in zip(short, long, strict=True)], true)
+    assert_same(trip(*blocks, *weights, input_ids[:1, :5], labels[:1, :5]), short)
+
+
+@pytest.mark.parametrize("precision", ["fp32", "auto"])
+def test_a_micro_batch_with_no_label_has_no_gradient(model_folder, precision):
+    folder = model_folder("gpt_neox")
+    job = job_for(folder, precision=precision)
+    client, server = ClientBlock(folder, job), ServerBlock(folder, job)
+    client_weights, weights = moved_weights(folder, job)
+    labels = torch.full((2, LENGTH), NO_LOSS)
+    activation, _ = client.forward(client_weights, random_batch(0)[0])
+    output, _ = server.forward(weights, activation)
+    loss, gradient = client.loss(output, labels)
+    assert loss == 0 and not gradient.any()
+    noise = torch.randn_like(gradient)  # what a codec may leave at such positions
+    results = server.backward(weights, activation, noise, labels >= 0, server.expected(output))
+    assert not any(result.any() for result in results)
+
+
+def test_a_graphs_size_counts_activations_and_not_weights(model_folder):
+    folder = model_folder("gpt_neox")
+    job = job_for(folder, adapter="full")
+    server, weights = ServerBlock(folder, job), initial_weights(folder, job)[1]
+    inputs = torch.randn(8, LENGTH, server.width)
+    one, eight = (server.forward(weights, inputs[:n], keep=True)[1].nbytes for n in (1, 8))
+    assert one > 10 * inputs[0].nbytes
+    assert eight == pytest.approx(8 * one, rel=0.05)
+
+
+def test_auto_uses_bf16_only_where_it_does_no_harm(tmp_path):
+    wide = {"hidden_size": 512, "num_hidden_layers": 2, "dtype": torch.float16}
+    folder = write_model(tmp_path, "gpt_neox", **wide)
+    job = job_for(folder, precision="auto")
+
+    def rewrite(change):
+        tensors = load_file(folder / "model.safetensors")
+        save_file({k: change(k, v) for k, v in tensors.items()}, folder / "model.safetensors")
+
+    rewrite(lambda name, tensor: tensor * 0.3)
+    fast = torch.bfloat16 if allows_bf16(job, CPU) else torch.float32
+    assert ServerBlock(folder, job).dtype == fast
+    assert ServerBlock(folder, with_settings(job, ["wire.codec=fp32"])).dtype == torch.float32
+
+    # Like a small Pythia: huge queries and keys, whose differences bf16 cannot hold.
+    sharp = "layers.1.attention.query_key_value.bias"
+    huge = torch.tensor([300.0, 300.0, 0.0]).repeat_interleave(128).repeat(4).half()
+    huge.view(12, 128)[:, :32] = 0  # not in the rotated part, where position would decide
+    rewrite(lambda name, tensor: tensor + huge if name.endswith(sharp) else tensor)
+    assert ServerBlock(folder, job).dtype == torch.float32
+    assert ClientBlock(folder, job).dtype == fast
