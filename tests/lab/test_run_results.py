@@ -88,7 +88,8 @@ def test_a_run_does_not_overwrite_what_it_did_not_make(tmp_path):
     assert (tmp_path / "cluster").exists()
 
 
-def test_progress_without_a_terminal_is_a_few_plain_lines():
+def test_progress_without_a_terminal_is_a_few_plain_lines(monkeypatch):
+    monkeypatch.setattr("splitlap.lab.progress.START_SECONDS", 0)
     stream = io.StringIO()
     status = Status(mode="sync", version=3, progress=0.5, seconds_left=75, notice="a\x1b[2Jb")
     with Progress(stream) as progress:

@@ -3,14 +3,16 @@ import os
 import signal
 import subprocess
 import sys
+from contextlib import ExitStack
 from pathlib import Path
 
 import psutil
 import pytest
-from toy_node import make_node, until
+from toy_node import halve, make_node, until
 
 from splitlap.errors import UserError
 from splitlap.job import Local
+from splitlap.lab.chores import start_chore
 from splitlap.lab.cores import plan_cores
 from splitlap.lab.forkserver import Launch
 from splitlap.lab.launcher import Launcher, RunError
@@ -55,6 +57,15 @@ def test_many_children_each_get_their_own_exit_code(launcher, tmp_path):
     launches = [Launch("toy_node:leave", [str(code), ""], os.devnull) for code in range(50)]
     processes = [launcher.start(launch) for launch in launches]
     assert [process.exit_code.result() for process in processes] == list(range(50))
+
+
+def test_a_chore_passes_on_its_answer_its_refusal_or_its_crash(launcher):
+    with ExitStack() as cleanup:
+        assert start_chore(cleanup, launcher, halve, 3)() == 1.5
+        with pytest.raises(UserError, match="too small"):
+            start_chore(cleanup, launcher, halve, -1)()
+        with pytest.raises(RunError, match="ValueError"):
+            start_chore(cleanup, launcher, halve, "text")()
 
 
 @pytest.mark.parametrize("victim", ["run", "fork server"])

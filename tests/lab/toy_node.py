@@ -7,6 +7,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
+from splitlap.errors import UserError
 from splitlap.lab.forkserver import Launch
 from splitlap.lab.launcher import Launcher
 from splitlap.lab.nodes import LOG, Node, Role
@@ -32,6 +33,12 @@ def tick(words: list[str]) -> int:
         with suppress(OSError), Path(words[0], "ticks").open("a") as file:
             print(time.time(), file=file)
         time.sleep(0.005)
+
+
+def halve(argument: bytes) -> float:
+    if int(argument) < 0:
+        raise UserError("too small.")
+    return int(argument) / 2
 
 
 def make_node(

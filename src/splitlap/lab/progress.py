@@ -8,7 +8,7 @@ from tqdm import tqdm
 from splitlap.protocol.status import Status
 
 LINE_SECONDS = 10
-START_SECONDS = 30  # that nodes are still absent is no news before this
+START_SECONDS = 20  # that nodes are still absent is no news before this
 
 
 class Progress:
@@ -45,7 +45,7 @@ class Progress:
             self.say(f"{status.progress:4.0%} {describe(status)}")
         else:
             return  # a notice that changes every second must not flood a log
-        if status.ending or not (status.version or time.monotonic() > self._settled_at):
+        if status.ending or time.monotonic() < self._settled_at:
             return
         if status.notice and status.notice != self._notice:
             self.say(status.notice)

@@ -1,0 +1,99 @@
+"""`splitlap run` with real nodes."""
+
+import json
+import signal
+import subprocess
+import sys
+
+import msgspec
+import pytest
+from toy_node import until
+
+from splitlap.errors import UserError
+from splitlap.job import load_job
+from splitlap.lab.chores import check_model
+from splitlap.lab.control import read_status
+from splitlap.lab.notes import write_case_notes
+from splitlap.learning.builtin import write_builtin_model
+
+JOB = """
+[model]
+name = "model"
+[train]
+sequence_length = 64
+[checkpoint]
+every_seconds = 1
+[local]
+data = "offices"
+rtt_ms = 20
+"""
+FAULTS = """
+[[fault]]
+kind = "wipe"
+target = "client-0"
+"""
+
+
+@pytest.fixture(scope="module")
+def job(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("job")
+    write_builtin_model(folder / "model", layers=2, width=32)
+    write_case_notes(folder / "offices", offices=2, notes=30, seed=1)
+    (folder / "job.toml").write_text(JOB)
+    (folder / "faults.toml").write_text(FAULTS)
+    return folder / "job.toml"
+
+
+def command(job, out, *more):
+    return [sys.executable, "-m", "splitlap", "run", job, "--out", out, *more]
+
+
+def is_training(out):
+    status = read_status(out) if (out / "nodes").exists() else None
+    return status is not None and status.version > 0
+
+
+def test_a_job_is_stopped_moved_resumed_and_reported_again(job, tmp_path):
+    first, moved = tmp_path / "first", tmp_path / "moved"
+    with subprocess.Popen(command(job, first, "--set", "train.epochs=1000")) as run:
+        try:
+            until(lambda: run.poll() is not None or is_training(first))
+            run.send_signal(signal.SIGINT)
+            assert run.wait() == 0
+        finally:
+            run.kill()
+    stopped = json.loads((first / "summary.json").read_text())
+    assert (stopped["ending"], (first / "model/adapter_config.json").exists()) == ("stopped", True)
+
+    first.rename(moved)
+    again = command(job, moved, "--set", "train.epochs=2", "--faults", job.with_name("faults.toml"))
+    subprocess.run(again, check=True)
+    written = (moved / "summary.json").read_text()
+    summary = json.loads(written)
+    assert (summary["ending"], summary["saved"]) == ("complete", summary["micro_batches"])
+    assert summary["checkpoint"] > stopped["checkpoint"]
+    assert json.loads((moved / "faults.jsonl").read_text().splitlines()[0])["event"] == "begin"
+    assert not first.exists()
+
+    assert "complete" in subprocess.check_output(again, text=True)
+    assert (moved / "summary.json").read_text() == written
+
+
+@pytest.mark.parametrize(
+    ("setting", "named"),
+    [
+        ("local.data=nowhere", "nowhere"),
+        ("local.server_cores=99999", "local.server_cores"),
+    ],
+)
+def test_a_mistake_exits_2_before_any_node_starts(job, tmp_path, setting, named):
+    run = subprocess.run(command(job, tmp_path, "--set", setting), capture_output=True, text=True)
+    assert run.returncode == 2
+    assert named in run.stderr.splitlines()[-1]
+    assert "Traceback" not in run.stderr
+    assert not (tmp_path / "nodes").exists()
+
+
+def test_a_budget_too_small_for_one_micro_batch_is_refused(job):
+    with pytest.raises(UserError, match=r"server\.memory_mib"):
+        check_model(msgspec.json.encode(load_job(job, ["server.memory_mib=0.0001"])))
