@@ -40,16 +40,16 @@ def weight_files(folder: Path) -> list[Path]:
         ) from error
 
 
-def map_weights(folder: Path) -> dict[str, Tensor]:
-    """Every stored tensor, memory-mapped: a page is read only when it is touched."""
-    tensors: dict[str, Tensor] = {}
+def open_weights(folder: Path) -> dict[str, Any]:
+    """The memory-mapped file that holds each tensor. A page is read only when it is touched."""
+    files: dict[str, Any] = {}
     for path in weight_files(folder):
         try:
-            with safe_open(path, "pt") as file:
-                tensors |= {key: file.get_tensor(key) for key in file.keys()}  # noqa: SIM118
+            file = safe_open(path, "pt")
         except (OSError, SafetensorError) as error:
             raise UserError(f"cannot read {path}: {error}. Download or copy it again.") from error
-    return tensors
+        files |= dict.fromkeys(file.keys(), file)
+    return files
 
 
 def projections(layer: nn.Module) -> dict[str, tuple[int, int]]:
@@ -90,7 +90,7 @@ class Base:
         self.norm: nn.Module = children[self.norm_key]
         self.width: int = self.head.in_features
         self._check_job()
-        self._mapped: dict[str, Tensor] = {}
+        self._files: dict[str, Any] = {}
 
     def refusal(self, reason: str) -> UserError:
         return UserError(
@@ -100,12 +100,13 @@ class Base:
 
     def stored(self, module: nn.Module, parameter: str) -> Tensor:
         """One parameter as the file has it, in the file's own dtype. Never write to it."""
-        self._mapped = self._mapped or map_weights(self.folder)
+        self._files = self._files or open_weights(self.folder)
         name = f"{self.names[module]}.{parameter}"
         keys = [name, name.removeprefix(f"{self.model.base_model_prefix}.")]
         if module is self.head:
             keys += [f"{head}.{parameter}" for head in STORED_HEADS]
-        tensor = next((self._mapped[key] for key in keys if key in self._mapped), None)
+        found = (self._files[key].get_tensor(key) for key in keys if key in self._files)
+        tensor: Tensor | None = next(found, None)
         if tensor is None and module is self.head and self.config.tie_word_embeddings:
             return self.stored(self.model.get_input_embeddings(), parameter)
         if tensor is None or tensor.shape != getattr(module, parameter).shape:
@@ -118,7 +119,7 @@ class Base:
 
     def forget_read_pages(self) -> None:
         """Drops the mapping, so that what has been copied out no longer counts as resident."""
-        self._mapped = {}
+        self._files = {}
 
     def layouts(self) -> tuple[Layout, Layout]:
         """The client's and the server's. Names are those of transformers and peft."""

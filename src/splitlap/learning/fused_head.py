@@ -1,49 +1,24 @@
-"""Builds and calls head.c. It is optional: it needs AVX-512 BF16 and a C compiler."""
+"""Calls head.c. It is optional: it needs AVX-512 BF16 and a C compiler."""
 
 import ctypes
-import hashlib
-import logging
 import math
-import os
-import subprocess
 from functools import cache
 from pathlib import Path
-from tempfile import TemporaryDirectory
 
 import torch
 from torch import Tensor
 
+from splitlap.learning.native import compiled
+
 SOURCE = Path(__file__).with_name("head.c")
-COMPILE = ("cc", "-O3", "-shared", "-fPIC", "-fopenmp", "-fno-strict-aliasing")
 LANES, TILE, TILES, CHUNK = 16, 64, 2, 128  # as in head.c
 FEWEST_CHUNKS_A_SLICE = 8
-
-log = logging.getLogger(__name__)
 
 
 @cache
 def library() -> ctypes.CDLL | None:
-    """The kernel, compiled once into the user's cache; None where it cannot run."""
-    if not torch.cpu._is_avx512_bf16_supported():
-        return None
-    version = hashlib.sha256(SOURCE.read_bytes() + str(COMPILE).encode()).hexdigest()[:16]
-    caches = Path(os.environ.get("XDG_CACHE_HOME") or "~/.cache").expanduser()
-    built = caches / "splitlap" / f"head-{version}.so"
-    try:
-        if not built.exists():
-            built.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-            with TemporaryDirectory(dir=built.parent) as scratch:
-                fresh = Path(scratch, built.name)
-                subprocess.run([*COMPILE, SOURCE, "-o", fresh], check=True, capture_output=True)
-                fresh.replace(built)
-        kernel = ctypes.CDLL(str(built))
-    except (OSError, subprocess.CalledProcessError) as error:
-        log.warning(
-            "The fast kernel for the model's head needs gcc and a writable %s (%s). "
-            "Training is the same without it, but slower.",
-            built.parent,
-            error,
-        )
+    """The kernel, or None where it cannot run."""
+    if not torch.cpu._is_avx512_bf16_supported() or not (kernel := compiled(SOURCE, "-fopenmp")):
         return None
     kernel.sweep.argtypes = [ctypes.c_void_p] * 5 + [ctypes.c_long] * 5
     kernel.sweep.restype = None
