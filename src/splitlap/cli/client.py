@@ -1,21 +1,43 @@
 """`splitlap client`"""
 
 import argparse
-from pathlib import Path
+import logging
+import os
+from typing import NoReturn
 
-from splitlap.cli.node import add_office_arguments, office_options, run_node
+from splitlap.cli.node import add_data_argument, add_office_arguments, office_options, run_node
 from splitlap.client.hours import Hours
 from splitlap.client.node import run_client
+from splitlap.client.preparation import require_data
+
+HOW_IT_ENDED = {
+    "complete": "it has learnt every office's text",
+    "limit": "it has reached the size or the time that the operator set",
+    "incomplete": "it gave up waiting for offices that were away",
+}
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_office_arguments(parser)
-    parser.add_argument("--data", type=Path, required=True, metavar="FOLDER", help="your files")
+    add_data_argument(parser)
     parser.add_argument("--hours", metavar="FROM-TO", help="local time, such as 19:00-07:00")
 
 
 def run(arguments: argparse.Namespace) -> int:
     hours = Hours.parse(arguments.hours) if arguments.hours else Hours()
-    if run_node(run_client(office_options(arguments, data=arguments.data, hours=hours))):
-        print("The job has ended. `splitlap fetch` downloads the finished model.")
+    options = office_options(arguments, data=arguments.data, hours=hours)
+    require_data(options)
+    try:
+        ending = run_node(run_client(options))
+    except KeyboardInterrupt:
+        _stop_at_once(130)
+    if ending is None:
+        _stop_at_once(0)
+    print(f"The job has ended: {HOW_IT_ENDED[ending]}. `splitlap fetch` downloads the model.")
     return 0
+
+
+def _stop_at_once(code: int) -> NoReturn:
+    """A usual exit would wait for a thread that may be reading files or downloading for minutes."""
+    logging.getLogger(__name__).info("Stopped. The same command carries on from what is saved.")
+    os._exit(code)

@@ -13,6 +13,8 @@ from typing import Any
 import uvloop
 
 from splitlap.client.dialler import OfficeOptions
+from splitlap.errors import UserError
+from splitlap.wire.sockets import ENVIRONMENT_PROXY
 
 
 def add_node_arguments(parser: argparse.ArgumentParser) -> None:
@@ -26,8 +28,17 @@ def add_node_arguments(parser: argparse.ArgumentParser) -> None:
 
 def add_office_arguments(parser: argparse.ArgumentParser) -> None:
     add_node_arguments(parser)
-    parser.add_argument("--proxy", metavar="URL", help="an HTTP proxy, such as http://proxy:3128")
+    parser.add_argument(
+        "--proxy",
+        metavar="URL",
+        default=ENVIRONMENT_PROXY,
+        help="such as http://proxy:3128, or none (default: the https_proxy variable)",
+    )
     parser.add_argument("--max-mbps", type=positive_rate, metavar="N", help="a cap, each way")
+
+
+def add_data_argument(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--data", type=Path, required=True, metavar="FOLDER", help="your files")
 
 
 def positive_count(text: str) -> int:
@@ -54,11 +65,13 @@ def node_cores(arguments: argparse.Namespace) -> int:
 
 
 def office_options(arguments: argparse.Namespace, **more: Any) -> OfficeOptions:
+    if arguments.model is not None and not os.path.isdir(arguments.model):
+        raise UserError(f"--model {arguments.model} is not a folder. Give the base model's.")
     return OfficeOptions(
         arguments.invite,
         node_folder(arguments),
         model=arguments.model,
-        proxy=arguments.proxy,
+        proxy=None if arguments.proxy == "none" else arguments.proxy,
         max_mbps=arguments.max_mbps,
         cores=node_cores(arguments),
         **more,

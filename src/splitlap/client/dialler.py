@@ -1,13 +1,14 @@
 """An office's way to the servers: finds one that answers, and learns the job from it."""
 
 import asyncio
-import logging
 import random
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
 
+from splitlap.client.commentary import Commentary
 from splitlap.client.enrol import enrol, remember_servers, renew_if_due
 from splitlap.client.hours import Hours
 from splitlap.errors import UserError
@@ -19,8 +20,6 @@ from splitlap.wire.credentials import Credentials
 FROM_SERVER: msgspec.msgpack.Decoder[m.Message] = msgspec.msgpack.Decoder(m.FromServer)
 SILENCE_SECONDS = 10.0
 LONGEST_PAUSE_SECONDS = 5.0
-
-_log = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -43,6 +42,7 @@ class Dialler:
         self.name = credentials.identity.name
         self.home = servers[0]  # tried first after a good session, so that the spread is kept
         self.address = self.home
+        self.commentary = Commentary()
         self._untried = [self.home]
         self._failures = 0
 
@@ -52,8 +52,15 @@ class Dialler:
 
     def served(self) -> None:
         """Call when a server has taken the office on. Otherwise the next call tries another."""
-        self._failures = 0
         self._untried = list(dict.fromkeys([self.address, self.home]))[::-1]
+
+    def worked(self) -> None:
+        """Call when a session has got somewhere. Those that do not are dialled ever more slowly."""
+        self._failures = 0
+
+    def avoid(self) -> None:
+        """Tries the other servers before this one."""
+        self._untried = []
 
     def redirect(self, address: str) -> None:
         self.home = address
@@ -61,15 +68,47 @@ class Dialler:
 
     async def connect(self) -> tuple[Channel, m.Settings]:
         """Tries for as long as it takes. Raises `UserError` only if the office is refused."""
+        attempts = 0
         while True:
+            attempts += 1
             try:
-                return await self.try_next()
+                return await self._try_next()
             except ChannelClosed as closed:
-                if self._failures == 2 * len(self.servers):
-                    _log.warning("No server answers (%s). Trying on.", closed.reason)
+                if attempts >= 2 * len(self.servers):
+                    self.commentary.say(
+                        f"No server answers ({closed.reason}). Still trying. If this lasts, run "
+                        "`splitlap check`, or ask the operator whether the job has ended.",
+                        topic="unreachable",
+                    )
 
-    async def try_next(self) -> tuple[Channel, m.Settings]:
-        options = self.options
+    async def dial(self, address: str, path: str = "/") -> Channel:
+        try:
+            return await dial(
+                address,
+                self.credentials,
+                silence=SILENCE_SECONDS,
+                proxy=self.options.proxy,
+                max_mbps=self.options.max_mbps,
+                path=path,
+            )
+        except ChannelClosed as closed:
+            if closed.refused:
+                raise UserError(closed.reason) from closed
+            raise
+
+    async def greet(self, address: str) -> tuple[Channel, m.Settings]:
+        channel = await self.dial(address)
+        settings = await channel.receive(FROM_SERVER)
+        if not isinstance(settings, m.Settings):
+            channel.close("expected the job's settings")
+            raise ChannelClosed("the server did not send the job's settings")
+        if settings.servers and set(settings.servers) != set(self.servers):
+            self.servers = settings.servers
+            with suppress(UserError):  # a full disk must not stop the training
+                remember_servers(self.options.folder, settings.servers)
+        return channel, settings
+
+    async def _try_next(self) -> tuple[Channel, m.Settings]:
         if not self._untried:
             self._untried = random.sample(self.servers, len(self.servers))
             self._untried.sort(key=lambda address: address != self.address)
@@ -78,24 +117,5 @@ class Dialler:
             await asyncio.sleep(random.uniform(0, min(LONGEST_PAUSE_SECONDS, 0.1 + 0.2 * rounds)))
         self.address = self._untried.pop()
         self._failures += 1
-        await renew_if_due(self.credentials, options.folder, options.proxy)
-        try:
-            channel = await dial(
-                self.address,
-                self.credentials,
-                silence=SILENCE_SECONDS,
-                proxy=options.proxy,
-                max_mbps=options.max_mbps,
-            )
-        except ChannelClosed as closed:
-            if closed.refused:
-                raise UserError(closed.reason) from closed
-            raise
-        settings = await channel.receive(FROM_SERVER)
-        if not isinstance(settings, m.Settings):
-            channel.close("expected the job's settings")
-            raise ChannelClosed("the server did not send the job's settings")
-        if settings.servers and set(settings.servers) != set(self.servers):
-            self.servers = settings.servers
-            remember_servers(options.folder, settings.servers)
-        return channel, settings
+        await renew_if_due(self.credentials, self.options.folder, self.options.proxy)
+        return await self.greet(self.address)

@@ -39,7 +39,7 @@ class _Kept(msgspec.Struct, frozen=True):
 
 
 async def enrol(
-    invite_path: Path, node_dir: Path, proxy: str | None = None
+    invite_path: Path, node_dir: Path, proxy: str | None = None, *, keep_trying: bool = True
 ) -> tuple[Credentials, list[str]]:
     """Returns the office's credentials, and the servers in the order to try them."""
     kept = _load(node_dir / _CREDENTIALS)
@@ -49,7 +49,7 @@ async def enrol(
             whose = "another cluster" if kept.root != invite.root else repr(kept.name)
             raise UserError(f"{node_dir} belongs to {whose}. Choose another folder with --dir.")
         if kept is None or kept.serial != invite.serial:
-            kept = await _spend(invite, node_dir, proxy)
+            kept = await _spend(invite, node_dir, proxy, keep_trying)
     credentials = Credentials(kept.root, kept.key, kept.chain)
     await renew_if_due(credentials, node_dir, proxy)
     return credentials, kept.servers
@@ -79,7 +79,7 @@ def remember_servers(node_dir: Path, servers: list[str]) -> None:
         _save(node_dir / _CREDENTIALS, _with_servers(kept, servers))
 
 
-async def _spend(invite: Invite, node_dir: Path, proxy: str | None) -> _Kept:
+async def _spend(invite: Invite, node_dir: Path, proxy: str | None, keep_trying: bool) -> _Kept:
     # The key is on disk before any server sees it, so a crash or a lost reply costs only a retry.
     pending_path = node_dir / f"enrolling-{invite.serial}.json"
     pending = _load(pending_path)
@@ -96,7 +96,9 @@ async def _spend(invite: Invite, node_dir: Path, proxy: str | None) -> _Kept:
         except ChannelClosed as closed:
             if closed.refused:
                 raise UserError(closed.reason) from closed
-            if pause > 5 and not warned:
+            if not keep_trying:
+                raise
+            if pause > 1 and not warned:
                 log.warning("No server has answered yet (%s). Still trying.", closed.reason)
                 warned = True
         await asyncio.sleep(pause * random.uniform(0.5, 1))

@@ -27,3 +27,6 @@ class Hours:
         if self.start < self.end:
             return self.start <= moment < self.end
         return moment >= self.start or moment < self.end
+
+    def are_now(self) -> bool:
+        return self.include(datetime.now().time())

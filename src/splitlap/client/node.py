@@ -4,14 +4,15 @@ import asyncio
 import logging
 import time
 from concurrent.futures import Executor
-from contextlib import suppress
-from datetime import datetime
 from functools import partial
 from typing import Any
 
 from splitlap.client.dialler import FROM_SERVER, Dialler, OfficeOptions
+from splitlap.client.hours import Hours
 from splitlap.client.learner import Learner
 from splitlap.client.preparation import prepare
+from splitlap.client.report import printable
+from splitlap.client.snapshot import SNAPSHOT
 from splitlap.client.tracing import STAGES, Tracer
 from splitlap.errors import UserError
 from splitlap.learning.threads import executor
@@ -22,9 +23,12 @@ from splitlap.protocol.status import ClientLoad, Ending
 from splitlap.storage.events import EventLog
 from splitlap.storage.folder import occupy
 from splitlap.wire.channel import Channel, ChannelClosed
+from splitlap.wire.codec import CodecError
 
 LOAD_SECONDS = 2.0
-WAIT_SECONDS = 15.0  # outside working hours, and while the job is stopped
+WAIT_SECONDS = 15.0  # while the job is stopped
+BAD_PAYLOAD_SECONDS = 5.0
+RECONNECT_NEWS_SECONDS = 10.0
 LEDGER_BYTES = 2**24
 
 _log = logging.getLogger(__name__)
@@ -37,20 +41,53 @@ async def run_client(options: OfficeOptions) -> Ending:
         dialler, office = await Dialler.open(options), None
         compute = executor("compute", options.cores)
         while True:
-            while not options.hours.include(datetime.now().time()):
-                await asyncio.sleep(WAIT_SECONDS)
+            await _wait_for_hours(options.hours)
             channel, settings = await dialler.connect()
+            if not options.hours.are_now():  # it took that long to find a server
+                channel.close()
+                continue
             if office is None or office.settings != (settings.job, settings.model):
                 office = None  # its memory is needed for the new one
-                learner = await asyncio.wrap_future(compute.submit(prepare, options, settings))
-                office = Office(dialler, settings, learner, compute, log)
-                _log.info("%s", learner.snapshot.describe())
-            ending = await office.session(channel)
+                office = await _set_up(dialler, settings, compute, log)
+            try:
+                ending = await office.session(channel)
+            except CodecError as error:
+                _log.warning(
+                    "%s sent something unusable (%s). Going back to what is saved. "
+                    "If this happens again, tell the operator.",
+                    printable(dialler.address),
+                    error,
+                )
+                office, ending = None, None  # half of that message may have been acted on
+                dialler.avoid()
+                await asyncio.sleep(BAD_PAYLOAD_SECONDS)
             if ending in ("complete", "incomplete", "limit"):
                 return ending
             if ending is not None:
-                _log.info("The job is %s. Waiting for the operator to resume it.", ending)
+                dialler.commentary.say(
+                    f"The job has {ending}. Waiting for the operator to resume it.", gap=3600
+                )
                 await asyncio.sleep(WAIT_SECONDS)
+
+
+async def _wait_for_hours(hours: Hours) -> None:
+    if not hours.are_now():
+        _log.info("Outside the hours given with --hours. Waiting until %s.", f"{hours.start:%H:%M}")
+    while not hours.are_now():  # the clock may be set, or the box may sleep
+        await asyncio.sleep(LOAD_SECONDS)
+
+
+async def _set_up(
+    dialler: Dialler, settings: m.Settings, compute: Executor, log: EventLog
+) -> "Office":
+    options = dialler.options
+    if (options.folder / SNAPSHOT).exists():
+        _log.info("Loading the base model, and your text as it was at the first start.")
+    else:
+        _log.info("Getting the base model and reading your files. This can take some minutes.")
+    learner = await asyncio.wrap_future(compute.submit(prepare, options, settings))
+    _log.info("%s", learner.snapshot.describe())
+    return Office(dialler, settings, learner, compute, log)
 
 
 class Office:
@@ -79,6 +116,7 @@ class Office:
         self._tracer = Tracer()
         self._failure: BaseException | None = None
         self._results = 0
+        self._job_progress = 0.0
         self._measured = (0, 0.0)
 
     async def session(self, channel: Channel) -> Ending | None:
@@ -87,8 +125,10 @@ class Office:
         channel.send(self.core.hello())
         reporter = asyncio.create_task(self._keep_reporting(channel))
         try:
-            with suppress(ChannelClosed):
-                return await self._listen(channel)
+            return await self._listen(channel)
+        except ChannelClosed as closed:
+            if self._failure is None and self.dialler.options.hours.are_now():
+                self._say(f"Lost {self.dialler.address} ({closed.reason}). Connecting again.")
             return None
         finally:
             reporter.cancel()
@@ -105,22 +145,32 @@ class Office:
                 case m.Result(seq):
                     self._tracer.note(seq, "got4", time.time())
                     self._results += 1
+                    self.dialler.worked()
+                case m.Credit(progress=progress):
+                    self._job_progress = progress
+                case m.Saved(account=account):
+                    self.dialler.worked()
+                    total = account.per_epoch * self.core.train.epochs
+                    self.dialler.commentary.progress(len(account.saved), total, self._job_progress)
                 case m.Evaluate() | m.HeldOutOutput():
                     self.compute.submit(self._compute, [message], channel)
                     continue
                 case m.Welcome(generation):
                     if generation < self.core.generation:
-                        return None  # this server has been left behind
+                        raise ChannelClosed("it is behind the other servers")
                     self.dialler.served()
-                    _log.info("Training with %s.", self.dialler.address)
+                    self._say(f"Training with {self.dialler.address}.")
                 case m.Redirect(address):
                     self.dialler.redirect(address)
                     return None
                 case m.Refused(reason):
-                    raise UserError(reason)
+                    raise UserError(printable(reason))
                 case m.Ended(ending):
                     return ending
             self._carry_out(self.core.receive(message), channel)
+
+    def _say(self, text: str) -> None:
+        self.dialler.commentary.say(text, gap=RECONNECT_NEWS_SECONDS)
 
     def _carry_out(self, effects: list[Effect], channel: Channel) -> None:
         work = []
@@ -172,7 +222,7 @@ class Office:
     async def _keep_reporting(self, channel: Channel) -> None:
         codec = self.learner.codec
         up, down = codec.size(1) + codec.size(3), codec.size(2) + codec.size(4)
-        while self.dialler.options.hours.include(datetime.now().time()):
+        while self.dialler.options.hours.are_now():
             await asyncio.sleep(LOAD_SECONDS)
             results, busy = self._results, self.learner.busy_seconds
             if results > self._measured[0]:
@@ -184,5 +234,4 @@ class Office:
                 )
                 channel.send(m.Load(load))
                 self._measured = (results, busy)
-        _log.info("Working hours are over.")
         channel.close("the office's working hours are over")

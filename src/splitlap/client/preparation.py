@@ -1,5 +1,6 @@
 """From the servers' settings to an office that is ready to train."""
 
+import os
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -8,19 +9,26 @@ from huggingface_hub.utils import validate_repo_id  # type: ignore[attr-defined]
 
 from splitlap.client.dialler import OfficeOptions
 from splitlap.client.learner import Learner
-from splitlap.client.snapshot import open_snapshot
+from splitlap.client.records import read_documents
+from splitlap.client.report import Report
+from splitlap.client.snapshot import SNAPSHOT, open_snapshot
 from splitlap.errors import UserError
 from splitlap.learning.blocks import ClientBlock
 from splitlap.learning.model import fingerprint, resolve_model
 from splitlap.protocol.messages import Settings
 
 
+def require_data(options: OfficeOptions) -> None:
+    """Finds a wrong folder before anything is dialled. After the first start no file is read."""
+    assert options.data is not None
+    if not os.path.exists(options.folder / SNAPSHOT):
+        next(read_documents(options.data, Report(), bool, ignore=options.folder))
+
+
 def base_model(options: OfficeOptions, settings: Settings) -> Path:
     """The office's own folder, or a hub model. Never a local path that a server has named."""
     name = settings.job.model.name
     if options.model is not None:
-        if not options.model.is_dir():
-            raise UserError(f"--model {options.model} is not a folder. Give the base model's.")
         folder = options.model
     elif _is_hub_name(name):
         folder = resolve_model(name)

@@ -90,8 +90,7 @@ class LocalCluster:
         if name in self._offices:
             cores, threads = self._cores.others, self._cores.client_threads(len(self._offices))
             words = ["client", str(self._invite_file(name)), "--data", str(self._offices[name])]
-            if proxy := self.network.proxy(name):
-                words += ["--proxy", proxy]
+            words += ["--proxy", self.network.proxy(name) or "none"]
         else:
             cores = self._cores.servers[self._servers.index(name)]
             threads = len(cores)

@@ -6,6 +6,7 @@ import functools
 import logging
 import socket
 from urllib.parse import urlsplit
+from urllib.request import getproxies, proxy_bypass
 
 from websockets.exceptions import InvalidProxy
 from websockets.proxy import Proxy, parse_proxy, prepare_connect_request
@@ -16,6 +17,7 @@ from splitlap.errors import UserError
 # What the kernel may hold beyond the bytes in flight. The rest waits where it can be counted.
 UNSENT_BYTES = 128 * 1024
 MAX_PROXY_REPLY = 16 * 1024
+ENVIRONMENT_PROXY = "environment"  # in place of a URL: as https_proxy and no_proxy say
 
 log = logging.getLogger(__name__)
 
@@ -62,6 +64,8 @@ def tune(sock: socket.socket) -> None:
 
 async def open_socket(target: WebSocketURI, proxy_url: str | None) -> socket.socket:
     """A connected socket whose next byte goes to `target`."""
+    if proxy_url == ENVIRONMENT_PROXY:
+        proxy_url = None if proxy_bypass(target.host) else getproxies().get("https")
     if proxy_url is None:
         return await _connect(target.host, target.port)
     proxy = check_proxy(proxy_url)

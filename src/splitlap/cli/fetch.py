@@ -1,0 +1,51 @@
+"""`splitlap fetch`: downloads the finished model to an office."""
+
+import argparse
+import asyncio
+from pathlib import Path
+
+from msgspec.structs import replace
+from safetensors import SafetensorError
+
+from splitlap.cli.node import add_office_arguments, office_options
+from splitlap.client.errands import ask_settings, ask_weights
+from splitlap.client.preparation import base_model
+from splitlap.errors import UserError
+from splitlap.learning.export import export
+from splitlap.learning.model import describe
+from splitlap.learning.threads import use_cores
+from splitlap.storage.contents import read_weights
+
+HEADER_BYTES = 2**16
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    add_office_arguments(parser)
+    parser.add_argument(
+        "--out", metavar="FOLDER", type=Path, required=True, help="where the model goes"
+    )
+    parser.add_argument(
+        "--merged", action="store_true", help="write a whole model instead of an adapter"
+    )
+
+
+def run(arguments: argparse.Namespace) -> int:
+    options = office_options(arguments)
+    use_cores(options.cores)
+    settings = asyncio.run(ask_settings(options))
+    base, job = base_model(options, settings), settings.job
+    shape = describe(base, job)
+    sizes = [shape.client.size, shape.server.size]
+    weights = asyncio.run(ask_weights(options, 4 * sum(sizes) + HEADER_BYTES))
+    unusable = UserError("the server sent weights that do not fit the model. Tell the operator.")
+    try:
+        client, server = read_weights(weights.payload)
+    except (SafetensorError, KeyError) as error:
+        raise unusable from error
+    if [*client.shape, *server.shape] != sizes:
+        raise unusable
+    if options.model is not None:  # the adapter names its base model, so that it loads here
+        job = replace(job, model=replace(job.model, name=str(base.resolve())))
+    export(base, job, client, server, arguments.out, arguments.merged)
+    print(f"Wrote the model, as of checkpoint {weights.checkpoint}, to {arguments.out}.")
+    return 0

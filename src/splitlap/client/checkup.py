@@ -1,0 +1,186 @@
+"""Tests an office's credentials, way out, link, box and files, and names each failure's cure."""
+
+import asyncio
+import shutil
+from collections.abc import Iterator
+from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures.process import BrokenProcessPool
+from contextlib import suppress
+from dataclasses import dataclass
+from multiprocessing import get_context
+from pathlib import Path
+from tempfile import TemporaryDirectory
+from typing import Literal
+
+import psutil
+
+from splitlap.client.dialler import Dialler, OfficeOptions
+from splitlap.client.errands import REACH_CURE, open_dialler
+from splitlap.client.preparation import base_model
+from splitlap.client.snapshot import SNAPSHOT, open_snapshot
+from splitlap.client.trial import Trial, try_block
+from splitlap.errors import UserError
+from splitlap.job import Job
+from splitlap.learning.blocks import ClientBlock
+from splitlap.learning.model import describe
+from splitlap.learning.threads import use_cores
+from splitlap.protocol.messages import Settings
+from splitlap.wire.channel import ChannelClosed
+from splitlap.wire.codec import Codec
+from splitlap.wire.probe import PROBE_PATH, measure_mbps
+
+LEAST_MBPS = 0.8  # the servers' deadlines allow for this much
+MEMORY_HEADROOM = 1.2
+LOG_BYTES = 2**28  # the event log with all its compressed parts
+MOMENT_BYTES = 32  # a weight: two fp32 moments, three copies kept and one being written
+GIB = 2**30
+
+
+@dataclass(frozen=True)
+class Finding:
+    verdict: Literal["ok", "note", "FAILED"]
+    subject: str
+    text: str
+    details: str = ""
+
+
+def examine(options: OfficeOptions) -> Iterator[Finding]:
+    """Yields each finding once it is known. It ends early where the rest depends on a failure."""
+    try:
+        dialler = asyncio.run(open_dialler(options))
+        answers = asyncio.run(_greet_all(dialler))
+    except UserError as error:
+        yield Finding("FAILED", "credentials", str(error))
+        return
+    except ChannelClosed as closed:
+        yield Finding("FAILED", "reach", f"No server answers ({closed.reason}). {REACH_CURE}")
+        return
+    reached = {address: each for address, each in answers.items() if isinstance(each, Settings)}
+    if reached:
+        yield Finding("ok", "credentials", f"Accepted as {dialler.name!r}.")
+    for address, answer in answers.items():
+        if isinstance(answer, Settings):
+            yield Finding("ok", "reach", f"{address} answers.")
+        else:
+            yield Finding("FAILED", "reach", f"{address}: {answer}. {REACH_CURE}")
+    if reached:
+        address, settings = next(iter(reached.items()))
+        yield asyncio.run(_link(dialler, address))
+        yield from _box_and_files(options, settings)
+
+
+def _box_and_files(options: OfficeOptions, settings: Settings) -> Iterator[Finding]:
+    job = settings.job
+    try:
+        model = base_model(options, settings)
+        shape = describe(model, job)
+    except UserError as error:
+        yield Finding("FAILED", "base model", str(error))
+        return
+    yield Finding("ok", "base model", f"{model} is the one that the servers have.")
+    yield _memory(options, model, job)
+    needed = LOG_BYTES + MOMENT_BYTES * shape.client.size
+    try:
+        files, snapshot_bytes = _files(options, model, job, Codec(job, shape.width))
+    except UserError as error:
+        summary, _, details = str(error).partition("\n")
+        files, snapshot_bytes = Finding("FAILED", "files", summary, details), 0
+    yield _disk(options.folder, needed + snapshot_bytes)
+    yield files
+
+
+async def _greet_all(dialler: Dialler) -> dict[str, Settings | str]:
+    async def greet(address: str) -> Settings | str:
+        try:
+            channel, settings = await dialler.greet(address)
+        except ChannelClosed as closed:
+            return closed.reason
+        channel.close()
+        return settings
+
+    answers: dict[str, Settings | str] = {}
+    while untried := [address for address in dialler.servers if address not in answers]:
+        answers.update(zip(untried, await asyncio.gather(*map(greet, untried)), strict=True))
+    return {address: answers[address] for address in dialler.servers}  # today's, not the invite's
+
+
+async def _link(dialler: Dialler, address: str) -> Finding:
+    slow = "Use a faster connection, or ask whoever runs your network what slows it."
+    rates, rtt = [], 0.0
+    try:
+        for upload in (True, False):
+            channel = await dialler.dial(address, PROBE_PATH)
+            rtt = channel.rtt
+            rates.append(await measure_mbps(channel, upload=upload))
+    except ChannelClosed as closed:
+        return Finding("FAILED", "link", f"The speed test broke off ({closed.reason}). {slow}")
+    text = f"{rates[0]:,.1f} Mbit/s up, {rates[1]:,.1f} down, {1000 * rtt:.0f} ms there and back."
+    if min(rates) >= LEAST_MBPS:
+        return Finding("ok", "link", text)
+    capped = (dialler.options.max_mbps or 1e9) < 1.25 * LEAST_MBPS
+    cure = "Raise --max-mbps." if capped else slow
+    return Finding("FAILED", "link", f"{text} Training needs {LEAST_MBPS} each way. {cure}")
+
+
+def _memory(options: OfficeOptions, model: Path, job: Job) -> Finding:
+    free = psutil.virtual_memory().available
+    if used := _running_client_bytes(options.folder):  # a trial beside it could starve it
+        text = f"The running client uses {used / GIB:.1f} GiB, and {free / GIB:.1f} more are free."
+        return Finding("ok", "memory", text)
+    cure = "Close other programs, or use a box with more memory."
+    try:
+        # Apart, so that we live to say so if the kernel kills it.
+        with ProcessPoolExecutor(1, get_context("fork")) as process:
+            trial = process.submit(_try_training, model, job, options.cores).result()
+    except (BrokenProcessPool, MemoryError):
+        return Finding("FAILED", "memory", f"A trial step ran out of memory. {cure}")
+    needed = MEMORY_HEADROOM * trial.memory_bytes
+    free += psutil.Process().memory_info().rss
+    text = f"Training needs about {needed / GIB:.1f} GiB, and {free / GIB:.1f} are free."
+    if needed > free:
+        return Finding("FAILED", "memory", f"{text} {cure}")
+    return Finding("ok", "memory", f"{text} One step computes for {trial.seconds:.2g} s.")
+
+
+def _try_training(model: Path, job: Job, cores: int) -> Trial:
+    use_cores(cores)
+    return try_block(ClientBlock(model, job), job)
+
+
+def _running_client_bytes(folder: Path) -> int:
+    with suppress(OSError, ValueError, psutil.Error):
+        process = psutil.Process(int((folder / "pid").read_text()))
+        if str((folder / "events.jsonl").resolve()) in (file.path for file in process.open_files()):
+            return int(process.memory_info().rss)
+    return 0
+
+
+def _disk(folder: Path, needed: int) -> Finding:
+    free = shutil.disk_usage(folder).free
+    text = f"{folder} may grow by {needed / GIB:.1f} GiB, and {free / GIB:.1f} are free."
+    if needed > free:
+        return Finding("FAILED", "disk", f"{text} Make room, or move it and give it with --dir.")
+    return Finding("ok", "disk", text)
+
+
+def _files(options: OfficeOptions, model: Path, job: Job, codec: Codec) -> tuple[Finding, int]:
+    """Also returns the size of the snapshot that the client has yet to make."""
+    assert options.data is not None
+    kept = (options.folder / SNAPSHOT).exists()
+    try:
+        # A snapshot in the office's own folder would pin the text before its files are put right.
+        with TemporaryDirectory(prefix=".check-", dir=options.folder) as scratch:
+            folder = options.folder if kept else Path(scratch)
+            snapshot = open_snapshot(options.data, folder, model, job, options.cores)
+            size = 0 if kept else (folder / SNAPSHOT).stat().st_size
+    except OSError as error:
+        raise UserError(f"cannot write in {options.folder}: {error.strerror}.") from error
+    steps = snapshot.per_epoch * job.train.epochs
+    up, down = (steps * (codec.size(slot) + codec.size(slot + 2)) / 1e6 for slot in (1, 2))
+    text = f"{steps:,} steps, which send about {up:,.1f} MB and receive {down:,.1f} MB."
+    if kept:
+        text += " This is the text as it was when the client first started: later edits stay out."
+    details = (
+        f"{snapshot.describe()}\n\nA sample, as it is trained on:\n{snapshot.sample_text(model)}"
+    )
+    return Finding("note" if snapshot.report.skipped else "ok", "files", text, details), size

@@ -1,0 +1,42 @@
+"""What a running client tells the person at the office: plain lines, and few of them."""
+
+import logging
+import math
+import time
+
+from splitlap.client.report import printable
+
+PROGRESS_SECONDS = 60.0
+REPEAT_SECONDS = 300.0
+_MOST_REMEMBERED = 100
+
+_log = logging.getLogger(__name__)
+
+
+class Commentary:
+    def __init__(self) -> None:
+        self._said_at: dict[str, float] = {}
+
+    def say(self, text: str, *, topic: str | None = None, gap: float = REPEAT_SECONDS) -> None:
+        """Says nothing if the same text, or the same topic, came up within `gap` seconds."""
+        topic, now = topic or text, time.monotonic()
+        if now - self._said_at.get(topic, -math.inf) >= gap:
+            if len(self._said_at) >= _MOST_REMEMBERED:
+                self._said_at.clear()
+            self._said_at[topic] = now
+            _log.info("%s", printable(text))  # a server's words must not steer the terminal
+
+    def progress(self, saved: int, total: int, job_progress: float) -> None:
+        if saved >= total:
+            self.say(
+                "All of this office's text is learnt and saved. Leave this running: it ends by "
+                "itself when the other offices are done.",
+                gap=math.inf,
+            )
+        elif saved:
+            self.say(
+                f"Saved {saved:,} of this office's {total:,} steps ({100 * saved // total}%). "
+                f"The whole job is at {job_progress:.0%}.",
+                topic="progress",
+                gap=PROGRESS_SECONDS,
+            )
