@@ -3,6 +3,7 @@
 import argparse
 
 from splitlap.cli.node import add_node_arguments, node_cores, node_folder, run_node
+from splitlap.server.lanes import Lanes
 from splitlap.server.node import ServerOptions, run_server
 
 
@@ -18,7 +19,7 @@ def run(arguments: argparse.Namespace) -> int:
         node_folder(arguments),
         arguments.listen,
         arguments.model,
-        node_cores(arguments),
+        Lanes(arguments.device, node_cores(arguments)),
         arguments.device,
     )
     run_node(run_server(options))

@@ -7,25 +7,23 @@ import torch
 
 from splitlap.errors import UserError
 from splitlap.job import Job, require_resumable
-from splitlap.learning.blocks import ServerBlock
 from splitlap.learning.model import describe, initial_weights
-from splitlap.learning.threads import executor
 from splitlap.protocol.ledger import Record
 from splitlap.server.collective import Collective
+from splitlap.server.lanes import Lanes
 from splitlap.server.replica import Replica
-from splitlap.server.worker import Worker
+from splitlap.server.worker import Sizes
 from splitlap.storage.contents import Saved
 from splitlap.storage.head import Head
 
 
 class Engine:
-    def __init__(self, folder: Path, fingerprint: str, job: Job, device: str, cores: int) -> None:
+    def __init__(self, folder: Path, fingerprint: str, job: Job, device: str, lanes: Lanes) -> None:
         if device != "cpu" and not torch.cuda.is_available():
             raise UserError("this machine's torch sees no GPU. Use --device cpu, or a CUDA build.")
         self.folder, self.fingerprint, self.device = folder, fingerprint, device
-        self.compute = executor("compute", cores)
+        self.lanes = lanes
         self.shape = describe(folder, job)
-        self._block = self.compute.submit(ServerBlock, folder, job, device).result()
         self._loaded_for = job
 
     def require_model(self, head: Head) -> None:
@@ -42,17 +40,16 @@ class Engine:
         client, server = await asyncio.to_thread(initial_weights, self.folder, job)
         return Saved(Record(), job, client, server, {})
 
-    async def worker(self, job: Job) -> Worker:
-        building = self.compute.submit(
-            Worker, self._block, job, self.device, self.shape.client.size
-        )
-        worker = await asyncio.wrap_future(building)
-        needed = max(worker.costs.trip_bytes, worker.costs.evaluation_bytes) / 2**20
+    async def load(self, job: Job) -> Sizes:
+        sizes = await asyncio.to_thread(Sizes, job, self.shape.width, self.device)
+        await self.lanes.load(self.folder, job, sizes)
+        costs = sizes.costs(1, 1)
+        needed = max(costs.trip_bytes, costs.evaluation_bytes) / 2**20
         if needed > job.server.memory_mib:
             raise UserError(
                 f"one micro-batch needs {needed:.2f} MiB, more than server.memory_mib. Raise it."
             )
-        return worker
+        return sizes
 
     def replica(self, job: Job, collective: Collective, start: Saved) -> Replica:
         return Replica(self.shape.server, job, collective, start.server, start.optimizer)

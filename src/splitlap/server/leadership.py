@@ -102,7 +102,7 @@ class Leadership:
         kept = (*(each for each in older if each.reference.number == best), *newer)
         await self.watch.swap(replace(head, checkpoints=kept, next_checkpoint=reference.number + 1))
         self.shared_block = saved.client
-        block = self.member.worker.codec.encode_block(saved.client) if saved.record.merged else None
+        block = self.member.sizes.codec.encode_block(saved.client) if saved.record.merged else None
         self.leader.committed(block, time.monotonic())
         self.poller.now()
 

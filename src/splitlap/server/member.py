@@ -11,7 +11,6 @@ from functools import partial
 from typing import Any, cast
 
 import msgspec
-import psutil
 from msgspec.structs import replace
 from torch import Tensor
 
@@ -21,12 +20,13 @@ from splitlap.protocol import messages as m
 from splitlap.protocol import shard as s
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Effect, Log, Send
-from splitlap.protocol.pipeline import Outcome, Pass
+from splitlap.protocol.pipeline import Pass
 from splitlap.protocol.status import ServerLoad
+from splitlap.server.lanes import Lanes
 from splitlap.server.peers import Begin
 from splitlap.server.poller import Poller
 from splitlap.server.replica import Replica
-from splitlap.server.worker import Worker
+from splitlap.server.worker import Done, Item, Sizes, Task
 from splitlap.storage.contents import Saved
 from splitlap.storage.events import EventLog
 from splitlap.wire.channel import Channel, ChannelClosed
@@ -49,18 +49,19 @@ class Member:
         self,
         begin: Begin,
         start: Saved,
-        worker: Worker,
+        sizes: Sizes,
         replica: Replica,
-        compute: Executor,
+        lanes: Lanes,
         log: EventLog,
         to_leader: Callable[[m.Message], None],
     ) -> None:
         self.generation, self.job = begin.generation, begin.job
-        self.worker, self.replica, self.compute = worker, replica, compute
+        self.sizes, self.replica, self.lanes = sizes, replica, lanes
+        self.costs = sizes.costs(len(start.client), lanes.count)
         self.log, self.to_leader = log, to_leader
-        block = worker.codec.encode_block(start.client)
+        block = sizes.codec.encode_block(start.client)
         self.shard = s.Shard(
-            begin.job, worker.costs, begin.generation, start.record, block, begin.members
+            begin.job, self.costs, begin.generation, start.record, block, begin.members
         )
         self.poller = Poller(self._poll)
         self.at_cut: asyncio.Future[AtCut] | None = None
@@ -75,10 +76,10 @@ class Member:
         # Apart from compute, so that a slow pass does not hold up the other servers.
         self._tier = executor("tier", 1)
         self._merger = executor("merge", 1)
-        self._measured_at = (time.monotonic(), worker.busy_seconds)
+        self._measured_at = (time.monotonic(), lanes.busy_seconds)
 
     async def serve(self, channel: Channel, hello: m.Hello) -> None:
-        link, name, costs = next(self._links), channel.peer.name, self.worker.costs
+        link, name, costs = next(self._links), channel.peer.name, self.costs
         self._channels[link] = channel
         channel.limit = LEDGER_BYTES + max(costs.evaluation_bytes, costs.contribution_bytes)
         message: m.Message = hello
@@ -106,14 +107,14 @@ class Member:
         self.shard.from_leader(cast(t.ToShardMessage, message), time.monotonic())
         self.poller.soon()
 
-    def report(self, wire_bytes: int) -> ServerLoad:
-        now, busy = time.monotonic(), self.worker.busy_seconds
+    def report(self, wire_bytes: int, rss_bytes: int) -> ServerLoad:
+        now, busy = time.monotonic(), self.lanes.busy_seconds
         (then, busy_then), self._measured_at = self._measured_at, (now, busy)
         measured = ServerLoad(
-            rss_bytes=psutil.Process().memory_info().rss,
+            rss_bytes=rss_bytes,
             wire_bytes=wire_bytes,
             busy_share=min(1, (busy - busy_then) / max(now - then, 1e-3)),
-            seconds_per_micro_batch=self.worker.seconds_per_micro_batch,
+            seconds_per_micro_batch=self.lanes.seconds_per_micro_batch,
         )
         report = self.shard.report(measured)
         self.to_leader(report)
@@ -132,18 +133,18 @@ class Member:
         self._merger.shutdown(wait=False, cancel_futures=True)
 
     def _is_sound(self, message: m.Message) -> bool:
-        worker = self.worker
+        sizes = self.sizes
         match message:
             case m.Activation(_, payload):
-                return worker.codec.check(1, payload)
+                return sizes.codec.check(1, payload)
             case m.Gradient(_, mask, payload):
-                positions = worker.shape[0] * worker.shape[1]
+                positions = sizes.shape[0] * sizes.shape[1]
                 padding = int.from_bytes(mask) % 2 ** (-positions % 8)
-                sized = len(mask) == worker.mask_bytes and not padding
-                return sized and worker.codec.check(3, payload)
+                sized = len(mask) == sizes.mask_bytes and not padding
+                return sized and sizes.codec.check(3, payload)
             case m.HeldOutActivation(payload):
                 try:
-                    unpack(payload, worker.shape)
+                    unpack(payload, sizes.shape)
                 except CodecError:
                     return False
         return True
@@ -151,7 +152,7 @@ class Member:
     async def _take_contribution(self, link: int, name: str, offer: m.Contribution) -> None:
         def decode() -> Tensor | None:
             try:
-                change = self.worker.codec.decode_change(offer.payload, self._client_size)
+                change = self.sizes.codec.decode_change(offer.payload, self._client_size)
             except CodecError:
                 return None
             return change if plausible_change(change, offer.steps, self.job.train) else None
@@ -181,8 +182,7 @@ class Member:
             case Send(message):
                 self.to_leader(message)
             case Pass():
-                weights = self._weights[effect.version]
-                self._run(self.compute, self._pass_finished, self.worker.run, effect, weights)
+                self._start(effect, _task(effect), self._weights[effect.version])
             case s.Accumulate(tokens, count):
                 gradient, self._gradient = self._gradient, None
                 self._run(self._tier, None, self.replica.accumulate, gradient, tokens, count)
@@ -191,9 +191,8 @@ class Member:
                 if close.cut is not None:
                     self.at_cut = self._run(self._tier, None, self._copy_state)
             case s.HeldOutPass(requests):
-                payloads = [payload for _, payload in requests]
-                evaluate = partial(self.worker.evaluate, payloads, self._saved_weights)
-                self._run(self.compute, self._pass_finished, lambda: (evaluate(), None))
+                task = Task("held out", [Item(payload) for _, payload in requests])
+                self._start(effect, task, self._saved_weights)
             case s.Fold(offer):
                 self._run(
                     self._merger, None, self._merge.add, self._change, offer.steps, offer.tokens
@@ -218,9 +217,13 @@ class Member:
     ) -> asyncio.Future[Any]:
         return self.poller.watch(asyncio.wrap_future(threads.submit(work, *arguments)), then)
 
-    def _pass_finished(self, result: tuple[list[Outcome], Tensor | None]) -> None:
-        outcomes, self._gradient = result
-        self.shard.pass_finished(outcomes, time.monotonic())
+    def _start(self, effect: Pass | s.HeldOutPass, task: Task, weights: Tensor) -> None:
+        self.poller.watch(self.lanes.run(task, weights), partial(self._pass_finished, effect))
+
+    def _pass_finished(self, effect: Pass | s.HeldOutPass, done: Done) -> None:
+        self._gradient = done.gradient
+        named = (effect,) if hasattr(self.costs, "lanes") else ()
+        self.shard.pass_finished(*named, done.outcomes, time.monotonic())
         self.poller.now()  # an Accumulate refers to this gradient
 
     def _stepped(self, weights: Tensor) -> None:
@@ -246,3 +249,14 @@ class Member:
         partial_merge = await asyncio.wrap_future(self._merger.submit(merge.to_bytes))
         self.log.flush(sync=True)  # so that the audit can account for whatever is committed
         self.to_leader(replace(collected, partial_merge=partial_merge, weights_digest=digest))
+
+
+def _task(work: Pass) -> Task:
+    trips = work.trips
+    if work.kind == "forward":
+        return Task("forward", [Item(trip.activation) for trip in trips], work.spare_bytes)
+    if work.kind == "prepare":
+        return Task("prepare", [Item(output=trip.output) for trip in trips])
+    items = [Item(t.activation, t.output, t.gradient or b"", t.mask, t.kept) for t in trips]
+    aged = any(trip.computed_at != work.version for trip in trips)
+    return Task("backward", items, replay=trips[0].replay, aged=aged)

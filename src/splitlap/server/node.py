@@ -21,6 +21,7 @@ from splitlap.server import peers
 from splitlap.server.copies import Copies
 from splitlap.server.engine import Engine
 from splitlap.server.enrol import ServerIdentity, open_server, serve
+from splitlap.server.lanes import Lanes
 from splitlap.server.member import FROM_CLIENT
 from splitlap.server.poller import first_of
 from splitlap.server.tier import Tier
@@ -33,6 +34,7 @@ from splitlap.storage.head import CHECKPOINTS_FOLDER
 from splitlap.storage.registry import RegistryUnavailable
 from splitlap.wire.channel import Channel, ChannelClosed
 from splitlap.wire.credentials import Identity
+from splitlap.wire.probe import PROBE_PATH, answer_probes
 from splitlap.wire.sockets import split_address
 
 CLIENT_SILENCE_SECONDS = 10.0
@@ -49,7 +51,7 @@ class ServerOptions:
     folder: Path
     listen: str | None
     model: Path | None
-    cores: int
+    lanes: Lanes
     device: str
 
 
@@ -61,15 +63,16 @@ async def run_server(options: ServerOptions) -> None:
     with occupy(options.folder) as log:
         watch = await _first_look(identity, options.folder)
         folder = resolve_model(str(options.model or watch.job.model.name))
-        node = Node(watch, log, fingerprint(folder))
+        node = Node(watch, log, fingerprint(folder), options.lanes)
         host, port = split_address(options.listen or identity.address)
         listener = await serve(identity, host, port, node.handle, _silence)
         _log.info("%s is listening on %s:%d.", identity.name, host, port)
 
         async def train() -> None:
             engine = await asyncio.to_thread(
-                Engine, folder, node.model, watch.job, options.device, options.cores
+                Engine, folder, node.model, watch.job, options.device, options.lanes
             )
+            await engine.load(watch.job)
             await node.tier.run(engine)
 
         try:
@@ -93,8 +96,9 @@ def _silence(peer: Identity) -> float:
 
 
 class Node:
-    def __init__(self, watch: Watch, log: EventLog, model: str) -> None:
-        self.watch, self.log, self.model = watch, log, model
+    def __init__(self, watch: Watch, log: EventLog, model: str, lanes: Lanes) -> None:
+        self.watch, self.log, self.model, self._lanes = watch, log, model, lanes
+        self._lanes_memory = 0
         store = CheckpointStore(watch.folder / CHECKPOINTS_FOLDER)
         self.copies = Copies(watch.server.name, store, self._write_event)
         self.tier = Tier(watch, self.copies, log, self._track, self._announce_change)
@@ -110,7 +114,7 @@ class Node:
         self._track(channel)
         with suppress(ChannelClosed):
             if channel.peer.role == "client":
-                await self._serve_office(channel)
+                await (answer_probes if channel.path == PROBE_PATH else self._serve_office)(channel)
                 return
             match await channel.receive(peers.DECODER):
                 case peers.Join() as join if channel.peer.role == "server":
@@ -178,9 +182,10 @@ class Node:
                 del self._channels[channel]
                 self._client_bytes += _client_traffic(channel)
             if self.tier.member is not None:
-                self._load = self.tier.member.report(self._wire_bytes())
+                self._load = self.tier.member.report(self._wire_bytes(), self._memory())
             if time.monotonic() - logged_at > LOAD_EVENT_SECONDS and self.watch.head.final is None:
                 logged_at = time.monotonic()
+                self._lanes_memory = await asyncio.to_thread(lambda: self._lanes.own_memory)
                 self.log_load()
 
     async def keep_copies(self) -> NoReturn:
@@ -192,12 +197,15 @@ class Node:
         self._write_event(
             "load",
             wire_bytes=self._wire_bytes(),
-            rss_bytes=psutil.Process().memory_info().rss,
+            rss_bytes=self._memory(),
             held_bytes=self._load.held_bytes,
             peak_held_bytes=self._load.peak_held_bytes,
             busy_share=round(self._load.busy_share, 3),
             seconds_per_micro_batch=round(self._load.seconds_per_micro_batch, 6),
         )
+
+    def _memory(self) -> int:
+        return int(psutil.Process().memory_info().rss) + self._lanes_memory
 
     def _wire_bytes(self) -> int:
         return self._client_bytes + sum(map(_client_traffic, self._channels))

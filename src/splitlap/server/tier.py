@@ -212,7 +212,7 @@ class Tier:
         raise GenerationOver(reason)
 
     async def _find_start(self, head: Head, job: Job) -> Saved:
-        """The newest committed checkpoint. An older one would lose saved steps, so it waits or stops."""
+        """The newest committed checkpoint, and never an older one: that would lose saved steps."""
         if not head.checkpoints:
             return await self.engine.starting_point(job, None)
         reference = head.checkpoints[-1].reference
@@ -305,7 +305,7 @@ class Tier:
         hosts = [split_address(address)[0] for address in begin.members.values()]
         self._in_generation = True
         rank = list(begin.members).index(self.name)
-        worker = await self.engine.worker(begin.job)
+        sizes = await self.engine.load(begin.job)
         timeout = COLLECTIVE_SECONDS + start.server.nbytes / SLOWEST_TIER_BYTES_A_SECOND
         collective = await asyncio.to_thread(
             Collective,
@@ -319,7 +319,7 @@ class Tier:
         )
         with closing(collective):
             replica = self.engine.replica(begin.job, collective, start)
-            member = Member(begin, start, worker, replica, self.engine.compute, self.log, to_leader)
+            member = Member(begin, start, sizes, replica, self.engine.lanes, self.log, to_leader)
             self.log.write(
                 "resume",
                 begin.generation,
@@ -327,6 +327,8 @@ class Tier:
                 version=start.record.version,
                 rollback=begin.rollback,
                 members=list(begin.members),
+                bound=begin.job.train.bound,
+                budget_bytes=member.shard.budget.total,
             )
             with closing(member):
                 self.member, self._was_member = member, True

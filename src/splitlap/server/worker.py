@@ -2,84 +2,108 @@
 
 import math
 import time
+from typing import Any, Literal
 
 import numpy as np
 import torch
+from msgspec import Struct
 from torch import Tensor
 
 from splitlap.job import Job
 from splitlap.learning.blocks import ServerBlock
+from splitlap.learning.stack import Graph
 from splitlap.protocol.admission import Costs
-from splitlap.protocol.pipeline import Outcome, Pass
-from splitlap.protocol.session import Trip
+from splitlap.protocol.pipeline import Outcome
 from splitlap.wire.codec import Codec, pack, unpack
 
 FRAMING_BYTES = 1024
 PASS_VALUES = {"cpu": 2**18, "cuda": 2**23}  # tokens times width: past this, batching gains nothing
 OUTLIER_FACTOR = 100
-PACE_SECONDS = 2.0
 
 
-class Worker:
-    """Use it from one thread."""
+class Item(Struct, array_like=True, eq=False):
+    """As much of one micro-batch as a pass needs."""
 
-    def __init__(self, block: ServerBlock, job: Job, device: str, client_size: int) -> None:
-        self.block, self.job, self.device = block, job, device
-        self.codec = Codec(job, block.width)
+    activation: bytes = b""
+    output: bytes = b""
+    gradient: bytes = b""
+    mask: bytes = b""
+    kept: Any = None  # its graph, or m(ĥ)
+
+
+class Task(Struct, array_like=True):
+    kind: Literal["forward", "prepare", "backward", "held out"]
+    items: list[Item]
+    spare_bytes: int = 0
+    replay: bool = False
+    aged: bool = False  # the weights have changed since a forward pass
+
+
+class Done(Struct, array_like=True):
+    outcomes: list[Outcome]
+    gradient: Any = None
+    seconds: float = 0
+
+
+class Sizes:
+    """What follows from the job and the model's width, with no model loaded."""
+
+    def __init__(self, job: Job, width: int, device: str) -> None:
         train = job.train
-        self.shape = (train.micro_batch, train.sequence_length, block.width)
+        self.codec = Codec(job, width)
+        self.shape = (train.micro_batch, train.sequence_length, width)
+        self.values = math.prod(self.shape)
         self.mask_bytes = math.ceil(train.micro_batch * train.sequence_length / 8)
+        self.pass_size = max(1, PASS_VALUES[torch.device(device).type] // self.values)
         self.refreshes = train.correction == "refresh" and (
             train.bound > 0 or self.codec.cancels_output_error
         )
-        values = math.prod(self.shape)
-        self.costs = Costs(
-            trip_bytes=sum(map(self.codec.size, (1, 2))) + self._second_half() + FRAMING_BYTES,
-            evaluation_bytes=2 * 4 * values + FRAMING_BYTES,
-            gradient_bytes=self.codec.size(3),
+
+    def costs(self, client_size: int, lanes: int) -> Costs:
+        size = self.codec.size
+        return Costs(
+            trip_bytes=size(1) + size(2) + max(size(3), size(4)) + self.mask_bytes + FRAMING_BYTES,
+            evaluation_bytes=2 * 4 * self.values + FRAMING_BYTES,
+            gradient_bytes=size(3),
             contribution_bytes=len(self.codec.encode_change(torch.zeros(client_size))),
-            pass_size=max(1, PASS_VALUES[torch.device(device).type] // values),
-            prepared_bytes=4 * values if self.refreshes else 0,
+            pass_size=self.pass_size,
+            prepared_bytes=4 * self.values if self.refreshes else 0,
+            **({"lanes": lanes} if hasattr(Costs, "lanes") else {}),
         )
-        self.busy_seconds = 0.0
-        self._recent_seconds = self._recent_trips = 0.0
+
+
+class Worker(Sizes):
+    """Use it from one thread."""
+
+    def __init__(self, block: ServerBlock, job: Job, device: str) -> None:
+        super().__init__(job, block.width, device)
+        self.block, self.job, self.device = block, job, device
         self._usual_norm = math.inf
 
-    @property
-    def seconds_per_micro_batch(self) -> float:
-        return self._recent_seconds / self._recent_trips if self._recent_trips >= 1 else 0
-
-    def run(self, task: Pass, weights: Tensor) -> tuple[list[Outcome], Tensor | None]:
+    def run(self, task: Task, weights: Tensor) -> Done:
         began, gradient = time.monotonic(), None
         if task.kind == "forward":
             outcomes = self._forward(task, weights)
         elif task.kind == "prepare":
-            size = self.costs.prepared_bytes
-            outcomes = [Outcome(kept=each, kept_bytes=size) for each in self._expect(task.trips)]
+            outcomes = [Outcome(kept=m, kept_bytes=m.nbytes) for m in self._expect(task.items)]
+        elif task.kind == "backward":
+            outcomes, gradient = self._backward(task, task.items, weights)
         else:
-            outcomes, gradient = self._backward(task.trips, weights, task.version)
-        seconds = time.monotonic() - began
-        fade = math.exp(-seconds / PACE_SECONDS)
-        self.busy_seconds += seconds
-        self._recent_seconds = fade * self._recent_seconds + seconds
-        self._recent_trips = fade * self._recent_trips + len(task.trips) * (task.kind == "backward")
-        return outcomes, gradient
+            outcomes = self._evaluate([item.activation for item in task.items], weights)
+        return Done(outcomes, gradient, time.monotonic() - began)
 
-    def evaluate(self, payloads: list[bytes], weights: Tensor) -> list[Outcome]:
+    def _evaluate(self, payloads: list[bytes], weights: Tensor) -> list[Outcome]:
         activations = torch.cat([unpack(payload, self.shape) for payload in payloads])
         outputs, _ = self.block.forward(weights, activations)
         return [Outcome(pack(each.nan_to_num(0, 0, 0))) for each in self._each(outputs)]
 
-    def _second_half(self) -> int:
-        return max(self.codec.size(3), self.codec.size(4)) + self.mask_bytes
-
     def _each(self, tensor: Tensor) -> Tensor:
         return tensor.view(-1, *self.shape)
 
-    def _forward(self, task: Pass, weights: Tensor) -> list[Outcome]:
-        activations = self.codec.decode(1, [trip.activation for trip in task.trips], self.device)
+    def _forward(self, task: Task, weights: Tensor) -> list[Outcome]:
+        activations = self.codec.decode(1, [item.activation for item in task.items], self.device)
         # A graph serves a whole pass at once, and the gradients of a pass return one by one.
-        keep = self.costs.pass_size == 1 and task.spare_bytes > 0
+        keep = self.pass_size == 1 and task.spare_bytes > 0
         outputs, graph = self.block.forward(weights, activations, keep)
         payloads = self.codec.encode(2, outputs)
         outcomes = [Outcome(payload, self.codec.check(2, payload)) for payload in payloads]
@@ -87,36 +111,35 @@ class Worker:
             outcomes[0].kept, outcomes[0].kept_bytes = graph, graph.nbytes
         return outcomes
 
-    def _expect(self, trips: list[Trip]) -> list[Tensor]:
+    def _expect(self, items: list[Item]) -> list[Tensor]:
         """m(ĥ), from tensor 2 exactly as the client decoded it."""
-        if not trips:
+        if not items:
             return []
-        sent = self.codec.decode(2, [trip.output for trip in trips], self.device)
+        sent = self.codec.decode(2, [item.output for item in items], self.device)
         return [each.clone() for each in self._each(self.block.expected(sent))]
 
     def _backward(
-        self, trips: list[Trip], weights: Tensor, version: int
+        self, task: Task, items: list[Item], weights: Tensor
     ) -> tuple[list[Outcome], Tensor | None]:
-        gradients = self.codec.decode(3, [trip.gradient or b"" for trip in trips], self.device)
+        gradients = self.codec.decode(3, [item.gradient for item in items], self.device)
         largest = self._each(gradients).norm(dim=-1).flatten(1).amax(1).tolist()
         sound = [norm <= 2 * self.block.gradient_limit for norm in largest]  # room for the codec
         if not all(sound):
             return [Outcome(sound=each) for each in sound], None
-        packed = np.frombuffer(b"".join(trip.mask for trip in trips), np.uint8)
+        packed = np.frombuffer(b"".join(item.mask for item in items), np.uint8)
         bits = np.unpackbits(
-            packed.reshape(len(trips), -1), axis=1, count=math.prod(self.shape[:2])
+            packed.reshape(len(items), -1), axis=1, count=math.prod(self.shape[:2])
         )
         mask = torch.from_numpy(bits).bool().view(-1, self.shape[1])
-        first = trips[0]
-        graph, first.kept = (first.kept, None) if first.kept_is_graph else (None, first.kept)
+        refresh = self.refreshes and (task.aged or self.codec.cancels_output_error)
         gradient, returned = self.block.backward(
             weights,
-            self.codec.decode(1, [trip.activation for trip in trips], self.device),
+            self.codec.decode(1, [item.activation for item in items], self.device),
             gradients,
             mask,
-            self._expected_sent(trips, version),
-            graph,
-            need_weights=not first.replay,
+            self._expected_sent(items) if refresh else None,
+            items[0].kept if isinstance(items[0].kept, Graph) else None,
+            need_weights=not task.replay,
         )
         payloads = self.codec.encode(4, returned)
         outcomes = [Outcome(payload, self.codec.check(4, payload)) for payload in payloads]
@@ -127,8 +150,8 @@ class Worker:
             usual = norm if math.isinf(self._usual_norm) else self._usual_norm
             self._usual_norm = (0.9 * usual + 0.1 * norm) or math.inf
             return outcomes, gradient
-        if len(trips) > 1:  # find the culprit, so that its neighbours come to no harm
-            singly = [self._backward([trip], weights, version) for trip in trips]
+        if len(items) > 1:  # find the culprit, so that its neighbours come to no harm
+            singly = [self._backward(task, [item], weights) for item in items]
             parts = [part for _, part in singly if part is not None]
             return [each[0] for each, _ in singly], sum(parts, torch.zeros_like(gradient))
         if not math.isfinite(norm):
@@ -137,11 +160,7 @@ class Worker:
         self._usual_norm *= 1.1  # in case it is the model that has changed
         return outcomes, shrunk
 
-    def _expected_sent(self, trips: list[Trip], version: int) -> Tensor | None:
-        aged = any(trip.computed_at != version for trip in trips)
-        if not self.refreshes or not (aged or self.codec.cancels_output_error):
-            return None
-        prepared = {t: t.kept for t in trips if isinstance(t.kept, Tensor)}
-        missing = [trip for trip in trips if trip not in prepared]
-        prepared.update(zip(missing, self._expect(missing), strict=True))
-        return torch.cat([prepared[trip] for trip in trips])
+    def _expected_sent(self, items: list[Item]) -> Tensor:
+        missing = [item for item in items if not isinstance(item.kept, Tensor)]
+        computed = dict(zip(missing, self._expect(missing), strict=True))
+        return torch.cat([computed.get(item, item.kept).view(self.shape) for item in items])

@@ -1,0 +1,189 @@
+"""Where a server's passes run: on all its cores together, or on one core each, side by side.
+
+A narrow model's operations are too small to share between threads, and Python threads would queue
+for the interpreter, so such a model gets a process on each core.
+"""
+
+import asyncio
+import math
+import multiprocessing
+import signal
+import threading
+from contextlib import suppress
+from multiprocessing.connection import Connection
+from pathlib import Path
+from queue import LifoQueue
+from typing import Any
+
+import msgspec
+import psutil
+import torch
+from torch import Tensor
+
+from splitlap.job import Job
+from splitlap.learning.base import weight_files
+from splitlap.learning.blocks import ServerBlock
+from splitlap.learning.threads import executor, use_cores
+from splitlap.server.worker import Done, Sizes, Task, Worker
+
+NARROW_VALUES = 2**17  # tokens times width, in one micro-batch
+SHARE_OF_MEMORY = 0.25  # for the lanes' copies of the model
+PACE_SECONDS = 2.0
+
+
+class Lane:
+    """One model, in this process."""
+
+    def __init__(self, device: str = "cpu") -> None:
+        self._device = device
+        self._block: ServerBlock | None = None
+
+    def load(self, folder: Path, job: Job) -> None:
+        self._block = self._block or ServerBlock(folder, job, self._device)
+        self._worker = Worker(self._block, job, self._device)
+
+    def run(self, task: Task, weights: Tensor) -> Done:
+        return self._worker.run(task, weights)
+
+
+class _Load(msgspec.Struct, tag=True):
+    folder: str
+    job: Job
+
+
+class _Run(msgspec.Struct, tag=True):
+    task: Task
+    weights: Any  # None if they are those of the last task
+
+
+class ForkedLane(Lane):
+    """One model, in a child process that ends when this one does."""
+
+    def __init__(self, siblings: "list[ForkedLane]") -> None:
+        self.pipe, theirs = multiprocessing.Pipe()
+        ours = [self.pipe, *(lane.pipe for lane in siblings)]
+        context = multiprocessing.get_context("fork")
+        self.process = context.Process(target=_serve, args=(theirs, ours), daemon=True)
+        self.process.start()
+        theirs.close()
+        self._weights: Tensor | None = None
+
+    def load(self, folder: Path, job: Job) -> None:
+        self._call(_Load(str(folder), job))
+
+    def run(self, task: Task, weights: Tensor) -> Done:
+        changed, self._weights = weights is not self._weights, weights
+        return self._call(_Run(task, weights if changed else None))
+
+    def _call(self, request: _Load | _Run) -> Done:
+        try:
+            self.pipe.send_bytes(_encode(request))
+            return msgspec.msgpack.decode(self.pipe.recv_bytes(), type=Done, ext_hook=_to_tensor)
+        except (EOFError, OSError) as error:
+            raise RuntimeError("a process that computes for this server has died") from error
+
+
+class Lanes:
+    def __init__(self, device: str, cores: int) -> None:
+        """Forks, so make it before any thread starts."""
+        self._device, self._cores = device, cores
+        self._forked: list[ForkedLane] = []
+        for _ in range(cores if device == "cpu" and cores > 1 else 0):
+            self._forked.append(ForkedLane(self._forked))
+        self._all: list[Lane] = []
+        self._free: LifoQueue[Lane] = LifoQueue()  # the lane that last ran has the newest weights
+        self._job: Job | None = None
+        self._loading, self._counting = threading.Lock(), threading.Lock()
+        self.busy_seconds = self._recent_seconds = self._recent_trips = 0.0
+
+    @property
+    def count(self) -> int:
+        return len(self._all)
+
+    @property
+    def seconds_per_micro_batch(self) -> float:
+        return self._recent_seconds / self._recent_trips if self._recent_trips >= 1 else 0
+
+    @property
+    def own_memory(self) -> int:
+        """Bytes that the child processes use besides what they share with this one."""
+        with suppress(psutil.Error):
+            return sum(psutil.Process(x.process.pid).memory_full_info().uss for x in self._forked)
+        return 0
+
+    async def load(self, folder: Path, job: Job, sizes: Sizes) -> None:
+        """Loads the model the first time, and takes up the job's settings each time."""
+        if not self._all:
+            self._choose(folder, sizes)
+        if job != self._job:
+            await asyncio.wrap_future(self._threads.submit(self._load, folder, job))
+
+    def run(self, task: Task, weights: Tensor) -> "asyncio.Future[Done]":
+        return asyncio.wrap_future(self._threads.submit(self._run, task, weights))
+
+    def _choose(self, folder: Path, sizes: Sizes) -> None:
+        in_fp32 = 2 * sum(path.stat().st_size for path in weight_files(folder))
+        fits = in_fp32 * len(self._forked) <= SHARE_OF_MEMORY * psutil.virtual_memory().total
+        if not (fits and sizes.values <= NARROW_VALUES):
+            while self._forked:
+                self._forked.pop().pipe.close()
+        self._all = [*self._forked] or [Lane(self._device)]
+        self._cores_a_lane = self._cores // self.count
+        self._threads = executor("compute", self._cores_a_lane, self.count)
+        for lane in self._all:
+            self._free.put(lane)
+
+    def _load(self, folder: Path, job: Job) -> None:
+        with self._loading:
+            lanes = [self._free.get() for _ in self._all]
+            try:
+                with executor("loading", self._cores_a_lane, len(lanes)) as threads:
+                    list(threads.map(lambda lane: lane.load(folder, job), lanes))
+                self._job = job
+            finally:
+                for lane in lanes:
+                    self._free.put(lane)
+
+    def _run(self, task: Task, weights: Tensor) -> Done:
+        lane = self._free.get()
+        try:
+            done = lane.run(task, weights)
+        finally:
+            self._free.put(lane)
+        seconds = done.seconds / self.count
+        fade = math.exp(-seconds / PACE_SECONDS)
+        trips = len(task.items) if task.kind == "backward" else 0
+        with self._counting:
+            self.busy_seconds += seconds
+            self._recent_seconds = fade * self._recent_seconds + seconds
+            self._recent_trips = fade * self._recent_trips + trips
+        return done
+
+
+def _serve(pipe: Connection, inherited: list[Connection]) -> None:
+    for other in inherited:
+        other.close()
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    use_cores(1)
+    lane, weights = Lane(), torch.empty(0)
+    decoder = msgspec.msgpack.Decoder(_Load | _Run, ext_hook=_to_tensor)
+    with suppress(EOFError, ConnectionError):
+        while True:
+            request = decoder.decode(pipe.recv_bytes())
+            if isinstance(request, _Load):
+                lane.load(Path(request.folder), request.job)
+                done = Done([])
+            else:
+                weights = weights if request.weights is None else request.weights
+                done = lane.run(request.task, weights)
+            pipe.send_bytes(_encode(done))
+
+
+def _encode(message: msgspec.Struct) -> bytes:
+    return msgspec.msgpack.encode(
+        message, enc_hook=lambda tensor: msgspec.msgpack.Ext(0, tensor.numpy().data)
+    )
+
+
+def _to_tensor(_code: int, data: memoryview) -> Tensor:
+    return torch.frombuffer(bytearray(data), dtype=torch.float32)
