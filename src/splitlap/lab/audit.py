@@ -1,0 +1,107 @@
+"""Checks a job's event logs and checkpoints against each promise."""
+
+from collections.abc import Collection, Iterable, Mapping
+
+from splitlap.errors import UserError
+from splitlap.job import Job
+from splitlap.lab.audit_history import History
+from splitlap.lab.audit_logs import Event, Evidence, LogReader
+from splitlap.lab.audit_report import Report, named
+from splitlap.protocol.ledger import Record
+from splitlap.protocol.ranges import Ranges
+from splitlap.protocol.status import Ending
+
+__all__ = ["Report", "audit_events"]
+
+ENDS_AT_REST = ("complete", "incomplete", "limit", "stopped")
+
+
+def audit_events(
+    logs: Mapping[str, Iterable[Event]],
+    job: Job,
+    records: Iterable[Record] = (),
+    *,
+    ending: Ending | None = None,
+    roster: Iterable[str] = (),
+    partial: Collection[str] = (),
+) -> Report:
+    """Reads each node's events once, in their order.
+
+    `records` are committed checkpoints, the newest among them. `roster` names the clients that
+    stayed, and `partial` the nodes whose logs are known to lack events.
+    """
+    report = Report()
+    kept = sorted(records, key=lambda record: record.number)
+    kept = [record for record in kept if record.number]
+    per_epoch = {name: a.per_epoch for record in kept for name, a in record.accounts.items()}
+    evidence = Evidence(per_epoch, set(partial))
+    for node, events in logs.items():
+        try:
+            LogReader(node, evidence, report).read(events)
+        except (KeyError, TypeError, ValueError, AttributeError, OverflowError) as error:
+            raise UserError(
+                f"{node}'s log has a line that no node writes ({error!r}). "
+                "Restore the log from a backup."
+            ) from error
+    history = History(evidence, kept, job.train.bound, report)
+    history.check(kept[-1].number if kept else None)
+    _check_fresh(evidence, history, report)
+    _check_accepted(evidence, job, ending, report)
+    newest = kept[-1] if kept else Record()
+    if ending == "complete":
+        _check_complete(newest, job, list(roster) or list(newest.accounts), report)
+    report.counts.update(
+        generations=len(history.chains), checkpoints=len(history.checkpoints), saved=newest.saved
+    )
+    _name_gaps(evidence, logs.keys(), report)
+    return report
+
+
+def _check_fresh(evidence: Evidence, history: History, report: Report) -> None:
+    for number, chain in history.chains.items():
+        age, what = evidence.generations[number].oldest
+        report.counts["oldest"] = max(report.counts["oldest"], age)
+        if age > chain.bound:
+            report.violate("fresh", f"{what}, above K = {chain.bound}.")
+
+
+def _check_accepted(evidence: Evidence, job: Job, ending: Ending | None, report: Report) -> None:
+    """A server that dies cannot report its work. That ends its generation, but never the job."""
+    last = max(evidence.generations, default=0)
+    budgets = []
+    for number, generation in evidence.generations.items():
+        budgets += [line.get("budget_bytes") for line in generation.resumes.values()]
+        for server, trips in generation.unended.items():
+            if number == last and ending in ENDS_AT_REST and server not in evidence.partial:
+                for trip in trips:
+                    report.violate("accepted", f"{server} accepted {trip}, and never ended it.")
+            else:
+                report.counts["died"] += len(trips)
+    budget = max(filter(None, budgets), default=int(job.server.memory_mib * 2**20))
+    for server, peak in evidence.peak_held.items():
+        if peak > budget:
+            report.violate("accepted", f"{server} held {peak:,} bytes of a budget of {budget:,}.")
+
+
+def _check_complete(record: Record, job: Job, clients: list[str], report: Report) -> None:
+    report.counts["complete"] = len(clients)
+    for client in clients:
+        if (account := record.accounts.get(client)) is None:
+            report.violate("complete", f"The job is called complete with nothing of {client}.")
+            continue
+        due = Ranges.below(account.per_epoch * job.train.epochs)
+        if (missing := due - (account.server_set & account.client_set)).edges:
+            message = f"The job is called complete without {named(missing)} of {client}."
+            report.violate("complete", message)
+
+
+def _name_gaps(evidence: Evidence, nodes: Collection[str], report: Report) -> None:
+    lines = (line for each in evidence.generations.values() for line in each.resumes.values())
+    absent = {name for line in lines for name in line.get("members", ())} - set(nodes)
+    for node in sorted(absent):
+        report.pass_over(f"What {node} did: its log is not here.")
+    for node in sorted(evidence.partial):
+        report.pass_over(f"Part of what {node} did: its log was rotated, or its disk was full.")
+    if count := report.counts["unlogged"]:
+        report.pass_over(f"{count:,} entries in the checkpoints' ledgers: no log has them.")
+    report.pass_over("What crossed the network, and the weights: logs cannot show either.")

@@ -1,0 +1,258 @@
+"""The audit passes an honest history, and names each way in which one can go wrong."""
+
+import pytest
+from msgspec.structs import replace
+
+from splitlap.errors import UserError
+from splitlap.job import Job, Model, Train
+from splitlap.lab.audit import audit_events
+from splitlap.protocol.ledger import Account, Record
+from splitlap.protocol.ranges import Ranges
+
+JOB = Job(model=Model(name="any"), train=Train(epochs=2, max_staleness=2))
+PER_EPOCH = 2
+SERVERS = ["server-0", "server-1"]
+
+
+def line(event, generation, **fields):
+    return {"time": 0.0, "event": event, "generation": generation, **fields}
+
+
+def about(event, generation, seq, **fields):
+    epoch, index = divmod(seq, PER_EPOCH)
+    return line(event, generation, client="office", epoch=epoch, index=index, **fields)
+
+
+def trip(generation, seq, version, ending="apply"):
+    versions = {"computed_at": max(0, version - 1), "applied_at": version}
+    return [
+        about("accept", generation, seq),
+        about(ending, generation, seq, side="server", **versions),
+    ]
+
+
+def update(generation, seq):
+    return about("apply", generation, seq, side="client", computed_at=seq, applied_at=seq)
+
+
+def begin(generation, checkpoint, version):
+    return line("resume", generation, checkpoint=checkpoint, version=version, members=SERVERS)
+
+
+def commit(generation, checkpoint, version, saved, seqs):
+    counts = {"version": version, "saved": saved, "merges": checkpoint}
+    return line("commit", generation, checkpoint=checkpoint, merged={"office": seqs}, **counts)
+
+
+class Story:
+    """Checkpoint 1 has 0, and the server's half of 1. Then server-0 dies, and 2 is done again."""
+
+    def __init__(self):
+        self.logs = {
+            "server-0": [
+                begin(1, 0, 0),
+                *trip(1, 0, 0),
+                *trip(1, 1, 1),
+                commit(1, 1, 2, 1, [0, 1]),
+                *trip(1, 2, 2),
+                about("accept", 1, 3),
+                begin(2, 1, 2),
+                commit(2, 2, 4, 4, [1, 4]),
+                line("load", 2, peak_held_bytes=1000),
+            ],
+            "server-1": [
+                begin(1, 0, 0),
+                line("shut_down", 1),
+                begin(2, 1, 2),
+                *trip(2, 1, 2, "replay"),
+                *trip(2, 2, 2),
+                about("accept", 2, 3),
+                about("drop", 2, 3, side="server", reason="stale", age=3),
+                *trip(2, 3, 3),
+            ],
+            "office": [
+                line("resume", 1, checkpoint=0),
+                update(1, 0),
+                line("contribute", 1, checkpoint=1, seqs=[0, 1], base=0),
+                update(1, 1),
+                update(1, 2),
+                line("discard", 2, seqs=[1, 3], checkpoint=1),
+                line("resume", 2, checkpoint=1),
+                *(update(2, seq) for seq in (1, 2, 3)),
+                line("contribute", 2, checkpoint=2, seqs=[1, 4], base=1),
+            ],
+        }
+        account = Account("digest", PER_EPOCH, Ranges.below(4), Ranges.below(4))
+        self.record = Record(
+            number=2,
+            generation=2,
+            version=4,
+            merges=2,
+            accounts={"office": account},
+            merged={"office": Ranges((1, 4))},
+        )
+        self.job, self.roster, self.ending, self.partial = JOB, ["office"], "complete", []
+
+    def find(self, node, event, generation, **fields):
+        wanted = {"event": event, "generation": generation, **fields}.items()
+        return [each for each in self.logs[node] if wanted <= each.items()][-1]
+
+    def remove(self, node, *what, **fields):
+        found = self.find(node, *what, **fields)
+        self.logs[node] = [each for each in self.logs[node] if each is not found]
+
+    def change_ledger(self, **sets):
+        account = replace(self.record.accounts["office"], **sets)
+        self.record = replace(self.record, accounts={"office": account})
+
+    def audit(self):
+        logs = {node: iter(events) for node, events in self.logs.items()}
+        more = {"ending": self.ending, "roster": self.roster, "partial": self.partial}
+        return audit_events(logs, self.job, [self.record], **more)
+
+
+def test_work_that_a_rollback_undid_may_be_done_again():
+    report = Story().audit()
+    assert report.violations == []
+    assert len(report.unchecked) == 1
+    assert "8 accepted = 5 applied + 1 replayed + 1 stale + 1 lost with" in report.describe()
+
+
+def test_a_leader_may_die_between_its_commit_and_the_line():
+    story = Story()
+    story.remove("server-0", "commit", 1)
+    story.remove("server-0", "commit", 2)
+    report = story.audit()
+    assert report.violations == []
+    assert "checkpoint 1 merged" in report.unchecked[0]
+
+    story.find("server-1", "replay", 2)["event"] = "apply"
+    assert story.audit().broken == {"once"}
+
+
+@pytest.mark.parametrize("node", ["server-0", "server-1", "office"])
+def test_a_rotated_or_absent_log_is_named_and_is_no_violation(node):
+    for kept in range(len(Story().logs[node]) + 1):
+        story = Story()
+        story.logs[node], story.partial = story.logs[node][kept:], [node]
+        assert story.audit().violations == [], kept
+    del story.logs[node]
+    story.partial = []
+    report = story.audit()
+    assert report.violations == []
+    assert any(node in what for what in report.unchecked)
+
+
+def test_lines_that_a_full_disk_cost_are_no_violation():
+    story = Story()
+    story.logs["server-1"][-3:] = [line("lost", 2, events=3)]
+    report = story.audit()
+    assert report.violations == []
+    assert any("server-1" in what for what in report.unchecked)
+
+
+def test_a_twin_may_repeat_work_that_was_never_merged():
+    story = Story()
+    story.logs["office.twin-1"] = [line("resume", 2, checkpoint=1), update(2, 1)]
+    assert story.audit().violations == []
+
+
+def test_each_generation_is_held_to_its_own_bound():
+    story = Story()
+    story.find("server-0", "apply", 1, index=1).update(computed_at=-4)
+    for server in SERVERS:
+        story.find(server, "resume", 1)["bound"] = 5
+    assert story.audit().violations == []
+
+
+def test_only_divergence_excuses_going_back_past_a_commit():
+    story = Story()
+    story.ending = "diverged"
+    story.logs["server-0"].append(line("commit", 2, checkpoint=3, version=5, saved=4, merged={}))
+    assert story.audit().broken == {"saved"}
+    story.logs["server-0"] += [line("evaluate", 2, checkpoint=n, loss=n) for n in (2, 3)]
+    assert story.audit().violations == []
+
+
+WRONGS = {
+    "once: joined the server block a second time in generation 2": lambda story: story.find(
+        "server-1", "replay", 2
+    ).update(event="apply"),
+    "once: a second time in generation 1": lambda story: story.logs["server-1"].extend(
+        trip(1, 2, 3)
+    ),
+    "once: to its block twice": lambda story: story.logs["office"].append(update(2, 2)),
+    "once: a block that already had it": lambda story: story.logs["office"].append(update(2, 0)),
+    "once: merged micro-batch 1 of office a second time": lambda story: story.find(
+        "server-0", "commit", 1
+    ).update(merged={"office": [0, 2]}),
+    "once: omits micro-batch 3": lambda story: story.change_ledger(server_set=Ranges.below(3)),
+    "fresh: server-1 applied (office, epoch 1, index 1) at an age of 3": lambda story: story.find(
+        "server-1", "apply", 2
+    ).update(computed_at=0),
+    "fresh: office applied": lambda story: story.find("office", "apply", 2).update(applied_at=9),
+    "fresh: age of -1": lambda story: story.find("office", "apply", 2).update(applied_at=2),
+    "fresh: contribution": lambda story: story.find("office", "contribute", 2).update(base=-2),
+    "saved: without the server's half": lambda story: story.find("server-1", "apply", 2).update(
+        computed_at=4, applied_at=4
+    ),
+    "saved: not in the server block": lambda story: story.change_ledger(server_set=Ranges.below(5)),
+    "saved: not in the client block": lambda story: story.change_ledger(client_set=Ranges.below(5)),
+    "saved: without having applied": lambda story: story.remove("office", "apply", 2),
+    "saved: which offered": lambda story: story.find("office", "contribute", 2).update(seqs=[1, 3]),
+    "saved: add up to 4": lambda story: story.find("server-0", "commit", 2).update(saved=5),
+    "saved: not what its commit line says": lambda story: story.find(
+        "server-0", "commit", 2
+    ).update(version=5),
+    "saved: committed twice": lambda story: story.logs["server-1"].append(
+        commit(1, 1, 2, 1, [0, 1])
+    ),
+    "saved: although 1 was committed": lambda story: [
+        story.find(server, "resume", 2).update(checkpoint=0, version=0) for server in SERVERS
+    ],
+    "saved: different steps": lambda story: story.find("server-1", "resume", 2).update(version=3),
+    "saved: none of generation 2": lambda story: story.find("office", "resume", 2).update(
+        checkpoint=0
+    ),
+    "saved: without resuming": lambda story: story.remove("office", "resume", 2),
+    "accepted: again, without ending it": lambda story: story.remove("server-1", "drop", 2),
+    "accepted: never accepted it": lambda story: story.remove("server-1", "accept", 2),
+    "accepted: server-1 accepted (office, epoch 0, index 0), and never": lambda story: story.logs[
+        "server-1"
+    ].append(about("accept", 2, 0)),
+    "accepted: (office, epoch 1, index 1), and never": lambda story: story.logs["server-1"].insert(
+        1, about("accept", 1, 3)
+    ),
+    "accepted: budget": lambda story: story.find("server-0", "load", 2).update(
+        peak_held_bytes=2**30
+    ),
+    "complete: without micro-batches 4-5": lambda story: setattr(
+        story, "job", replace(JOB, train=replace(JOB.train, epochs=3))
+    ),
+    "complete: nothing of another": lambda story: story.roster.append("another"),
+    "private: `note`": lambda story: story.logs["office"][1].update(note="the tenant said"),
+    "private: `ids`": lambda story: story.logs["server-0"][1].update(ids=[17, 4, 90]),
+}
+
+
+@pytest.mark.parametrize("wrong", WRONGS)
+def test_a_violation_is_named(wrong):
+    story, (promise, words) = Story(), wrong.split(": ", 1)
+    WRONGS[wrong](story)
+    report = story.audit()
+    assert any(v.promise == promise and words in v.message for v in report.violations), report
+    assert f"{promise:9} VIOLATED" in report.describe()
+
+
+def test_a_flood_of_violations_is_counted_and_not_listed():
+    story = Story()
+    story.logs["office"] += [update(2, 2)] * 1000
+    report = story.audit()
+    assert (report.totals["once"], len(report.violations)) == (1000, 10)
+
+
+def test_a_line_that_no_node_writes_names_its_log():
+    story = Story()
+    del story.find("server-1", "accept", 2)["client"]
+    with pytest.raises(UserError, match="server-1's log"):
+        story.audit()
