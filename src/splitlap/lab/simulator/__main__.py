@@ -1,0 +1,37 @@
+"""Runs a range of seeds: python -m splitlap.lab.simulator FIRST STOP [--clients N] [--cores N]."""
+
+import argparse
+from collections import Counter
+from functools import partial
+from multiprocessing import Pool
+
+from splitlap.lab.simulator.scenario import draw
+from splitlap.lab.simulator.world import simulate
+
+
+def try_seed(seed: int, clients: int | None) -> Counter[str]:
+    try:
+        result = simulate(draw(seed, clients))
+    except Exception as error:  # a core that raises has failed as well
+        print(f"seed {seed}: {type(error).__name__}: {str(error)[:200]}", flush=True)
+        return Counter(failed=1)
+    return result.referee.counts + Counter([f"ended {result.status.ending}"])
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="python -m splitlap.lab.simulator")
+    parser.add_argument("first", type=int, help="the first seed")
+    parser.add_argument("stop", type=int, help="one more than the last seed")
+    parser.add_argument("--clients", type=int, help="default: drawn from each seed")
+    parser.add_argument("--cores", type=int, default=1)
+    options = parser.parse_args()
+    seeds = range(options.first, options.stop)
+    with Pool(options.cores) as pool:
+        counts = pool.imap_unordered(partial(try_seed, clients=options.clients), seeds)
+        totals = sum(counts, Counter[str]())
+    print(f"{totals['failed']} of {len(seeds)} seeds failed.", dict(sorted(totals.items())))
+    return int(totals["failed"] > 0)
+
+
+if __name__ == "__main__":
+    raise SystemExit(main())

@@ -1,0 +1,155 @@
+"""The checks. They judge the symbolic weights and the traffic, and take no ledger on trust."""
+
+from collections import Counter
+from collections.abc import Iterable
+from typing import Any
+
+from splitlap.lab.simulator.clock import Clock
+from splitlap.lab.simulator.scenario import TOKENS, Scenario
+from splitlap.lab.simulator.symbols import Checkpoint, Key, Symbol, Term, Violation, read
+from splitlap.protocol.effects import Log
+from splitlap.protocol.ledger import Account
+from splitlap.protocol.status import Status
+
+MOST_EMPTY_CHECKPOINTS = 25
+LONGEST_SECONDS_UNSAVED = 600
+LONGEST_STALL_SECONDS = 20  # well short of the time after which a hung office is cut off
+
+
+def require(holds: object, promise: str, evidence: str, *details: object) -> None:
+    if not holds:
+        raise Violation(promise, evidence.format(*details))
+
+
+class Referee:
+    def __init__(self, scenario: Scenario, clock: Clock) -> None:
+        self.scenario, self.clock, self.train = scenario, clock, scenario.job.train
+        self.events: dict[str, list[dict[str, Any]]] = {}
+        self.counts: Counter[str] = Counter()
+        self.committed = {0: Checkpoint()}
+        self.newest = self.committed[0]
+        self.work = {each.name: each.per_epoch * self.train.epochs for each in scenario.offices}
+        self.gone: dict[str, str] = {}  # the offices that will not be back, and why
+        self.longest_stall = 0.0
+        self._calm = not scenario.faults
+        self._unlimited = not (self.train.max_tokens or self.train.max_seconds)
+        self._trained: Counter[str] = Counter()
+        self._progress_at = max((f.at + f.seconds for f in scenario.faults), default=0)
+        self._empty_checkpoints = 0
+        self._short_batch = ""
+        self._stepped_at = 0.0
+        self._applied_at: float | None = None
+        hangs = [f for f in scenario.faults if f.kind in ("hoard", "never_read")]
+        self._hung = f"client-{hangs[0].target}" if hangs and len(scenario.faults) == 1 else None
+
+    def record(self, node: str, generation: int, log: Log) -> None:
+        leaks = [name for name, value in log.fields.items() if isinstance(value, bytes)]
+        require(not leaks, "private", "{} wrote a payload into its log as {}", node, leaks)
+        event = {"time": self.clock.now, "event": log.event, "generation": generation}
+        self.events.setdefault(node, []).append(event | log.fields)
+        self.counts[log.event] += 1
+        if self._calm and not self.train.bound:
+            wasted = log.event in ("drop", "discard", "reject", "replay")
+            require(not wasted, "progress", "a fault-free synchronous run had {}", log)
+        if self._calm:
+            require(log.event != "expel", "progress", "an honest office was cut off: {}", log)
+
+    def sees(self, office: str, payload: bytes) -> Symbol:
+        symbol = read(payload)
+        strangers = {term.key[0] for term in symbol.terms} - {office}
+        require(not strangers, "private", "{} was sent a tensor of {}", office, strangers)
+        return symbol
+
+    def applies(self, side: str, term: Term, version: int, is_repeat: bool) -> None:
+        require(not is_repeat, "once", "{} went into the {} block twice", term.key, side)
+        age = version - term.version
+        require(0 <= age <= self.train.bound, "fresh", "{} joined the {} at age {}", term, side, age)
+        if side == "server" and (self._calm or self._hung):
+            self._note_training(term.key[0])
+
+    def steps(self, count: int, batch: int) -> None:
+        took, self._stepped_at = self.clock.now - self._stepped_at, self.clock.now
+        if self._calm and self._unlimited and count and not self.train.bound:
+            require(not self._short_batch, "progress", "{} before the end", self._short_batch)
+            require(count <= batch, "progress", "a synchronous batch had {} of {}", count, batch)
+            # A version that outlasts the checkpoint interval is closed, so that its work is saved.
+            if count < batch and took < (self.scenario.job.checkpoint.every_seconds or 30):
+                self._short_batch = f"a batch had {count} of {batch}"
+
+    def merges(self, base: Checkpoint, terms: list[Term]) -> frozenset[Key]:
+        merged = base.client.union(term.key for term in terms)
+        repeats = len(base.client) + len(terms) - len(merged)
+        require(not repeats, "once", "{} micro-batches went into the shared block twice", repeats)
+        age = base.merges - min((term.merges for term in terms), default=base.merges)
+        require(age <= self.train.bound, "fresh", "an update {} merges old was merged", age)
+        return merged
+
+    def commits(self, new: Checkpoint) -> None:
+        old, record = self.newest, new.record
+        halves = new.client - new.server
+        require(not halves, "saved", "only the client's half of {} was committed", halves)
+        kept = old.server <= new.server and old.client <= new.client
+        require(kept and record.number > old.record.number, "saved", "a commit lost saved work")
+        for side, weights in (("server_set", new.server), ("client_set", new.client)):
+            listed = {(c, n) for c, each in record.accounts.items() for n in getattr(each, side)}
+            require(listed == weights, "saved", "{} is wrong about {}", side, listed ^ weights)
+        tokens = TOKENS * len(new.client)
+        require(record.tokens_saved == tokens, "saved", "tokens_saved is not {}", tokens)
+        self.newest = self.committed[record.number] = new
+        if len(new.client) > len(old.client):
+            self._progress_at = max(self._progress_at, self.clock.now)
+            self._empty_checkpoints = 0
+        elif self.clock.now > self._progress_at and new.server == old.server:
+            self._empty_checkpoints += 1
+        in_a_row = self._empty_checkpoints
+        require(in_a_row <= MOST_EMPTY_CHECKPOINTS, "progress", "{} empty checkpoints", in_a_row)
+
+    def is_told(self, office: str, number: int, account: Account, holds: Checkpoint) -> None:
+        checkpoint = self.committed.get(number)
+        require(checkpoint, "saved", "{} was told of uncommitted checkpoint {}", office, number)
+        assert checkpoint is not None
+        saved = [seq for seq in range(self.work[office]) if (office, seq) in checkpoint.client]
+        require(list(account.saved) == saved, "saved", "{} was misled on {}", office, number)
+        same = holds.merges == checkpoint.merges
+        require(same, "saved", "{} does not hold the block of checkpoint {}", office, number)
+
+    def check_progress(self) -> None:
+        waited = self.clock.now - self._progress_at
+        require(waited < LONGEST_SECONDS_UNSAVED, "progress", "nothing saved for {:.0f} s", waited)
+
+    def ends(self, status: Status) -> None:
+        saved, train = self.newest.client, self.train
+        require(status.saved == len(saved), "saved", "the status says {} saved", status.saved)
+        if status.ending == "limit":
+            by_tokens = train.max_tokens and status.tokens_saved >= train.max_tokens
+            by_time = train.max_seconds and status.seconds >= train.max_seconds
+            require(by_tokens or by_time, "complete", "the job ended before its limit")
+            return
+        missing = self._unsaved(name for name in self.work if name not in self.gone)
+        require(not missing, "complete", "the job is {} without {}", status.ending, missing)
+        lost = self._unsaved(name for name, why in self.gone.items() if why == "vanish")
+        if status.ending == "complete":
+            require(not lost, "complete", "the job claims to be complete without {}", lost)
+            counts = (status.saved, status.micro_batches)
+            require(counts[0] == counts[1], "complete", "{} of {} were saved", *counts)
+        else:
+            require(lost, "complete", "the job is {} with everything saved", status.ending)
+        if status.loss_after is not None:
+            scored = status.losses[-1].checkpoint
+            require(scored == status.checkpoint, "saved", "loss_after is of checkpoint {}", scored)
+
+    def _unsaved(self, offices: Iterable[str]) -> list[Key]:
+        keys = ((name, seq) for name in offices for seq in range(self.work[name]))
+        return [key for key in keys if key not in self.newest.client]
+
+    def _note_training(self, office: str) -> None:
+        self._trained[office] += 1
+        if self._hung and office != self._hung and self.train.bound:
+            stall = self.clock.now - (self._applied_at or self.clock.now)
+            self._applied_at, self.longest_stall = self.clock.now, max(stall, self.longest_stall)
+            require(stall < LONGEST_STALL_SECONDS, "progress", "all waited {:.0f} s for one", stall)
+        if self._calm and self._unlimited and self._trained[office] == self.work[office]:
+            # Each of its sessions may lead the plan by a window and some slack.
+            lead = 2 * (self.train.most_in_flight + 3) / self.work[office]
+            behind = max(1 - self._trained[name] / work for name, work in self.work.items())
+            require(behind <= lead + 0.1, "progress", "{} ran dry {:.0%} early", office, behind)
