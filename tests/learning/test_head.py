@@ -8,14 +8,6 @@ from splitlap.learning.head import Head
 CPU = torch.device("cpu")
 
 
-@pytest.fixture
-def threads(request):
-    before = torch.get_num_threads()
-    torch.set_num_threads(request.param)
-    yield
-    torch.set_num_threads(before)
-
-
 def compare(tokens, vocabulary, width, allow_bf16, sharpness=3.0):
     torch.manual_seed(0)
     # The large common row is what pretrained heads have, and what plain bf16 cannot bear.
