@@ -13,7 +13,7 @@ from tiny_models import (
 )
 
 from splitlap.job import with_settings
-from splitlap.learning import projection, replay
+from splitlap.learning import projection
 from splitlap.learning.blocks import NO_LOSS, ClientBlock, ServerBlock
 from splitlap.learning.model import initial_weights
 from splitlap.learning.precision import allows_bf16
@@ -65,25 +65,6 @@ def test_the_products_for_large_matrices_agree_too(model_folder, family, adapter
     inputs = *moved_weights(folder, job), *random_batch(0)
     got = trip(ClientBlock(folder, job), ServerBlock(folder, job), *inputs)
     assert_same(got, Unsplit(folder, job).loss_and_gradients(*inputs))
-
-
-@pytest.mark.skipif(replay.team() is None, reason="needs a C compiler")
-@pytest.mark.parametrize("threads", [4], indirect=True)
-@pytest.mark.parametrize("family", FAMILIES)
-def test_replayed_passes_agree_too(model_folder, family, threads, monkeypatch):
-    monkeypatch.setattr(projection, "FEWEST_ONEDNN_PRODUCTS", 0)
-    folder = model_folder(family)
-    job = job_for(folder)
-    client, server = ClientBlock(folder, job), ServerBlock(folder, job)
-    weights, unsplit = moved_weights(folder, job), Unsplit(folder, job)
-    for rows, keep in [(5, False), (1, False), (2, True)]:
-        inputs = *weights, *random_batch(rows, rows)
-        assert_same(trip(client, server, *inputs, keep), unsplit.loss_and_gradients(*inputs))
-        weights = [flat * 1.1 for flat in weights]
-    _, graph = server.forward(weights[1], torch.randn(2, LENGTH, server.width), keep=True)
-    assert isinstance(graph, replay.ReplayedGraph)
-    with pytest.raises(RuntimeError):
-        server.forward(weights[1][:-1], torch.randn(2, LENGTH, server.width))
 
 
 @pytest.mark.parametrize("family", FAMILIES)

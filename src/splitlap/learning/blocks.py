@@ -6,14 +6,12 @@ import torch
 from torch import Tensor
 
 from splitlap.job import Job
-from splitlap.learning import replay
 from splitlap.learning.base import Base
 from splitlap.learning.head import Head
 from splitlap.learning.precision import allows_bf16, layer_dtype
 from splitlap.learning.stack import Graph, Stack, Stem
 
 NO_LOSS = -100
-ServerGraph = Graph | replay.ReplayedGraph
 
 
 def _load(base: Base, server: bool, device: torch.device) -> tuple[Stem, Stack, Head]:
@@ -68,16 +66,12 @@ class ServerBlock:
         self._device = torch.device(device)
         _, self._stack, self._head = _load(base, True, self._device)
         self.dtype, self.gradient_limit = self._stack.dtype, self._head.gradient_limit
-        self._replay = None
-        if depth is None and replay.suits(base, self._stack, self._device):
-            sizes = self.layout.size, job.train.sequence_length, self.width
-            self._replay = replay.Replay(self._stack, *sizes)
 
     def forward(
         self, weights: Tensor, activations: Tensor, keep: bool = False
-    ) -> tuple[Tensor, ServerGraph | None]:
+    ) -> tuple[Tensor, Graph | None]:
         if not keep:
-            return self._engine(activations).run(weights, activations.to(self._device)), None
+            return self._stack.run(weights, activations.to(self._device)), None
         graph = self._trace(weights, activations)
         return graph.outputs.detach(), graph
 
@@ -93,7 +87,7 @@ class ServerBlock:
         gradients: Tensor,
         mask: Tensor,
         expected_sent: Tensor | None,
-        graph: ServerGraph | None = None,
+        graph: Graph | None = None,
         need_weights: bool = True,
     ) -> tuple[Tensor | None, Tensor]:
         """The summed flat gradient and the gradients of the activations.
@@ -111,9 +105,5 @@ class ServerBlock:
         assert input_gradients is not None
         return flat, input_gradients
 
-    def _trace(self, weights: Tensor, activations: Tensor) -> ServerGraph:
-        inputs = activations.detach().to(self._device).requires_grad_()
-        return self._engine(inputs).trace(weights, inputs)
-
-    def _engine(self, activations: Tensor) -> Stack | replay.Replay:
-        return self._replay if self._replay and self._replay.takes(activations) else self._stack
+    def _trace(self, weights: Tensor, activations: Tensor) -> Graph:
+        return self._stack.trace(weights, activations.detach().to(self._device).requires_grad_())
