@@ -33,6 +33,12 @@ fork server imports. Seconds from the command until each was done, on four cores
 | The same with etcd | 0.7 | 1.6 | 2.5 | 4.7 |
 | 16 servers, 400 clients | 0.9 | 1.6 | 4.1 | 6.2 |
 
+A real run of 400 clients and 2 servers on four cores, two of them for all the clients: the nodes were
+started between 5.6 and 24 s, with 27 MiB private each and 10 GiB for all the clients. But after 100 s about 100 were still
+absent, so the guess that forking alone makes start-up quick was wrong. Each client then builds its
+block, tokenises, enrols and scores held-out text. A profile of 30 clients showed no single cause: building
+the model on the meta device was 12% of the samples, and the first passes 31%.
+
 ## Faults without root
 
 - **Full disk** sets the process's file-size limit to 0. A small tmpfs would be more faithful, but needs
