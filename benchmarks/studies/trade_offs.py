@@ -36,6 +36,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--model", default="EleutherAI/pythia-14m")
     add("--precision", default="auto")
     add("--clients", type=int, default=16)
+    add("--micro-batch", type=int, default=1, help="sequences")
     add("--versions", type=int, default=732)
     add("--merge-every", type=int, default=25)
     add("--held-out", type=int, default=384, help="sequences")
@@ -57,6 +58,7 @@ def make_job(options: argparse.Namespace) -> Job:
         model=Model(name=options.model, precision=options.precision),
         train=Train(
             mode="async" if options.delay else "sync",
+            micro_batch=options.micro_batch,
             learning_rate=options.rate,
             correction=options.correction,
         ),
@@ -80,7 +82,7 @@ def read_sequences(options: argparse.Namespace, folder: Path) -> tuple[Tensor, l
     del documents[::20]
     torch.manual_seed(options.seed)
     shares = torch.randperm(len(documents)).tensor_split(options.clients)
-    needed = options.versions + options.delay
+    needed = options.versions * options.micro_batch
     return held_out, [shuffled([documents[i] for i in share], needed) for share in shares]
 
 
@@ -119,8 +121,9 @@ class Study:
         return self.codec.decode(slot, self.codec.encode(slot, tensors))
 
     def launch(self, index: int) -> Trip:
-        rows = torch.stack([share[index] for share in self.shares])
-        inputs = rows[:, None, :-1]
+        size = self.options.micro_batch
+        rows = torch.cat([share[index * size :][:size] for share in self.shares])
+        inputs = rows[:, :-1].split(size)
         activations, tapes = zip(*map(self.client.forward, self.weights, inputs), strict=True)
         received = self.over_wire(1, torch.cat(activations))
         outputs, graph = self.server.forward(self.server_weights, received, not self.options.delay)
@@ -143,8 +146,8 @@ class Study:
         rate = client_rate(self.job.train, 0, options.delay)
         if options.client_scale is not None:
             rate = options.rate * options.client_scale
-        for i, gradient in enumerate(self.over_wire(4, returned).split(1)):
-            mean = self.client.backward(trip.tapes[i], gradient) / LENGTH
+        for i, gradient in enumerate(self.over_wire(4, returned).split(options.micro_batch)):
+            mean = self.client.backward(trip.tapes[i], gradient) / (len(gradient) * LENGTH)
             self.weights[i] = self.weights[i] + self.optimizers[i].change(mean, rate)
         self.steps += 1
 

@@ -170,11 +170,10 @@ def test_fp32_is_lossless():
     assert torch.equal(unpack(pack(tensors), tensors.shape), tensors)
 
 
-def test_only_a_refreshing_job_gets_a_coarse_output():
-    assert make().cancels_output_error
-    for codec in (make(mode="sync"), make(correction="none"), make("bf16")):
-        assert not codec.cancels_output_error
-        assert codec.size(2) > make().size(2)
+def test_only_a_coarse_output_in_a_refreshing_job_needs_cancelling():
+    assert make(bits=2).cancels_output_error
+    others = [make(), make(bits=2, mode="sync"), make(bits=2, correction="none")]
+    assert not any(codec.cancels_output_error for codec in [*others, make("bf16", bits=2)])
 
 
 @pytest.mark.parametrize("bits", range(1, 9))

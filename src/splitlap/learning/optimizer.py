@@ -94,7 +94,7 @@ def server_rate(train: Train, progress: float, fill: float) -> float:
 
 def client_rate(train: Train, progress: float, delay: float) -> float:
     """`delay` is the update's age in the client's own versions."""
-    damping = 1.0 if train.optimizer == "sgd" else max(1.0, delay)
+    damping = 1.0 if train.optimizer == "sgd" else math.sqrt(max(1.0, delay))
     return train.learning_rate * _schedule(train, progress) / damping
 
 
@@ -124,4 +124,4 @@ def _orthogonalised(matrix: Tensor) -> Tensor:
     for _ in range(5):
         gram = wide @ wide.T
         wide = 3.4445 * wide + (-4.775 * gram + 2.0315 * gram @ gram) @ wide
-    return (wide.T if tall else wide) * (0.2 * math.sqrt(max(matrix.shape)))
+    return torch.mul(wide.T if tall else wide, 0.2 * math.sqrt(max(matrix.shape)))

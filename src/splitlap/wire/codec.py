@@ -11,8 +11,8 @@ from splitlap.job import Job
 from splitlap.wire.fused_quantiser import fastest_quantiser
 from splitlap.wire.quantiser import LARGEST, Quantiser
 
-_REFRESHED_BITS = (5, 3, 3, 3)
-_UNREFRESHED_BITS = (5, 6, 3, 3)
+_BITS = (4, 4, 4, 4)
+_FINE_OUTPUT_BITS = 4  # from here up, tensor 2's error costs no gain even without a refresh
 _CHANGE_BITS = 4
 _CHANGE_WIDTH = 128
 _CHANGE_ROWS = 4096  # in one piece: bounds the scratch memory for a block of 200 MB
@@ -28,7 +28,7 @@ class Codec:
     def __init__(self, job: Job, width: int, seed: int | None = None) -> None:
         train = job.train
         refreshing = train.mode == "async" and train.correction == "refresh"
-        bits = job.wire.bits or (_REFRESHED_BITS if refreshing else _UNREFRESHED_BITS)
+        bits = job.wire.bits or _BITS
         self._compact = job.wire.codec == "compact"
         self._shape = (train.micro_batch, train.sequence_length, width)
         self._rows = train.micro_batch * train.sequence_length
@@ -40,7 +40,7 @@ class Codec:
             slot: fastest_quantiser(self._rows, width, bits[slot - 1], centred=slot <= 2)
             for slot in (1, 2, 3, 4)
         }
-        self.cancels_output_error = self._compact and refreshing and bits[1] < _UNREFRESHED_BITS[1]
+        self.cancels_output_error = self._compact and refreshing and bits[1] < _FINE_OUTPUT_BITS
 
     def size(self, slot: int) -> int:
         if self._compact:
