@@ -213,7 +213,8 @@ class Client(Core):
             return
         self.offered, self.unmerged = offer, Updates()
         self.emit(Contribute(message, len(self.account.client_set) + len(offer.seqs)))
-        self.log("contribute", checkpoint=checkpoint, seqs=offer.seqs.edges, steps=offer.steps)
+        seqs = offer.seqs.edges
+        self.log("contribute", checkpoint=checkpoint, seqs=seqs, steps=offer.steps, base=offer.base)
 
     def _move_to(
         self, checkpoint: int, merges: int, account: ledger.Account, block: bytes | None

@@ -163,6 +163,7 @@ class Leader(Core):
             version=record.version,
             tokens_saved=record.tokens_saved,
             saved=self.saved,
+            merges=record.merges,
             merged={client: seqs.edges for client, seqs in record.merged.items()},
         )
 

@@ -1,6 +1,7 @@
 """A server's accepted micro-batches: which pass runs next, and which gradients join a version."""
 
 from dataclasses import dataclass
+from math import ceil
 from typing import Any, Literal
 
 from splitlap.job import Train
@@ -14,12 +15,13 @@ BRIEF_HOLD_SECONDS = 1.5
 
 @dataclass(slots=True)
 class Pass(Effect):
-    """Answer with `pass_finished`. One runs at a time."""
+    """Answer with `pass_finished`. One runs on each lane, and they may end in any order."""
 
     kind: Literal["forward", "prepare", "backward"]
     trips: list[Trip]
     version: int  # of the weights to use
     spare_bytes: int = 0
+    aged: bool = False  # backward: a trip's forward pass ran on other weights
 
 
 @dataclass(slots=True)
@@ -69,16 +71,26 @@ class Pipeline:
                 trips.append(trip)
         return trips
 
-    def next_pass(self, returned: list[Trip], most_forwarded: int, spare: int) -> Pass | None:
+    def next_pass(
+        self, returned: list[Trip], most_forwarded: int, spare: int, free_lanes: int
+    ) -> Pass | None:
         """Backward work first. Run ahead, or prepare a refresh, only with nothing else to do."""
-        return (
-            self._backward(returned) or self._forward(most_forwarded, spare) or self._prepare(spare)
+        task = (
+            self._backward(returned, free_lanes)
+            or self._forward(most_forwarded, spare, free_lanes)
+            or self._prepare(spare)
         )
+        for trip in task.trips if task else ():
+            trip.in_pass = True
+        return task
 
-    def _backward(self, returned: list[Trip]) -> Pass | None:
+    def _share(self, available: int, free_lanes: int) -> int:
+        return min(self.costs.pass_size, ceil(available / free_lanes))
+
+    def _backward(self, returned: list[Trip], free_lanes: int) -> Pass | None:
         if self.weights_version != self.version:
             return None
-        ready = [trip for trip in returned if trip.seated or trip.replay]
+        ready = [trip for trip in returned if (trip.seated or trip.replay) and not trip.in_pass]
         if not ready:
             return None
         first = ready[0]
@@ -86,19 +98,21 @@ class Pipeline:
             trips = [first]
         else:
             trips = [t for t in ready if t.replay == first.replay and not t.kept_is_graph]
-        if self.on_current_weights:
-            return Pass("backward", trips[: self.costs.pass_size], self.version)
-        trips = [trip for trip in trips if trip.computed_at == first.computed_at]
-        return Pass("backward", trips[: self.costs.pass_size], self.version - self.age(first))
+        version = self.version
+        if not self.on_current_weights:
+            version -= self.age(first)
+            trips = [trip for trip in trips if trip.computed_at == version]
+        trips = trips[: self._share(len(ready), free_lanes)]
+        return Pass("backward", trips, version, aged=any(t.computed_at != version for t in trips))
 
-    def _forward(self, most_forwarded: int, spare: int) -> Pass | None:
+    def _forward(self, most_forwarded: int, spare: int, free_lanes: int) -> Pass | None:
         lag = self.version - self.weights_version
         if lag and lag >= self.bound:
             return None
         # Little's law: what is forwarded beyond K versions' worth of seats would come back stale.
         live = sum(self.age(trip) <= self.bound for trip in self.forwarded) if self.arrived else 0
-        room = most_forwarded - live if self.bound else self.costs.pass_size
-        trips = self.arrived[: max(0, min(room, self.costs.pass_size))]
+        room = min(most_forwarded - live, len(self.arrived)) if self.bound else len(self.arrived)
+        trips = self.arrived[: self._share(max(0, room), free_lanes)]
         if not trips:
             return None
         del self.arrived[: len(trips)]
@@ -112,8 +126,8 @@ class Pipeline:
         if not size or spare < size:
             return None
         # Small passes, since a backward pass that becomes ready has to wait for this one.
-        most = min(spare // size, max(1, self.costs.pass_size // 4))
-        trips = [trip for trip in self.forwarded if trip.kept is None][:most]
+        most = min(spare // size, max(1, self.costs.pass_size // 4) if self.costs.lanes == 1 else 1)
+        trips = [trip for trip in self.forwarded if trip.kept is None and not trip.in_pass][:most]
         return Pass("prepare", trips, self.weights_version, spare) if trips else None
 
 

@@ -94,6 +94,7 @@ class Trip:
     mask: bytes = b""
     tokens: int = 0
     expiring_since: float | None = None
+    in_pass: bool = False
     # Work that the shell may keep for the backward pass, while the budget has room to spare.
     kept: Any = None
     kept_bytes: int = 0

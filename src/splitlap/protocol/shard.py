@@ -100,7 +100,7 @@ class Shard(Core):
         self.plan = t.Plan()
         self.now = 0.0
         self.wake_at: float | None = None  # poll again by then, even with no event
-        self.running: Pass | HeldOutPass | None = None
+        self.running: list[Pass | HeldOutPass] = []
         self.counts: Counter[str] = Counter()
         self.ages: Counter[int] = Counter()
         self._claims: dict[int, m.Hello] = {}
@@ -299,12 +299,14 @@ class Shard(Core):
         self.pipeline.weights_version += 1
         if self.pipeline.on_current_weights:
             for trip in self.pipeline.forwarded:
-                if trip.kept_is_graph and not self._is_running(trip):
+                if trip.kept_is_graph and not trip.in_pass:
                     self._let_go(trip)
 
-    def pass_finished(self, outcomes: list[Outcome], now: float) -> None:
+    def pass_finished(
+        self, finished: Pass | HeldOutPass, outcomes: list[Outcome], now: float
+    ) -> None:
         self.now = now
-        finished, self.running = self.running, None
+        self.running = [task for task in self.running if task is not finished]
         if isinstance(finished, HeldOutPass):
             for (session, _), outcome in zip(finished.requests, outcomes, strict=True):
                 if session.evaluation == "computing":
@@ -312,7 +314,8 @@ class Shard(Core):
                     session.evaluation = "asked"
                     self.emit(ToClient(session.link, m.HeldOutOutput(outcome.payload)))
             return
-        assert finished is not None
+        for trip in finished.trips:
+            trip.in_pass = False
         pairs = list(zip(finished.trips, outcomes, strict=True))
         self.budget.release(self.costs.trip_bytes * sum(not trip.alive for trip, _ in pairs))
         for trip, outcome in pairs:
@@ -385,6 +388,7 @@ class Shard(Core):
         for session in self.sessions.values():
             for trip in session.trips.values():
                 self._log("drop", trip, side="server", reason="rolled_back", age=0)
+        self.log("shut_down")
         return self.take_effects()
 
     def report(self, measured: ServerLoad) -> t.Report:
@@ -433,7 +437,7 @@ class Shard(Core):
         for trip in self.pipeline.returned():
             if self.pipeline.is_fresh(trip):
                 returned.append(trip)
-            elif not self._is_running(trip):
+            elif not trip.in_pass:
                 trip.session.stale_in_a_row += 1
                 self.emit(ToClient(trip.session.link, m.Drop(trip.seq, self.pipeline.age(trip))))
                 self._drop(trip, "stale")
@@ -441,8 +445,9 @@ class Shard(Core):
         credit_wanted, waiting = self._grant_credit()
         seats_wanted = self._seat(returned, expiring) if self.job.train.bound else credit_wanted
         self._free_seats = 0  # a server never sits on seats that another could fill
-        if self.running is None:
-            self._start_pass(returned)
+        while len(self.running) < self.costs.lanes and (task := self._next_pass(returned)):
+            self.running.append(task)
+            self.emit(task)
         self._send_tally(seats_wanted, len(expiring), waiting)
 
     def _grant_credit(self) -> tuple[int, int]:
@@ -484,24 +489,22 @@ class Shard(Core):
             trip.seated = True
         return max(0, len(standing) - self._free_seats)
 
-    def _start_pass(self, returned: list[Trip]) -> None:
+    def _next_pass(self, returned: list[Trip]) -> Pass | HeldOutPass | None:
         train, costs = self.job.train, self.costs
         share = self._tally.active_clients / max(1, self.plan.active_clients)
         most_forwarded = max(1, ceil(train.bound * self.plan.batch * min(1, share)))
         for_trips = len(self.sessions) * (train.most_in_flight + 1) * costs.trip_bytes
         spare = self.budget.total - max(for_trips + self._kept_bytes, self.budget.held)
-        queue = self._held_out_queue
+        queue, free_lanes = self._held_out_queue, costs.lanes - len(self.running)
         if queue:
-            self.running = HeldOutPass(queue[: costs.pass_size])
-            del queue[: costs.pass_size]
-        else:
-            self.running = self.pipeline.next_pass(returned, most_forwarded, spare)
-        if self.running is not None:
-            self.emit(self.running)
+            size = min(costs.pass_size, ceil(len(queue) / free_lanes))
+            self._held_out_queue = queue[size:]
+            return HeldOutPass(queue[:size])
+        return self.pipeline.next_pass(returned, most_forwarded, spare // costs.lanes, free_lanes)
 
     def _send_tally(self, seats_wanted: int, expiring: int, waiting: int) -> None:
         last = self._tally
-        gap = TALLY_GAP_SECONDS * len(self.addresses) * (1 if self.running is None else 2)
+        gap = TALLY_GAP_SECONDS * len(self.addresses) * (2 if self.running else 1)
         urgent = self._closed is not None or self._done != last.done or expiring > last.expiring
         if not urgent and self.now < self._tally_at + gap:
             self.wake_at = self._tally_at + gap
@@ -561,7 +564,7 @@ class Shard(Core):
         self.counts[reason] += 1
         self._log("drop", trip, side="server", reason=reason, age=self.pipeline.age(trip))
         self._remove(trip)
-        if not self._is_running(trip):  # else its bytes are in use until the pass ends
+        if not trip.in_pass:  # else its bytes are in use until the pass ends
             self.budget.release(self.costs.trip_bytes)
 
     def _remove(self, trip: Trip) -> None:
@@ -581,9 +584,6 @@ class Shard(Core):
 
     def _fits(self, size: int) -> bool:
         return self.budget.held + size <= self.budget.total
-
-    def _is_running(self, trip: Trip) -> bool:
-        return isinstance(self.running, Pass) and trip in self.running.trips
 
     def _sessions_of(self, client: str) -> list[Session]:
         return [session for session in self.sessions.values() if session.client == client]

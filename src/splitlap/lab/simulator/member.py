@@ -19,6 +19,8 @@ from splitlap.protocol.effects import Effect, Log, Send
 from splitlap.protocol.pipeline import Outcome, Pass
 from splitlap.protocol.status import ServerLoad
 
+Task = Pass | s.HeldOutPass
+
 
 class Member:
     def __init__(
@@ -91,9 +93,9 @@ class Member:
         for connection, link in self.links.items():
             connection.hang_up(connection.down, flush=False)
             shard.disconnected(link)
-        if running := shard.running:
-            work = running.trips if isinstance(running, Pass) else running.requests
-            shard.pass_finished([Outcome() for _ in work], self.clock.now)
+        for task in shard.running:
+            work = task.trips if isinstance(task, Pass) else task.requests
+            shard.pass_finished(task, [Outcome() for _ in work], self.clock.now)
         require(not shard.budget.held, "accepted", "{} bytes were never freed", shard.budget.held)
 
     def _poll(self) -> float | None:
@@ -129,7 +131,7 @@ class Member:
             case s.HeldOutPass(requests):
                 merges = {read(payload).checkpoint.merges for _, payload in requests}
                 require(merges == {self._saved.merges}, "saved", "two checkpoints' halves were scored")
-                self._compute([Outcome(Symbol.of()) for _ in requests], [])
+                self._compute(effect, [Outcome(Symbol.of()) for _ in requests], [])
             case s.Fold(offer):
                 self._merge += read(offer.payload).terms
             case s.Deliver(collected):
@@ -172,16 +174,16 @@ class Member:
                 if costs.pass_size == 1 and task.spare_bytes >= 3 * costs.trip_bytes:
                     outcome.kept, outcome.kept_bytes = "graph", 3 * costs.trip_bytes
             outcomes.append(outcome)
-        self._compute(outcomes, terms)
+        self._compute(task, outcomes, terms)
 
-    def _compute(self, outcomes: list[Outcome], gradient: list[Term]) -> None:
+    def _compute(self, task: Task, outcomes: list[Outcome], gradient: list[Term]) -> None:
         seconds = len(outcomes) * self._pace() * self.rng.uniform(0.5, 1.5)
-        self._busy_seconds += seconds
-        self.process.after(seconds, self._pass_finished, outcomes, gradient)
+        self._busy_seconds += seconds / self.scenario.costs.lanes
+        self.process.after(seconds, self._pass_finished, task, outcomes, gradient)
 
-    def _pass_finished(self, outcomes: list[Outcome], gradient: list[Term]) -> None:
+    def _pass_finished(self, task: Task, outcomes: list[Outcome], gradient: list[Term]) -> None:
         self._gradient = gradient
-        self.shard.pass_finished(outcomes, self.clock.now)
+        self.shard.pass_finished(task, outcomes, self.clock.now)
         self.poller.now()
 
     def _stepped(self, cut: bool) -> None:

@@ -123,6 +123,7 @@ def draw(seed: int, clients: int | None = None) -> Scenario:
             contribution_bytes=pick([1, 8]) * TRIP_BYTES // 4,
             pass_size=pick([1, 4, 16]),
             prepared_bytes=pick([0, TRIP_BYTES]) if train.correction == "refresh" else 0,
+            lanes=[1, 1, 4][seed % 3],
         ),
         server_compute=pick([0.001, 0.005, 0.04]),
         tier_delay=pick([0.001, 0.001, 0.03]),
