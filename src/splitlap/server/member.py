@@ -222,8 +222,7 @@ class Member:
 
     def _pass_finished(self, effect: Pass | s.HeldOutPass, done: Done) -> None:
         self._gradient = done.gradient
-        named = (effect,) if hasattr(self.costs, "lanes") else ()
-        self.shard.pass_finished(*named, done.outcomes, time.monotonic())
+        self.shard.pass_finished(effect, done.outcomes, time.monotonic())
         self.poller.now()  # an Accumulate refers to this gradient
 
     def _stepped(self, weights: Tensor) -> None:
@@ -258,5 +257,4 @@ def _task(work: Pass) -> Task:
     if work.kind == "prepare":
         return Task("prepare", [Item(output=trip.output) for trip in trips])
     items = [Item(t.activation, t.output, t.gradient or b"", t.mask, t.kept) for t in trips]
-    aged = any(trip.computed_at != work.version for trip in trips)
-    return Task("backward", items, replay=trips[0].replay, aged=aged)
+    return Task("backward", items, replay=trips[0].replay, aged=work.aged)

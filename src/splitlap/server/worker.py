@@ -68,7 +68,7 @@ class Sizes:
             contribution_bytes=len(self.codec.encode_change(torch.zeros(client_size))),
             pass_size=self.pass_size,
             prepared_bytes=4 * self.values if self.refreshes else 0,
-            **({"lanes": lanes} if hasattr(Costs, "lanes") else {}),
+            lanes=lanes,
         )
 
 
