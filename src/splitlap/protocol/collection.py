@@ -10,6 +10,8 @@ from splitlap.protocol.messages import Contribution
 from splitlap.protocol.session import Session
 from splitlap.protocol.tier_messages import Collected, Merged
 
+LEAST_SECONDS = 3
+
 Verdict = Literal["merge", "empty", "stale", "already merged", "no server half", "wrong counts"]
 
 
@@ -20,10 +22,7 @@ class Collection:
         self.checkpoint, self.bound = checkpoint, job.train.bound
         self.server_sets = {session: session.server_set for session in sessions}
         size = max(1, costs.contribution_bytes / costs.gradient_bytes)
-        self.deadlines = {
-            session: now + (3 + 4 * size * session.turnaround) * 2 ** min(session.missed_cuts, 4)
-            for session in self.server_sets
-        }
+        self.deadlines = {each: now + _allowance(each, size, now) for each in self.server_sets}
         self.merged: dict[str, Merged] = {}
         self.missed = self.too_old = False
 
@@ -57,3 +56,10 @@ class Collection:
                 session.missed_cuts += 1
                 self.missed |= not session.ended
         return None if self.deadlines else Collected(self.merged, self.missed, self.too_old)
+
+
+def _allowance(session: Session, size: float, now: float) -> float:
+    """Seconds for a contribution `size` times a gradient. Each miss doubles them."""
+    brief: float = LEAST_SECONDS * 2 ** min(session.missed_cuts, 20)
+    usual: float = (LEAST_SECONDS + 4 * size * session.turnaround) * 2 ** min(session.missed_cuts, 4)
+    return min(brief, usual) if session.is_stalled(now) else usual

@@ -155,6 +155,9 @@ class Leader(Core):
         self._result_tokens_saved = checkpoint.result_tokens
         self._checkpoint_seconds = now - checkpoint.cut_at
         self._count_work()
+        if not self.job.train.bound:
+            # Only now: with K = 0 an office that is between servers at a cut loses its updates.
+            self._move_clients()
         if now >= self._evaluate_after and not self._request:
             self._evaluate()
         self.log(
@@ -275,6 +278,11 @@ class Leader(Core):
             if client not in owners
         }
         self._count_work()
+        if self.job.train.bound:
+            self._move_clients()
+
+    def _move_clients(self) -> None:
+        owners = self.directory.owners
         if self.started_at is not None and self.now - self.started_at > 3 and self.plan.admitting:
             for client, server in self.placement.moves(owners, self.now):
                 self.emit(ToShard(owners[client], t.Move(client, server)))
@@ -408,8 +416,9 @@ class Leader(Core):
         """Has the offices score the newest checkpoint, unless they have. The next cut waits."""
         if self.history.latest_checkpoint >= self.record.number:
             return False
-        self._evaluation = (self.now, {})
-        self._broadcast(t.StartEvaluation())
+        if self._evaluation is None:
+            self._evaluation = (self.now, {})
+            self._broadcast(t.StartEvaluation())
         return True
 
     def _finish_evaluation(self) -> None:
