@@ -1,0 +1,1 @@
+"""The benchmark scenarios and their baselines: `python -m benchmarks --help`."""

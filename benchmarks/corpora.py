@@ -1,0 +1,63 @@
+"""Text and models that scenarios make for themselves, once for each folder."""
+
+import fcntl
+import shutil
+from collections.abc import Callable, Iterable, Iterator
+from itertools import islice
+from pathlib import Path
+
+import msgspec
+
+from benchmarks.bench import Bench, data_setting
+from splitlap.client.records import read_documents
+from splitlap.client.report import Report
+from splitlap.storage.files import write_file
+
+PIECE_CHARACTERS = 1000
+
+
+def made(path: Path, make: Callable[[Path], None]) -> Path:
+    """Calls `make` unless `path` exists. Several commands may ask at once."""
+    with path.with_name(f"{path.name}.lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if not path.exists():
+            draft = path.with_name(f"draft-{path.name}")
+            shutil.rmtree(draft, ignore_errors=True)
+            make(draft)
+            draft.rename(path)
+    return path
+
+
+def texts(corpus: Path) -> Iterator[str]:
+    return read_documents(corpus, Report(), lambda document: document.text)
+
+
+def write_texts(path: Path, documents: Iterable[str]) -> None:
+    write_file(path, msgspec.json.Encoder().encode_lines({"text": text} for text in documents))
+
+
+def equal_data(bench: Bench, characters: int | None = None) -> str:
+    """The setting for a corpus in short pieces, which can be dealt evenly to many clients.
+
+    Held-out pieces then have neighbours in training, so it is for timing only.
+    """
+    pieces = (
+        text[start : start + PIECE_CHARACTERS]
+        for text in texts(bench.request.corpus)
+        for start in range(0, len(text), PIECE_CHARACTERS)
+    )
+    wanted = islice(pieces, characters and characters // PIECE_CHARACTERS)
+    path = bench.request.out / f"pieces-{characters or 'all'}.jsonl"
+    return data_setting(made(path, lambda draft: write_texts(draft, wanted)))
+
+
+def builtin_model(bench: Bench) -> str:
+    """The setting for a random transformer of 4 layers and width 128."""
+
+    def write(draft: Path) -> None:
+        from splitlap.learning.builtin import write_builtin_model  # seconds of imports
+
+        write_builtin_model(draft, layers=4, width=128)
+
+    folder = made(bench.request.out / "builtin-model", write)
+    return f"model.name={msgspec.json.encode(str(folder)).decode()}"

@@ -1,0 +1,123 @@
+"""The stages of a client's step, each measured alone."""
+
+import asyncio
+import socket
+import statistics
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
+from pathlib import Path
+from typing import Any
+
+import torch
+from websockets.uri import parse_uri
+
+from benchmarks.bench import Figures
+from splitlap.job import Job
+from splitlap.lab.cores import plan_cores, usable_cores
+from splitlap.lab.network import draw_links, inside, open_network
+from splitlap.learning.blocks import ClientBlock
+from splitlap.learning.model import describe, initial_weights, resolve_model
+from splitlap.learning.optimizer import Optimizer
+from splitlap.learning.threads import executor
+from splitlap.wire.codec import Codec
+from splitlap.wire.sockets import open_socket, tune
+
+PORT = 7443
+SETTLE_SECONDS, FLOOD_SECONDS = 4, 20
+COMPUTE_STEPS = 12
+
+
+def client_names(job: Job) -> list[str]:
+    return [f"client-{number}" for number in range(job.local.clients or 0)]
+
+
+def measure_stages(job: Job, _: Path) -> dict[str, Any]:
+    """Seconds for one micro-batch. A link's stage is its coded tensors at its goodput."""
+    model = resolve_model(job.model.name)
+    codec = Codec(job, describe(model, job).width)
+    cores = plan_cores(job.local, usable_cores()).client_threads(len(client_names(job)))
+    with executor("client", cores) as thread:
+        compute = thread.submit(_compute_seconds, model, job, codec).result()
+    up, down = codec.size(1) + codec.size(3), codec.size(2) + codec.size(4)
+    return {
+        "compute": compute,
+        "upload": {name: up / rate for name, rate in _goodputs(job, upward=True).items()},
+        "download": {name: down / rate for name, rate in _goodputs(job, upward=False).items()},
+        "upload_bytes": up,
+        "download_bytes": down,
+    }
+
+
+def slowest_stages(job: Job, stages: Figures, capacity: Figures) -> dict[str, float]:
+    """For each client. The servers' share is its turn among all the clients."""
+    if not stages or not capacity:
+        return {}
+    names = client_names(job)
+    share = len(names) * batch_tokens(job) / capacity["tokens_per_second"]
+    return {
+        name: max(stages["compute"], stages["upload"][name], stages["download"][name], share)
+        for name in names
+    }
+
+
+def batch_tokens(job: Job) -> int:
+    return job.train.micro_batch * job.train.sequence_length
+
+
+def _compute_seconds(model: Path, job: Job, codec: Codec) -> float:
+    block, weights = ClientBlock(model, job), initial_weights(model, job)[0]
+    optimizer = Optimizer(block.layout, job)
+    tokens = torch.randint(256, (job.train.micro_batch, job.train.sequence_length))
+    answer = torch.randn(*tokens.shape, block.width)
+    output, gradient = codec.encode(2, answer), codec.encode(4, answer)
+    seconds = []
+    for _ in range(COMPUTE_STEPS):
+        began = time.perf_counter()
+        activation, tape = block.forward(weights, tokens)
+        codec.encode(1, activation)
+        codec.encode(3, block.loss(codec.decode(2, output), tokens)[1])
+        weights = weights + optimizer.change(block.backward(tape, codec.decode(4, gradient)), 1e-6)
+        seconds.append(time.perf_counter() - began)
+    return statistics.median(seconds)
+
+
+def _goodputs(job: Job, upward: bool) -> dict[str, float]:
+    """Bytes a second of plain TCP on each client's link, with the other direction idle."""
+    links = draw_links(job, client_names(job))
+    with open_network(job, ["server-0"], links) as network, ExitStack() as sockets:
+        host = network.host("server-0")
+        with inside(network.namespace("server-0")):
+            listener = sockets.enter_context(socket.create_server((host, PORT)))
+        ends = {}
+        for name in links:
+            with inside(network.namespace(name)):
+                dialling = open_socket(parse_uri(f"ws://{host}:{PORT}"), network.proxy(name))
+                client = sockets.enter_context(asyncio.run(dialling))
+            server = sockets.enter_context(listener.accept()[0])
+            ends[name] = (client, server) if upward else (server, client)
+        until = time.monotonic() + SETTLE_SECONDS + FLOOD_SECONDS
+        with ThreadPoolExecutor(2 * len(ends)) as pool:
+            floods = [pool.submit(_flood, sender, until) for sender, _ in ends.values()]
+            rates = {name: pool.submit(_drain, end, until) for name, (_, end) in ends.items()}
+        for flood in floods:
+            flood.result()
+        return {name: rate.result() for name, rate in rates.items()}
+
+
+def _flood(sender: socket.socket, until: float) -> None:
+    tune(sender)
+    sender.settimeout(1)
+    while time.monotonic() < until:
+        with suppress(TimeoutError):
+            sender.send(bytes(2**16))
+
+
+def _drain(receiver: socket.socket, until: float) -> float:
+    receiver.settimeout(1)
+    received = 0
+    while time.monotonic() < until:
+        with suppress(TimeoutError):
+            size = len(receiver.recv(2**20))
+            received += size * (until - FLOOD_SECONDS < time.monotonic() <= until)
+    return received / FLOOD_SECONDS
