@@ -1,0 +1,63 @@
+"""Sets `splitlap plan` beside real runs of the same jobs. Give it six cores with taskset.
+
+python benchmarks/studies/plan_check.py CORPUS [CASE...]
+"""
+
+import json
+import subprocess
+import sys
+from pathlib import Path
+from tempfile import TemporaryDirectory
+
+from splitlap.lab.notes import write_case_notes
+from splitlap.learning.builtin import write_builtin_model
+
+PYTHIA = ["model.name=EleutherAI/pythia-14m", "local.data={corpus}"]
+CASES = {
+    "upload": [
+        *("model.name={scratch}/tiny", "local.data={scratch}/notes/client-0", "local.clients=6"),
+        *("local.mbps=[0.5,1.0]", "local.servers=2", "local.server_cores=1"),
+    ],
+    "round-trips": [
+        *PYTHIA,
+        *("local.clients=4", "local.rtt_ms=[200,400]", "train.max_tokens=60000"),
+        *("local.servers=1", "local.server_cores=2"),
+    ],
+    "servers": [
+        *PYTHIA,
+        *("local.clients=8", "local.rtt_ms=[10,30]", "train.max_tokens=120000"),
+        *("local.servers=2", "local.server_cores=1"),
+    ],
+}
+
+
+def splitlap(*words: str) -> str:
+    command = [sys.executable, "-m", "splitlap", *words]
+    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+def check(case: str, corpus: Path, scratch: Path) -> None:
+    write_builtin_model(scratch / "tiny")
+    write_case_notes(scratch / "notes", 1, 130, seed=1)
+    (scratch / "job.toml").touch()
+    job = [str(scratch / "job.toml")]
+    job += [f"--set={each.format(corpus=corpus, scratch=scratch)}" for each in CASES[case]]
+    for forecast in json.loads(splitlap("plan", *job, "--json"))["forecasts"]:
+        out = scratch / forecast["mode"]
+        splitlap("run", *job, "--mode", forecast["mode"], "--out", str(out))
+        real = json.loads((out / "summary.json").read_text())
+        seconds = real["tokens_saved"] / real["tokens_per_second"]
+        traffic = sum(each["bytes_up"] + each["bytes_down"] for each in forecast["offices"])
+        print(
+            f"| {case} | {forecast['mode']} | {forecast['bottleneck']} | "
+            f"{forecast['seconds']:.1f} | {seconds:.1f} | {forecast['seconds'] / seconds - 1:+.0%} | "
+            f"{traffic / 1e6:.1f} | {real['wire_bytes'] / 1e6:.1f} | "
+            f"{traffic / real['wire_bytes'] - 1:+.0%} |",
+            flush=True,
+        )
+
+
+if __name__ == "__main__":
+    for name in sys.argv[2:] or CASES:
+        with TemporaryDirectory() as folder:
+            check(name, Path(sys.argv[1]).resolve(), Path(folder))
