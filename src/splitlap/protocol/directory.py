@@ -5,6 +5,7 @@ its ledger, and after any checkpoint that the old one may have contributed to ha
 """
 
 from collections import Counter
+from collections.abc import Set
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -33,11 +34,17 @@ class Directory:
         self.owners: dict[str, str] = {}
         self.unsettled: set[str] = set()  # connected at the cut of the open checkpoint
         self.has_unsaved_work = False
+        self.newcomer_at = 0.0  # when a client last answered its first Welcome
         self._waiting: dict[str, tuple[str, t.Claim]] = {}
         self._issued = generation * INCARNATIONS_A_GENERATION
         self._newest_alive: dict[str, int] = {}
         self._offences: Counter[str] = Counter()
         self._barred: dict[str, tuple[float, str]] = {}
+
+    @property
+    def answered(self) -> Set[str]:
+        """The clients that have answered a Welcome, so that their servers know of their work."""
+        return self._newest_alive.keys()
 
     def claim(self, server: str, claim: t.Claim, now: float) -> None:
         client = claim.client
@@ -61,7 +68,9 @@ class Directory:
         admit = t.Admit(client, claim.link, hello.incarnation or self._issued, account)
         self.core.emit(ToShard(server, admit))
 
-    def confirm(self, confirm: t.Confirm) -> None:
+    def confirm(self, confirm: t.Confirm, now: float) -> None:
+        if confirm.client not in self._newest_alive:
+            self.newcomer_at = now
         newest = max(confirm.incarnation, self._newest_alive.get(confirm.client, 0))
         self._newest_alive[confirm.client] = newest
 

@@ -79,7 +79,6 @@ class Leader(Core):
         self.finished = False
         self.started_at: float | None = None
         self._next_checkpoint = next_checkpoint
-        self._first_hello_at: float | None = None
         self._seconds_before = record.seconds
         self._limit_left_at_start = self._limit_left(record.tokens_saved)
         self._request: Literal["stopped", "regroup"] | None = None
@@ -110,7 +109,8 @@ class Leader(Core):
             case t.Claim():
                 self.directory.claim(server, message, now)
             case t.Confirm():
-                self.directory.confirm(message)
+                self.directory.confirm(message, now)
+                self.placement.arrived(message.client)
             case t.Release(client, server_set):
                 self._note_server_sets(server, {client: server_set})
                 self.directory.release(message, now)
@@ -289,12 +289,10 @@ class Leader(Core):
 
     def _start_once_gathered(self) -> None:
         """A new job waits a little for its offices, so that its first batches are well mixed."""
-        present = self.directory.owners.keys()
+        present = self.directory.answered
         if not present:
             return
-        if self._first_hello_at is None:
-            self._first_hello_at = self.now
-        waited = self.now - self._first_hello_at >= self.job.clients.gather_seconds
+        waited = self.now - self.directory.newcomer_at >= self.job.clients.gather_seconds
         if self.record.number or waited or self.roster <= present:
             self.started_at = self.now
             self._last_cut = (self.now, self.version)
@@ -324,7 +322,7 @@ class Leader(Core):
             return
         slow = [s for s in self.servers if train.bound and self.placement.is_slow(s, self.now)]
         can_cut = self.open is None and self._evaluation is None
-        idle = seating.is_idle(admitting)
+        idle = seating.is_idle(admitting) and not (admitting and self.placement.is_moving(self.now))
         has_work = seating.total("results") > self._results_at_cut
         if idle and can_cut and (has_work or self.directory.has_unsaved_work):
             if has_work or not (ending and self._settled):

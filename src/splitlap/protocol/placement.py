@@ -18,6 +18,14 @@ class Placement:
         self._slow_until = dict.fromkeys(servers, float("-inf"))
         self._times_slow = dict.fromkeys(servers, 0)
         self._moved: dict[str, tuple[float, str]] = {}
+        self._expected_by: dict[str, float] = {}
+
+    def is_moving(self, now: float) -> bool:
+        """Whether a client with work left is on its way between two servers."""
+        return any(now < deadline for deadline in self._expected_by.values())
+
+    def arrived(self, client: str) -> None:
+        self._expected_by.pop(client, None)
 
     def is_slow(self, server: str, now: float) -> bool:
         return now < self._slow_until[server]
@@ -65,5 +73,6 @@ class Placement:
                     counts[server] -= 1
                 counts[emptiest] += 1
                 self._moved[client] = (now, emptiest)
+                self._expected_by[client] = now + MOVE_SECONDS
                 moves.append((client, emptiest))
         return moves

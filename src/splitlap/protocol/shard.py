@@ -475,7 +475,7 @@ class Shard(Core):
             self.emit(ToClient(session.link, credit))
         unserved = [session for session, count in room.items() if count]
         fitting = 0 if evaluation_waits else (self.budget.total - self.budget.held) // size
-        for session in () if fitting else unserved:
+        for session in () if fitting else sorted(unserved, key=lambda each: each.link):
             if not session.told_busy:
                 self._refuse(session)
                 self.emit(ToClient(session.link, m.Busy()))

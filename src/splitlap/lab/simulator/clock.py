@@ -12,18 +12,18 @@ TICK_SECONDS = 0.25
 class Clock:
     def __init__(self) -> None:
         self.now = 0.0
-        self._queue: list[tuple[float, int, Process, Callable[..., Any], tuple[Any, ...]]] = []
+        self._queue: list[tuple[float, float, int, Process, Callable[..., Any], Any]] = []
         self._order = count()
 
     def schedule(
         self, at: float, process: "Process", action: Callable[..., Any], arguments: tuple[Any, ...]
     ) -> None:
-        heappush(self._queue, (at, next(self._order), process, action, arguments))
+        heappush(self._queue, (at, at, next(self._order), process, action, arguments))
 
     def step(self) -> None:
-        self.now, _, process, action, arguments = heappop(self._queue)
+        self.now, due, order, process, action, arguments = heappop(self._queue)
         if process.paused_until > self.now:
-            self.schedule(process.paused_until, process, action, arguments)
+            heappush(self._queue, (process.paused_until, due, order, process, action, arguments))
         elif process.alive:
             action(*arguments)
 

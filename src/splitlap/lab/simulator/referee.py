@@ -144,7 +144,8 @@ class Referee:
 
     def _note_training(self, office: str) -> None:
         self._trained[office] += 1
-        if self._hung and office != self._hung and self.train.bound > 1:  # else it has barriers
+        overlapped = self.train.bound > 1  # with less, each checkpoint is a barrier
+        if self._hung and office != self._hung and overlapped and self._unlimited:
             stall = self.clock.now - (self._applied_at or self.clock.now)
             self._applied_at, self.longest_stall = self.clock.now, max(stall, self.longest_stall)
             require(stall < LONGEST_STALL_SECONDS, "progress", "all waited {:.0f} s for one", stall)
