@@ -13,7 +13,7 @@ from tiny_models import (
 )
 
 from splitlap.job import with_settings
-from splitlap.learning import projection
+from splitlap.learning import narrow, projection
 from splitlap.learning.blocks import NO_LOSS, ClientBlock, ServerBlock
 from splitlap.learning.model import initial_weights
 from splitlap.learning.precision import allows_bf16
@@ -65,6 +65,27 @@ def test_the_products_for_large_matrices_agree_too(model_folder, family, adapter
     inputs = *moved_weights(folder, job), *random_batch(0)
     got = trip(ClientBlock(folder, job), ServerBlock(folder, job), *inputs)
     assert_same(got, Unsplit(folder, job).loss_and_gradients(*inputs))
+
+
+@pytest.mark.skipif(narrow.library() is None, reason="needs AVX-512 and a C compiler")
+@pytest.mark.parametrize("threads", [1], indirect=True)
+@pytest.mark.parametrize("family", FAMILIES)
+def test_the_narrow_kernels_agree_too(tmp_path, family, threads):
+    write_model(tmp_path, family, hidden_size=96, num_attention_heads=2)
+    job = job_for(tmp_path, length=80, lora_rank=16)
+    client, server = ClientBlock(tmp_path, job), ServerBlock(tmp_path, job)
+    weights, unsplit = moved_weights(tmp_path, job), Unsplit(tmp_path, job)
+    for rows, length in [(1, 16), (3, 48), (13, 80)]:
+        inputs = *weights, *random_batch(0, rows, length)
+        assert_same(trip(client, server, *inputs), unsplit.loss_and_gradients(*inputs))
+
+    _, tape = client.forward(weights[0], inputs[2])
+    steps, waiting = set(), [tape.outputs.grad_fn]
+    while waiting:
+        if (step := waiting.pop()) and step not in steps:
+            steps.add(step)
+            waiting += [earlier for earlier, _ in step.next_functions]
+    assert {"ProjectBackward", "AttendBackward"} <= {step.name() for step in steps}
 
 
 @pytest.mark.parametrize("family", FAMILIES)
@@ -142,6 +163,23 @@ def test_a_micro_batch_with_no_label_has_no_gradient(model_folder, precision):
     noise = torch.randn_like(gradient)  # what a codec may leave at such positions
     results = server.backward(weights, activation, noise, labels >= 0, server.expected(output))
     assert not any(result.any() for result in results)
+
+
+@pytest.mark.parametrize("length", [16, 17])  # with and without the narrow kernel
+def test_gradients_survive_huge_attention_scores(tmp_path, length):
+    """Small Pythias have them. The reference is computed in fp64."""
+    write_model(tmp_path, "gpt2", hidden_size=64)
+    tensors = {k: v.clone() for k, v in load_file(tmp_path / "model.safetensors").items()}
+    tensors["transformer.h.1.attn.c_attn.bias"][:64] *= 30
+    tensors["transformer.h.1.attn.c_attn.bias"][64:128] *= 3000
+    save_file(tensors, tmp_path / "model.safetensors")
+    job = job_for(tmp_path, length=length)
+    weights, batch = moved_weights(tmp_path, job), random_batch(0, length=length)
+    unsplit = Unsplit(tmp_path, job)
+    unsplit.model.double()
+    true = unsplit.loss_and_gradients(*(flat.double() for flat in weights), *batch)
+    got = trip(ClientBlock(tmp_path, job), ServerBlock(tmp_path, job), *weights, *batch)
+    assert_same(got, true, 1e-3)
 
 
 def test_a_graphs_size_counts_activations_and_not_weights(model_folder):

@@ -60,9 +60,9 @@ class Unsplit:
     def __init__(self, folder, job):
         self.model = AutoModelForCausalLM.from_pretrained(folder, dtype=torch.float32)
         if job.model.adapter == "lora":
-            transposed = self.model.config.model_type == "gpt2"
+            rank, transposed = job.model.lora_rank, self.model.config.model_type == "gpt2"
             lora = LoraConfig(
-                r=RANK, lora_alpha=RANK, target_modules="all-linear", fan_in_fan_out=transposed
+                r=rank, lora_alpha=rank, target_modules="all-linear", fan_in_fan_out=transposed
             )
             get_peft_model(self.model, lora)
         self.model.eval()

@@ -36,7 +36,8 @@ def write_builtin_model(out: Path, layers: int = 4, width: int = 128, seed: int 
         torch.manual_seed(seed)
         model = GPTNeoXForCausalLM(config)
         # These two never train, so they must be large enough to carry a token and be sure of one.
-        torch.nn.init.normal_(model.get_input_embeddings().weight, std=0.1)
-        torch.nn.init.normal_(model.get_output_embeddings().weight, std=1.5 * width**-0.5)
+        embedding, head = model.get_input_embeddings(), model.get_output_embeddings()
+        torch.nn.init.normal_(embedding.get_parameter("weight"), std=0.1)
+        torch.nn.init.normal_(head.get_parameter("weight"), std=1.5 * width**-0.5)
         model.save_pretrained(out)
         tokenizer.save_pretrained(out)

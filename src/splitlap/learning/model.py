@@ -139,8 +139,8 @@ def check_split(folder: Path, job: Job) -> None:
 def _split_error(base: Base) -> float:
     """The worst relative error of one trip whose gradient is refreshed after an update."""
     generator = torch.Generator().manual_seed(0)
-    length = min(8, base.job.train.sequence_length)
-    input_ids, labels = torch.randint(base.head.out_features, (2, 2, length), generator=generator)
+    length = min(16, base.job.train.sequence_length)
+    input_ids, labels = torch.randint(base.head.out_features, (2, 1, length), generator=generator)
     labels[0, 0] = NO_LOSS
     client_weights, old = _initial_weights(base)
     new = old + 1e-3 * torch.randn(len(old), generator=generator)
@@ -158,9 +158,15 @@ def _split_error(base: Base) -> float:
     del client, server, tape
 
     model = stock.load_unsplit(base)
+    model.set_attn_implementation("eager")  # see attention.py for what can ail the fused kernel
     stock.set_weights(base, model, client_weights, new)
     true_loss = stock.loss_sum(model, input_ids, labels)
     true_client, true_server = stock.gradients(base, model, true_loss)
-    pairs = [(loss, true_loss), (client_gradient, true_client), (server_gradient, true_server)]
+    assert server_gradient is not None
+    pairs = [
+        (torch.tensor(loss), true_loss),
+        (client_gradient, true_client),
+        (server_gradient, true_server),
+    ]
     with torch.no_grad():
         return float(torch.stack([(true - got).norm() / true.norm() for got, true in pairs]).max())

@@ -24,7 +24,7 @@ def allows_bf16(job: Job, device: torch.device) -> bool:
         return False
     if device.type == "cuda":
         return torch.cuda.is_bf16_supported(including_emulation=False)
-    return torch.cpu._is_avx512_bf16_supported()
+    return bool(torch.cpu._is_avx512_bf16_supported())
 
 
 def layer_dtype(base: Base, stem: Stem, depth: int, device: torch.device) -> torch.dtype:

@@ -1,9 +1,11 @@
 """A linear layer with an optional LoRA pair, computing what peft's does in less time."""
 
-from typing import Any
+from typing import Any, cast
 
 import torch
 from torch import Tensor, nn
+
+from splitlap.learning import narrow
 
 # torch gives fp32 products to MKL, which runs at a third of oneDNN's speed on AMD processors.
 ONEDNN = torch.backends.mkldnn.is_available() and torch.backends.mkl.is_available()
@@ -47,13 +49,27 @@ class Projection(nn.Module):
     bias: Tensor | None = None
     down: Tensor | None = None
     up: Tensor
+    _narrow: tuple[Tensor, Tensor, Tensor | None] | None = None
 
     def __init__(self, transposed: bool, widen: bool) -> None:
         """`transposed`: the weight is [inputs, outputs], as in GPT-2. `widen`: return fp32."""
         super().__init__()
         self._transposed, self._widen = transposed, widen
 
+    def use_narrow_kernel(self) -> None:
+        """For a frozen weight, which the kernel wants both ways round."""
+        weight = self.weight.T if self._transposed else self.weight
+        if narrow.whole_lanes(*weight.shape):
+            self._narrow = weight.contiguous(), weight.T.contiguous(), self.bias
+
     def forward(self, inputs: Tensor) -> Tensor:
+        if (
+            self._narrow
+            and self.down is not None
+            and narrow.whole_lanes(inputs.shape[:-1].numel(), len(self.down))
+            and torch.get_num_threads() == 1
+        ):
+            return cast(Tensor, narrow.Project.apply(inputs, self.down, self.up, self._narrow))
         rows = inputs.flatten(0, -2).to(self.weight.dtype)
         weight = self.weight.T if self._transposed else self.weight
         product = _Linear.apply if _suits_onednn(rows, weight) else nn.functional.linear

@@ -10,6 +10,7 @@ from torch import Tensor, nn
 from transformers.activations import FastGELUActivation, NewGELUActivation
 from transformers.pytorch_utils import Conv1D
 
+from splitlap.learning import attention, narrow
 from splitlap.learning.base import Base, projections
 from splitlap.learning.layout import Layout
 from splitlap.learning.projection import Projection
@@ -96,6 +97,12 @@ class Stack:
         self._stem, self._span, self._layout = stem, span, layout
         self._slots: dict[str, tuple[nn.Module, str]] = {}
         self._resident: set[int] = set()
+        self._narrow = narrow.suits(base.width, dtype, device)
+        self._config = deepcopy(base.config)
+        if self._config._attn_implementation == "sdpa":
+            self._config._attn_implementation = (
+                attention.NARROW if self._narrow else attention.GENERAL
+            )
         self._layers = [self._load(base, base.layers[index]) for index in span]
         self._norm = self._load(base, base.norm) if final_norm else nn.Identity()
         self._bound: Tensor | None = None
@@ -149,7 +156,7 @@ class Stack:
         if weights is self._bound:
             return
         self._leaves = []
-        for key, view in self._layout.views(weights.detach().to(self._device)).items():
+        for key, view in self._layout.views(weights.detach().contiguous().to(self._device)).items():
             module, name = self._slots[key]
             leaf = view.to(self._dtype_for(module)).detach().requires_grad_()
             _set(module, name, leaf)
@@ -161,7 +168,7 @@ class Stack:
 
     def _load(self, base: Base, weightless: nn.Module) -> nn.Module:
         """A copy of the module with its frozen weights, and slots for the trainable ones."""
-        root = deepcopy(weightless, memo={id(base.config): base.config})
+        root = deepcopy(weightless, memo={id(base.model.config): self._config})
         adapted = projections(root)
         for path, original in weightless.named_modules():
             module = root.get_submodule(path)
@@ -180,6 +187,8 @@ class Stack:
                     frozen = base.stored(original, name).to(self._device, self._dtype_for(module))
                     self._resident.add(_address(frozen))
                     _set(module, name, frozen)
+            if isinstance(module, Projection) and self._narrow and base.job.model.adapter == "lora":
+                module.use_narrow_kernel()
             if path:
                 root.set_submodule(path, module)
         base.forget_read_pages()
