@@ -17,8 +17,8 @@ from splitlap.client.snapshot import Snapshot
 from splitlap.lab.compare_scoring import fair_sample
 
 SMALL = {
-    "train.max_tokens": 6000,
-    "checkpoint.every_versions": 6,
+    "train.max_tokens": 4000,
+    "checkpoint.every_versions": 12,
     "local.servers": 1,
     "local.shaper": "none",
 }
@@ -73,6 +73,8 @@ def test_a_comparison_from_start_to_export(tmp_path, capsys):
     assert json.loads(capsys.readouterr().out)["checkpoint"] == result.async_.checkpoint
     assert main(["status", run]) == 0
     assert "client-1" in capsys.readouterr().out
+    assert main(["stop", run]) == 0
+    assert "already ended" in capsys.readouterr().out
 
     early = result.curves.async_[1]
     options = ["--out", str(tmp_path / "early"), "--checkpoint", str(early.checkpoint), "--merged"]

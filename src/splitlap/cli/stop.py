@@ -3,7 +3,7 @@
 import argparse
 from pathlib import Path
 
-from splitlap.lab.control import request_stop
+from splitlap.lab.control import read_status, request_stop
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -11,6 +11,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(arguments: argparse.Namespace) -> int:
+    status = read_status(arguments.dir)
+    if status and status.ending:
+        print(f"The job has already ended, at checkpoint {status.checkpoint}.")
+        return 0
     request_stop(arguments.dir)
     print("The job ends at its next checkpoint. `splitlap status` shows when it has.")
     return 0

@@ -43,7 +43,7 @@ def compare_modes(
         require_same_job(jobs["async"], out / "async")
 
     # These take seconds to import, which a mistake above should not wait for.
-    from splitlap.lab.compare_scoring import Judge
+    from splitlap.lab.compare_scoring import Judge, held_out_sample
     from splitlap.lab.report import write_report
     from splitlap.learning.model import resolve_model
 
@@ -51,11 +51,12 @@ def compare_modes(
     model = resolve_model(job.model.name)  # so that neither mode pays for a download
     summaries = {"sync": finish(jobs["sync"], out / "sync", progress=progress)}
     tokens = summaries["sync"].tokens_saved
-    judge = Judge(model, jobs["sync"], out / "sync", held_out_tokens)
+    sample = held_out_sample(job, out / "sync", held_out_tokens)
     jobs["async"] = at_equal_tokens(jobs["async"], tokens)
     require_same_job(jobs["async"], out / "async")
     summaries["async"] = finish(jobs["async"], out / "async", progress=progress)
 
+    judge = Judge(model, job, sample, progress=progress)
     histories = {mode: read_history(out / mode) for mode in jobs}
     count = sum(len(history.commits) for history in histories.values())
     say(f"Scoring {count} checkpoints on {judge.tokens:,} held-out tokens.")

@@ -33,7 +33,10 @@ def _headline(status: Status) -> Iterator[RenderableType]:
 
 
 def _servers(status: Status) -> Table:
-    rows = ([words.server_name(each, status), *words.server_cells(each)] for each in status.servers)
+    rows = (
+        [words.server_name(each, status), *words.server_cells(each)]
+        for each in words.servers(status)
+    )
     return _table(["Server", *words.SERVER_COLUMNS], rows)
 
 

@@ -128,6 +128,11 @@ def office_cells(office: ClientStatus) -> list[str]:
     ]
 
 
+def servers(status: Status) -> list[ServerStatus]:
+    """In a steady order, with server-2 before server-10."""
+    return sorted(status.servers, key=lambda server: (len(server.name), server.name))
+
+
 def server_name(server: ServerStatus, status: Status) -> str:
     roles = ["leader"] * (server.name == status.leader) + ["slow"] * server.slow
     return printable(server.name) + (f" ({', '.join(roles)})" if roles else "")
