@@ -60,7 +60,7 @@ class Bench:
         self.arms: dict[str, Kept | None] = {}
         self.job = load_job(
             JOBS / f"{request.scenario}.toml",
-            [f"seed={seed}", data_setting(request.corpus), *self.settings_for(None)],
+            [f"seed={seed}", path_setting("local.data", request.corpus), *self.settings_for(None)],
         )
 
     def use(self, *settings: str) -> None:
@@ -115,8 +115,8 @@ class Bench:
         write_file(file, msgspec.json.format(msgspec.json.encode(kept)))
 
 
-def data_setting(path: Path) -> str:
-    return f"local.data={msgspec.json.encode(str(path)).decode()}"
+def path_setting(key: str, path: Path) -> str:
+    return f"{key}={msgspec.json.encode(str(path)).decode()}"
 
 
 def _read(file: Path, job: Job, inputs: dict[str, Any]) -> Kept | None:

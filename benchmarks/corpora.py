@@ -8,7 +8,7 @@ from pathlib import Path
 
 import msgspec
 
-from benchmarks.bench import Bench, data_setting
+from benchmarks.bench import Bench, path_setting
 from splitlap.client.records import read_documents
 from splitlap.client.report import Report
 from splitlap.storage.files import write_file
@@ -48,7 +48,7 @@ def equal_data(bench: Bench, characters: int | None = None) -> str:
     )
     wanted = islice(pieces, characters and characters // PIECE_CHARACTERS)
     path = bench.request.out / f"pieces-{characters or 'all'}.jsonl"
-    return data_setting(made(path, lambda draft: write_texts(draft, wanted)))
+    return path_setting("local.data", made(path, lambda draft: write_texts(draft, wanted)))
 
 
 def builtin_model(bench: Bench) -> str:
@@ -59,5 +59,4 @@ def builtin_model(bench: Bench) -> str:
 
         write_builtin_model(draft, layers=4, width=128)
 
-    folder = made(bench.request.out / "builtin-model", write)
-    return f"model.name={msgspec.json.encode(str(folder)).decode()}"
+    return path_setting("model.name", made(bench.request.out / "builtin-model", write))

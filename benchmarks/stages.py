@@ -2,30 +2,27 @@
 
 import asyncio
 import socket
-import statistics
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any
 
-import torch
 from websockets.uri import parse_uri
 
 from benchmarks.bench import Figures
+from splitlap.client.trial import try_block
 from splitlap.job import Job
 from splitlap.lab.cores import plan_cores, usable_cores
 from splitlap.lab.network import draw_links, inside, open_network
 from splitlap.learning.blocks import ClientBlock
-from splitlap.learning.model import describe, initial_weights, resolve_model
-from splitlap.learning.optimizer import Optimizer
+from splitlap.learning.model import describe, resolve_model
 from splitlap.learning.threads import executor
 from splitlap.wire.codec import Codec
 from splitlap.wire.sockets import open_socket, tune
 
 PORT = 7443
 SETTLE_SECONDS, FLOOD_SECONDS = 4, 20
-COMPUTE_STEPS = 12
 
 
 def client_names(job: Job) -> list[str]:
@@ -38,7 +35,7 @@ def measure_stages(job: Job, _: Path) -> dict[str, Any]:
     codec = Codec(job, describe(model, job).width)
     cores = plan_cores(job.local, usable_cores()).client_threads(len(client_names(job)))
     with executor("client", cores) as thread:
-        compute = thread.submit(_compute_seconds, model, job, codec).result()
+        compute = thread.submit(lambda: try_block(ClientBlock(model, job), job)).result().seconds
     up, down = codec.size(1) + codec.size(3), codec.size(2) + codec.size(4)
     return {
         "compute": compute,
@@ -63,23 +60,6 @@ def slowest_stages(job: Job, stages: Figures, capacity: Figures) -> dict[str, fl
 
 def batch_tokens(job: Job) -> int:
     return job.train.micro_batch * job.train.sequence_length
-
-
-def _compute_seconds(model: Path, job: Job, codec: Codec) -> float:
-    block, weights = ClientBlock(model, job), initial_weights(model, job)[0]
-    optimizer = Optimizer(block.layout, job)
-    tokens = torch.randint(256, (job.train.micro_batch, job.train.sequence_length))
-    answer = torch.randn(*tokens.shape, block.width)
-    output, gradient = codec.encode(2, answer), codec.encode(4, answer)
-    seconds = []
-    for _ in range(COMPUTE_STEPS):
-        began = time.perf_counter()
-        activation, tape = block.forward(weights, tokens)
-        codec.encode(1, activation)
-        codec.encode(3, block.loss(codec.decode(2, output), tokens)[1])
-        weights = weights + optimizer.change(block.backward(tape, codec.decode(4, gradient)), 1e-6)
-        seconds.append(time.perf_counter() - began)
-    return statistics.median(seconds)
 
 
 def _goodputs(job: Job, upward: bool) -> dict[str, float]:

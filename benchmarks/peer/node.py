@@ -20,6 +20,7 @@ import torch
 from hivemind.moe.client.remote_expert_worker import RemoteExpertWorker
 from hivemind.moe.expert_uid import ExpertInfo
 from hivemind.proto.runtime_pb2 import CompressionType
+from hivemind.utils.tensor_descr import BatchTensorDescriptor
 from peft import LoraConfig, get_peft_model
 from torch import Tensor, nn
 from transformers import AutoModelForCausalLM
@@ -56,7 +57,7 @@ def answer(value: object) -> None:
 def serve(given: SimpleNamespace) -> None:
     body = load(given).base_model
     del body.layers[: given.client_layers]
-    tensor = hivemind.BatchTensorDescriptor(
+    tensor = BatchTensorDescriptor(
         given.length, body.config.hidden_size, compression=CompressionType.Value(given.codec)
     )
     backend = hivemind.ModuleBackend(
