@@ -50,7 +50,8 @@ def check(case: str, corpus: Path, scratch: Path) -> None:
         traffic = sum(each["bytes_up"] + each["bytes_down"] for each in forecast["offices"])
         print(
             f"| {case} | {forecast['mode']} | {forecast['bottleneck']} | "
-            f"{forecast['seconds']:.1f} | {seconds:.1f} | {forecast['seconds'] / seconds - 1:+.0%} | "
+            f"{forecast['seconds']:.1f} | {seconds:.1f} | "
+            f"{forecast['seconds'] / seconds - 1:+.0%} | "
             f"{traffic / 1e6:.1f} | {real['wire_bytes'] / 1e6:.1f} | "
             f"{traffic / real['wire_bytes'] - 1:+.0%} |",
             flush=True,

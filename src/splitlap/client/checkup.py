@@ -150,7 +150,8 @@ def _try_training(model: Path, job: Job, cores: int) -> Trial:
 def _running_client_bytes(folder: Path) -> int:
     with suppress(OSError, ValueError, psutil.Error):
         process = psutil.Process(int((folder / "pid").read_text()))
-        if str((folder / "events.jsonl").resolve()) in (file.path for file in process.open_files()):
+        written = (folder / "pid").stat().st_mtime  # a later process may have been given that id
+        if "client" in process.cmdline() and process.create_time() < written:
             return int(process.memory_info().rss)
     return 0
 

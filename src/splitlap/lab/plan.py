@@ -34,6 +34,7 @@ class Holding:
 
     micro_batches: int
     tokens: float
+    held_out: int  # micro-batches
 
 
 class Traffic(Struct):
@@ -104,11 +105,12 @@ def forecast(
         share = job.train.max_seconds / seconds
         seconds, scale, checkpoints = seconds * share, scale * share, checkpoints * share
     evaluations = 2 + min(checkpoints, seconds / _evaluation_gap(job, timing, model))
-    scoring = evaluations * job.train.held_out_batches * timing.evaluation_bytes
     traffic = []
     for name, office in offices.items():
         trips, holding, sizes = scale * office.done, holdings[name], machines.sizes
         contributions = min(trips, checkpoints) * timing.contribution_bytes
+        scored = evaluations * min(holding.held_out, job.train.held_out_batches)
+        scoring = scored * timing.evaluation_bytes
         up = trips * (sizes[0] + sizes[2]) + contributions + scoring
         down = trips * (sizes[1] + sizes[3]) + (1 + checkpoints) * timing.block_bytes + scoring
         tokens = trips * holding.tokens / holding.micro_batches
@@ -143,7 +145,7 @@ def _counted(job: Job, model: Path) -> dict[str, Holding]:
         for name, data in prepare_offices(job, Path(scratch)).items():
             with TemporaryDirectory(dir=scratch) as folder:
                 snapshot = open_snapshot(data, Path(folder), model, job)
-                holdings[name] = Holding(snapshot.per_epoch, snapshot.tokens)
+                holdings[name] = Holding(snapshot.per_epoch, snapshot.tokens, snapshot.held_out)
     return holdings
 
 
@@ -151,7 +153,9 @@ def _dealt(job: Job, tokens: int) -> dict[str, Holding]:
     weights = [(n + 1) ** -job.local.skew for n in range(job.local.clients or DEFAULT_CLIENTS)]
     unit, size = tokens / sum(weights), job.train.micro_batch * job.train.sequence_length
     return {
-        f"client-{n}": Holding(math.ceil(unit * weight / size), unit * weight)
+        f"client-{n}": Holding(
+            math.ceil(unit * weight / size), unit * weight, job.train.held_out_batches
+        )
         for n, weight in enumerate(weights)
     }
 

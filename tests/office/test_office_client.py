@@ -1,0 +1,232 @@
+"""An office against scripted servers, which have real credentials and a real roster."""
+
+import asyncio
+import logging
+import math
+from contextlib import asynccontextmanager
+from dataclasses import replace
+from datetime import time
+
+import msgspec
+import pytest
+import torch
+
+from splitlap.client import commentary, dialler, errands, node
+from splitlap.client.hours import Hours
+from splitlap.errors import UserError
+from splitlap.learning.model import describe, fingerprint
+from splitlap.protocol import messages as m
+from splitlap.protocol.ledger import Account
+from splitlap.server.enrol import open_server, serve
+from splitlap.wire import probe
+from splitlap.wire.channel import ChannelClosed
+from splitlap.wire.codec import Codec
+from splitlap.wire.sockets import ENVIRONMENT_PROXY, split_address
+
+FROM_CLIENT = msgspec.msgpack.Decoder(m.FromClient)
+
+
+@asynccontextmanager
+async def servers(site, script, addresses=()):
+    """`script(channel, request)` answers each connection's first request."""
+    settings = m.Settings(site.job, fingerprint(site.options.model), [*site.addresses, *addresses])
+
+    async def handle(channel):
+        if channel.path == probe.PROBE_PATH:
+            await probe.answer_probes(channel)
+        else:
+            channel.send(settings)
+            await script(channel, await channel.receive(FROM_CLIENT))
+
+    listeners = [
+        await serve(open_server(site.folder / f"server-{n}.invite"), *where, handle, lambda _: 30)
+        for n, where in enumerate(map(split_address, site.addresses))
+    ]
+    try:
+        async with asyncio.timeout(60):
+            yield
+    finally:
+        for listener in listeners:
+            listener.close()
+
+
+def in_turn(*answers):
+    """One list of messages for each connection."""
+    waiting = list(answers)
+
+    async def script(channel, request):
+        answer = waiting.pop(0)
+        for message in answer(request) if callable(answer) else answer:
+            channel.send(message)
+        if callable(answer):
+            await asyncio.Event().wait()
+
+    return script
+
+
+def with_servers(site, script, work, **more):
+    async def both():
+        async with servers(site, script, **more):
+            return await work()
+
+    return asyncio.run(both())
+
+
+def welcome(site, hello, value):
+    shape = describe(site.options.model, site.job)
+    block = Codec(site.job, shape.width).encode_block(torch.full((shape.client.size,), value))
+    return m.Welcome(1, 1, 0, 0, Account(hello.digest, hello.per_epoch), block)
+
+
+@pytest.fixture(autouse=True)
+def _hear_everything(caplog, monkeypatch):
+    caplog.set_level(logging.INFO, "splitlap")
+    monkeypatch.setattr(node, "BAD_PAYLOAD_SECONDS", 0)
+    monkeypatch.setattr(node, "LOAD_SECONDS", 0.01)
+
+
+def test_fetch_tries_the_next_server_when_one_has_no_copy(site):
+    script = in_turn([], [m.Weights(7, b"weights")])
+    weights = with_servers(site, script, lambda: errands.ask_weights(site.options, 1000))
+    assert weights == m.Weights(7, b"weights")
+
+
+def test_fetch_names_every_server_when_none_can_help(site):
+    script = in_turn([], [m.Weights(7, bytes(2000))])
+    with pytest.raises(UserError, match="larger than the limit") as raised:
+        with_servers(site, script, lambda: errands.ask_weights(site.options, 1000))
+    assert all(address in str(raised.value) for address in site.addresses)
+
+
+def test_a_bad_payload_is_named_and_the_office_starts_afresh(site, caplog):
+    hellos = []
+
+    def bad(hello):
+        hellos.append(hello)
+        return [welcome(site, hello, math.nan)]
+
+    def ended(hello):
+        hellos.append(hello)
+        return [m.Ended("limit")]
+
+    assert with_servers(site, in_turn(bad, ended), lambda: node.run_client(site.options)) == "limit"
+    assert "sent something unusable" in caplog.text
+    assert hellos[1] == hellos[0]  # it does not claim to hold the block that it could not read
+
+
+def test_a_malformed_message_is_named(site, caplog):
+    script = in_turn([probe.Echo(b"")], [m.Ended("complete")])
+    assert with_servers(site, script, lambda: node.run_client(site.options)) == "complete"
+    assert "a malformed message" in caplog.text
+
+
+def test_a_refusal_cannot_steer_the_terminal(site):
+    with pytest.raises(UserError, match=r"no\\x1b\[2J"):
+        with_servers(site, in_turn([m.Refused("no\x1b[2J")]), lambda: node.run_client(site.options))
+
+
+def test_the_office_hangs_up_when_its_hours_end_and_returns_when_they_begin(
+    site, caplog, monkeypatch
+):
+    working = [True]
+    monkeypatch.setattr(Hours, "are_now", lambda _: working[0])
+
+    async def script(channel, hello):
+        assert working[0]
+        if "Waiting until" in caplog.text:
+            channel.send(m.Ended("complete"))
+            return
+        channel.send(welcome(site, hello, 0.0))
+        working[0] = False
+        with pytest.raises(ChannelClosed):
+            while True:
+                await channel.receive(FROM_CLIENT)
+        while "Waiting until 19:00" not in caplog.text:
+            await asyncio.sleep(0.01)
+        working[0] = True
+
+    options = replace(site.options, hours=Hours.parse("19:00-07:00"))
+    assert with_servers(site, script, lambda: node.run_client(options)) == "complete"
+    assert "Lost" not in caplog.text
+
+
+@pytest.mark.parametrize(
+    ("text", "inside", "outside"),
+    [("19:00-07:00", [19, 23, 0, 6], [7, 12, 18]), (" 9:00 - 17:00", [9, 16], [8, 17, 0])],
+)
+def test_hours(text, inside, outside):
+    assert all(Hours.parse(text).include(time(hour)) for hour in inside)
+    assert not any(Hours.parse(text).include(time(hour)) for hour in outside)
+
+
+@pytest.mark.parametrize("text", ["7pm-7am", "19:00", "19:00-25:00", "1:00-2:00-3:00"])
+def test_unreadable_hours_are_refused(text):
+    with pytest.raises(UserError, match="19:00-07:00"):
+        Hours.parse(text)
+
+
+def test_https_proxy_and_no_proxy_are_honoured(site, monkeypatch):
+    asked = []
+
+    async def refuse(reader, writer):
+        asked.append(await reader.readuntil(b"\r\n\r\n"))
+        writer.write(b"HTTP/1.1 407 Who are you\r\n\r\n")
+        writer.close()
+
+    async def work():
+        options = replace(site.options, proxy=ENVIRONMENT_PROXY)
+        async with await asyncio.start_server(refuse, "127.0.0.1", 0) as proxy:
+            port = proxy.sockets[0].getsockname()[1]
+            monkeypatch.setenv("https_proxy", f"http://127.0.0.1:{port}")
+            with pytest.raises(UserError, match="407 Who are you"):
+                await errands.ask_settings(options)
+            monkeypatch.setenv("no_proxy", "127.0.0.1")
+            return await errands.ask_settings(options)
+
+    assert with_servers(site, in_turn(), work).job == site.job
+    assert {request.split()[1].decode() for request in asked} == set(site.addresses)
+
+
+def test_a_full_disk_does_not_keep_the_office_from_new_addresses(site, monkeypatch):
+    def full(*_):
+        raise UserError("No space left on device")
+
+    async def work():
+        office = await errands.open_dialler(site.options)
+        channel, _ = await office.connect()
+        channel.close()
+        return office.servers
+
+    monkeypatch.setattr(dialler, "remember_servers", full)
+    added = site.addresses[0].replace("127.0.0.1", "localhost")
+    assert added in with_servers(site, in_turn(), work, addresses=[added])
+
+
+def test_a_server_ends_a_probe_that_asks_for_too_much(site, monkeypatch):
+    monkeypatch.setattr(probe, "MOST_PIECES", 3)
+
+    async def echoes(*probes):
+        office = await errands.open_dialler(site.options)
+        channel, count = await office.dial(site.addresses[0], probe.PROBE_PATH), 0
+        for each in probes:
+            channel.send(each)
+        with pytest.raises(ChannelClosed):
+            while await channel.receive(msgspec.msgpack.Decoder(probe.Echo)):
+                count += 1
+        return count
+
+    async def work():
+        too_many = await echoes(*[probe.Probe(b"", 10)] * 10)
+        return too_many, await echoes(probe.Probe(b"", probe.PIECE_BYTES + 1))
+
+    assert with_servers(site, in_turn(), work) == (3, 0)
+
+
+def test_progress_is_told_now_and_then_and_the_end_once(caplog):
+    told = commentary.Commentary()
+    for saved in (0, 10, 20, 30, 40, 40):
+        told.progress(saved, 40, 0.5)
+    assert [message.split(".")[0] for message in caplog.messages] == [
+        "Saved 10 of this office's 40 steps (25%)",
+        "All of this office's text is learnt and saved",
+    ]

@@ -1,0 +1,80 @@
+"""The plan's model against cases that can be worked out on paper, and the command itself."""
+
+import json
+from dataclasses import replace
+
+import pytest
+
+from splitlap.cli.main import main
+from splitlap.job import Job, Model, with_settings
+from splitlap.lab import plan
+from splitlap.lab.network.links import LinkSettings
+from splitlap.lab.plan import Holding, forecast
+from splitlap.lab.plan_model import Machines, PassTime
+from splitlap.lab.plan_timing import Timing
+
+INSTANT = Machines((1,) * 4, (0, 0, 0), PassTime(0, 1e-6), PassTime(0, 1e-6), 1, 1, 2, 0, 10_000)
+FAR = LinkSettings(1000, 200, 0)
+
+
+def expect(*settings, machines=INSTANT, link=FAR, work=(600,) * 4):
+    job = with_settings(Job(Model("any")), ["checkpoint.every_versions=1000000000", *settings])
+    holdings = {f"office-{n}": Holding(each, 128 * each, 0) for n, each in enumerate(work)}
+    return forecast(job, Timing(machines, 0, 0, 0, 0), holdings, dict.fromkeys(holdings, link))
+
+
+def test_lockstep_pays_two_round_trips_a_step_and_overlap_a_sixth_of_that():
+    lockstep, overlapped = expect("train.mode=sync"), expect()
+    assert lockstep.seconds == pytest.approx(600 * 0.4, rel=0.02)
+    assert overlapped.seconds == pytest.approx(600 * 0.4 / 6, rel=0.02)
+    assert lockstep.bottleneck == overlapped.bottleneck == "round trips"
+
+
+def test_the_largest_office_on_a_slow_link_sets_the_length_of_an_epoch():
+    machines = replace(INSTANT, sizes=(100_000, 10_000, 25_000, 10_000))
+    result = expect(machines=machines, link=LinkSettings(1, 20, 0), work=(50, 500, 5))
+    assert result.seconds == pytest.approx(500 * 1500 / 1448, rel=0.02)
+    assert (result.bottleneck, result.slowest_office) == ("upload", "office-1")
+    assert [x.bytes_up for x in result.offices] == [125_000 * n for n in (50, 500, 5)]
+
+
+def test_busy_servers_share_the_work_over_their_lanes():
+    machines = replace(INSTANT, forward=PassTime(0, 0.1), backward=PassTime(0, 0.3), lanes=2)
+    result = expect("train.batch=32", machines=machines, work=(200,) * 16)
+    assert result.seconds == pytest.approx(3200 * 0.4 / 4, rel=0.05)
+    assert result.bottleneck == "servers"
+
+
+def test_a_tight_bound_slows_small_batches():
+    result = expect("train.batch=1", "train.max_staleness=5")
+    assert result.seconds == pytest.approx(2400 * 0.2 / 5, rel=0.02)  # five out at a time
+
+
+@pytest.mark.parametrize("mode", ["sync", "async"])
+def test_limits_end_the_job_early(mode):
+    whole = expect(f"train.mode={mode}")
+    by_tokens = expect(f"train.mode={mode}", f"train.max_tokens={whole.tokens // 2}")
+    by_time = expect(f"train.mode={mode}", f"train.max_seconds={whole.seconds / 2}")
+    for half in (by_tokens, by_time):
+        assert half.seconds == pytest.approx(whole.seconds / 2, rel=0.03)
+        assert half.tokens == pytest.approx(whole.tokens / 2, rel=0.03)
+
+
+def test_a_job_in_miniature_takes_as_long_as_the_whole(monkeypatch):
+    work = (8000, 3000, 1000)
+    whole = expect("train.mode=sync", work=work)
+    monkeypatch.setattr(plan, "MODELLED_TRIPS", 1200)
+    assert expect("train.mode=sync", work=work).seconds == pytest.approx(whole.seconds, rel=0.03)
+
+
+def test_the_command_plans_from_a_size_alone(small_model, tmp_path, capsys, monkeypatch):
+    monkeypatch.setattr(plan, "MODELLED_TRIPS", 1000)
+    (tmp_path / "job.toml").write_text(f'[model]\nname = "{small_model}"\n')
+    words = ["plan", str(tmp_path / "job.toml"), "--set=local.server_cores=1", "--office-cores=1"]
+    assert main(words) == 2
+    assert "--tokens" in capsys.readouterr().err
+    assert main([*words, "--tokens=1e9", "--set=local.clients=20", "--json"]) == 0
+    lockstep, overlapped = json.loads(capsys.readouterr().out)["forecasts"]
+    assert lockstep["tokens"] == pytest.approx(1e9, rel=0.01)
+    assert len(overlapped["offices"]) == 20
+    assert lockstep["seconds"] > overlapped["seconds"] > 0
