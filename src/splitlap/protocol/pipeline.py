@@ -42,6 +42,7 @@ class Pipeline:
         self.weights_version = version  # behind it while the tier steps
         self.arrived: list[Trip] = []
         self.forwarded: dict[Trip, None] = {}  # oldest first
+        self.parked = 0  # fresh trips whose client has fallen silent, which must not block the rest
 
     def remove(self, trip: Trip) -> None:
         if trip.computed_at is None:
@@ -111,7 +112,7 @@ class Pipeline:
             return None
         # Little's law: what is forwarded beyond K versions' worth of seats would come back stale.
         live = sum(self.age(trip) <= self.bound for trip in self.forwarded) if self.arrived else 0
-        room = min(most_forwarded - live, len(self.arrived)) if self.bound else len(self.arrived)
+        room = min(most_forwarded + self.parked - live, len(self.arrived)) if self.bound else len(self.arrived)
         trips = self.arrived[: self._share(max(0, room), free_lanes)]
         if not trips:
             return None

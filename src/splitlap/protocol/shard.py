@@ -415,6 +415,12 @@ class Shard(Core):
                     self.expel(session.link, "it made no progress on the work that it had begun")
             elif session.moving_to and not session.trips and session.evaluation == "no":
                 self._hang_up(session, "moved to another server", m.Redirect(session.moving_to))
+        silent = (each for each in self.sessions.values() if each.is_stalled(self.now))
+        self.pipeline.parked = sum(
+            bool(trip.output) and trip.gradient is None and self.pipeline.is_fresh(trip)
+            for session in silent
+            for trip in session.trips.values()
+        )
 
     def _advance_checkpoint_and_evaluation(self) -> None:
         if self._collection is not None and (collected := self._collection.outcome(self.now)):
