@@ -165,12 +165,19 @@ def test_each_generation_is_held_to_its_own_bound():
     assert story.audit().violations == []
 
 
-def test_only_divergence_excuses_going_back_past_a_commit():
+@pytest.mark.parametrize(
+    "sign",
+    [
+        [line("evaluate", 2, checkpoint=n, loss=n) for n in (2, 3)],
+        [line("finish", 2, ending="diverged")],
+    ],
+)
+def test_only_divergence_excuses_going_back_past_a_commit(sign):
     story = Story()
     story.ending = "diverged"
     story.logs["server-0"].append(line("commit", 2, checkpoint=3, version=5, saved=4, merged={}))
     assert story.audit().broken == {"saved"}
-    story.logs["server-0"] += [line("evaluate", 2, checkpoint=n, loss=n) for n in (2, 3)]
+    story.logs["server-0"] += sign
     assert story.audit().violations == []
 
 

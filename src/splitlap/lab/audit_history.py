@@ -144,10 +144,15 @@ class History:
             self._check_start("the job would go on", final, newest)
 
     def _check_start(self, what: str, start: int, newest: int) -> None:
-        losses = self.evidence.losses
-        diverged = {start, newest} <= losses.keys() and losses[newest] > losses[start]
-        if start < newest and not diverged:
+        if start < newest and not self._diverged(start, newest):
             self._unsaved(f"{what} from checkpoint {start}, although {newest} was committed")
+
+    def _diverged(self, start: int, newest: int) -> bool:
+        """The one reason to go back past a commit."""
+        losses, checkpoint = self.evidence.losses, self.checkpoints.get(newest)
+        if checkpoint and self.evidence.generations[checkpoint.generation].diverged:
+            return True
+        return {start, newest} <= losses.keys() and losses[newest] > losses[start]
 
     def _check_resume(self, life: Life) -> None:
         chain = self.chains.get(life.generation)

@@ -34,6 +34,7 @@ class Applied:
 @dataclass
 class Generation:
     resumes: dict[str, Event] = field(default_factory=dict)  # by server
+    diverged: bool = False
     commits: list[Event] = field(default_factory=list)
     applied: dict[str, Applied] = field(default_factory=lambda: defaultdict(Applied))
     oldest: tuple[int, str] = (0, "")
@@ -116,6 +117,8 @@ class LogReader:
                 for trip in sorted(self._open):
                     self._lacks("accepted", f"accepted {_trip(*trip)}, and never ended it")
                 self._open.clear()
+            case "finish":
+                evidence.generations[generation].diverged = event["ending"] == "diverged"
             case "evaluate":
                 evidence.losses[event["checkpoint"]] = event["loss"]
             case "load":

@@ -1,0 +1,154 @@
+"""Entry points that change one thing in a real node, and then start it."""
+
+import asyncio
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import torch
+from msgspec.structs import replace
+
+from splitlap.cli.main import main
+from splitlap.client.snapshot import Snapshot
+from splitlap.learning.blocks import ClientBlock, ServerBlock
+from splitlap.protocol import ledger
+from splitlap.protocol import messages as m
+from splitlap.server import peers
+from splitlap.server.replica import Replica
+from splitlap.storage.events import read_events
+from splitlap.wire.channel import Channel
+
+WEIGHTS_A_CLIENT = 2000
+NEVER_FULL = 1024
+
+
+def folder_of(words):
+    return Path(words[words.index("--dir") + 1])
+
+
+def weight_of(client, seq):
+    return int(client.removeprefix("client-")) * WEIGHTS_A_CLIENT + seq
+
+
+def with_known_gradients(words):
+    """On each side, a micro-batch's gradient is 1 on a weight of its own and 0 on the others.
+
+    The weight's number travels in tensors 1 and 4, so a mix-up on the way shows too.
+    """
+    name, real_step = folder_of(words).name.split(".")[0], Replica.step
+
+    def batch(self, epoch, index):
+        shape = (self.recipe.micro_batch, self.recipe.sequence_length)
+        number = weight_of(name, epoch * self.per_epoch + index)
+        return np.full(shape, number), np.ones(shape, np.int64)
+
+    def gradient(block, tensors):
+        counts = torch.bincount(tensors[:, 0, 0].long(), minlength=block.layout.size)
+        return counts.float() * tensors.shape[1]  # summed over the tokens
+
+    def client_forward(self, weights, input_ids):
+        return input_ids.float().unsqueeze(-1).repeat(1, 1, self.width), None
+
+    Snapshot.batch = batch
+    ClientBlock.forward = client_forward
+    ClientBlock.loss = lambda self, output, labels: (0.0, torch.zeros_like(output))
+    ClientBlock.backward = lambda self, tape, returned: gradient(self, returned)
+    ServerBlock.forward = lambda self, weights, inputs, *_, **__: (torch.zeros_like(inputs), None)
+    ServerBlock.backward = lambda self, weights, inputs, *_, **__: (gradient(self, inputs), inputs)
+    # A step shrinks with its fill, so with a batch that is never full it is a plain sum.
+    Replica.step = lambda self, batch, progress: real_step(self, NEVER_FULL, progress)
+    return main(words)
+
+
+def with_once_broken(words):
+    ledger.is_new = lambda applied, offered: True
+    return with_known_gradients(words)
+
+
+def with_wiretap(words):
+    """Copies everything that the node sends, as it is inside TLS, to RUN/tap/NAME."""
+    folder, real_send = folder_of(words), Channel.send
+    (folder.parents[1] / "tap").mkdir(exist_ok=True)
+    with (folder.parents[1] / "tap" / folder.name).open("ab", buffering=0) as tap:
+
+        def send(self, message, on_flushed=None):
+            tap.write(msgspec.msgpack.encode(message))
+            real_send(self, message, on_flushed)
+
+        Channel.send = send
+        return main(words)
+
+
+def with_another_model(words):
+    folder = folder_of(words)
+    if folder.name == "client-1":
+        words[words.index("--model") + 1] = str(folder.parents[2] / "another-model")
+    return main(words)
+
+
+def filled(value):
+    def spoil(message):
+        return [
+            replace(message, payload=np.full(len(message.payload) // 4, value, "<f4").tobytes())
+        ]
+
+    return spoil
+
+
+# By office: the first message of this kind is replaced with these. The wire must be fp32.
+OFFENCES = {
+    "nan-activation": (m.Activation, filled(np.nan)),
+    "nan-gradient": (m.Gradient, filled(np.nan)),
+    "absurd-gradient": (m.Gradient, filled(1e12)),
+    "absurd-contribution": (m.Contribution, filled(1e3)),
+    "wrong-shape": (m.Activation, lambda sent: [replace(sent, payload=sent.payload[:-4])]),
+    "oversized": (m.Activation, lambda sent: [replace(sent, payload=bytes(2**23))]),
+    "no-credit": (m.Want, lambda sent: [m.Activation(0, bytes(4 * 64 * 32))]),
+    "never-sends": (m.Activation, lambda sent: []),
+    "dials-as-a-server": (m.Hello, lambda sent: [peers.Join(sent.model, True)]),
+}
+DEAF = "never-reads"
+
+
+def with_rogues(words):
+    """An office named after an offence commits it once, and is honest from then on."""
+    folder = folder_of(words)
+    if folder.name in OFFENCES:
+        _offend_once(folder, *OFFENCES[folder.name])
+    elif folder.name == DEAF:
+        _stop_reading_once(folder)
+    return main(words)
+
+
+def _offend_once(folder, kind, spoil):
+    real_send = Channel.send
+
+    def send(self, message, on_flushed=None):
+        if not isinstance(message, kind) or getattr(message, "payload", None) == b"":
+            real_send(self, message, on_flushed)
+            return
+        Channel.send = real_send
+        (folder / "offended").touch()
+        for each in spoil(message):
+            real_send(self, each)
+
+    Channel.send = send
+
+
+def _stop_reading_once(folder):
+    real_receive = Channel.receive
+
+    def is_expelled():
+        events = (line for server in folder.parent.glob("server-*") for line in read_events(server))
+        return any(line["event"] == "expel" and line["client"] == DEAF for line in events)
+
+    async def receive(self, decoder):
+        message = await real_receive(self, decoder)
+        if isinstance(message, m.Output):
+            Channel.receive = real_receive
+            (folder / "offended").touch()
+            while not is_expelled():
+                await asyncio.sleep(0.5)
+        return message
+
+    Channel.receive = receive

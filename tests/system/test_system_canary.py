@@ -1,0 +1,55 @@
+"""Planted text is found on its office's disk, and nowhere else."""
+
+import msgspec
+import numpy as np
+import pytest
+import torch
+from transformers import AutoModelForCausalLM, AutoTokenizer
+
+CANARY = "Zebulon Quaxby hid the codicil"
+FILE_NAME = "quaxby-v-thrupp"
+PIECE = 8  # tokens: a micro-batch may end in the middle of the text
+
+
+def giveaways(model):
+    """Each way in which a piece of the text could be written down."""
+    ids = AutoTokenizer.from_pretrained(model)(CANARY, add_special_tokens=False)["input_ids"]
+    forms = {"file name": FILE_NAME.encode()}
+    for start in range(0, len(ids) - PIECE, PIECE):
+        piece, text = ids[start : start + PIECE], CANARY[start : start + PIECE]
+        written = {codec: text.encode(codec) for codec in ("utf-8", "utf-16-le")}
+        for kind in ("u1", "<u2", "<u4", "<u8", ">u2", ">u4", "<f2", "<f4", "<f8"):
+            written[kind] = np.array(piece, kind).tobytes()
+        written["msgpack"] = b"".join(map(msgspec.msgpack.encode, piece))
+        written["json"] = msgspec.json.encode(piece)[1:-1]
+        written["printed"] = str(piece)[1:-1].encode()
+        forms |= {f"{kind} from {start}": form for kind, form in written.items()}
+    table = AutoModelForCausalLM.from_pretrained(model).get_input_embeddings().weight.detach()
+    for kind in (torch.float32, torch.bfloat16):
+        forms[f"{kind} embedding"] = table[ids[0]].to(kind).view(torch.uint8).numpy().tobytes()
+    return forms
+
+
+def found_in(files, forms):
+    contents = {path: path.read_bytes() for path in files if path.is_file()}
+    assert contents
+    return {(kind, path) for path in contents for kind in forms if forms[kind] in contents[path]}
+
+
+@pytest.mark.parametrize("codec", ["fp32", "compact"])
+def test_text_and_token_ids_stay_in_the_office(lab, codec):
+    lab.write_notes(offices=2, notes=2)
+    for office in lab.data.iterdir():
+        for number in range(12):
+            (office / f"{FILE_NAME}-{number}.txt").write_text(f"Note {number}. {CANARY}. " * 4)
+        (office / f"{FILE_NAME}-unreadable.txt").write_bytes(b"\xff\xfe\xfd" + CANARY.encode())
+    summary = lab.complete(lab.job(f"wire.codec={codec}"), entry="altered_nodes:with_wiretap")
+    forms = giveaways(lab.model)
+
+    at_home = found_in(lab.out.glob("nodes/client-*/snapshot/*"), forms)
+    assert "<u4 from 0" in {kind for kind, _ in at_home}
+    tapped = b"".join(path.read_bytes() for path in lab.out.glob("tap/*"))
+    assert min(tapped.count(b"Activation"), tapped.count(b"Result")) >= summary.saved
+
+    for elsewhere in ("tap/*", "nodes/server-*/**/*", "cluster/**/*", "nodes/*/events*", "*.json"):
+        assert found_in(lab.out.glob(elsewhere), forms) == set()

@@ -1,0 +1,98 @@
+"""A server on a GPU computes what one on a processor does. Skipped without a GPU."""
+
+import numpy as np
+import pytest
+import torch
+from peft import AutoPeftModelForCausalLM
+from test_system_mathematics import EXACT, assert_equals_unsplit_training
+from tiny_models import (
+    FAMILIES,
+    Unsplit,
+    job_for,
+    moved_weights,
+    random_batch,
+    relative_error,
+    write_model,
+)
+
+from splitlap.job import with_settings
+from splitlap.lab.control import load_checkpoint
+from splitlap.learning.blocks import NO_LOSS, ClientBlock, ServerBlock
+from splitlap.server.worker import Item, Task, Worker
+from splitlap.wire.codec import Codec
+
+pytestmark = pytest.mark.skipif(not torch.cuda.is_available(), reason="needs a GPU")
+
+
+@pytest.mark.parametrize(("precision", "tolerance"), [("fp32", 1e-4), ("bf16", 0.05)])
+@pytest.mark.parametrize("adapter", ["lora", "full"])
+@pytest.mark.parametrize("family", FAMILIES)
+def test_passes_give_autograds_gradient_at_the_current_weights(
+    tmp_path, family, adapter, precision, tolerance
+):
+    write_model(tmp_path, family)
+    job = with_settings(job_for(tmp_path, adapter=adapter), ["wire.codec=fp32"])
+    client, unsplit = ClientBlock(tmp_path, job), Unsplit(tmp_path, job)
+    job = with_settings(job, [f"model.precision={precision}"])
+    worker = Worker(ServerBlock(tmp_path, job, "cuda"), job, "cuda")
+    codec = worker.codec
+    client_weights, old = moved_weights(tmp_path, job)
+    gradients = []
+    for seed, rows in enumerate([3, 1, 3]):  # a pass size that comes again, on other weights
+        new = old + 0.02 * torch.randn_like(old)
+        input_ids, labels = random_batch(seed, rows)
+        activations, tape = client.forward(client_weights, input_ids)
+        items = [Item(payload) for payload in codec.encode(1, activations)]
+        outputs = worker.run(Task("forward", items), old.cuda()).outcomes
+        for item, output, row in zip(items, outputs, labels.split(1), strict=True):
+            _, stale = client.loss(codec.decode(2, [output.payload]), row)
+            item.output, item.gradient = output.payload, codec.encode(3, stale)[0]
+            item.mask = np.packbits((row != NO_LOSS).numpy()).tobytes()
+        items[0].kept = worker.run(Task("prepare", items[:1]), old.cuda()).outcomes[0].kept
+        done = worker.run(Task("backward", items, aged=True), new.cuda())
+
+        _, *true = unsplit.loss_and_gradients(client_weights, new, input_ids, labels)
+        returned = codec.decode(4, [outcome.payload for outcome in done.outcomes])
+        assert relative_error(client.backward(tape, returned), true[0]) < tolerance
+        gradients.append((done.gradient, true[1]))
+        old = new
+    for got, true in gradients:  # only now: a later pass must not have written over one
+        assert relative_error(got.cpu(), true) < tolerance
+
+
+@pytest.mark.parametrize("bits", [2, 4, 7])
+@pytest.mark.parametrize("slot", [2, 4])
+def test_a_gpu_and_a_processor_read_each_others_payloads(slot, bits):
+    job = with_settings(job_for("unused", length=64), [f"wire.bits={[bits] * 4}"])
+    codec, tensors = Codec(job, 96), torch.randn(3, 64, 96, generator=torch.manual_seed(0))
+    from_cpu, from_gpu = codec.encode(slot, tensors), codec.encode(slot, tensors.cuda())
+    on_cpu = codec.decode(slot, from_cpu)
+    assert relative_error(codec.decode(slot, from_cpu, "cuda").cpu(), on_cpu) < 1e-4
+    error = relative_error(codec.decode(slot, from_gpu), tensors)
+    assert error == pytest.approx(relative_error(on_cpu, tensors), rel=0.1)
+
+
+def test_two_servers_in_lockstep_are_unsplit_training(lab):
+    lab.write_notes(offices=3, notes=6)
+    job = lab.job(*EXACT, "local.device=cuda", "train.batch=3")
+    summary = lab.complete(job)
+    assert all(lab.events(f"server-{index}", "apply") for index in range(2))
+    assert_equals_unsplit_training(lab, job, summary)
+
+
+def test_a_job_moves_between_gpus_and_processors_and_exports(lab):
+    lab.write_notes(offices=3, notes=20)
+    settings = ["model.precision=bf16", "train.learning_rate=3e-3"]
+    for device, tokens in ("cuda", 5_000), ("cpu", 10_000):
+        job = lab.job(*settings, f"local.device={device}", f"train.max_tokens={tokens}")
+        assert lab.run(job).ending == "limit"
+    summary = lab.complete(lab.job(*settings, "local.device=cuda"))
+    assert summary.loss_after < summary.loss_before - 0.1
+    assert summary.rollbacks == 0
+
+    saved, model = (
+        load_checkpoint(lab.out),
+        AutoPeftModelForCausalLM.from_pretrained(lab.out / "model"),
+    )
+    exported = [weights.flatten() for name, weights in model.named_parameters() if "lora_" in name]
+    assert torch.equal(torch.cat(exported), torch.cat([saved.client, saved.server]))

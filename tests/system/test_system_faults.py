@@ -1,0 +1,93 @@
+"""Logs can lie, so under faults the weights themselves are counted too."""
+
+import json
+from collections import Counter
+
+import pytest
+import torch
+from altered_nodes import NEVER_FULL, weight_of
+
+from splitlap.lab.audit_folder import audit_folder
+from splitlap.lab.control import kept_checkpoints, load_checkpoint
+from splitlap.lab.fault_plan import Draw, Fault, FaultPlan
+from splitlap.learning.model import initial_weights
+
+# The round trip sets the least time that a job takes, so that it outlasts its faults anywhere.
+LINKS = ["local.shaper=stream", "local.rtt_ms=60", "local.loss_percent=0"]
+COUNTABLE = [
+    *LINKS,
+    "train.optimizer=sgd",
+    "train.learning_rate=1",
+    f"train.server_learning_rate={NEVER_FULL}",
+    "train.held_out_batches=0",
+    "wire.codec=fp32",
+    "checkpoint.keep=1000",
+]
+
+
+def faults_suffered(lab):
+    lines = map(json.loads, (lab.out / "faults.jsonl").read_text().splitlines())
+    return Counter(line["event"] for line in lines)
+
+
+def times_counted(lab, job):
+    """How often the final weights hold each micro-batch: on the client's side, and the server's."""
+    final, (client, server) = load_checkpoint(lab.out), initial_weights(lab.model, job)
+    due, scale = torch.zeros_like(client), torch.ones_like(client)
+    for name, account in final.record.accounts.items():
+        due[[weight_of(name, seq) for seq in range(account.per_epoch * job.train.epochs)]] = 1
+    for number in kept_checkpoints(lab.out):
+        merged = load_checkpoint(lab.out, number).record.merged
+        steps = [len(seqs) for seqs in merged.values()]
+        for name, seqs in merged.items():  # what the merge's formula gives for equal tokens
+            weights = [weight_of(name, seq) for seq in seqs]
+            scale[weights] = sum(count**2 for count in steps) / sum(steps) ** 2
+    return due, (client - final.client) / scale, server - final.server
+
+
+def test_each_micro_batch_is_in_each_block_once_whatever_fails(lab):
+    lab.write_notes(offices=3, notes=30)
+    faults = (
+        Fault(kind="kill", target="client", at=0.3),
+        Fault(kind="reconnect", at=0.8),
+        Fault(kind="twin", at=1.0, seconds=1.5),
+        Fault(kind="restore", target="client", at=1.0, seconds=1.5),
+        Fault(kind="kill", target="leader", on="commit", nth=3, at=0.25),
+        Fault(kind="wipe", target="client", on="commit", nth=5, at=0.25),
+        Fault(kind="wipe", target="server-2", on="commit", nth=6, at=0.25),
+        Fault(kind="pause", target="leader", on="commit", nth=8, at=0.25, seconds=6),
+    )
+    job = lab.job(*COUNTABLE, "local.servers=3", "train.epochs=2")
+    summary = lab.complete(job, FaultPlan(fault=faults), "altered_nodes:with_known_gradients")
+    assert faults_suffered(lab)["begin"] == len(faults)
+    assert summary.rollbacks >= 2
+    assert lab.events("server-*", "replay")
+    due, client, server = times_counted(lab, job)
+    assert due.sum() == summary.saved
+    torch.testing.assert_close(server, due, rtol=0, atol=1e-4)
+    torch.testing.assert_close(client, due, rtol=0, atol=1e-4)
+
+
+def test_the_weights_and_the_audit_both_show_a_broken_ledger(lab):
+    lab.write_notes(offices=2, notes=12)
+    job = lab.job(*COUNTABLE, "local.servers=1", "checkpoint.every_seconds=30")
+    faults = FaultPlan(fault=(Fault(kind="kill", on="apply", nth=20),))
+    assert lab.run(job, faults, "altered_nodes:with_once_broken").ending == "complete"
+    assert times_counted(lab, job)[2].max() == pytest.approx(2, abs=1e-4)
+    assert audit_folder(lab.out).broken == {"once"}
+
+
+def test_a_seeded_plan_of_faults_with_etcd_costs_no_promise(lab):
+    lab.write_notes(offices=3, notes=40)
+    faults = FaultPlan(
+        seed=1,
+        fault=(
+            Fault(kind="kill", target="etcd", at=0.5),
+            Fault(kind="kill", target="leader", at=1),
+        ),
+        random=Draw(count=6, seconds=3, longest=2),
+    )
+    summary = lab.complete(lab.job(*LINKS, "local.servers=3", "local.registry=etcd"), faults)
+    assert faults_suffered(lab)["begin"] >= 5
+    assert summary.rollbacks > 0
+    assert summary.loss_after < summary.loss_before - 1
