@@ -22,7 +22,8 @@ class Collection:
         self.checkpoint, self.bound = checkpoint, job.train.bound
         self.server_sets = {session: session.server_set for session in sessions}
         size = max(1, costs.contribution_bytes / costs.gradient_bytes)
-        self.deadlines = {each: now + _allowance(each, size, now) for each in self.server_sets}
+        deadlines = [(each, now + _allowance(each, size, now)) for each in self.server_sets]
+        self.deadlines = dict(sorted(deadlines, key=lambda pair: pair[1]))  # earliest first
         self.merged: dict[str, Merged] = {}
         self.missed = self.too_old = False
 
@@ -48,18 +49,22 @@ class Collection:
         self.merged[session.client] = Merged(offer.seqs, offer.tokens)
         return "merge"
 
+    def forget(self, session: Session) -> None:
+        self.deadlines.pop(session, None)
+
     def outcome(self, now: float) -> Collected | None:
-        """None while it still waits. Nobody waits past a deadline, or for a client that has gone."""
-        for session, deadline in list(self.deadlines.items()):
-            if session.ended or now > deadline:
-                del self.deadlines[session]
-                session.missed_cuts += 1
-                self.missed |= not session.ended
+        """None while it still waits. Nobody waits past a deadline."""
+        while self.deadlines and now > next(iter(self.deadlines.values())):
+            session = next(iter(self.deadlines))
+            del self.deadlines[session]
+            session.missed_cuts += 1
+            self.missed = True
         return None if self.deadlines else Collected(self.merged, self.missed, self.too_old)
 
 
 def _allowance(session: Session, size: float, now: float) -> float:
     """Seconds for a contribution `size` times a gradient. Each miss doubles them."""
     brief: float = LEAST_SECONDS * 2 ** min(session.missed_cuts, 20)
-    usual: float = (LEAST_SECONDS + 4 * size * session.turnaround) * 2 ** min(session.missed_cuts, 4)
+    upload = 4 * size * session.turnaround
+    usual: float = (LEAST_SECONDS + upload) * 2 ** min(session.missed_cuts, 4)
     return min(brief, usual) if session.is_stalled(now) else usual

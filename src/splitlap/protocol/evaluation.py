@@ -51,7 +51,9 @@ class History(Struct, frozen=True):
 
     def before_and_after(self) -> tuple[float | None, float | None]:
         if self.points and self.points[-1].checkpoint != self.latest_checkpoint:
-            return _pooled(self.first), None  # nobody scored the newest: an older loss would mislead
+            return _pooled(
+                self.first
+            ), None  # nobody scored the newest: an older loss would mislead
         both = self.first.keys() & self.latest.keys()
         if not both:
             return None, _pooled(self.latest) if self.latest else None

@@ -45,7 +45,7 @@ def is_new(applied: Ranges, offered: Ranges) -> bool:
 
 
 def unsent(account: Account, epochs: int, held_locally: Ranges) -> Ranges:
-    """Enforces *complete*: whatever is neither saved nor on its way to being saved is sent again."""
+    """Enforces *complete*: what is neither saved nor on its way to being saved is sent again."""
     return Ranges.below(account.per_epoch * epochs) - account.saved - held_locally
 
 

@@ -1,8 +1,8 @@
 """What passes between a client and its server, in order, on one connection.
 
 A session begins with Settings, Hello and Welcome, and ends with the connection. Work in flight then
-is abandoned, and the ledger in the next Welcome says what to send again. A trip is Activation, Output,
-Gradient and Result: tensors 1 to 4.
+is abandoned, and the ledger in the next Welcome says what to send again. A trip is Activation,
+Output, Gradient and Result: tensors 1 to 4.
 """
 
 from typing import Annotated

@@ -37,10 +37,10 @@ def overview(leader: Leader, tokens_per_second: float, progress_per_second: floa
         leader=leader.servers[0],
         generation=leader.generation,
         version=leader.version,
-        checkpoint=leader.record.number,
-        saved=leader.saved,
-        micro_batches=leader.micro_batches,
-        tokens_saved=leader.record.tokens_saved,
+        checkpoint=leader.measures.record.number,
+        saved=leader.measures.saved,
+        micro_batches=leader.measures.micro_batches,
+        tokens_saved=leader.measures.record.tokens_saved,
         progress=leader.progress,
         seconds=leader.seconds,
         seconds_left=(1 - leader.progress) / progress_per_second
@@ -52,7 +52,8 @@ def overview(leader: Leader, tokens_per_second: float, progress_per_second: floa
         loss_after=after,
         losses=list(leader.history.points),
         clients=[
-            _client(leader, name, loads.get(name, ClientLoad())) for name in sorted(leader.roster)
+            _client(leader, name, loads.get(name, ClientLoad()))
+            for name in sorted(leader.measures.roster)
         ],
         servers=servers,
     )
@@ -63,10 +64,12 @@ def _client(leader: Leader, name: str, load: ClientLoad) -> ClientStatus:
     server = leader.directory.owners.get(name)
     total = account.per_epoch * leader.job.train.epochs
     status = ClientStatus(name, "training", server, len(account.client_set), total, load)
-    if name not in leader.unfinished:
+    if name not in leader.measures.unfinished:
         status.state = "done"
     elif server is None:
-        status.state = "departed" if leader.is_departed(name) else "absent" if total else "invited"
+        status.state = (
+            "departed" if leader.measures.is_departed(name) else "absent" if total else "invited"
+        )
     return status
 
 
@@ -76,13 +79,14 @@ def _notice(leader: Leader) -> str:
         return (
             f"Held-out loss rose. Checkpoint {good} is the best: resume with a lower learning rate."
         )
-    if not leader.roster:
+    if not leader.measures.roster:
         return "No office has been invited yet."
-    absent = sorted(leader.unfinished - leader.directory.owners.keys())
+    absent = sorted(leader.measures.unfinished - leader.directory.owners.keys())
     if not absent:
         return ""
     names = ", ".join(absent[:NAMES_SHOWN]) + (", ..." if len(absent) > NAMES_SHOWN else "")
-    return f"{len(absent)} of {len(leader.roster)} offices are absent with work left: {names}"
+    invited = len(leader.measures.roster)
+    return f"{len(absent)} of {invited} offices are absent with work left: {names}"
 
 
 def _bottleneck(reports: list[Report], window: int) -> Stage | None:

@@ -1,16 +1,21 @@
 """A server's accepted micro-batches: which pass runs next, and which gradients join a version."""
 
+from bisect import bisect_left, insort
+from collections.abc import Iterable
 from dataclasses import dataclass
+from itertools import count, islice, takewhile
 from math import ceil
+from operator import attrgetter
 from typing import Any, Literal
 
 from splitlap.job import Train
 from splitlap.protocol import ledger
 from splitlap.protocol.admission import Costs
 from splitlap.protocol.effects import Effect
-from splitlap.protocol.session import Trip
+from splitlap.protocol.session import Session, Trip
 
 BRIEF_HOLD_SECONDS = 1.5
+_TURN = attrgetter("turn")
 
 
 @dataclass(slots=True)
@@ -42,13 +47,23 @@ class Pipeline:
         self.weights_version = version  # behind it while the tier steps
         self.arrived: list[Trip] = []
         self.forwarded: dict[Trip, None] = {}  # oldest first
-        self.parked = 0  # fresh trips whose client has fallen silent, which must not block the rest
+        # Those of them whose gradient is back, oldest first: without a seat, and ready to run.
+        self._standing: list[Trip] = []
+        self._ready: list[Trip] = []
+        self._parked = 0
+        self._turns = count()
+
+    def add_returned(self, trip: Trip) -> None:
+        insort(self._queue_of(trip), trip, key=_TURN)
 
     def remove(self, trip: Trip) -> None:
         if trip.computed_at is None:
             self.arrived.remove(trip)
         else:
             del self.forwarded[trip]
+        if trip.gradient is not None:
+            queue = self._queue_of(trip)
+            del queue[bisect_left(queue, trip.turn, key=_TURN)]
 
     def age(self, trip: Trip) -> int:
         return 0 if trip.computed_at is None else self.version - trip.computed_at
@@ -56,8 +71,30 @@ class Pipeline:
     def is_fresh(self, trip: Trip) -> bool:
         return ledger.is_fresh(self.version - self.age(trip), self.version, self.bound)
 
-    def returned(self) -> list[Trip]:
-        return [trip for trip in self.forwarded if trip.gradient is not None]
+    def stale(self) -> list[Trip]:
+        """Trips whose gradient is back too late."""
+        return [t for t in self._expired() if t.gradient is not None and not t.in_pass]
+
+    def seat(self, seats: int, expiring: list[Trip]) -> int:
+        """Gives seats to the oldest gradients, and returns how many are left standing."""
+        # An expiring gradient takes a seat even in a full batch.
+        forced = sum(t.gradient is not None and not (t.seated or t.replay) for t in expiring)
+        for trip in self._standing[: forced + seats]:
+            trip.seated = True
+            insort(self._ready, trip, key=_TURN)
+        del self._standing[: forced + seats]
+        return len(self._standing)
+
+    def seated(self) -> int:
+        return sum(not trip.replay for trip in self._ready)
+
+    def park(self, silent: Iterable[Session]) -> None:
+        """Trips that wait for a silent client must not keep the others from their forward pass."""
+        self._parked = sum(
+            bool(trip.output) and trip.gradient is None and self.is_fresh(trip)
+            for session in silent
+            for trip in session.trips.values()
+        )
 
     def expiring(self, now: float) -> list[Trip]:
         """Trips that the open version should wait for, since the next would find them stale."""
@@ -72,12 +109,10 @@ class Pipeline:
                 trips.append(trip)
         return trips
 
-    def next_pass(
-        self, returned: list[Trip], most_forwarded: int, spare: int, free_lanes: int
-    ) -> Pass | None:
+    def next_pass(self, most_forwarded: int, spare: int, free_lanes: int) -> Pass | None:
         """Backward work first. Run ahead, or prepare a refresh, only with nothing else to do."""
         task = (
-            self._backward(returned, free_lanes)
+            self._backward(free_lanes)
             or self._forward(most_forwarded, spare, free_lanes)
             or self._prepare(spare)
         )
@@ -85,13 +120,19 @@ class Pipeline:
             trip.in_pass = True
         return task
 
+    def _queue_of(self, trip: Trip) -> list[Trip]:
+        return self._ready if trip.seated or trip.replay else self._standing
+
+    def _expired(self) -> list[Trip]:
+        return list(takewhile(lambda trip: not self.is_fresh(trip), self.forwarded))
+
     def _share(self, available: int, free_lanes: int) -> int:
         return min(self.costs.pass_size, ceil(available / free_lanes))
 
-    def _backward(self, returned: list[Trip], free_lanes: int) -> Pass | None:
+    def _backward(self, free_lanes: int) -> Pass | None:
         if self.weights_version != self.version:
             return None
-        ready = [trip for trip in returned if (trip.seated or trip.replay) and not trip.in_pass]
+        ready = [trip for trip in self._ready if not trip.in_pass]
         if not ready:
             return None
         first = ready[0]
@@ -108,17 +149,17 @@ class Pipeline:
 
     def _forward(self, most_forwarded: int, spare: int, free_lanes: int) -> Pass | None:
         lag = self.version - self.weights_version
-        if lag and lag >= self.bound:
+        if not self.arrived or (lag and lag >= self.bound):
             return None
         # Little's law: what is forwarded beyond K versions' worth of seats would come back stale.
-        live = sum(self.age(trip) <= self.bound for trip in self.forwarded) if self.arrived else 0
-        room = min(most_forwarded + self.parked - live, len(self.arrived)) if self.bound else len(self.arrived)
+        live = len(self.forwarded) - len(self._expired()) - self._parked
+        room = min(most_forwarded - live, len(self.arrived)) if self.bound else len(self.arrived)
         trips = self.arrived[: self._share(max(0, room), free_lanes)]
         if not trips:
             return None
         del self.arrived[: len(trips)]
         for trip in trips:
-            trip.computed_at = self.weights_version
+            trip.computed_at, trip.turn = self.weights_version, next(self._turns)
             self.forwarded[trip] = None
         return Pass("forward", trips, self.weights_version, 0 if lag else spare)
 
@@ -128,7 +169,8 @@ class Pipeline:
             return None
         # Small passes, since a backward pass that becomes ready has to wait for this one.
         most = min(spare // size, max(1, self.costs.pass_size // 4) if self.costs.lanes == 1 else 1)
-        trips = [trip for trip in self.forwarded if trip.kept is None and not trip.in_pass][:most]
+        unprepared = (trip for trip in self.forwarded if trip.kept is None and not trip.in_pass)
+        trips = list(islice(unprepared, most))
         return Pass("prepare", trips, self.weights_version, spare) if trips else None
 
 

@@ -1,7 +1,8 @@
 """Fills each version's batch from all the servers, and says when it may close.
 
-In asynchronous mode a micro-batch takes its seat just before its backward pass, so batches are exact
-and the pass runs on the version that it joins. In synchronous mode it takes its seat with its credit.
+In asynchronous mode a micro-batch takes its seat just before its backward pass, so batches are
+exact and the pass runs on the version that it joins. In synchronous mode it takes its seat with its
+credit.
 """
 
 from collections.abc import Collection
@@ -50,7 +51,7 @@ class Seating:
         return self._granted[server] - self.tallies[server].seats_received
 
     def _unfinished(self, slow: Collection[str]) -> int:
-        """Nobody waits for a slow server: its passes join whichever version is open when they end."""
+        """Nobody waits for a slow server: its passes join the version that is open when they end."""
         return sum(
             tally.seated + self._in_transit(server)
             for server, tally in self.tallies.items()

@@ -1,12 +1,13 @@
 """What a server knows of one connected client, and of each micro-batch that it has accepted."""
 
 from dataclasses import dataclass, field
-from typing import Any, Literal
+from typing import Any
 
 from splitlap.protocol.ledger import Account
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.status import ClientLoad
 
+LEAST_STALL_SECONDS = 1.5
 PLAN_SLACK = 2  # micro-batches beyond its window by which a client may lead the data plan
 
 
@@ -34,7 +35,7 @@ class Session:
     resting_until: float = 0
     missed_cuts: int = 0
     owes_contribution: bool = False
-    evaluation: Literal["no", "due", "asked", "computing"] = "no"
+    owes_held_out: bool = False
     evaluated: int = 0
     moving_to: str | None = None
     load: ClientLoad = field(default_factory=ClientLoad)
@@ -49,13 +50,20 @@ class Session:
         return self.wanted - self.granted + self.open_trips
 
     @property
+    def room(self) -> int:
+        """The credit that it could use, if the data plan and the budget allow."""
+        if self.ended or self.moving_to is not None or self.unflushed > self.window:
+            return 0
+        return min(self.window - self.open_trips, self.wanted - self.granted)
+
+    @property
     def owes(self) -> bool:
         return bool(
             self.granted > self.used
             or self.awaited_gradients
             or self.unflushed
             or self.owes_contribution
-            or self.evaluation == "asked"
+            or self.owes_held_out
             or not self.confirmed
         )
 
@@ -65,7 +73,7 @@ class Session:
             self.heard_at = now
 
     def is_stalled(self, now: float) -> bool:
-        return now - self.heard_at > 1.5 + 3 * self.turnaround and self.owes
+        return now - self.heard_at > LEAST_STALL_SECONDS + 3 * self.turnaround and self.owes
 
     @property
     def left(self) -> float:
@@ -77,7 +85,7 @@ class Session:
         """Enforces the data plan: no client runs dry before the job's expected end."""
         clock, work = self.anchor
         must_keep = int(work * left / clock) - self.window - PLAN_SLACK if clock > 0 else 0
-        return self.wanted - self.granted - max(0, must_keep)
+        return max(0, self.wanted - self.granted - max(0, must_keep))
 
 
 @dataclass(slots=True, eq=False)
@@ -88,6 +96,7 @@ class Trip:
     replay: bool  # the server's half exists, so only the client is to get a gradient
     seated: bool
     computed_at: int | None = None
+    turn: int = 0  # its place in the order of forward passes
     output: bytes = b""
     output_at: float = 0
     gradient: bytes | None = None

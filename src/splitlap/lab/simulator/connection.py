@@ -40,7 +40,9 @@ class Connection:
         if self.severed or (self.unread and way is self.down):
             return
         spec, process = self.spec, way.receiver.process
-        way.free_at = max(way.free_at, process.clock.now) + self._size(message) / spec.bytes_a_second
+        way.free_at = (
+            max(way.free_at, process.clock.now) + self._size(message) / spec.bytes_a_second
+        )
         delay = spec.rtt * (0.5 + 0.1 * self.rng.random())
         if spec.loss and self.rng.random() < spec.loss:
             delay += 0.2 + spec.rtt

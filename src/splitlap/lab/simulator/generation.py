@@ -94,6 +94,8 @@ class Generation:
             self._then("swapped", self._announce, new)
 
     def _announce(self, new: Checkpoint) -> None:
-        self.leader.committed(Symbol.of(checkpoint=new) if new.record.merged else None, self.clock.now)
+        self.leader.committed(
+            Symbol.of(checkpoint=new) if new.record.merged else None, self.clock.now
+        )
         self.poller.now()
         self.hooks.reached(self, "announced")

@@ -37,7 +37,9 @@ class Learner:
             case c.Forget(seq):
                 del self._tapes[seq]
             case c.Contribute(message):
-                require(not self._offered, "once", "a contribution went before the last was settled")
+                require(
+                    not self._offered, "once", "a contribution went before the last was settled"
+                )
                 self._offered, self._unmerged = self._unmerged, {}
                 change = Symbol.of(*self._offered.values())
                 return replace(message, tokens=TOKENS * len(change.terms), payload=change)

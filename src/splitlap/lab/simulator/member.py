@@ -61,7 +61,9 @@ class Member:
         self._connections[link] = connection
 
     def receive(self, connection: Connection, message: m.Message) -> None:
-        self.shard.from_client(self.links[connection], connection.spec.name, message, self.clock.now)
+        self.shard.from_client(
+            self.links[connection], connection.spec.name, message, self.clock.now
+        )
         self.poller.soon()
 
     def closed(self, connection: Connection) -> None:
@@ -104,7 +106,9 @@ class Member:
         trips = len(self._accepted) + sum(self._unflushed.values())
         held, budget = trips * self.scenario.costs.trip_bytes, self.shard.budget
         within = held <= budget.held <= budget.total
-        require(within, "accepted", "{} bytes held, {} booked, of {}", held, budget.held, budget.total)
+        require(
+            within, "accepted", "{} bytes held, {} booked, of {}", held, budget.held, budget.total
+        )
         return self.shard.wake_at
 
     def _carry_out(self, effect: Effect) -> None:
@@ -130,7 +134,9 @@ class Member:
                 self.replicas.step(self._open_version, close, self.process, stepped)
             case s.HeldOutPass(requests):
                 merges = {read(payload).checkpoint.merges for _, payload in requests}
-                require(merges == {self._saved.merges}, "saved", "two checkpoints' halves were scored")
+                require(
+                    merges == {self._saved.merges}, "saved", "two checkpoints' halves were scored"
+                )
                 self._compute(effect, [Outcome(Symbol.of()) for _ in requests], [])
             case s.Fold(offer):
                 self._merge += read(offer.payload).terms
@@ -157,7 +163,7 @@ class Member:
     def _run(self, task: Pass) -> None:
         train, costs = self.scenario.job.train, self.scenario.costs
         stashed = 0 if train.correction == "refresh" else train.bound
-        held = -1 <= task.version - self._newest_weights + stashed and (
+        held = task.version - self._newest_weights + stashed >= -1 and (
             task.version <= self._newest_weights
         )
         require(held, "fresh", "a pass wants weights {} that the server lacks", task.version)

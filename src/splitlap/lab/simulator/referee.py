@@ -63,7 +63,9 @@ class Referee:
     def applies(self, side: str, term: Term, version: int, is_repeat: bool) -> None:
         require(not is_repeat, "once", "{} went into the {} block twice", term.key, side)
         age = version - term.version
-        require(0 <= age <= self.train.bound, "fresh", "{} joined the {} at age {}", term, side, age)
+        require(
+            0 <= age <= self.train.bound, "fresh", "{} joined the {} at age {}", term, side, age
+        )
         if side == "server" and (self._calm or self._hung):
             self._note_training(term.key[0])
 

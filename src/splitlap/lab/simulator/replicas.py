@@ -1,4 +1,4 @@
-"""The server block of one generation as symbols, and the step that all its servers take together."""
+"""The server block of one generation as symbols, and the step that its servers take together."""
 
 from collections import defaultdict
 from collections.abc import Callable
@@ -18,7 +18,9 @@ class Replicas:
         self._weights = set(start.server)
         self._taken = set(start.server)  # with the sums that wait for a step
         self._sums: defaultdict[int, list[Key]] = defaultdict(list)
-        self._arrived: defaultdict[int, list[tuple[Process, Callable[[], None]]]] = defaultdict(list)
+        self._arrived: defaultdict[int, list[tuple[Process, Callable[[], None]]]] = defaultdict(
+            list
+        )
         self._done_at = 0.0
 
     def accumulate(self, gradient: list[Term], version: int) -> None:

@@ -31,7 +31,7 @@ class Checkpoint:
 
 
 class Symbol(bytes):
-    """A payload. The cores pass it on as bytes, and the simulated shells read what it stands for."""
+    """A payload. The cores pass it on as bytes, and the shells here read what it stands for."""
 
     terms: tuple[Term, ...] = ()
     checkpoint = Checkpoint()

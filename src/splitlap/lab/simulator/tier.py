@@ -98,7 +98,9 @@ class Tier:
         fields = {"checkpoint": record.number, "version": record.version, "rollback": rollback}
         for server in servers:
             self.members[server].slowdown = self._slow[server]
-            self.referee.record(server, self._generations, Log("resume", fields | {"members": servers}))
+            self.referee.record(
+                server, self._generations, Log("resume", fields | {"members": servers})
+            )
 
     def _present(self) -> list[str]:
         return [server for server in self.servers if self._away_until[server] <= self.clock.now]

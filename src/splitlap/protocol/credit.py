@@ -1,0 +1,109 @@
+"""Who gets credit from the byte budget, and who is told that the server is busy."""
+
+from heapq import nsmallest
+
+from splitlap.protocol import messages as m
+from splitlap.protocol.admission import Budget
+from splitlap.protocol.effects import Core
+from splitlap.protocol.session import Session
+from splitlap.protocol.shard_effects import ToClient
+from splitlap.protocol.tier_messages import Plan
+
+
+class CreditDesk:
+    """Runs for every message, so it looks again only at sessions that it is told to `review`."""
+
+    def __init__(self, core: Core, budget: Budget, trip_bytes: int) -> None:
+        self.core, self.budget, self.trip_bytes = core, budget, trip_bytes
+        self.plan = Plan()
+        self.refusals = 0
+        self.held_back: set[Session] = set()  # by the data plan
+        self._room: dict[Session, int] = {}  # the credit that each could use now
+        self._untold: set[Session] = set()  # those with room that have not been told `Busy`
+        self._resting: set[Session] = set()
+        self._changed: set[Session] = set()
+
+    def review(self, session: Session) -> None:
+        self._changed.add(session)
+
+    def follow(self, plan: Plan) -> None:
+        if plan.left != self.plan.left:
+            self._changed.update(self.held_back, self._room)
+        self.plan = plan
+
+    def grant(self, seats: int | None, paused: bool, version: int, now: float) -> tuple[int, int]:
+        """Returns the credit that lacked only a seat, and the number of clients that still wait.
+
+        `seats` is None where credit needs no seat. `paused` keeps the budget for other work.
+        """
+        if not self.plan.admitting:
+            return 0, 0
+        self._update_rooms(now)
+        if not self._room:
+            return 0, len(self.held_back)
+        if seats != 0 and not paused and self._fitting():
+            self._hand_out(seats, version, now)
+        fitting = 0 if paused else self._fitting()
+        if not fitting:
+            for session in sorted(self._untold, key=lambda each: each.link):
+                self.refuse(session)
+                self.core.emit(ToClient(session.link, m.Busy()))
+        return min(fitting, sum(self._room.values())), len(self.held_back) + len(self._room)
+
+    def refuse(self, session: Session) -> None:
+        session.told_busy = True
+        self._untold.discard(session)
+        self.refusals += 1
+        self.core.log("refuse", client=session.client, held_bytes=self.budget.held)
+
+    def _hand_out(self, seats: int | None, version: int, now: float) -> None:
+        """One credit at a time: to the client with least in flight, then the furthest behind."""
+        most = sum(self._room.values()) if seats is None else seats
+        most = min(most, self._fitting())
+        # Only a client whose first turn is among the best can have any turn that is.
+        firsts = [(each.open_trips, -each.left, each.link, each) for each in self._room]
+        turns = [
+            (in_flight + turn, behind, link, session)
+            for in_flight, behind, link, session in nsmallest(most, firsts)
+            for turn in range(self._room[session])
+        ]
+        credited: dict[Session, None] = {}
+        for *_, session in sorted(turns)[:most]:
+            if not self.budget.reserve(self.trip_bytes):
+                break
+            session.expect(now)
+            session.granted += 1
+            session.told_busy = False
+            credited[session] = None
+            self._set_room(session, self._room[session] - 1)
+        self._changed.update(credited)
+        for session in credited:
+            credit = m.Credit(session.granted, version, self.plan.progress)
+            self.core.emit(ToClient(session.link, credit))
+
+    def _fitting(self) -> int:
+        return self.budget.free // self.trip_bytes
+
+    def _update_rooms(self, now: float) -> None:
+        if self._resting:
+            self._changed.update(each for each in self._resting if now >= each.resting_until)
+        while self._changed:
+            session = self._changed.pop()
+            self.held_back.discard(session)
+            self._resting.discard(session)
+            room = session.room
+            if room and now < session.resting_until:
+                self._resting.add(session)
+                room = 0
+            elif room and not (room := min(room, session.allowed_by_plan(self.plan.left))):
+                self.held_back.add(session)
+            self._set_room(session, room)
+
+    def _set_room(self, session: Session, room: int) -> None:
+        self._untold.discard(session)
+        if not room:
+            self._room.pop(session, None)
+            return
+        self._room[session] = room
+        if not session.told_busy:
+            self._untold.add(session)

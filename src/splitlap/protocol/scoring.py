@@ -1,0 +1,78 @@
+"""A server's part in scoring the newest checkpoint on its clients' held-out text."""
+
+from collections.abc import Iterable
+from math import ceil
+
+from splitlap.protocol import messages as m
+from splitlap.protocol import tier_messages as t
+from splitlap.protocol.admission import Budget, Costs
+from splitlap.protocol.effects import Core, Send
+from splitlap.protocol.evaluation import Scores, Sums
+from splitlap.protocol.pipeline import Outcome
+from splitlap.protocol.session import Session
+from splitlap.protocol.shard_effects import HeldOutPass, ToClient
+
+
+class Scoring:
+    def __init__(self, core: Core, budget: Budget, costs: Costs, most_tokens: int) -> None:
+        self.core, self.budget, self.costs, self.most_tokens = core, budget, costs, most_tokens
+        self.due: dict[Session, None] = {}  # these wait for room in the budget
+        self._under_way: set[Session] = set()
+        self._scores: Scores | None = None
+        self._queue: list[tuple[Session, bytes]] = []
+
+    def start(self, sessions: Iterable[Session]) -> None:
+        self._scores = {}
+        self.due = {session: None for session in sessions if session.held_out}
+
+    def advance(self, now: float) -> None:
+        if self._scores is None:
+            return
+        while self.due and self.budget.reserve(self.costs.evaluation_bytes):
+            session = next(iter(self.due))
+            del self.due[session]
+            self._under_way.add(session)
+            session.evaluated = 0
+            self._ask(session, m.Evaluate(), now)
+        if not self.due and not self._under_way:
+            self.core.emit(Send(t.Scored(self._scores)))
+            self._scores = None
+
+    def take_activation(self, session: Session, payload: bytes, now: float) -> None:
+        session.owes_held_out, session.heard_at = False, now
+        session.evaluated += 1
+        self._queue.append((session, payload))
+
+    def take_score(self, session: Session, score: m.Score, now: float) -> None:
+        if self._scores is not None and 0 < score.tokens <= self.most_tokens:
+            self._scores[session.client] = Sums(score.loss, score.tokens)
+        session.heard_at = now
+        self.stop(session)
+
+    def next_pass(self, free_lanes: int) -> HeldOutPass | None:
+        if not self._queue:
+            return None
+        size = min(self.costs.pass_size, ceil(len(self._queue) / free_lanes))
+        requests, self._queue = self._queue[:size], self._queue[size:]
+        return HeldOutPass(requests)
+
+    def pass_finished(self, task: HeldOutPass, outcomes: list[Outcome], now: float) -> None:
+        for (session, _), outcome in zip(task.requests, outcomes, strict=True):
+            if session in self._under_way:
+                self._ask(session, m.HeldOutOutput(outcome.payload), now)
+
+    def stop(self, session: Session) -> None:
+        self.due.pop(session, None)
+        session.owes_held_out = False
+        if session in self._under_way:
+            self._under_way.remove(session)
+            self.budget.release(self.costs.evaluation_bytes)
+            self._queue = [each for each in self._queue if each[0] is not session]
+
+    def involves(self, session: Session) -> bool:
+        return session in self.due or session in self._under_way
+
+    def _ask(self, session: Session, message: m.Message, now: float) -> None:
+        session.expect(now)
+        session.owes_held_out = True
+        self.core.emit(ToClient(session.link, message))

@@ -1,0 +1,144 @@
+"""An accepted micro-batch from its Activation to its one ending: a Result, or a reported drop.
+
+A gradient joins the open version only in `finish_backward`, and only then is tensor 4 sent.
+"""
+
+from collections import Counter
+
+from splitlap.protocol import ledger
+from splitlap.protocol import messages as m
+from splitlap.protocol.admission import Budget, Costs
+from splitlap.protocol.credit import CreditDesk
+from splitlap.protocol.effects import Core
+from splitlap.protocol.pipeline import BRIEF_HOLD_SECONDS, Outcome, Pass, Pipeline
+from splitlap.protocol.ranges import Ranges
+from splitlap.protocol.session import Session, Trip
+from splitlap.protocol.shard_effects import Accumulate, ToClient
+
+REST_FOR_EACH_SECOND_HELD = 4
+
+
+class Trips:
+    def __init__(
+        self, core: Core, pipeline: Pipeline, budget: Budget, costs: Costs, desk: CreditDesk
+    ) -> None:
+        self.core, self.pipeline, self.budget = core, pipeline, budget
+        self.costs, self.desk = costs, desk
+        self.done = 0  # gradients in the open version
+        self.results = self.result_tokens = self.kept_bytes = 0
+        self.drops: Counter[str] = Counter()
+        self.ages: Counter[int] = Counter()
+
+    def accept(self, session: Session, seq: int, payload: bytes, now: float) -> None:
+        session.used += 1
+        session.heard_at = now
+        replay = not ledger.is_new(session.server_set, Ranges((seq, seq + 1)))
+        trip = Trip(session, seq, payload, replay, seated=not self.pipeline.bound)
+        session.trips[seq] = trip
+        self.pipeline.arrived.append(trip)
+        self._log("accept", trip)
+
+    def take_gradient(self, trip: Trip, message: m.Gradient, now: float) -> None:
+        session = trip.session
+        trip.gradient, trip.mask, trip.tokens = message.payload, message.mask, message.tokens
+        self.pipeline.add_returned(trip)
+        session.awaited_gradients -= 1
+        session.heard_at = now
+        session.turnaround += 0.25 * (now - trip.output_at - session.turnaround)
+        # A client for which the tier had to wait long rests, so that it cannot set everyone's pace.
+        held = 0 if trip.expiring_since is None else now - trip.expiring_since
+        if held > BRIEF_HOLD_SECONDS and self.pipeline.is_fresh(trip):
+            session.resting_until = now + REST_FOR_EACH_SECOND_HELD * held
+            self.desk.review(session)
+
+    def leave_pass(self, task: Pass) -> None:
+        for trip in task.trips:
+            trip.in_pass = False
+            if not trip.alive:
+                self.budget.release(self.costs.trip_bytes)
+
+    def finish_forward(self, task: Pass, outcomes: list[Outcome], now: float) -> None:
+        """Also a pass that prepared a refresh, which sends nothing."""
+        pipeline, is_forward = self.pipeline, task.kind == "forward"
+        outdated = pipeline.on_current_weights and task.version != pipeline.weights_version
+        for trip, outcome in zip(task.trips, outcomes, strict=True):
+            if not trip.alive:
+                continue
+            if outcome.kept is not None and self.budget.reserve(outcome.kept_bytes):
+                trip.kept, trip.kept_bytes = outcome.kept, outcome.kept_bytes
+                trip.kept_is_graph = is_forward
+                self.kept_bytes += trip.kept_bytes
+                if is_forward and outdated:
+                    self._let_go(trip)
+            if is_forward:
+                trip.output, trip.output_at = outcome.payload, now
+                trip.session.expect(now)
+                trip.session.awaited_gradients += 1
+                self.core.emit(ToClient(trip.session.link, m.Output(trip.seq, outcome.payload)))
+
+    def finish_backward(self, trips: list[Trip], outcomes: list[Outcome], now: float) -> None:
+        # The pass has one summed gradient, so all of it joins or none. The rest run again.
+        if not all(trip.alive and self.pipeline.is_fresh(trip) for trip in trips):
+            for trip in trips:
+                self._let_go(trip)
+            return
+        if not trips[0].replay:
+            self.core.emit(Accumulate(sum(trip.tokens for trip in trips), len(trips)))
+            self.done += len(trips)
+        for trip, outcome in zip(trips, outcomes, strict=True):
+            session = trip.session
+            if not trip.replay:
+                session.server_set = session.server_set.plus(trip.seq)
+                self.ages[self.pipeline.age(trip)] += 1
+            self._log(
+                "replay" if trip.replay else "apply",
+                trip,
+                side="server",
+                computed_at=trip.computed_at,
+                applied_at=self.pipeline.version,
+                tokens=trip.tokens,
+            )
+            self.results += 1
+            self.result_tokens += trip.tokens
+            self._remove(trip)
+            session.expect(now)
+            session.stale_in_a_row = 0
+            session.unflushed += 1
+            self.core.emit(ToClient(session.link, m.Result(trip.seq, outcome.payload), True))
+
+    def drop_stale(self) -> None:
+        for trip in self.pipeline.stale():
+            trip.session.stale_in_a_row += 1
+            self.core.emit(ToClient(trip.session.link, m.Drop(trip.seq, self.pipeline.age(trip))))
+            self.drop(trip, "stale")
+
+    def drop(self, trip: Trip, reason: str) -> None:
+        self.drops[reason] += 1
+        self._log("drop", trip, side="server", reason=reason, age=self.pipeline.age(trip))
+        self._remove(trip)
+        if not trip.in_pass:  # else its bytes are in use until the pass ends
+            self.budget.release(self.costs.trip_bytes)
+
+    def report_rolled_back(self, session: Session) -> None:
+        for trip in session.trips.values():
+            self._log("drop", trip, side="server", reason="rolled_back", age=0)
+
+    def let_graphs_go(self) -> None:
+        for trip in self.pipeline.forwarded if self.kept_bytes else ():
+            if trip.kept_is_graph and not trip.in_pass:
+                self._let_go(trip)
+
+    def _remove(self, trip: Trip) -> None:
+        self._let_go(trip)
+        self.pipeline.remove(trip)
+        del trip.session.trips[trip.seq]
+        self.desk.review(trip.session)
+
+    def _let_go(self, trip: Trip) -> None:
+        self.budget.release(trip.kept_bytes)
+        self.kept_bytes -= trip.kept_bytes
+        trip.kept, trip.kept_bytes, trip.kept_is_graph = None, 0, False
+
+    def _log(self, event: str, trip: Trip, **fields: object) -> None:
+        session = trip.session
+        self.core.log_trip(event, session.client, session.account.per_epoch, trip.seq, **fields)
