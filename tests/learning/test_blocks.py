@@ -168,7 +168,7 @@ def test_a_micro_batch_with_no_label_has_no_gradient(model_folder, precision):
 @pytest.mark.parametrize("length", [16, 17])  # with and without the narrow kernel
 def test_gradients_survive_huge_attention_scores(tmp_path, length):
     """Small Pythias have them. The reference is computed in fp64."""
-    write_model(tmp_path, "gpt2", hidden_size=64)
+    write_model(tmp_path, "gpt2", hidden_size=64, num_attention_heads=2)  # 1/√32 is inexact
     tensors = {k: v.clone() for k, v in load_file(tmp_path / "model.safetensors").items()}
     tensors["transformer.h.1.attn.c_attn.bias"][:64] *= 30
     tensors["transformer.h.1.attn.c_attn.bias"][64:128] *= 3000

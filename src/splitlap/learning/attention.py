@@ -35,7 +35,7 @@ def _narrow(
         and getattr(module, "is_causal", False)
         and torch.get_num_threads() == 1
     ):
-        return narrow.Attend.apply(q, k, v, kwargs.get("scaling") or width**-0.5), None
+        return narrow.attend(q, k, v, kwargs.get("scaling") or width**-0.5), None
     return _general(module, q, k, v, attention_mask, **kwargs)
 
 

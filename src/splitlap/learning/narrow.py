@@ -1,6 +1,7 @@
 """Calls narrow.c from autograd. It is optional: it needs AVX-512 and a C compiler."""
 
 import ctypes
+from collections.abc import Callable
 from ctypes import c_float, c_long, c_void_p
 from functools import cache
 from pathlib import Path
@@ -13,7 +14,7 @@ from splitlap.learning.native import compiled
 
 SOURCE = Path(__file__).with_name("narrow.c")
 LANES = 16  # as in narrow.c
-WIDEST = 256  # past this, oneDNN is as fast
+WIDEST = 256  # the kernel does not block for the cache, so wider layers go to oneDNN
 LONGEST = 256  # past this, keeping the attention weights takes too much memory
 
 
@@ -90,3 +91,7 @@ class Attend(torch.autograd.Function):
         buffers = _addresses(odds, d_y, scratch, *gradients)
         library().attend_back(*_addresses(q, k, v), ctx.steps, *buffers, *q.shape, ctx.scale)
         return *(gradient.transpose(1, 2) for gradient in gradients), None
+
+
+project: Callable[..., Tensor] = Project.apply
+attend: Callable[..., Tensor] = Attend.apply

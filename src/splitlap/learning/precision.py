@@ -23,7 +23,7 @@ def allows_bf16(job: Job, device: torch.device) -> bool:
     if job.wire.codec == "fp32":
         return False
     if device.type == "cuda":
-        return torch.cuda.is_bf16_supported(including_emulation=False)
+        return bool(torch.cuda.is_bf16_supported(including_emulation=False))
     return bool(torch.cpu._is_avx512_bf16_supported())
 
 

@@ -1,6 +1,6 @@
 """A linear layer with an optional LoRA pair, computing what peft's does in less time."""
 
-from typing import Any, cast
+from typing import Any
 
 import torch
 from torch import Tensor, nn
@@ -69,7 +69,7 @@ class Projection(nn.Module):
             and narrow.whole_lanes(inputs.shape[:-1].numel(), len(self.down))
             and torch.get_num_threads() == 1
         ):
-            return cast(Tensor, narrow.Project.apply(inputs, self.down, self.up, self._narrow))
+            return narrow.project(inputs, self.down, self.up, self._narrow)
         rows = inputs.flatten(0, -2).to(self.weight.dtype)
         weight = self.weight.T if self._transposed else self.weight
         product = _Linear.apply if _suits_onednn(rows, weight) else nn.functional.linear
