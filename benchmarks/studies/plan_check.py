@@ -20,12 +20,12 @@ CASES = {
     ],
     "round-trips": [
         *PYTHIA,
-        *("local.clients=4", "local.rtt_ms=[200,400]", "train.max_tokens=60000"),
+        *("local.clients=4", "local.rtt_ms=[200,400]", "train.max_tokens=40000"),
         *("local.servers=1", "local.server_cores=2"),
     ],
     "servers": [
         *PYTHIA,
-        *("local.clients=8", "local.rtt_ms=[10,30]", "train.max_tokens=120000"),
+        *("local.clients=8", "local.rtt_ms=[10,30]", "train.max_tokens=100000"),
         *("local.servers=2", "local.server_cores=1"),
     ],
 }
@@ -38,7 +38,7 @@ def splitlap(*words: str) -> str:
 
 def check(case: str, corpus: Path, scratch: Path) -> None:
     write_builtin_model(scratch / "tiny")
-    write_case_notes(scratch / "notes", 1, 130, seed=1)
+    write_case_notes(scratch / "notes", 1, 90, seed=1)
     (scratch / "job.toml").touch()
     job = [str(scratch / "job.toml")]
     job += [f"--set={each.format(corpus=corpus, scratch=scratch)}" for each in CASES[case]]

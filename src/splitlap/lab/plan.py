@@ -14,11 +14,13 @@ from splitlap.errors import UserError
 from splitlap.job import Job
 from splitlap.lab.cores import plan_cores, usable_cores
 from splitlap.lab.deal import DEFAULT_CLIENTS, prepare_offices
+from splitlap.lab.network.line import HEADER_BYTES, SEGMENT_BYTES
 from splitlap.lab.network.links import LinkSettings, draw_links
 from splitlap.lab.plan_model import Model, Office
 from splitlap.lab.plan_timing import Bench, Timing
 from splitlap.learning.model import resolve_model
-from splitlap.protocol.leader import LEAST_EVALUATION_GAP_SECONDS, USUAL_CHECKPOINT_SECONDS
+from splitlap.protocol.checkpointing import USUAL_CHECKPOINT_SECONDS
+from splitlap.protocol.leader import LEAST_EVALUATION_GAP_SECONDS
 from splitlap.protocol.status import Stage
 from splitlap.server.lanes import Lanes
 
@@ -43,6 +45,10 @@ class Traffic(Struct):
     tokens: int
     bytes_up: int
     bytes_down: int
+
+    def scaled(self, share: float) -> "Traffic":
+        counts = (round(share * count) for count in (self.tokens, self.bytes_up, self.bytes_down))
+        return Traffic(self.name, self.link, *counts)
 
 
 class Forecast(Struct):
@@ -100,21 +106,25 @@ def forecast(
     office_busy = offices[slowest].done * stages[max(stages, key=stages.__getitem__)] / model.now
     by_servers = busy + stepping > min(SATURATED, office_busy)
 
-    seconds, checkpoints = _with_checkpoints(job, timing, model, scale)
-    if job.train.max_seconds and seconds > job.train.max_seconds:
-        share = job.train.max_seconds / seconds
-        seconds, scale, checkpoints = seconds * share, scale * share, checkpoints * share
-    evaluations = 2 + min(checkpoints, seconds / _evaluation_gap(job, timing, model))
-    traffic = []
+    seconds = scale * model.now
+    checkpoints, pause = _checkpoints(job, timing, model, scale)
+    # The scoring at the start shares the links with training. That at the end comes after it.
+    scorings = 1 + min(checkpoints, seconds // _evaluation_gap(job, timing, model))
+    traffic, busiest = [], 0.0
     for name, office in offices.items():
         trips, holding, sizes = scale * office.done, holdings[name], machines.sizes
-        contributions = min(trips, checkpoints) * timing.contribution_bytes
-        scored = evaluations * min(holding.held_out, job.train.held_out_batches)
-        scoring = scored * timing.evaluation_bytes
-        up = trips * (sizes[0] + sizes[2]) + contributions + scoring
-        down = trips * (sizes[1] + sizes[3]) + (1 + checkpoints) * timing.block_bytes + scoring
+        scoring = min(holding.held_out, job.train.held_out_batches) * timing.evaluation_bytes
+        up = trips * (sizes[0] + sizes[2]) + min(trips, checkpoints) * timing.contribution_bytes
+        down = trips * (sizes[1] + sizes[3]) + checkpoints * timing.block_bytes
+        busiest = max(busiest, _carrying(office.link, max(up, down) + scorings * scoring))
+        up += (scorings + 1) * scoring + timing.contribution_bytes
+        down += (scorings + 1) * scoring + 2 * timing.block_bytes
         tokens = trips * holding.tokens / holding.micro_batches
         traffic.append(Traffic(name, office.link, round(tokens), round(up), round(down)))
+    seconds = max(busiest, seconds + checkpoints * pause)
+    if job.train.max_seconds and seconds > job.train.max_seconds:
+        traffic = [each.scaled(job.train.max_seconds / seconds) for each in traffic]
+        seconds = job.train.max_seconds
     trained = sum(each.tokens for each in traffic)
     return Forecast(
         mode=job.train.mode,
@@ -195,11 +205,11 @@ def _stages(model: Model, office: Office) -> dict[Stage, float]:
 
 
 def _carrying(link: LinkSettings, size: float) -> float:
-    return 8 * size / (link.mbps * 1e6)
+    return 8 * size * (1 + HEADER_BYTES / SEGMENT_BYTES) / (link.mbps * 1e6)
 
 
-def _with_checkpoints(job: Job, timing: Timing, model: Model, scale: float) -> tuple[float, float]:
-    """The job's seconds and checkpoints. Lockstep waits for each; overlap only shares its links."""
+def _checkpoints(job: Job, timing: Timing, model: Model, scale: float) -> tuple[float, float]:
+    """How many come before the last, and how long training waits for each."""
     links, training = [office.link for office in model.offices], scale * model.now
     carrying = max(_carrying(x, timing.contribution_bytes + timing.block_bytes) for x in links)
     copying = (
@@ -211,18 +221,8 @@ def _with_checkpoints(job: Job, timing: Timing, model: Model, scale: float) -> t
     by_time = training / (settings.every_seconds or max(USUAL_CHECKPOINT_SECONDS, 10 * each))
     if settings.every_versions and not settings.every_seconds:
         by_time = 0
-    count = min(max(by_versions, by_time), scale * model.version)
-    if not job.train.bound:
-        return training + count * each, count + 1
-    count = min(count, training / each)
-    busiest = max(
-        _carrying(office.link, scale * office.done * sum(timing.machines.sizes[side::2]) + extra)
-        for office in model.offices
-        for side, extra in enumerate(
-            count * x for x in (timing.contribution_bytes, timing.block_bytes)
-        )
-    )
-    return max(training, busiest), count + 1
+    count = math.floor(min(max(by_versions, by_time), scale * model.version))
+    return (min(count, training / each), 0) if job.train.bound else (count, each)
 
 
 def _evaluation_gap(job: Job, timing: Timing, model: Model) -> float:
