@@ -8,6 +8,7 @@ from rich.console import Console
 
 from splitlap.errors import UserError
 from splitlap.job import Job
+from splitlap.lab.chores import check_model
 from splitlap.lab.compare_history import read_history
 from splitlap.lab.compare_jobs import at_equal_tokens, at_twice_the_tokens, mode_jobs
 from splitlap.lab.compare_measures import (
@@ -45,10 +46,10 @@ def compare_modes(
     # These take seconds to import, which a mistake above should not wait for.
     from splitlap.lab.compare_scoring import Judge, held_out_sample
     from splitlap.lab.report import write_report
-    from splitlap.learning.model import resolve_model
 
     say = Console(stderr=True, quiet=not progress, markup=False, highlight=False).print
-    model = resolve_model(job.model.name)  # so that neither mode pays for a download
+    # Otherwise the first mode alone would pay for the download and for compiling the kernels.
+    model = Path(check_model(msgspec.json.encode(jobs["async"])).folder)
     summaries = {"sync": finish(jobs["sync"], out / "sync", progress=progress)}
     tokens = summaries["sync"].tokens_saved
     sample = held_out_sample(job, out / "sync", held_out_tokens)
