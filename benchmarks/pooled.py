@@ -27,6 +27,7 @@ def train_pooled(job: Job, folder: Path) -> int:
 
     base = Base(source, job)
     model = load_unsplit(base)
+    model.set_attn_implementation("eager")  # the fused kernel's gradients are wrong on pythia-14m
     set_weights(base, model, *initial_weights(source, job))
     weights = [each for each in model.parameters() if each.requires_grad]
     optimizer = torch.optim.Adam(weights, job.train.learning_rate)

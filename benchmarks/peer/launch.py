@@ -83,6 +83,7 @@ def run_hivemind(job: Job, folder: Path, codec: str, calls: int) -> dict[str, An
         "rank": job.model.lora_rank,
         "length": job.train.sequence_length,
         "rate": job.train.learning_rate,
+        "batch": (job.train.batch or len(offices)) * job.train.micro_batch,
         "seed": job.seed,
         "codec": codec,
         "calls": calls,

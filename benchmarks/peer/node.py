@@ -19,6 +19,7 @@ import numpy as np
 import torch
 from hivemind.moe.client.remote_expert_worker import RemoteExpertWorker
 from hivemind.moe.expert_uid import ExpertInfo
+from hivemind.p2p import P2P, PeerID
 from hivemind.proto.runtime_pb2 import CompressionType
 from hivemind.utils.tensor_descr import BatchTensorDescriptor
 from peft import LoraConfig, get_peft_model
@@ -39,15 +40,52 @@ class ServerLayers(nn.Module):
         return self.body(inputs_embeds=activations, use_cache=False).last_hidden_state
 
 
+class Stepper:
+    """Adam with splitlap's clipping and warm-up."""
+
+    def __init__(self, module: nn.Module, rate: float) -> None:
+        self.weights = {name: w for name, w in module.named_parameters() if w.requires_grad}
+        self._adam = torch.optim.Adam(self.weights.values(), rate)
+        self._warm_up = torch.optim.lr_scheduler.LinearLR(self._adam, 0.1, total_iters=9)
+
+    def step(self) -> None:
+        nn.utils.clip_grad_norm_(self.weights.values(), 1.0)
+        self._adam.step()
+        self._adam.zero_grad()
+        self._warm_up.step()
+
+
+class Expert(hivemind.ModuleBackend):
+    """Updates once for each `batch` of sequences. By default hivemind does after every call."""
+
+    def __init__(self, body: Any, given: SimpleNamespace) -> None:
+        codec = CompressionType.Value(given.codec)
+        tensor = BatchTensorDescriptor(given.length, body.config.hidden_size, compression=codec)
+        super().__init__(
+            EXPERT,
+            ServerLayers(body),
+            args_schema=(tensor,),
+            outputs_schema=tensor,
+            max_batch_size=16,
+        )
+        self._stepper, self._batch, self._count = Stepper(body, given.rate), given.batch, 0
+
+    def on_backward(self, batch_size: int) -> None:
+        self._count += batch_size
+        if self._count >= self._batch:
+            self._stepper.step()
+            self._count = 0
+
+
 def load(given: SimpleNamespace) -> Any:
     torch.manual_seed(given.seed)
-    model = AutoModelForCausalLM.from_pretrained(given.model, dtype=torch.float32)
+    model = AutoModelForCausalLM.from_pretrained(
+        given.model,
+        dtype=torch.float32,
+        attn_implementation="eager",  # the fused kernel's gradients are wrong on pythia-14m
+    )
     lora = LoraConfig(r=given.rank, lora_alpha=given.rank, target_modules="all-linear")
     return get_peft_model(model, lora).eval().get_base_model()
-
-
-def trainable(module: nn.Module) -> dict[str, nn.Parameter]:
-    return {name: each for name, each in module.named_parameters() if each.requires_grad}
 
 
 def answer(value: object) -> None:
@@ -57,24 +95,15 @@ def answer(value: object) -> None:
 def serve(given: SimpleNamespace) -> None:
     body = load(given).base_model
     del body.layers[: given.client_layers]
-    tensor = BatchTensorDescriptor(
-        given.length, body.config.hidden_size, compression=CompressionType.Value(given.codec)
-    )
-    backend = hivemind.ModuleBackend(
-        EXPERT,
-        ServerLayers(body),
-        optimizer=torch.optim.Adam(trainable(body).values(), given.rate),
-        args_schema=(tensor,),
-        outputs_schema=tensor,
-        max_batch_size=16,
-    )
     dht = hivemind.DHT(
         host_maddrs=[f"/ip4/{given.host}/tcp/0"],
         startup_timeout=START_SECONDS,
         start=True,
         **ONLY_OUR_PEERS,
     )
-    server = hivemind.Server(dht, {EXPERT: backend}, num_connection_handlers=4, start=True)
+    server = hivemind.Server(
+        dht, {EXPERT: Expert(body, given)}, num_connection_handlers=4, start=True
+    )
     answer(str(dht.get_visible_maddrs()[0]))
     sys.stdin.read()
     server.shutdown()
@@ -85,11 +114,11 @@ def train(given: SimpleNamespace) -> None:
     body, head = model.base_model, model.get_output_embeddings()
     del body.layers[given.client_layers :]
     body.final_layer_norm = nn.Identity()
-    weights, lock = trainable(body), threading.Lock()
-    optimizer = torch.optim.Adam(weights.values(), given.rate)
+    stepper = Stepper(body, given.rate / given.calls)  # as splitlap damps a delayed update
+    weights, lock = stepper.weights, threading.Lock()
     batches = cycle(torch.from_numpy(np.load(given.batches)))
     p2p = RemoteExpertWorker.run_coroutine(
-        hivemind.P2P.create(
+        P2P.create(
             [given.server],
             dht_mode="client",
             host_maddrs=None,
@@ -98,7 +127,7 @@ def train(given: SimpleNamespace) -> None:
             **ONLY_OUR_PEERS,
         )
     )
-    peer = hivemind.PeerID.from_base58(given.server.rpartition("/")[2])
+    peer = PeerID.from_base58(given.server.rpartition("/")[2])
     expert = hivemind.RemoteExpert(ExpertInfo(EXPERT, peer), p2p)
 
     def step() -> tuple[float, int, float]:
@@ -114,7 +143,7 @@ def train(given: SimpleNamespace) -> None:
         with lock:
             for weight, gradient in zip(weights.values(), gradients, strict=True):
                 weight.grad = gradient
-            optimizer.step()
+            stepper.step()
         return time.monotonic(), int((labels >= 0).sum()), loss.item()
 
     def steps(until: float) -> list[tuple[float, int, float]]:

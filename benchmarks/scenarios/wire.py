@@ -23,9 +23,9 @@ EPOCH_CHARACTERS = 60_000  # for each client: about 100 micro-batches
 MODES = {"async": (), "sync": LOCKSTEP, "textbook": TEXTBOOK}
 # hivemind's codec, and its concurrent calls a client. Only the first, its best, runs unless named.
 HIVEMIND = (
-    ("UNIFORM_8BIT", 6),
-    *(("UNIFORM_8BIT", calls) for calls in (1, 2, 3, 12)),
-    *((codec, 6) for codec in ("QUANTILE_8BIT", "BLOCKWISE_8BIT", "FLOAT16", "NONE")),
+    ("BLOCKWISE_8BIT", 6),
+    *(("BLOCKWISE_8BIT", calls) for calls in (1, 2, 3, 12)),
+    *((codec, 6) for codec in ("QUANTILE_8BIT", "UNIFORM_8BIT", "FLOAT16", "NONE")),
 )
 
 
