@@ -27,17 +27,14 @@ def run(arguments: argparse.Namespace) -> int:
     hours = Hours.parse(arguments.hours) if arguments.hours else Hours()
     options = office_options(arguments, data=arguments.data, hours=hours)
     require_data(options)
-    try:
-        ending = run_node(run_client(options))
-    except KeyboardInterrupt:
-        _stop_at_once(130)
+    ending = run_node(run_client(options))
     if ending is None:
-        _stop_at_once(0)
+        _stop_at_once()
     print(f"The job has ended: {HOW_IT_ENDED[ending]}. `splitlap fetch` downloads the model.")
     return 0
 
 
-def _stop_at_once(code: int) -> NoReturn:
+def _stop_at_once() -> NoReturn:
     """A usual exit would wait for a thread that may be reading files or downloading for minutes."""
     logging.getLogger(__name__).info("Stopped. The same command carries on from what is saved.")
-    os._exit(code)
+    os._exit(0)

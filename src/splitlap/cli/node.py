@@ -79,7 +79,7 @@ def office_options(arguments: argparse.Namespace, **more: Any) -> OfficeOptions:
 
 
 def run_node(work: Coroutine[Any, Any, Any]) -> Any:
-    """Runs until the work ends, or SIGTERM cancels it, in which case the result is None."""
+    """Runs until the work ends, or SIGTERM or Ctrl-C cancels it, in which case the result is None."""
     logging.basicConfig(format="%(asctime)s %(message)s", datefmt="%Y-%m-%d %H:%M:%S")
     logging.getLogger("splitlap").setLevel(logging.INFO)
 
