@@ -5,7 +5,6 @@ its ledger, and after any checkpoint that the old one may have contributed to ha
 """
 
 from collections import Counter
-from collections.abc import Set
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -16,6 +15,7 @@ from splitlap.protocol.ledger import Account
 from splitlap.protocol.messages import Message
 
 MOST_OFFENCES = 5
+UNSOUND_IN_A_ROW = 2
 INCARNATIONS_A_GENERATION = 2**28
 
 
@@ -34,23 +34,23 @@ class Directory:
         self.owners: dict[str, str] = {}
         self.unsettled: set[str] = set()  # connected at the cut of the open checkpoint
         self.has_unsaved_work = False
-        self.newcomer_at = 0.0  # when a client last answered its first Welcome
+        self.answered: set[str] = set()  # a Welcome, so that their servers know of their work
+        self.newcomer_at = 0.0  # when that set last grew
+        self.unsound: set[str] = set()  # clients whose tensors keep being bad
         self._waiting: dict[str, tuple[str, t.Claim]] = {}
         self._issued = generation * INCARNATIONS_A_GENERATION
         self._newest_alive: dict[str, int] = {}
         self._offences: Counter[str] = Counter()
+        self._bad_tensors: Counter[str] = Counter()
         self._barred: dict[str, tuple[float, str]] = {}
-
-    @property
-    def answered(self) -> Set[str]:
-        """The clients that have answered a Welcome, so that their servers know of their work."""
-        return self._newest_alive.keys()
 
     def claim(self, server: str, claim: t.Claim, now: float) -> None:
         client = claim.client
         if denial := self._objection(claim, now):
             self.core.emit(ToShard(server, denial))
             return
+        # Also here, or two processes could evict each other for ever before either has confirmed.
+        self._note_alive(client, claim.hello.incarnation)
         if client in self._waiting:
             other_server, other = self._waiting.pop(client)
             denial = t.Deny(other.link, "the client connected again", for_good=False)
@@ -69,10 +69,10 @@ class Directory:
         self.core.emit(ToShard(server, admit))
 
     def confirm(self, confirm: t.Confirm, now: float) -> None:
-        if confirm.client not in self._newest_alive:
+        if confirm.client not in self.answered:
+            self.answered.add(confirm.client)
             self.newcomer_at = now
-        newest = max(confirm.incarnation, self._newest_alive.get(confirm.client, 0))
-        self._newest_alive[confirm.client] = newest
+        self._note_alive(confirm.client, confirm.incarnation)
 
     def release(self, release: t.Release, now: float) -> None:
         client = release.client
@@ -81,15 +81,24 @@ class Directory:
         if release.offence:
             self._offences[client] += 1
             self._barred[client] = (now + 2 ** self._offences[client], release.offence)
+        if release.unsound:
+            self._bad_tensors[client] += 1
+            if self._bad_tensors[client] >= UNSOUND_IN_A_ROW:
+                self.unsound.add(client)
         self._retry(client, now)
 
     def forgive(self, client: str) -> None:
         self._offences.pop(client, None)
+        self._bad_tensors.pop(client, None)
+        self.unsound.discard(client)
 
     def settle(self, now: float) -> None:
         self.unsettled = set()
         for client in list(self._waiting):
             self._retry(client, now)
+
+    def _note_alive(self, client: str, incarnation: int) -> None:
+        self._newest_alive[client] = max(incarnation, self._newest_alive.get(client, 0))
 
     def _retry(self, client: str, now: float) -> None:
         if client in self._waiting:

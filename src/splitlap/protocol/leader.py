@@ -71,6 +71,7 @@ class Leader(Core):
         self._request: Literal["stopped", "regroup"] | None = None
         self._settled = True  # no work has been admitted since a barrier checkpoint
         self._needs_barrier = False
+        self._start_unscored = True  # a checkpoint never holds its own score
         self._results_at_cut = 0
         self._evaluation: tuple[float, dict[str, Scores]] | None = None
         self._evaluate_after = self._plan_at = self._swept_at = self._began_at = now
@@ -90,6 +91,14 @@ class Leader(Core):
     @property
     def batch(self) -> int:
         return self.job.train.batch or max(1, len(self.measures.roster))
+
+    @property
+    def has_blown_up(self) -> bool:
+        """Bad tensors from most offices are the model's fault. One office alone cannot show it."""
+        unsound, measures = self.directory.unsound, self.measures
+        if not unsound or len(unsound) < min(2, len(measures.roster)):
+            return False
+        return 2 * len(unsound) > len(self.directory.answered & measures.unfinished)
 
     # Events.
 
@@ -218,23 +227,29 @@ class Leader(Core):
             measures.started_at = self.now
             self.cadence.cut_at, self.cadence.cut_version = self.now, self.version
             measures.count_work()
-            if measures.record.number == 0:
-                self._evaluate()
             self._evaluate_after = self.now + LEAST_EVALUATION_GAP_SECONDS
 
     def _advance(self) -> None:
         seating, bound, now = self.seating, self.job.train.bound, self.now
-        ending = "diverged" if self.history.diverged else self.measures.ending() or self._request
-        if ending == "diverged" and self.open is None:
-            self._finish(ending)
-            return
+        diverged = self.history.diverged or self.has_blown_up
+        ending = "diverged" if diverged else self.measures.ending() or self._request
         started = self.measures.started_at is not None
         has_work = seating.total("results") > self._results_at_cut
+        if self._start_unscored and started:
+            self._score_start(has_work, hurry=diverged)
         can_cut = self.open is None and self._evaluation is None
-        wants_barrier = started and can_cut and self._wants_barrier(has_work)
+        if diverged and can_cut:
+            self._finish("diverged")
+            return
+        # Updates made across a cut are a merge old, so one missed cut is too many for K = 1.
+        fragile = bound == 1 or self._needs_barrier
+        overdue = has_work and self.cadence.is_overdue(now)
+        wants_barrier = started and can_cut and fragile
+        wants_barrier = wants_barrier and self.cadence.is_due(self.version, has_work, now)
+        draining = wants_barrier or (started and can_cut and overdue)
         in_barrier = bound and self.open is not None and self.open.barrier
         admitting = started and not (
-            ending or wants_barrier or in_barrier or self.measures.reaches_limit()
+            ending or draining or in_barrier or self.measures.reaches_limit()
         )
         self._send_plan(admitting)
         if seating.closing:
@@ -244,24 +259,31 @@ class Leader(Core):
         # A job that is ending makes one barrier checkpoint for its offices' last updates, no more.
         has_leftovers = self.directory.has_unsaved_work and not (ending and self._settled)
         if idle and can_cut and (has_work or has_leftovers):
-            self._close(cut=True, barrier=True)
+            self._close(cut=True, barrier=fragile or not bound or bool(ending))
         elif idle and seating.total("done"):
             self._close()
         elif seating.is_full(self.batch, slow):
             due = started and self.cadence.is_due(self.version + 1, has_work, now)
-            self._close(cut=can_cut and due and not wants_barrier, barrier=not bound)
+            self._close(cut=can_cut and due and not (bound and wants_barrier), barrier=not bound)
         elif ending and idle and can_cut:
             self._wrap_up(ending)
         elif bound or (admitting and self.open is None):
             for server, count in seating.grant(self.batch, slow).items():
                 self.emit(ToShard(server, t.Seats(count)))
 
-    def _wants_barrier(self, has_work: bool) -> bool:
-        if has_work and self.cadence.is_overdue(self.now):
-            return True
-        # Updates made across a cut are a merge old, so one missed cut is too many for K = 1.
-        fragile = self.job.train.bound == 1 or self._needs_barrier
-        return fragile and self.cadence.is_due(self.version, has_work, self.now)
+    def _score_start(self, has_work: bool, hurry: bool) -> None:
+        """Once the offices are back, and in any case before a newer checkpoint replaces it."""
+        due = self.cadence.is_due(self.version + 1, has_work, self.now)
+        cut_is_near = has_work and (due or self.seating.is_idle(self.plan.admitting))
+        if hurry or cut_is_near or not self.measures.record.number or not self._awaits_offices():
+            self._start_unscored = False
+            self._evaluate()
+
+    def _awaits_offices(self) -> bool:
+        """After a restart, they need a moment to return and score the last checkpoint."""
+        patience = min(self.job.clients.gather_seconds, RETURN_SECONDS)
+        returning = self.now - self._began_at < patience
+        return returning and not self.measures.roster <= self.directory.owners.keys()
 
     def _send_plan(self, admitting: bool) -> None:
         gap, measures = PLAN_GAP_SECONDS * len(self.servers), self.measures
@@ -289,22 +311,19 @@ class Leader(Core):
             accounts = dict(self.directory.accounts)
             self.open = OpenCheckpoint(number, self.version, self.now, accounts, barrier)
             self._next_checkpoint += 1
+            self._start_unscored = False
             self._results_at_cut = 0
             self.cadence.cut_at, self.cadence.cut_version = self.now, self.version
             self.directory.unsettled = set(self.directory.owners)
             self.directory.has_unsaved_work = False
 
     def _wrap_up(self, ending: Ending | Literal["regroup"]) -> None:
-        # After a restart, the offices need a moment to return and score the last checkpoint.
-        patience = min(self.job.clients.gather_seconds, RETURN_SECONDS)
-        absent = self.measures.roster - self.directory.owners.keys()
-        if ending != "regroup" and absent and self.now - self._began_at < patience:
-            return
-        if ending == "regroup" or not self._evaluate():
+        if ending == "regroup" or not (self._awaits_offices() or self._evaluate()):
             self._finish(ending)
 
     def _finish(self, ending: Ending | Literal["regroup"]) -> None:
         self.finished = True
+        self.log("finish", ending=ending)
         self.emit(Finish(ending))
 
     def _evaluate(self) -> bool:
@@ -327,6 +346,9 @@ class Leader(Core):
         )
         if scores:
             self.log("evaluate", checkpoint=record.number, loss=self.history.points[-1].loss)
+        elif record.generation != self.generation:
+            # Nothing speaks against the checkpoint that we began from, so never go back beyond it.
+            self.history = replace(self.history, best_checkpoint=record.number)
         self._evaluate_after = self.now + max(LEAST_EVALUATION_GAP_SECONDS, 30 * (self.now - began))
 
     def _broadcast(self, message: Message) -> None:

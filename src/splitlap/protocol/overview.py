@@ -74,11 +74,10 @@ def _client(leader: Leader, name: str, load: ClientLoad) -> ClientStatus:
 
 
 def _notice(leader: Leader) -> str:
-    if leader.history.diverged:
+    if leader.history.diverged or leader.has_blown_up:
+        sign = "Held-out loss rose" if leader.history.diverged else "Most offices' tensors blew up"
         good = leader.history.best_checkpoint
-        return (
-            f"Held-out loss rose. Checkpoint {good} is the best: resume with a lower learning rate."
-        )
+        return f"{sign}. Checkpoint {good} is the best: resume with a lower learning rate."
     if not leader.measures.roster:
         return "No office has been invited yet."
     absent = sorted(leader.measures.unfinished - leader.directory.owners.keys())

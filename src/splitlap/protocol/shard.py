@@ -88,7 +88,7 @@ class Shard(Core):
                 if trip.gradient is None and trip.output:
                     self.trips.take_gradient(trip, message, now)
                 else:
-                    self.expel(link, "it sent a gradient out of turn")
+                    self._expel(link, "it sent a gradient out of turn")
             case m.Want(total):
                 self._take_want(session, total)
             case m.Contribution():
@@ -97,7 +97,7 @@ class Shard(Core):
                 if session.evaluated < session.held_out:
                     self.scoring.take_activation(session, payload, now)
                 else:
-                    self.expel(link, "it sent more held-out micro-batches than the job asks for")
+                    self._expel(link, "it sent more held-out micro-batches than the job asks for")
             case m.Score() if session.owes_held_out:
                 self.scoring.take_score(session, message, now)
             case m.Load(load):
@@ -109,10 +109,8 @@ class Shard(Core):
             self._end(self.sessions[link])
 
     def expel(self, link: int, offence: str, last_words: m.Message | None = None) -> None:
-        if link in self.sessions:
-            self.log("expel", client=self.sessions[link].client, reason=offence)
-            self._end(self.sessions[link], offence)
-        self.emit(HangUp(link, offence, last_words))
+        """For a tensor that is malformed, not finite or absurdly large."""
+        self._expel(link, offence, last_words, unsound=True)
 
     def flushed(self, link: int) -> None:
         if session := self.sessions.get(link):
@@ -123,9 +121,9 @@ class Shard(Core):
     def _take_activation(self, session: Session, seq: int, payload: bytes) -> None:
         if session.used >= session.granted:
             self.desk.refuse(session)
-            self.expel(session.link, "it sent a micro-batch without credit", m.Busy())
+            self._expel(session.link, "it sent a micro-batch without credit", m.Busy())
         elif seq in session.trips or seq >= session.account.per_epoch * self.job.train.epochs:
-            self.expel(session.link, "it sent a micro-batch twice, or one that it does not have")
+            self._expel(session.link, "it sent a micro-batch twice, or one that it does not have")
         else:
             self.trips.accept(session, seq, payload, self.now)
 
@@ -139,8 +137,7 @@ class Shard(Core):
         self.desk.review(session)
 
     def _take_contribution(self, session: Session, offer: m.Contribution) -> None:
-        if session.owes_contribution:
-            session.owes_contribution, session.heard_at = False, self.now
+        session.owes_contribution = False  # `heard_at` stays: this excuses no unused credit
         collection = self._collection
         if collection is None or not collection.awaits(session, offer):
             return  # too late: the client keeps these updates for the next cut
@@ -290,7 +287,7 @@ class Shard(Core):
         patience = self.job.clients.patience_seconds + bulk / SLOWEST_LINK_BYTES_A_SECOND
         for session in list(self.sessions.values()):
             if now - session.heard_at > patience and session.owes:
-                self.expel(session.link, "it made no progress on the work that it had begun")
+                self._expel(session.link, "it made no progress on the work that it had begun")
             elif session.moving_to and not (
                 session.owes or session.trips or self.scoring.involves(session)
             ):
@@ -333,7 +330,15 @@ class Shard(Core):
         self._end(session)
         self.emit(HangUp(session.link, reason, last_words))
 
-    def _end(self, session: Session, offence: str = "") -> None:
+    def _expel(
+        self, link: int, offence: str, last_words: m.Message | None = None, unsound: bool = False
+    ) -> None:
+        if link in self.sessions:
+            self.log("expel", client=self.sessions[link].client, reason=offence)
+            self._end(self.sessions[link], offence, unsound)
+        self.emit(HangUp(link, offence, last_words))
+
+    def _end(self, session: Session, offence: str = "", unsound: bool = False) -> None:
         for trip in list(session.trips.values()):
             self.trips.drop(trip, "abandoned")
         unused = session.granted - session.used + session.unflushed
@@ -344,7 +349,7 @@ class Shard(Core):
         if self._collection is not None:
             self._collection.forget(session)
         del self.sessions[session.link]
-        self.emit(Send(t.Release(session.client, session.server_set, offence)))
+        self.emit(Send(t.Release(session.client, session.server_set, offence, unsound)))
 
     def _sessions_of(self, client: str) -> list[Session]:
         return [session for session in self.sessions.values() if session.client == client]

@@ -31,6 +31,7 @@ class Release(Message, frozen=True):
     client: str
     server_set: Ranges
     offence: str = ""
+    unsound: bool = False  # the offence was a bad tensor, which may be the model's fault
 
 
 class Tally(Message, frozen=True):

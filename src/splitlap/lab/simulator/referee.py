@@ -127,6 +127,12 @@ class Referee:
             by_time = train.max_seconds and status.seconds >= train.max_seconds
             require(by_tokens or by_time, "complete", "the job ended before its limit")
             return
+        if status.ending == "diverged":
+            faults = self.scenario.faults
+            poisoned = {f.target % len(self.work) for f in faults if f.kind == "poison"}
+            enough = len(poisoned) >= min(2, len(status.clients))
+            require(enough, "complete", "one office's bad tensors ended the job")
+            return
         missing = self._unsaved(name for name in self.work if name not in self.gone)
         require(not missing, "complete", "the job is {} without {}", status.ending, missing)
         lost = self._unsaved(name for name, why in self.gone.items() if why == "vanish")
