@@ -29,7 +29,7 @@ class Directory:
     def __init__(
         self, core: Core, generation: int, accounts: dict[str, Account], model: str
     ) -> None:
-        self.core, self.model = core, model
+        self.core, self.generation, self.model = core, generation, model
         self.accounts = dict(accounts)
         self.owners: dict[str, str] = {}
         self.unsettled: set[str] = set()  # connected at the cut of the open checkpoint
@@ -63,7 +63,8 @@ class Directory:
         hello = claim.hello
         self._issued += 1
         self.owners[client] = server
-        self.has_unsaved_work |= hello.has_unsaved_work
+        # Work from another generation is about to be discarded, and needs no checkpoint.
+        self.has_unsaved_work |= hello.has_unsaved_work and hello.generation == self.generation
         account = self.accounts.setdefault(client, Account(hello.digest, hello.per_epoch))
         admit = t.Admit(client, claim.link, hello.incarnation or self._issued, account)
         self.core.emit(ToShard(server, admit))

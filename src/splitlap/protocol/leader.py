@@ -71,6 +71,7 @@ class Leader(Core):
         self._request: Literal["stopped", "regroup"] | None = None
         self._settled = True  # no work has been admitted since a barrier checkpoint
         self._needs_barrier = False
+        self._loss_rose = self.history.diverged  # kept, since it takes a median over the offices
         self._start_unscored = True  # a checkpoint never holds its own score
         self._results_at_cut = 0
         self._evaluation: tuple[float, dict[str, Scores]] | None = None
@@ -231,7 +232,7 @@ class Leader(Core):
 
     def _advance(self) -> None:
         seating, bound, now = self.seating, self.job.train.bound, self.now
-        diverged = self.history.diverged or self.has_blown_up
+        diverged = self._loss_rose or self.has_blown_up
         ending = "diverged" if diverged else self.measures.ending() or self._request
         started = self.measures.started_at is not None
         has_work = seating.total("results") > self._results_at_cut
@@ -344,6 +345,7 @@ class Leader(Core):
         self.history = self.history.with_scores(
             record.number, record.tokens_saved, record.seconds, scores
         )
+        self._loss_rose = self.history.diverged
         if scores:
             self.log("evaluate", checkpoint=record.number, loss=self.history.points[-1].loss)
         elif record.generation != self.generation:

@@ -51,7 +51,7 @@ class Seating:
         return self._granted[server] - self.tallies[server].seats_received
 
     def _unfinished(self, slow: Collection[str]) -> int:
-        """Nobody waits for a slow server: its passes join the version that is open when they end."""
+        """Nobody waits for a slow server: its passes join whichever version is open by then."""
         return sum(
             tally.seated + self._in_transit(server)
             for server, tally in self.tallies.items()

@@ -1,0 +1,155 @@
+"""One story for each fault that the simulator has found. `simulate` checks every promise."""
+
+import pytest
+
+from splitlap.job import Train
+from splitlap.lab.simulator.scenario import (
+    TOKENS,
+    TRIP_BYTES,
+    Fault,
+    OfficeSpec,
+    Scenario,
+    draw,
+    make_job,
+)
+from splitlap.lab.simulator.world import simulate
+from splitlap.protocol import tier_messages as t
+from splitlap.protocol.admission import Costs
+from splitlap.protocol.directory import Directory
+from splitlap.protocol.effects import Core
+from splitlap.protocol.ledger import Account
+from splitlap.protocol.messages import Hello
+
+LARGE_BLOCK = Costs(TRIP_BYTES, TRIP_BYTES, TRIP_BYTES // 4, 2 * TRIP_BYTES, 4)
+
+
+def train(**keys):
+    return Train(sequence_length=TOKENS, **keys)
+
+
+def offices(*sizes, **traits):
+    return tuple(OfficeSpec(f"client-{n}", size, **traits) for n, size in enumerate(sizes))
+
+
+def events(result, name):
+    found = [event for log in result.events.values() for event in log if event["event"] == name]
+    return sorted(found, key=lambda event: event["time"])
+
+
+def test_a_stop_before_the_job_has_gathered_leaks_no_budget():
+    """The stop began an evaluation, and the start of the job began another over it."""
+    slow_scorers = offices(6, 6, 6, rtt=0.8, held_out=2)
+    faults = (Fault("stop", 0), Fault("join_late", 4.5, target=2))
+    job = make_job(train(), budget_trips=2)
+    assert simulate(Scenario(job, slow_scorers, 1, faults)).status.ending == "complete"
+
+
+def test_evening_out_the_servers_costs_a_synchronous_run_nothing():
+    """An office that was between two servers at a cut lost its updates."""
+    job = make_job(train(mode="sync"), every_versions=1)
+    result = simulate(Scenario(job, offices(60, 1, 60, 1, 60, 1, rtt=0.6)))
+    assert len({event["client"] for event in result.events["server-1"] if "client" in event}) > 3
+    assert events(result, "discard") == []
+
+
+@pytest.mark.parametrize("vice", ["hoard", "never_read"])
+def test_an_office_that_hangs_does_not_hold_the_places_of_the_others(vice):
+    """Its forward passes filled K versions' worth of places, so nobody else could have one."""
+    job = make_job(train(max_staleness=2, batch=1))
+    for moment in (1.0, 1.2, 1.3):
+        result = simulate(Scenario(job, offices(60, 60), 1, (Fault(vice, moment, 40),)))
+        assert result.referee.longest_stall < 6
+
+
+def test_a_barrier_does_not_wait_long_for_an_office_that_is_already_silent():
+    job = make_job(train(max_staleness=1, batch=4), every_seconds=8)
+    hangs = (Fault("hoard", 2.5, 20),)
+    result = simulate(Scenario(job, offices(40, 40, 40, rtt=0.3), 1, hangs, LARGE_BLOCK))
+    assert events(result, "commit")[0]["time"] < 15
+
+
+def test_a_near_office_does_not_run_dry_before_the_far_ones_have_answered():
+    near, far = OfficeSpec("client-0", 24, rtt=0.002), OfficeSpec("client-1", 8, rtt=2)
+    result = simulate(Scenario(make_job(train(window=1, batch=1)), (near, far)))
+    order = [event["client"] for event in events(result, "accept")]
+    assert "client-1" in order[:12]
+
+
+def test_the_loss_of_an_older_checkpoint_is_not_given_as_the_last():
+    scorer, other = OfficeSpec("client-0", 40), OfficeSpec("client-1", 40, held_out=0)
+    status = simulate(Scenario(make_job(train()), (scorer, other), 1, (Fault("leave", 2),))).status
+    assert status.loss_before is not None
+    assert status.loss_after is None
+
+
+def test_an_office_that_has_left_counts_only_with_what_it_saved():
+    job = make_job(train(), every_seconds=1)
+    status = simulate(Scenario(job, offices(80, 80), 2, (Fault("leave", 3),))).status
+    assert status.ending == "complete"
+    assert 80 < status.saved == status.micro_batches < 160
+
+
+def test_a_version_slower_than_the_interval_still_gets_its_checkpoint():
+    job = make_job(train(mode="sync"), every_seconds=1, every_versions=1)
+    result = simulate(Scenario(job, offices(4, 4, rtt=1.2, held_out=0), 1))
+    assert [event["version"] for event in events(result, "commit")] == [1, 2, 3, 4]
+
+
+def test_the_checkpoint_that_a_job_resumes_from_is_scored():
+    """No checkpoint holds its own score, so a later rise was compared with an older one."""
+    job = make_job(train(), every_seconds=1)
+    result = simulate(Scenario(job, offices(150, 150), 2, (Fault("crash_server", 4, 1),)))
+    resumed = [e for e in result.events["server-1"] if e["event"] == "resume"][1]["checkpoint"]
+    assert resumed > 0
+    assert resumed in [event["checkpoint"] for event in events(result, "evaluate")]
+
+
+@pytest.mark.parametrize(("poisoned", "ending"), [(1, "complete"), (3, "diverged")])
+def test_bad_tensors_are_the_models_fault_only_if_most_offices_send_them(poisoned, ending):
+    faults = tuple(Fault("poison", 1, 15, number) for number in range(poisoned))
+    assert (
+        simulate(Scenario(make_job(train()), offices(60, 60, 60), 2, faults)).status.ending
+        == ending
+    )
+
+
+def answer_to(*hellos):
+    """What the leader says to the last of these, each on a connection of its own."""
+    core = Core()
+    directory = Directory(core, 1, {"office": Account("digest", 5)}, "model")
+    for link, hello in enumerate(hellos):
+        directory.claim("server", t.Claim("office", link, hello), 0)
+    return core.take_effects()[-1].message
+
+
+def hello(incarnation=0, digest="digest", model="model"):
+    return Hello(incarnation, 1, 0, False, digest, 5, 1, model)
+
+
+def test_an_older_twin_cannot_evict_a_newer_one_that_has_not_confirmed_yet():
+    """They took turns at evicting each other, with an empty checkpoint each time."""
+    denial = answer_to(hello(incarnation=8), hello(incarnation=7))
+    assert denial.for_good
+    assert "newer process" in denial.reason
+
+
+@pytest.mark.parametrize(
+    ("changed", "cause"), [({"digest": "edited"}, "other data"), ({"model": "big"}, "base model")]
+)
+def test_an_office_that_returns_changed_is_told_why_it_is_refused(changed, cause):
+    denial = answer_to(hello(**changed))
+    assert denial.for_good
+    assert cause in denial.reason
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(394, id="two evaluations at once fill the budget"),
+        pytest.param(1926, id="a batch closes short while its only office is moving"),
+        pytest.param(3735, id="an overdue checkpoint stops everyone for one office"),
+        pytest.param(76, id="an office is between two servers at a synchronous cut"),
+    ],
+)
+def test_a_race_that_needs_its_exact_timing(seed):
+    assert simulate(draw(seed)).status.ending == "complete"
