@@ -29,6 +29,8 @@ def train(job: Job, folder: Path, faults: FaultPlan | None = None) -> dict[str, 
     notes = [f"the audit found: {each.message}" for each in violations[:3]]
     if not summary.succeeded:
         notes.append(summary.describe().splitlines()[0])
+    if missed := {fault["kind"] for fault in _faults(folder) if fault["event"] == "missed"}:
+        notes.append(f"the job ended before these faults: {', '.join(sorted(missed))}")
     status = read_status(folder)
     clients = status.clients if status else []
     return {
@@ -44,6 +46,11 @@ def train(job: Job, folder: Path, faults: FaultPlan | None = None) -> dict[str, 
 def events(folder: Path, nodes: str = "*") -> Iterator[dict[str, Any]]:
     for node in folder.glob(f"nodes/{nodes}"):
         yield from read_events(node)
+
+
+def _faults(folder: Path) -> list[dict[str, Any]]:
+    file = folder / "faults.jsonl"
+    return msgspec.json.Decoder().decode_lines(file.read_bytes()) if file.exists() else []
 
 
 def _from_logs(folder: Path) -> dict[str, Any]:
@@ -92,7 +99,7 @@ def seconds_to_resume(folder: Path) -> dict[str, float]:
             )
     ended = max(event["time"] for event in events(folder, "server-*"))
     longest: dict[str, float] = {}
-    for fault in msgspec.json.Decoder().decode_lines((folder / "faults.jsonl").read_bytes()):
+    for fault in _faults(folder):
         if fault["event"] == "begin" and fault["nodes"][0].startswith("server"):
             resumed = min((at for at in began.values() if at > fault["time"]), default=ended)
             longest[fault["kind"]] = max(resumed - fault["time"], longest.get(fault["kind"], 0))

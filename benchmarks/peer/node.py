@@ -114,7 +114,7 @@ def train(given: SimpleNamespace) -> None:
     body, head = model.base_model, model.get_output_embeddings()
     del body.layers[given.client_layers :]
     body.final_layer_norm = nn.Identity()
-    stepper = Stepper(body, given.rate / given.calls)  # as splitlap damps a delayed update
+    stepper = Stepper(body, given.rate / given.calls**0.5)  # as splitlap damps for delay
     weights, lock = stepper.weights, threading.Lock()
     batches = cycle(torch.from_numpy(np.load(given.batches)))
     p2p = RemoteExpertWorker.run_coroutine(
