@@ -28,6 +28,11 @@ CASES = {
         *("local.clients=8", "local.rtt_ms=[10,30]", "train.max_tokens=100000"),
         *("local.servers=2", "local.server_cores=1"),
     ],
+    "uneven": [
+        *("model.name=EleutherAI/pythia-14m", "local.data={scratch}/notes/client-0"),
+        *("local.clients=6", "local.skew=1.2", "train.epochs=8", "local.rtt_ms=[10,30]"),
+        *("local.servers=2", "local.server_cores=1"),
+    ],
 }
 
 

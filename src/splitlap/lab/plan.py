@@ -230,4 +230,7 @@ def _evaluation_gap(job: Job, timing: Timing, model: Model) -> float:
         2 * _carrying(office.link, timing.evaluation_bytes) + office.link.rtt_ms / 1000
         for office in model.offices
     )
+    machines = model.machines
+    queue = machines.forward.each * len(model.offices) / (machines.servers * machines.lanes)
+    each = max(each, queue)
     return max(LEAST_EVALUATION_GAP_SECONDS, 30 * job.train.held_out_batches * each)
