@@ -68,7 +68,7 @@ class Wire(Section, frozen=True):
 
 
 class Server(Section, frozen=True):
-    memory_mib: Positive = 512
+    memory_mib: Positive = 4096
 
 
 class Clients(Section, frozen=True):

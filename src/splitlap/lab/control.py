@@ -81,16 +81,16 @@ def load_checkpoint(folder: Path, number: int | None = None) -> "Saved":
             f"the job in {folder} has saved nothing yet. Wait for its first checkpoint."
         )
     number = max(kept) if number is None else number
-    listed = ", ".join(map(str, list(kept)[-20:]))
+    listed = ", ".join([str(other) for other in kept if other != number][-20:]) or "none"
     if number not in kept:
-        raise UserError(f"checkpoint {number} is not kept. Choose one of {listed}.")
+        raise UserError(f"checkpoint {number} is not kept. Kept: {listed}.")
     for files in _copies(folder, kept[number]):
         with suppress(BadCopy):
             verify(kept[number], files)
             return Saved.from_files(files)
     raise UserError(
         f"no good copy of checkpoint {number} can be reached. Start the servers that hold it, "
-        f"or choose another of {listed}."
+        f"or choose another. Others kept: {listed}."
     )
 
 

@@ -93,7 +93,7 @@ def _run(
         status = _watch(out, supervisor, injector, display)
         ended = time.time()
         exported = None
-        if control.kept_checkpoints(out):
+        if status.ending != "failed" and control.kept_checkpoints(out):
             here = f"/proc/{os.getpid()}/task/{threading.get_native_id()}/ns/net"
             namespace = here if job.local.shaper == "packet" else None
             exported = start_chore(cleanup, launcher, export_model, str(out), namespace)

@@ -181,7 +181,7 @@ def _serve(pipe: Connection, inherited: list[Connection]) -> None:
 
 def _encode(message: msgspec.Struct) -> bytes:
     return msgspec.msgpack.encode(
-        message, enc_hook=lambda tensor: msgspec.msgpack.Ext(0, tensor.numpy().data)
+        message, enc_hook=lambda tensor: msgspec.msgpack.Ext(0, tensor.contiguous().numpy().data)
     )
 
 

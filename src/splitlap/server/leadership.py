@@ -146,6 +146,7 @@ class Leadership:
         if effect.ending == "diverged":
             best = self.leader.history.best_checkpoint
             good = tuple(each for each in head.checkpoints if each.reference.number <= best)
-            head = replace(head, checkpoints=good)
+            # Checkpoint 0 is the base model. Any other stays, lest the job start afresh in silence.
+            head = replace(head, checkpoints=good or head.checkpoints[: min(best, 1)])
         await self.watch.swap(head)
         self.finished.set()

@@ -79,6 +79,7 @@ class Worker(Sizes):
         super().__init__(job, block.width, device)
         self.block, self.job, self.device = block, job, device
         self._usual_norm = math.inf
+        self._graph_bytes = 0
 
     def run(self, task: Task, weights: Tensor) -> Done:
         began, gradient = time.monotonic(), None
@@ -103,11 +104,12 @@ class Worker(Sizes):
     def _forward(self, task: Task, weights: Tensor) -> list[Outcome]:
         activations = self.codec.decode(1, [item.activation for item in task.items], self.device)
         # A graph serves a whole pass at once, and the gradients of a pass return one by one.
-        keep = self.pass_size == 1 and task.spare_bytes > 0
+        keep = self.pass_size == 1 and task.spare_bytes > self._graph_bytes
         outputs, graph = self.block.forward(weights, activations, keep)
         payloads = self.codec.encode(2, outputs)
         outcomes = [Outcome(payload, self.codec.check(2, payload)) for payload in payloads]
-        if graph is not None and graph.nbytes <= task.spare_bytes:
+        if graph is not None:
+            self._graph_bytes = graph.nbytes
             outcomes[0].kept, outcomes[0].kept_bytes = graph, graph.nbytes
         return outcomes
 
