@@ -45,7 +45,6 @@ def test_a_stop_before_the_job_has_gathered_leaks_no_budget():
 
 
 def test_evening_out_the_servers_costs_a_synchronous_run_nothing():
-    """An office that was between two servers at a cut lost its updates."""
     job = make_job(train(mode="sync"), every_versions=1)
     result = simulate(Scenario(job, offices(60, 1, 60, 1, 60, 1, rtt=0.6)))
     assert len({event["client"] for event in result.events["server-1"] if "client" in event}) > 3
@@ -91,7 +90,7 @@ def test_an_office_that_has_left_counts_only_with_what_it_saved():
 
 def test_a_version_slower_than_the_interval_still_gets_its_checkpoint():
     job = make_job(train(mode="sync"), every_seconds=1, every_versions=1)
-    result = simulate(Scenario(job, offices(4, 4, rtt=1.2, held_out=0), 1))
+    result = simulate(Scenario(job, offices(4, rtt=1.2, held_out=0), 1))
     assert [event["version"] for event in events(result, "commit")] == [1, 2, 3, 4]
 
 

@@ -31,10 +31,17 @@ class History(Struct, frozen=True):
     best: Scores = {}
     latest: Scores = {}
     best_checkpoint: int = 0
+    best_saved: int = 0  # its micro-batches and tokens
+    best_tokens: int = 0
     latest_checkpoint: int = -1
     points: tuple[LossPoint, ...] = ()
 
-    def with_scores(self, checkpoint: int, tokens: int, seconds: float, new: Scores) -> "History":
+    def with_best(self, checkpoint: int, saved: int, tokens: int) -> "History":
+        return replace(self, best_checkpoint=checkpoint, best_saved=saved, best_tokens=tokens)
+
+    def with_scores(
+        self, checkpoint: int, saved: int, tokens: int, seconds: float, new: Scores
+    ) -> "History":
         history = replace(self, latest_checkpoint=checkpoint)
         if not new:
             return history
@@ -42,7 +49,7 @@ class History(Struct, frozen=True):
         points = self.points if len(self.points) < MOST_POINTS else self.points[::2]
         history = replace(history, first=self.first or new, latest=new, points=(*points, point))
         if _rise(self.best, new) <= 0:
-            history = replace(history, best=new, best_checkpoint=checkpoint)
+            history = replace(history, best=new).with_best(checkpoint, saved, tokens)
         return history
 
     @property

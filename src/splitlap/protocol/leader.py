@@ -94,7 +94,10 @@ class Leader(Core):
         return self.job.train.batch or max(1, len(self.measures.roster))
 
     @property
-    def has_blown_up(self) -> bool:
+    def has_diverged(self) -> bool:
+        return self._loss_rose or self._has_blown_up()
+
+    def _has_blown_up(self) -> bool:
         """Bad tensors from most offices are the model's fault. One office alone cannot show it."""
         unsound, measures = self.directory.unsound, self.measures
         if not unsound or len(unsound) < min(2, len(measures.roster)):
@@ -232,7 +235,7 @@ class Leader(Core):
 
     def _advance(self) -> None:
         seating, bound, now = self.seating, self.job.train.bound, self.now
-        diverged = self._loss_rose or self.has_blown_up
+        diverged = self.has_diverged
         ending = "diverged" if diverged else self.measures.ending() or self._request
         started = self.measures.started_at is not None
         has_work = seating.total("results") > self._results_at_cut
@@ -343,14 +346,14 @@ class Leader(Core):
         scores = {client: sums for part in parts.values() for client, sums in part.items()}
         record = self.measures.record
         self.history = self.history.with_scores(
-            record.number, record.tokens_saved, record.seconds, scores
+            record.number, record.saved, record.tokens_saved, record.seconds, scores
         )
         self._loss_rose = self.history.diverged
         if scores:
             self.log("evaluate", checkpoint=record.number, loss=self.history.points[-1].loss)
         elif record.generation != self.generation:
             # Nothing speaks against the checkpoint that we began from, so never go back beyond it.
-            self.history = replace(self.history, best_checkpoint=record.number)
+            self.history = self.history.with_best(record.number, record.saved, record.tokens_saved)
         self._evaluate_after = self.now + max(LEAST_EVALUATION_GAP_SECONDS, 30 * (self.now - began))
 
     def _broadcast(self, message: Message) -> None:

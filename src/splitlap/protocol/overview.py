@@ -2,6 +2,7 @@
 
 from statistics import median
 
+from splitlap.protocol.evaluation import History
 from splitlap.protocol.leader import Leader
 from splitlap.protocol.ledger import Account
 from splitlap.protocol.status import (
@@ -31,7 +32,7 @@ def overview(leader: Leader, tokens_per_second: float, progress_per_second: floa
         )
         for server in leader.servers
     ]
-    return Status(
+    status = Status(
         mode=leader.job.train.mode,
         notice=_notice(leader),
         leader=leader.servers[0],
@@ -57,6 +58,17 @@ def overview(leader: Leader, tokens_per_second: float, progress_per_second: floa
         ],
         servers=servers,
     )
+    if leader.finished and leader.has_diverged:
+        _go_back_to_best(status, leader.history)
+    return status
+
+
+def _go_back_to_best(status: Status, history: History) -> None:
+    """A job that has diverged gives up its later checkpoints."""
+    status.checkpoint, status.saved = history.best_checkpoint, history.best_saved
+    status.tokens_saved = history.best_tokens
+    losses = {point.checkpoint: point.loss for point in history.points}
+    status.loss_after = losses.get(history.best_checkpoint)
 
 
 def _client(leader: Leader, name: str, load: ClientLoad) -> ClientStatus:
@@ -74,7 +86,7 @@ def _client(leader: Leader, name: str, load: ClientLoad) -> ClientStatus:
 
 
 def _notice(leader: Leader) -> str:
-    if leader.history.diverged or leader.has_blown_up:
+    if leader.has_diverged:
         sign = "Held-out loss rose" if leader.history.diverged else "Most offices' tensors blew up"
         good = leader.history.best_checkpoint
         return f"{sign}. Checkpoint {good} is the best: resume with a lower learning rate."

@@ -120,7 +120,8 @@ class Referee:
         require(waited < LONGEST_SECONDS_UNSAVED, "progress", "nothing saved for {:.0f} s", waited)
 
     def ends(self, status: Status) -> None:
-        saved, train = self.newest.client, self.train
+        last = self.committed[status.checkpoint] if status.ending == "diverged" else self.newest
+        saved, train = last.client, self.train
         require(status.saved == len(saved), "saved", "the status says {} saved", status.saved)
         if status.ending == "limit":
             by_tokens = train.max_tokens and status.tokens_saved >= train.max_tokens
