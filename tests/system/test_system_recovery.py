@@ -1,0 +1,117 @@
+"""What a job resumes from, after a kill, damage or divergence."""
+
+import subprocess
+import sys
+import time
+
+import msgspec
+import pytest
+import torch
+
+from splitlap.errors import UserError
+from splitlap.lab.audit_folder import audit_folder
+from splitlap.lab.control import kept_checkpoints, load_checkpoint, read_status
+from splitlap.storage.checkpoints import CheckpointStore
+from splitlap.storage.contents import WEIGHTS_FILE
+from splitlap.storage.head import CHECKPOINTS_FOLDER, HEAD_FILE, Head
+
+RUN = """
+import os, pathlib, sys, msgspec
+os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])  # more threads would round differently
+from splitlap.job import Job
+from splitlap.lab.run import run_job
+run_job(msgspec.json.decode(sys.argv[1], type=Job), pathlib.Path(sys.argv[2]), progress=False)
+"""
+
+
+def tensors(saved):
+    return {"client": saved.client, "server": saved.server, **saved.optimizer}
+
+
+def newest_reference(lab):
+    heads = [msgspec.json.decode(p.read_bytes(), type=Head) for p in lab.out.rglob(HEAD_FILE)]
+    return max(heads, key=lambda head: head.next_checkpoint).checkpoints[-1].reference
+
+
+def store(lab, server):
+    return CheckpointStore(lab.out / "nodes" / f"server-{server}" / CHECKPOINTS_FOLDER)
+
+
+def damage(lab, server, reference):
+    path = store(lab, server).path(reference) / WEIGHTS_FILE
+    content = bytearray(path.read_bytes())
+    content[-1] ^= 1
+    path.write_bytes(content)
+
+
+def test_a_run_that_is_killed_and_resumed_ends_with_the_tensors_of_one_that_was_not(lab):
+    lab.write_notes(offices=1, notes=8)
+    exact = ["train.mode=sync", "checkpoint.every_versions=1", "wire.codec=fp32"]
+    exact += ["local.servers=1", "train.held_out_batches=0"]
+    slow = lab.job(*exact, "local.shaper=stream", "local.rtt_ms=50", "local.loss_percent=0")
+    with subprocess.Popen([sys.executable, "-c", RUN, msgspec.json.encode(slow), lab.out]) as run:
+        try:
+            while run.poll() is None and len(lab.events("server-0", "commit")) < 12:
+                time.sleep(0.02)
+            with pytest.raises(UserError, match="is running"):
+                audit_folder(lab.out)
+        finally:
+            run.kill()
+    told = lab.events("server-0", "commit")[-1]["checkpoint"]
+
+    resumed = lab.complete(lab.job(*exact))
+    (start,) = {line["checkpoint"] for line in lab.events("*", "resume") if line["generation"] == 2}
+    assert told <= start < resumed.checkpoint
+    interrupted = load_checkpoint(lab.out)
+
+    lab.out = lab.folder / "undisturbed"
+    lab.complete(lab.job(*exact))
+    torch.testing.assert_close(
+        tensors(interrupted), tensors(load_checkpoint(lab.out)), rtol=0, atol=0
+    )
+
+
+def test_damaged_copies_are_repaired_and_with_no_good_one_the_job_stops(lab):
+    lab.write_notes(offices=2, notes=4)
+    settings = ["local.servers=3", "checkpoint.keep=100"]
+    lab.complete(lab.job(*settings))
+    reference = newest_reference(lab)
+    damage(lab, 0, reference)
+    damage(lab, 1, reference)
+    assert [store(lab, server).has(reference) for server in range(3)] == [False, False, True]
+
+    second = lab.complete(lab.job(*settings, "train.epochs=2"))
+    assert all(store(lab, server).has(reference) for server in range(3))
+    assert lab.events("server-0", "resume")[-1]["checkpoint"] == reference.number
+
+    reference, applied = newest_reference(lab), lab.events("*", "apply")
+    for server in range(3):
+        damage(lab, server, reference)
+    third = lab.run(lab.job(*settings, "train.epochs=3"))
+    assert (third.ending, third.succeeded) == ("failed", False)
+    assert f"good copy of checkpoint {second.checkpoint}" in third.notice
+    assert read_status(lab.out).ending == "failed"
+    assert lab.events("*", "apply") == applied
+    assert audit_folder(lab.out).broken == {"saved"}
+
+
+@pytest.mark.parametrize("rate", [5, 100])  # the loss rises; the tensors overflow
+def test_a_job_that_diverges_stops_at_its_best_checkpoint(lab, rate):
+    lab.write_notes(offices=3, notes=6)
+    good = lab.complete(lab.job("train.learning_rate=1e-2"))
+    best = tensors(load_checkpoint(lab.out))
+    (exported,) = (lab.out / "model").glob("*.safetensors")
+    model = exported.read_bytes()
+
+    wild = ["train.epochs=2", f"train.learning_rate={rate}", "checkpoint.every_versions=5"]
+    summary = lab.run(lab.job(*wild))
+    assert (summary.ending, summary.succeeded) == ("diverged", False)
+    assert str(good.checkpoint) in summary.notice
+    assert summary.checkpoint == kept_checkpoints(lab.out)[-1] == good.checkpoint
+    assert summary.saved == good.saved
+    torch.testing.assert_close(tensors(load_checkpoint(lab.out)), best, rtol=0, atol=0)
+    assert exported.read_bytes() == model
+    assert audit_folder(lab.out).violations == []
+
+    mended = lab.complete(lab.job("train.epochs=2", "train.learning_rate=2e-3"))
+    assert mended.loss_after < good.loss_after
