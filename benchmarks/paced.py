@@ -1,7 +1,7 @@
-"""Clients whose block takes 0.3 s and no processor, so that 25 of them fit beside one GPU.
+"""Clients that take 0.3 s for a micro-batch and little processor, so that 25 fit beside one GPU.
 
-Everything else is the real client: its codec, optimizer, protocol and connection. The tensors are
-noise, so such a run measures speed only.
+Only the block is a stand-in. The codec, optimizer, protocol and connection are the real client's,
+and each step then sleeps for the rest of its time. The tensors are noise: this measures speed only.
 """
 
 import os
@@ -17,17 +17,20 @@ from torch import Tensor
 
 from splitlap.cli.main import main
 from splitlap.client import preparation
+from splitlap.client.learner import Learner
 from splitlap.job import Job
 from splitlap.lab import run
 from splitlap.lab.forkserver import Launch
 from splitlap.lab.local_cluster import LocalCluster
 from splitlap.learning.model import describe
+from splitlap.protocol import client as c
+from splitlap.protocol.messages import Message
 
-FORWARD_SECONDS, LOSS_SECONDS, BACKWARD_SECONDS = 0.05, 0.18, 0.07
-SECONDS = FORWARD_SECONDS + LOSS_SECONDS + BACKWARD_SECONDS
+SECONDS = 0.3
+SHARES = {c.Forward: 0.17, c.Loss: 0.6, c.Backward: 0.2, c.Update: 0.03}
 
 
-class PacedBlock:
+class NoiseBlock:
     def __init__(self, folder: Path, job: Job) -> None:
         shape = describe(folder, job)
         self.layout, self.width = shape.client, shape.width
@@ -36,20 +39,25 @@ class PacedBlock:
         self._gradient = torch.randn(self.layout.size)
 
     def forward(self, weights: Tensor, input_ids: Tensor) -> tuple[Tensor, None]:
-        time.sleep(FORWARD_SECONDS)
         return self._activation, None
 
     def loss(self, output: Tensor, labels: Tensor) -> tuple[float, Tensor]:
-        time.sleep(LOSS_SECONDS)
         return 0.0, self._output_gradient
 
     def backward(self, tape: None, gradient: Tensor) -> Tensor:
-        time.sleep(BACKWARD_SECONDS)
         return self._gradient.clone()
 
 
+class PacedLearner(Learner):
+    def _carry_out(self, work: Any) -> Message | None:
+        due = time.monotonic() + SECONDS * SHARES.get(type(work), 0)
+        message = super()._carry_out(work)
+        time.sleep(max(0, due - time.monotonic()))
+        return message
+
+
 def node(arguments: list[str]) -> int:
-    with patch.object(preparation, "ClientBlock", PacedBlock):
+    with patch.multiple(preparation, ClientBlock=NoiseBlock, Learner=PacedLearner):
         return main(arguments)
 
 
