@@ -31,7 +31,13 @@ HIVEMIND = (
 
 def measure(bench: Bench) -> Iterator[Measure]:
     bench.use(equal_data(bench))
-    modes = MODES | {"pipelined": PIPELINED, "async-bf16": ("wire.codec=bf16",)}
+    # A window does nothing for sync unless a version has room for it.
+    full_windows = f"train.batch={6 * (bench.job.local.clients or 1)}"
+    modes = MODES | {
+        "pipelined": PIPELINED,
+        "pipelined-large": (*PIPELINED, full_windows),
+        "async-bf16": ("wire.codec=bf16",),
+    }
     runs = {name: bench.arm(name, train, *settings) for name, settings in modes.items()}
     speed = {name: run["tokens_per_second"] for name, run in runs.items()}
     stages, capacity = bench.arm("stages", measure_stages), bench.arm("capacity", measure_capacity)
@@ -49,6 +55,8 @@ def measure(bench: Bench) -> Iterator[Measure]:
     best = max(filter(math.isfinite, peers.values()), default=math.nan)
     yield Measure("over hivemind at its best", ratio(speed["async"], best), "x", 2)
     yield Measure("over pipelined sync", ratio(speed["async"], speed["pipelined"]), "x")
+    large = ratio(speed["async"], speed["pipelined-large"])
+    yield Measure("over pipelined sync with six times the batch", large, "x")
     yield Measure("overlap alone, in bf16", ratio(speed["async-bf16"], speed["textbook"]), "x")
     yield Measure("compression alone, in lockstep", ratio(speed["sync"], speed["textbook"]), "x")
     for name, rate in (speed | peers).items():
