@@ -44,6 +44,12 @@ def test_a_stop_before_the_job_has_gathered_leaks_no_budget():
     assert simulate(Scenario(job, slow_scorers, 1, faults)).status.ending == "complete"
 
 
+def test_an_evaluation_leaves_most_of_a_tight_budget_to_training():
+    job = make_job(train(), budget_trips=4)
+    result = simulate(Scenario(job, offices(*[4] * 9, rtt=0.5, held_out=8), 1))
+    assert events(result, "accept")[0]["time"] < 5 < events(result, "evaluate")[0]["time"]
+
+
 def test_evening_out_the_servers_costs_a_synchronous_run_nothing():
     job = make_job(train(mode="sync"), every_versions=1)
     result = simulate(Scenario(job, offices(60, 1, 60, 1, 60, 1, rtt=0.6)))

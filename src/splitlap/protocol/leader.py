@@ -204,6 +204,8 @@ class Leader(Core):
             self._sweep()
         if self.measures.started_at is None:
             self._start_once_gathered()
+        if self.measures.first_result_at is None and self.seating.total("results"):
+            self.measures.first_result_at = now
         if not self.finished:
             self._finish_evaluation()
             self._advance()

@@ -18,6 +18,7 @@ class Measures:
         self.now = now
         self.roster: frozenset[str] = frozenset()
         self.started_at: float | None = None
+        self.first_result_at: float | None = None  # the job's seconds count from here
         self.absent_seconds = dict(record.absent_seconds)
         self.result_tokens_at_cut = 0  # of the newest committed checkpoint
         self._seconds_before = record.seconds
@@ -26,7 +27,7 @@ class Measures:
 
     @property
     def seconds(self) -> float:
-        running = 0 if self.started_at is None else self.now - self.started_at
+        running = 0 if self.first_result_at is None else self.now - self.first_result_at
         return self._seconds_before + running
 
     @property

@@ -12,14 +12,21 @@ from splitlap.protocol.pipeline import Outcome
 from splitlap.protocol.session import Session
 from splitlap.protocol.shard_effects import HeldOutPass, ToClient
 
+BUDGET_SHARE = 0.25  # the rest stays with training
+
 
 class Scoring:
     def __init__(self, core: Core, budget: Budget, costs: Costs, most_tokens: int) -> None:
         self.core, self.budget, self.costs, self.most_tokens = core, budget, costs, most_tokens
         self.due: dict[Session, None] = {}  # these wait for room in the budget
         self._under_way: set[Session] = set()
+        self._most_under_way = max(1, int(BUDGET_SHARE * budget.total) // costs.evaluation_bytes)
         self._scores: Scores | None = None
         self._queue: list[tuple[Session, bytes]] = []
+
+    @property
+    def needs_room(self) -> bool:
+        return bool(self.due) and len(self._under_way) < self._most_under_way
 
     def start(self, sessions: Iterable[Session]) -> None:
         self._scores = {}
@@ -28,7 +35,7 @@ class Scoring:
     def advance(self, now: float) -> None:
         if self._scores is None:
             return
-        while self.due and self.budget.reserve(self.costs.evaluation_bytes):
+        while self.needs_room and self.budget.reserve(self.costs.evaluation_bytes):
             session = next(iter(self.due))
             del self.due[session]
             self._under_way.add(session)

@@ -301,7 +301,7 @@ class Shard(Core):
         # A server never sits on seats that another could fill.
         seats, self._free_seats = self._free_seats, 0
         seats_wanted, waiting = self.desk.grant(
-            None if pipeline.bound else seats, bool(self.scoring.due), pipeline.version, now
+            None if pipeline.bound else seats, self.scoring.needs_room, pipeline.version, now
         )
         if pipeline.bound:
             seats_wanted = pipeline.seat(seats, expiring)
