@@ -1,20 +1,30 @@
+import msgspec
 import pytest
 import torch
 from tiny_models import relative_error
 
+from splitlap.job import Job
 from splitlap.learning import fused_head
-from splitlap.learning.head import Head
+from splitlap.learning.head import Head, allows_16_bits
 
 CPU = torch.device("cpu")
+BUILDS = {flags[-1]: [flags] for flags in fused_head.instruction_sets()} | {"torch": []}
 
 
-def compare(tokens, vocabulary, width, allow_bf16, sharpness=3.0):
+@pytest.fixture(params=BUILDS)
+def every_build(request, monkeypatch):
+    monkeypatch.setattr(fused_head, "instruction_sets", lambda: BUILDS[request.param])
+    if BUILDS[request.param]:
+        assert fused_head.fastest(16, True) and fused_head.fastest(16, False)
+
+
+def compare(tokens, vocabulary, width, rounded, sharpness=3.0):
     torch.manual_seed(0)
-    # The large common row is what pretrained heads have, and what plain bf16 cannot bear.
+    # The large common row is what pretrained heads have, and what 16 bits cannot bear.
     weight = torch.randn(vocabulary, width) * sharpness / width**0.5 + 5 * torch.randn(width)
     bias, hidden = torch.randn(vocabulary), torch.randn(tokens, width)
     labels = torch.randint(vocabulary, (tokens,))
-    head = Head(weight, bias, CPU, allow_bf16)
+    head = Head(weight, bias, CPU, rounded)
     losses, gradient = head.loss(hidden, labels)
 
     exact = hidden.double().requires_grad_()
@@ -26,22 +36,22 @@ def compare(tokens, vocabulary, width, allow_bf16, sharpness=3.0):
 
 
 @pytest.mark.parametrize("threads", [1, 3], indirect=True)
-@pytest.mark.parametrize("allow_bf16", [False, True])
+@pytest.mark.parametrize("rounded", [False, True])
 @pytest.mark.parametrize(
     "sizes", [(1, 7, 16), (64, 128, 32), (65, 129, 48), (450, 5000, 128), (9, 4097, 20)]
 )
-def test_loss_and_gradient_are_those_of_cross_entropy(sizes, allow_bf16, threads):
-    assert compare(*sizes, allow_bf16) < (0.01 if allow_bf16 else 1e-5)
+def test_loss_and_gradient_are_those_of_cross_entropy(sizes, rounded, threads, every_build):
+    assert compare(*sizes, rounded) < (1e-3 if rounded else 1e-5)
 
 
-@pytest.mark.parametrize("allow_bf16", [False, True])
-def test_logits_in_the_hundreds_do_not_overflow(allow_bf16):
-    assert compare(200, 5000, 32, allow_bf16, sharpness=100) < (0.05 if allow_bf16 else 1e-4)
+@pytest.mark.parametrize("rounded", [False, True])
+def test_logits_in_the_hundreds_do_not_overflow(rounded, every_build):
+    assert compare(200, 5000, 32, rounded, sharpness=100) < (5e-3 if rounded else 1e-4)
 
 
-@pytest.mark.parametrize("allow_bf16", [False, True])
-def test_one_tokens_nan_stays_with_that_token(allow_bf16):
-    head = Head(torch.randn(300, 32), None, CPU, allow_bf16)
+@pytest.mark.parametrize("rounded", [False, True])
+def test_one_tokens_nan_stays_with_that_token(rounded, every_build):
+    head = Head(torch.randn(300, 32), None, CPU, rounded)
     hidden = torch.randn(5, 32)
     clean, _ = head.expected(hidden)
     hidden[0] = torch.nan
@@ -50,9 +60,32 @@ def test_one_tokens_nan_stays_with_that_token(allow_bf16):
     assert not head.loss(hidden, torch.zeros(5, dtype=torch.long))[0][0].isfinite()
 
 
+@pytest.mark.parametrize("row", [torch.ones(2048), torch.eye(2048)[0], torch.zeros(2048)])
+def test_the_largest_possible_integer_sums_do_not_overflow(row, every_build):
+    # Every row of a chunk is the longest, is as likely as the others, and points along the token.
+    weight = torch.cat([row.expand(128, -1), -row.expand(128, -1)])
+    hidden = torch.stack([20 * row, -20 * row, 0 * row])
+    mean, _ = Head(weight, None, CPU, rounded=True).expected(hidden)
+    torch.testing.assert_close(mean, hidden / 20, atol=1e-3, rtol=0)
+
+
+@pytest.mark.parametrize(
+    ("precision", "wire", "allowed"),
+    [("auto", {}, True), ("auto", {"codec": "fp32"}, False), ("fp32", {}, False)],
+)
+def test_any_processor_may_round_unless_the_job_asks_for_fp32(precision, wire, allowed):
+    job = msgspec.convert({"model": {"name": "any", "precision": precision}, "wire": wire}, Job)
+    assert allows_16_bits(job, CPU) == allowed
+
+
+def test_processors_that_share_a_cache_get_a_library_each():
+    builds = fused_head.instruction_sets()
+    assert len({fused_head.library(True, flags)._name for flags in builds}) == len(builds)
+
+
 def test_without_a_compiler_the_head_is_computed_in_fp32(monkeypatch, tmp_path):
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
     monkeypatch.setenv("PATH", str(tmp_path))
     monkeypatch.setattr(fused_head, "library", fused_head.library.__wrapped__)
     monkeypatch.setattr(fused_head, "compiled", fused_head.compiled.__wrapped__)
-    assert compare(10, 300, 32, allow_bf16=True) < 1e-5
+    assert compare(10, 300, 32, rounded=True) < 1e-5

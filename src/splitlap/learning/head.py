@@ -1,44 +1,56 @@
 """The frozen head: m(h) = softmax(hWᵀ + b)·W, without ever holding all the logits.
 
 The mean row is taken off W. That changes no probability, loss or gradient, and it removes the
-large offset that a model's logits share, which would otherwise use up bf16's eight bits.
+large offset that a model's logits share, which would otherwise use up most of 16 bits.
 """
 
 import torch
 from torch import Tensor
 
+from splitlap.job import Job
 from splitlap.learning import fused_head
+from splitlap.learning.fused_head import CHUNK
+from splitlap.learning.precision import allows_bf16
 from splitlap.learning.projection import linear
 
-ROWS_A_PIECE, ROWS_A_BLOCK = 512, 2048
+ROWS_A_BLOCK = 2048
 TOKENS_A_CORE, TOKENS_A_GPU = 128, 2048
 IMPOSSIBLE = -1e30  # the bias of a row that only pads the vocabulary
 
 
+def allows_16_bits(job: Job, device: torch.device) -> bool:
+    """Whether the head may round its products: to int16 on a processor, to bf16 on a GPU."""
+    if device.type == "cpu" and job.model.precision == "auto":
+        return job.wire.codec != "fp32"
+    return allows_bf16(job, device)
+
+
 class Head:
     def __init__(
-        self, weight: Tensor, bias: Tensor | None, device: torch.device, allow_bf16: bool
+        self, weight: Tensor, bias: Tensor | None, device: torch.device, rounded: bool
     ) -> None:
         vocabulary, width = weight.shape
         on_cpu = device.type == "cpu"
-        self._fused = (
-            allow_bf16 and on_cpu and width % fused_head.LANES == 0 and bool(fused_head.library())
-        )
-        dtype = torch.bfloat16 if self._fused or (allow_bf16 and not on_cpu) else torch.float32
-        padded = vocabulary + -vocabulary % fused_head.CHUNK
+        self._kernel = fused_head.fastest(width, rounded) if on_cpu else None
+        dtype = torch.bfloat16 if rounded and not on_cpu else torch.float32
+        if rounded and self._kernel:
+            dtype = torch.int16
+        padded = vocabulary + -vocabulary % CHUNK
         self._weight = torch.zeros(padded, width, dtype=dtype, device=device)
+        self._units = torch.ones(padded // CHUNK, device=device)
         self._bias = torch.full((padded,), IMPOSSIBLE, device=device)
         self._bias[:vocabulary] = 0 if bias is None else bias.to(device)
 
         # Piece by piece: a second whole copy in fp32 would not fit a small client.
-        pieces, targets = weight.split(ROWS_A_PIECE), self._weight[:vocabulary].split(ROWS_A_PIECE)
+        pieces, targets = weight.split(CHUNK), self._weight[:vocabulary].split(CHUNK)
         centre, longest = torch.zeros(width), 0.0
         for piece in pieces:
             centre += piece.float().sum(0) / vocabulary
-        for piece, target in zip(pieces, targets, strict=True):
+        for index, (piece, target) in enumerate(zip(pieces, targets, strict=True)):
             centred = piece - centre
             longest = max(longest, float(centred.norm(dim=1).max()))
-            target.copy_(centred)
+            counts, units = fused_head.in_units(centred.unsqueeze(0), dtype)
+            target[:], self._units[index] = counts[0], units[0]
         # g is a mean of rows less one row. The margin covers rounding.
         self.gradient_limit = 2.02 * longest
 
@@ -46,8 +58,8 @@ class Head:
         """For [tokens, width]: m(h), and the log of the sum of exp(logits)."""
         if len(hidden) == 0:
             return hidden, hidden.sum(1)
-        if self._fused:
-            return fused_head.sweep(self._weight, self._bias, hidden)
+        if self._kernel:
+            return fused_head.sweep(self._kernel, self._weight, self._units, self._bias, hidden)
         if hidden.is_cpu:
             parts = map(self._in_blocks, hidden.split(TOKENS_A_CORE * torch.get_num_threads()))
         else:
@@ -58,8 +70,8 @@ class Head:
     def loss(self, hidden: Tensor, labels: Tensor) -> tuple[Tensor, Tensor]:
         """Each token's cross-entropy and its gradient."""
         mean, log_total = self.expected(hidden)
-        rows = self._weight[labels].float()
-        logits = (hidden.to(self._weight.dtype) * rows).sum(1) + self._bias[labels]
+        rows = self._weight[labels] * self._units[labels // CHUNK].unsqueeze(1)
+        logits = (hidden * rows).sum(1) + self._bias[labels]
         return log_total - logits, mean - rows
 
     def _in_blocks(self, hidden: Tensor) -> tuple[Tensor, Tensor]:
