@@ -4,12 +4,14 @@ import pytest
 from msgspec.structs import replace
 
 from splitlap.errors import UserError
-from splitlap.job import Job, Model, Train
+from splitlap.job import Job, Model, Server, Train
 from splitlap.lab.audit import audit_events
 from splitlap.protocol.ledger import Account, Record
 from splitlap.protocol.ranges import Ranges
 
-JOB = Job(model=Model(name="any"), train=Train(epochs=2, max_staleness=2))
+JOB = Job(
+    model=Model(name="any"), train=Train(epochs=2, max_staleness=2), server=Server(memory_mib=1)
+)
 PER_EPOCH = 2
 SERVERS = ["server-0", "server-1"]
 
