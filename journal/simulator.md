@@ -93,3 +93,7 @@ At `e83927c`, seeds 0 to 9,999 all passed, in 153 s on 6 cores: 717,802 accepted
 commits and 30,738 drops. 7,883 jobs ended complete, 1,328 at a limit, 742 incomplete (an office had
 vanished) and 47 as diverged (most offices had sent bad tensors). Seeds 9 to 12 passed with 1,000
 offices on 16 servers. The test suite runs 120 seeds, and one with 1,000 offices.
+
+`b79ca97` then kept an evaluation to a quarter of the budget, because a benchmark with a tight budget
+accepted no micro-batch while the offices were scoring. It also counts the job's seconds from the
+first result. A second run of the 10,000 seeds hit its time limit at 165 s, with no failure by then.
