@@ -36,6 +36,8 @@ def audit_folder(folder: Path) -> Report:
         try:
             records.append(control.load_checkpoint(folder, number).record)
         except UserError:
+            if run is None and number == numbers[-1]:
+                raise  # a cluster's servers may only be down
             unreadable.append(number)
     lost_newest = bool(numbers) and numbers[-1] in unreadable
     status = control.read_status(folder)

@@ -9,6 +9,7 @@ from bisect import bisect_left
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field, replace
+from textwrap import shorten
 
 from splitlap.lab.audit_logs import Applied, Evidence, Generation, Life
 from splitlap.lab.audit_report import Report, named
@@ -60,6 +61,7 @@ class History:
         self.chains: dict[int, Chain] = {}
         self._saved: Counter[int] = Counter()
         self._inexact: set[int] = set()
+        self._unseen: set[str] = set()  # clients with a merged contribution that no log has
         self._gather_commits(records)
         for number in sorted(evidence.generations):
             self._add_chain(number, bound)
@@ -77,6 +79,9 @@ class History:
         clients |= {c for each in self.checkpoints.values() for c in each.merged or ()}
         for client in sorted(clients | self.evidence.per_epoch.keys()):
             self._replay(client, lives[client])
+        if self._unseen:
+            names = shorten(", ".join(sorted(self._unseen)), 200)
+            self.report.pass_over(f"Some of the own updates of {names}: no log has them.")
         for number, checkpoint in self.checkpoints.items():
             if number not in self._inexact and checkpoint.saved not in (None, self._saved[number]):
                 self._unsaved(
@@ -226,7 +231,7 @@ class History:
             (client, chain.number, checkpoint.number), (None, None)
         )
         if offered is None:
-            self.report.pass_over(f"Some of {client}'s own updates: no log has them.")
+            self._unseen.add(client)
         elif offered != seqs:
             self._unsaved(f"{where} {named(seqs)} of {client}, which offered {named(offered)}")
         elif base is not None and checkpoint.merges is not None:

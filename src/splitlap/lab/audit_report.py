@@ -59,7 +59,7 @@ class Report:
     def _evidence(self, promise: Promise) -> str:
         counts = self.counts
         if promise == "complete" and not counts["complete"]:
-            return "not checked: the job has not run its epochs"
+            return "not checked: the job has not ended as complete"
         endings = ("apply", "replay", "stale", "abandoned", "invalid", "rolled_back", "died")
         words = {"apply": "applied", "replay": "replayed", "died": "lost with their server"}
         ended = [f"{counts[e]:,} {words.get(e, e.replace('_', ' '))}" for e in endings if counts[e]]
