@@ -84,9 +84,15 @@ class Model:
         fitting = machines.trips_in_budget * machines.servers // len(offices)
         self.window = max(1, min(train.most_in_flight, fitting))
         self.servers = [Server(machines.lanes) for _ in range(machines.servers)]
+        loads, homes = [0.0] * machines.servers, {}
+        for n, (work, _) in sorted(enumerate(offices), key=lambda each: -each[1][0]):
+            homes[n] = loads.index(min(loads))
+            loads[homes[n]] += 1 if train.max_tokens or train.max_seconds else work
         self.offices = [
-            Office(work, link, Line(link, f"up {n}"), Line(link, f"down {n}"), server)
-            for n, ((work, link), server) in enumerate(zip(offices, itertools.cycle(self.servers)))
+            Office(
+                work, link, Line(link, f"up {n}"), Line(link, f"down {n}"), self.servers[homes[n]]
+            )
+            for n, (work, link) in enumerate(offices)
         ]
         self.now = self.lane_seconds = 0.0
         self.done = self.version = 0

@@ -7,8 +7,8 @@ from torch import Tensor
 
 from splitlap.job import Job
 from splitlap.learning.base import Base
-from splitlap.learning.head import Head
-from splitlap.learning.precision import allows_bf16, layer_dtype
+from splitlap.learning.head import Head, allows_16_bits
+from splitlap.learning.precision import layer_dtype
 from splitlap.learning.stack import Graph, Stack, Stem
 
 NO_LOSS = -100
@@ -22,7 +22,7 @@ def _load(base: Base, server: bool, device: torch.device) -> tuple[Stem, Stack, 
     dtype = layer_dtype(base, stem, span.stop, device)
     stack = Stack(base, stem, span, base.layouts()[server], dtype, device, final_norm=server)
     bias = None if base.head.bias is None else base.stored(base.head, "bias")
-    head = Head(base.stored(base.head, "weight"), bias, device, allows_bf16(base.job, device))
+    head = Head(base.stored(base.head, "weight"), bias, device, allows_16_bits(base.job, device))
     base.forget_read_pages()
     return stem, stack, head
 

@@ -222,8 +222,9 @@ class Leader(Core):
         owners, started_at = self.directory.owners, self.measures.started_at
         if started_at is None or self.now - started_at <= FIRST_MOVE_SECONDS:
             return
-        for client, server in self.placement.moves(owners, self.now) if self.plan.admitting else ():
-            self.emit(ToShard(owners[client], t.Move(client, server)))
+        if self.plan.admitting:
+            for client, server in self.placement.moves(owners, self.measures.share_of, self.now):
+                self.emit(ToShard(owners[client], t.Move(client, server)))
 
     def _start_once_gathered(self) -> None:
         """A new job waits while its offices still arrive, so that its first batches are mixed."""

@@ -71,6 +71,13 @@ class Measures:
             return "incomplete"
         return None
 
+    def share_of(self, client: str) -> float:
+        """The data plan ties a client's rate to its data, unless a limit ends the job sooner."""
+        train, account = self.job.train, self.accounts[client]
+        if train.max_tokens or train.max_seconds:
+            return 1
+        return account.per_epoch * train.epochs - len(account.client_set)
+
     def is_departed(self, client: str) -> bool:
         return self.absent_seconds.get(client, 0) > self.job.clients.grace_seconds
 

@@ -1,5 +1,6 @@
-"""Spreads clients evenly over the servers, and takes them from a slow one."""
+"""Spreads the clients' work evenly over the servers, and takes clients from a slow one."""
 
+from collections.abc import Callable
 from statistics import median_low
 
 from splitlap.protocol.tier_messages import Report
@@ -8,6 +9,7 @@ SLOW_FACTOR = 3
 SLOW_REPORTS_IN_A_ROW = 2
 COOL_OFF_SECONDS = 60
 MOVE_SECONDS = 10
+TOLERANCE = 0.1  # of a server's mean load
 
 
 class Placement:
@@ -44,35 +46,37 @@ class Placement:
             )
             self._times_slow[server] += 1
 
-    def moves(self, owners: dict[str, str], now: float) -> list[tuple[str, str]]:
-        """Clients to move, each with its new server."""
+    def moves(
+        self, owners: dict[str, str], weigh: Callable[[str], float], now: float
+    ) -> list[tuple[str, str]]:
+        """Clients to move, each with its new server. `weigh` gives a client's share of the work."""
         self._moved = {
             c: move for c, move in self._moved.items() if now - move[0] < COOL_OFF_SECONDS
         }
-        counts = {server: 0 for server in self.servers if not self.is_slow(server, now)}
-        movable: dict[str, list[str]] = {server: [] for server in self.servers}
+        loads = {server: 0.0 for server in self.servers if not self.is_slow(server, now)}
+        if not loads:
+            return []
         under_way = {c: to for c, (at, to) in self._moved.items() if now - at < MOVE_SECONDS}
-        for server, report in self.reports.items():
-            for client in report.clients:
-                if owners.get(client) == server and client not in under_way:
-                    if server in counts:
-                        counts[server] += 1
-                    if client not in self._moved or server not in counts:
-                        movable[server].append(client)
-        for server in under_way.values():
-            if server in counts:
-                counts[server] += 1
-        moves = []
-        tolerance = max(1, sum(counts.values()) // (10 * len(counts))) if counts else 0
-        for server in self.servers if counts else ():
-            for client in movable[server]:
-                emptiest = min(counts, key=counts.__getitem__)
-                if server in counts:
-                    if counts[server] - counts[emptiest] <= tolerance:
-                        break
-                    counts[server] -= 1
-                counts[emptiest] += 1
-                self._moved[client] = (now, emptiest)
-                self._expected_by[client] = now + MOVE_SECONDS
-                moves.append((client, emptiest))
+        settled = {
+            client: server
+            for server, report in self.reports.items()
+            for client in report.clients
+            if owners.get(client) == server and client not in under_way
+        }
+        for client, server in (settled | under_way).items():
+            if server in loads:
+                loads[server] += weigh(client)
+        moves, tolerance = [], TOLERANCE * sum(loads.values()) / len(loads)
+        for client in sorted(settled, key=weigh, reverse=True):
+            server, weight = settled[client], weigh(client)
+            emptiest = min(loads, key=loads.__getitem__)
+            if server in loads:
+                gap = loads[server] - loads[emptiest]
+                if client in self._moved or gap <= max(1.5 * weight, tolerance):
+                    continue
+                loads[server] -= weight
+            loads[emptiest] += weight
+            self._moved[client] = (now, emptiest)
+            self._expected_by[client] = now + MOVE_SECONDS
+            moves.append((client, emptiest))
         return moves

@@ -10,7 +10,7 @@ from splitlap.storage.checkpoints import BadCopy, CheckpointStore, Reference, ve
 from splitlap.storage.head import Kept
 
 COPIES = 3
-SCRUBBED = 3  # the newest checkpoints
+SCRUBBED = 3  # the newest checkpoints, besides the oldest, which may be kept as the best
 LEAST_SCRUB_GAP_SECONDS = 10
 
 
@@ -62,7 +62,7 @@ class Copies:
         await asyncio.to_thread(self.store.prune, [each.reference for each in kept])
         if (began := time.monotonic()) < self._scrub_after:
             return
-        for each in kept[-SCRUBBED:]:
+        for each in dict.fromkeys([*kept[-SCRUBBED:], *kept[:1]]):
             if self.name in each.holders:
                 await self.obtain(each.reference, peers)
         now = time.monotonic()

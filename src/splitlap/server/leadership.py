@@ -140,6 +140,7 @@ class Leadership:
         if effect.ending != "regroup":
             final = self.status()
             final.ending, final.seconds_left, final.bottleneck = effect.ending, None, None
+            final.tokens_per_second = final.tokens_saved / (final.seconds or 1)
             if effect.ending in ("complete", "limit"):
                 final.progress = 1
             head = replace(head, final=final)
