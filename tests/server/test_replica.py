@@ -3,6 +3,7 @@ import subprocess
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 
 import psutil
 import pytest
@@ -36,7 +37,7 @@ def on_tier(size, work, timeout=FOR_EVER, host=HOST):
         return result
 
     met = threading.Barrier(size, timeout=60)
-    with ThreadPoolExecutor(size) as pool:
+    with closing(rendezvous), ThreadPoolExecutor(size) as pool:
         return list(pool.map(serve, range(size)))
 
 
@@ -131,10 +132,29 @@ def test_close_from_another_thread_frees_the_waiting_member_and_fails_the_late_o
     on_tier(2, work)
 
 
+def test_close_frees_a_member_in_the_middle_of_a_message():
+    def work(collective):
+        threading.Timer(0.03, collective.close).start()
+        with pytest.raises(CollectiveError):
+            while True:
+                collective.exchange([message] * 3, [len(message)] * 3)
+
+    message = torch.ones(2_000_000)
+    for _ in range(5):
+        on_tier(3, work)
+
+
 def test_a_member_that_never_comes_is_an_error():
-    rendezvous = Rendezvous(HOST)
-    with pytest.raises(CollectiveError):
+    with closing(Rendezvous(HOST)) as rendezvous, pytest.raises(CollectiveError):
         Collective(0, 2, HOST, HOST, rendezvous.port, "cpu", 0.3)
+
+
+def test_closing_the_rendezvous_frees_a_waiting_member():
+    rendezvous = Rendezvous(HOST)
+    threading.Timer(0.2, rendezvous.close).start()
+    with pytest.raises(CollectiveError):
+        Collective(1, 2, HOST, HOST, rendezvous.port, "cpu", FOR_EVER)
+    rendezvous.close()
 
 
 PEER = f"""

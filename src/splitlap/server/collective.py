@@ -6,18 +6,23 @@ A GPU's tensors go through host memory, so that this holds for every kind of ser
 """
 
 import atexit
-import socket
 import threading
-from concurrent.futures import Future
+from collections.abc import Callable
 from contextlib import suppress
 from datetime import timedelta
+from functools import partial
+from queue import Empty, SimpleQueue
 from typing import Any
 
 import torch
 import torch.distributed as dist
 from torch import Tensor
 
-_POLL = timedelta(milliseconds=50)  # how soon a waiting thread sees that the group was closed
+from splitlap.server.address_book import AddressBook, RemoteAddressBook
+
+_DATA, _NEVER_SENT = 0, 1  # message tags
+_AT_ONCE = timedelta(milliseconds=1)
+_PARTING_SECONDS = 0.25
 _LATE_SECONDS = 1.0  # lets gloo's timeout come first, since it says more
 
 
@@ -30,22 +35,13 @@ class Rendezvous:
 
     def __init__(self, host: str) -> None:
         try:
-            family, *_, address = socket.getaddrinfo(host, 0, type=socket.SOCK_STREAM)[0]
-            # The store would listen on every interface, unless it is handed a bound socket.
-            listener = socket.create_server(address, family=family)
-            self.port: int = listener.getsockname()[1]
-            self._store: dist.TCPStore | None = dist.TCPStore(
-                host,
-                self.port,
-                is_master=True,
-                wait_for_workers=False,
-                master_listen_fd=listener.detach(),
-            )
-        except (OSError, RuntimeError) as error:
-            raise CollectiveError(f"cannot listen on {host}: {_first_line(error)}") from error
+            self._book = AddressBook(host)
+        except OSError as error:
+            raise CollectiveError(f"cannot listen on {host}: {error.strerror}") from error
+        self.port: int = self._book.server_address[1]
 
     def close(self) -> None:
-        self._store = None
+        self._book.close()
 
 
 class Collective:
@@ -62,78 +58,85 @@ class Collective:
         timeout: float,
     ) -> None:
         self.rank, self.size, self.device = rank, size, device
+        self._peers = [(rank + step) % size for step in range(1, size)]
         self._closed = False
-        self._in_use = threading.Lock()
+        self._closing = threading.Lock()
         self._group: Any = None  # torch's stubs leave out the methods of a gloo group
-        if size == 1:
-            return
-        met: Future[dist.ProcessGroupGloo] = Future()
-
-        def meet() -> None:
-            try:
-                met.set_result(_join(rank, size, host, leader_host, port, timeout))
-            except RuntimeError as error:
-                met.set_exception(error)
-
-        # The store's own timeout does not cover a leader that accepts and then says nothing.
-        threading.Thread(target=meet, name="rendezvous", daemon=True).start()
-        try:
-            self._group = met.result(timeout + _LATE_SECONDS)
-        except (RuntimeError, TimeoutError) as error:
-            reason = _first_line(error) or "the leader is silent"
-            raise CollectiveError(f"the servers did not all meet: {reason}") from None
-        atexit.register(self.close)
+        self._calls: SimpleQueue[Callable[[], None] | None] = SimpleQueue()
+        self._replies: SimpleQueue[CollectiveError | None] = SimpleQueue()
+        # Some of gloo's waits cannot be interrupted, so they happen on a thread that can be left.
+        self._thread = threading.Thread(target=self._serve, name="collective", daemon=True)
+        if size > 1:
+            self._thread.start()
+            atexit.register(self.close)
+            join = partial(self._join, host, leader_host, port, timeout)
+            self._call(join, timeout + _LATE_SECONDS)
 
     def exchange(self, outgoing: list[Tensor], sizes: list[int]) -> list[Tensor]:
         """Sends `outgoing[r]` to rank r, and returns the `sizes[r]` numbers that rank r sent."""
-        try:
-            with self._in_use:
-                if self._closed:
-                    raise CollectiveError("the group is closed")
-                return outgoing if self.size == 1 else self._all_to_all(outgoing, sizes)
-        except RuntimeError as error:
-            reason = _first_line(error)
-        self.close()  # the others learn of it now, and not at their own timeout
-        raise CollectiveError(f"a server stopped answering: {reason}")
+        if self._closed:
+            raise CollectiveError("the group is closed")
+        received = list(outgoing)
+        for peer in self._peers:
+            received[peer] = torch.empty(sizes[peer], dtype=outgoing[peer].dtype)
+        if self._peers:
+            sent = {peer: outgoing[peer].cpu() for peer in self._peers}
+            self._call(partial(self._transfer, sent, received))
+        return [part.to(self.device) for part in received]
 
     def close(self) -> None:
-        """Fails the exchange under way, and any member's wait for this one. For any thread."""
-        self._closed = True
-        with self._in_use:
-            group, self._group = self._group, None
-        if group is None:
-            return
-        atexit.unregister(self.close)
-        # gloo has no abort, but a receive that times out cuts every connection of its group.
-        for peer in set(range(self.size)) - {self.rank}:
-            with suppress(RuntimeError):
-                group.recv([torch.empty(1)], peer, 0).wait(timedelta(milliseconds=1))
-
-    def _all_to_all(self, outgoing: list[Tensor], sizes: list[int]) -> list[Tensor]:
-        sent = torch.cat(outgoing).cpu()
-        received = sent.new_empty(sum(sizes))
-        work = self._group.alltoall_base(
-            received, sent, sizes, [len(part) for part in outgoing], dist.AllToAllOptions()
-        )
-        while not work.is_completed():
+        """Fails the exchange under way, and cuts the other members off. For any thread."""
+        with self._closing:
             if self._closed:
-                raise CollectiveError("the group is closed")
+                return
+            self._closed = True
+            self._replies.put(CollectiveError("the group is closed"))
+            self._cut()
+            self._calls.put(None)
+            if self._peers:
+                # A thread that comes back from gloo while Python exits aborts the process.
+                self._thread.join(_PARTING_SECONDS)
+            atexit.unregister(self.close)
+
+    def _call(self, call: Callable[[], None], timeout: float | None = None) -> None:
+        self._calls.put(call)
+        try:
+            error = self._replies.get(timeout=timeout)
+        except Empty:
+            error = CollectiveError("the servers did not all meet in time")
+        if error:
+            self.close()  # the others learn of it now, and not at their own timeout
+            raise error
+
+    def _serve(self) -> None:
+        while call := self._calls.get():
+            try:
+                self._replies.put(call())
+            except Exception as error:
+                self._replies.put(CollectiveError(f"a server is missing: {_first_line(error)}"))
+        self._group = None
+
+    def _join(self, host: str, leader_host: str, port: int, timeout: float) -> None:
+        store = RemoteAddressBook(leader_host, port, timeout)
+        options = dist.ProcessGroupGloo._Options()  # type: ignore[attr-defined]
+        options._devices = [dist.ProcessGroupGloo.create_device(hostname=host)]
+        options._timeout = timedelta(seconds=timeout)
+        options._threads = 1
+        self._group = dist.ProcessGroupGloo(store, self.rank, self.size, options)
+
+    def _transfer(self, sent: dict[int, Tensor], received: list[Tensor]) -> None:
+        # Receives first: gloo's own all-to-all queues its "ready" behind its data, and the two
+        # directions of a link then take turns.
+        pending = [self._group.recv([received[peer]], peer, _DATA) for peer in self._peers]
+        pending += [self._group.send([sent[peer]], peer, _DATA) for peer in self._peers]
+        for work in pending:
+            work.wait()
+
+    def _cut(self) -> None:
+        """gloo has no abort, but a receive that times out cuts every connection of its group."""
+        for peer in self._peers if self._group else ():
             with suppress(RuntimeError):
-                work.wait(_POLL)
-        work.wait()
-        return list(received.to(self.device).split_with_sizes(sizes))
-
-
-def _join(
-    rank: int, size: int, host: str, leader_host: str, port: int, timeout: float
-) -> dist.ProcessGroupGloo:
-    limit = timedelta(seconds=timeout)
-    store = dist.TCPStore(leader_host, port, timeout=limit)
-    options = dist.ProcessGroupGloo._Options()  # type: ignore[attr-defined]
-    options._devices = [dist.ProcessGroupGloo.create_device(hostname=host)]
-    options._timeout = limit
-    options._threads = 1
-    return dist.ProcessGroupGloo(store, rank, size, options)
+                self._group.recv([torch.empty(1)], peer, _NEVER_SENT).wait(_AT_ONCE)
 
 
 def _first_line(error: Exception) -> str:
