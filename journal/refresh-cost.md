@@ -15,9 +15,9 @@ alternately, except in the first table.
 | `scaled_dot_product_attention` with K = V = W, fp32 | 80 |
 | the same in bf16 | 76 |
 | chunks of 1,024 rows, fp32 | 79 |
-| chunks through oneDNN, fp32 (kept, for `fp32` and where the kernel cannot run) | 47 |
+| chunks through oneDNN, fp32 (kept, for where the kernel cannot run) | 47 |
 | chunks, bf16 | 27 |
-| **`head.c`: bf16 products, fp32 sums, one sweep** | 10-13 |
+| **the first `head.c`: bf16 products, fp32 sums, one sweep** (commit 6d26281) | 10-13 |
 
 We expected the flash attention kernel to win, and it was hardly better than chunks. torch gives fp32 products
 to MKL, which reached 46-56 GFLOP/s here where oneDNN reached 108-173. The kernel reaches 230-330 on five models'
@@ -26,7 +26,7 @@ heads, and takes 2.5 ms on 8 cores.
 | error of g against fp32, 512 tokens | pythia-14m | pythia-70m | distilgpt2 | SmolLM2-135M | phi-1_5 |
 |---|---|---|---|---|---|
 | bf16, W as it is | 0.4% | 2.7% | 1.1% | 0.5% | 0.3% |
-| **bf16, mean row subtracted (the kernel)** | 0.5% | 0.6% | 0.2% | 0.8% | 0.2% |
+| **bf16, mean row subtracted (the first kernel)** | 0.5% | 0.6% | 0.2% | 0.8% | 0.2% |
 | the same, logits rounded to bf16 (torch's chunks) | 0.9% | 1.1% | 0.7% | 1.2% | 0.8% |
 | h centred as well | 0.4% | 0.2% | 0.2% | 0.6% | 0.2% |
 | int8 logits, simulated | 2.1% | 5.3% | 23% | 5.6% | 2.7% |
@@ -34,6 +34,50 @@ heads, and takes 2.5 ms on 8 cores.
 The kernel changed the mean loss by at most 0.0012 nats. Centring h needs another sweep over W, for little. With
 W whitened and rotated, simulated int8 came down to 1.1-1.3% on pythia-14m and SmolLM2. It could halve the
 time of the products, and has not been built.
+
+## The head without bf16
+
+Many processors lack AVX-512 BF16, and there torch's m(h) made the server the bottleneck. Any AVX2 processor
+multiplies pairs of int16 in one instruction, so `head.c` now does that, and builds for fp32 from the same source.
+Rows (by chunks of 128) and tokens are scaled to a length of at most 32,767, and a chunk's probabilities to a sum
+of 32,767. Every sum is then about 2³⁰ at most, so int32 cannot overflow.
+
+All builds ran on the same EPYC, held to each instruction set. We did not time a processor that has only AVX2.
+
+| ms, 128 tokens x 50,304 rows, one core | width 128, quieter | width 128, busy | width 576 | width 2,048 |
+|---|---|---|---|---|
+| AVX2: torch (a run of its own) | | 89 | | 734 |
+| AVX2: fp32 | 41 | 56 | 270 | 724 |
+| **AVX2: int16** | 23 | 37 | 159 | 365 |
+| AVX-512: torch | | 54 | 172 | 416 |
+| AVX-512: fp32 | | 29 | 137 | 347 |
+| **AVX-512: int16** | | 20 | 85 | 192 |
+| **AVX-512 VNNI: int16** | 11 | 15 | 69 | 169 |
+| the bf16 kernel | 11 | 14 | 68 | 168 |
+
+| error of g against fp64, 512 real tokens | pythia-14m | pythia-70m | distilgpt2 | SmolLM2-135M | phi-1_5 |
+|---|---|---|---|---|---|
+| the bf16 kernel | 0.48% | 0.59% | 0.23% | 0.77% | 0.25% |
+| **int16** | 0.03% | 0.20% | 0.15% | 0.08% | 0.07% |
+| fp32, the kernel | 1.3e-6 | 2.0e-6 | 1.9e-6 | 2.6e-6 | 3.0e-6 |
+| fp32, torch | 1.5e-6 | 1.9e-6 | 1.5e-6 | 2.5e-6 | 1.7e-6 |
+
+int16 is more accurate than bf16 on all five, and about as fast where both run, so the bf16 kernel was removed.
+We had hoped to speed those processors up too. Nothing was worth keeping:
+
+- **Skipping the second product** for a chunk that no token of a tile gives 2⁻⁹ / chunks of its probability, which
+  loses at most 2⁻⁹ in all. With tiles of 16 tokens that skips 1% of chunks on phi-1_5 and none on the other four.
+  Even a single token could skip only 4-20%.
+- **int8 for the second product** could save a quarter. Simulated, it alone puts 0.5-0.6% of error in g on
+  pythia-14m, SmolLM2 and phi-1_5, which on phi-1_5 is twice bf16's.
+- **Winograd's inner product** trades half the multiplications for additions. Its loop alone, without the
+  correction terms, took 9.4 ms against 11.1 with VNNI. It costs a bit of precision and needs spare adders.
+- **Other tile shapes** changed the int16 builds by under 1%. Unrolling by four, added after the table, saves 5% on
+  a busy AVX2 core and costs fp32 2-5%. Prefetching the next chunk saves 1-1.5 ms, and
+  keeping gcc from copying the sums between registers saves 2.6 ms on AVX2.
+
+A library's name in the cache is a hash of its source and flags. The flags list the instructions that the running
+processor has, never `-march=native`, so unlike machines can share a home folder.
 
 ## The layers
 

@@ -83,6 +83,7 @@ static inline floats power_of_two(floats x) {
 static inline void multiply(floats products[ROWS][VECTORS], const cell *a, long row_step, long step,
                             const cells *b, long depth) {
     cells sums[ROWS][VECTORS] = {0};
+#pragma GCC unroll 4
     for (long k = 0; k < depth; k++)
         UNROLLED(r, ROWS) UNROLLED(v, VECTORS)
             sums[r][v] = multiply_add(sums[r][v], a[r * row_step + k * step], b[k * VECTORS + v]);
