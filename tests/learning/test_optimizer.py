@@ -77,7 +77,10 @@ def test_an_overflowed_gradient_spoils_nothing():
 def test_rates():
     train = Train(learning_rate=1e-3, server_learning_rate=0.0)
     assert server_rate(train, 0.5, 1.0) == 0
-    assert client_rate(train, 0.5, 0) > client_rate(train, 0.5, 5) > 0
+    assert client_rate(train, 0.5, 0) == 1e-3
+    assert client_rate(train, 0.5, 10) == pytest.approx(2.5e-4)
+    gentle = Train(learning_rate=1e-4)
+    assert [client_rate(gentle, 0, d) for d in (0, 4, 8)] == pytest.approx([1e-4, 1e-4, 5e-5])
     assert server_rate(Train(learning_rate=1e-3), 0.9, 0.25) == 2.5e-4
     cosine = Train(learning_rate=1.0, schedule="cosine")
     assert [server_rate(cosine, p, 1) for p in (0, 0.5, 1, 2)] == pytest.approx([1, 0.55, 0.1, 0.1])

@@ -14,6 +14,9 @@ WARM_UP_STEPS = 10
 BETAS = (0.9, 0.999)
 EPSILON = 1e-8
 CLIP_NORM = 1.0
+# How far a client's weight may move while a gradient is in flight: in full steps, and at most.
+# Twice that distance made training unstable, whatever the delay.
+BLIND_STEPS, BLIND_DISTANCE = 4, 2.5e-3
 
 _log = logging.getLogger(__name__)
 
@@ -94,8 +97,10 @@ def server_rate(train: Train, progress: float, fill: float) -> float:
 
 def client_rate(train: Train, progress: float, delay: float) -> float:
     """`delay` is the update's age in the client's own versions."""
-    damping = 1.0 if train.optimizer == "sgd" else math.sqrt(max(1.0, delay))
-    return train.learning_rate * _schedule(train, progress) / damping
+    rate = train.learning_rate
+    if delay and train.optimizer != "sgd":
+        rate = min(rate, min(BLIND_STEPS * rate, BLIND_DISTANCE) / delay)
+    return rate * _schedule(train, progress)
 
 
 def _schedule(train: Train, progress: float) -> float:

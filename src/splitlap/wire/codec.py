@@ -11,7 +11,8 @@ from splitlap.job import Job
 from splitlap.wire.fused_quantiser import fastest_quantiser
 from splitlap.wire.quantiser import LARGEST, Quantiser
 
-_BITS = (4, 4, 4, 4)
+# With overlap the download is free up to the size of the upload. Lockstep waits for every bit.
+_BITS = {"async": (4, 4, 4, 4), "sync": (4, 4, 4, 2)}
 _FINE_OUTPUT_BITS = 4  # from here up, tensor 2's error costs no gain even without a refresh
 _CHANGE_BITS = 4
 _CHANGE_WIDTH = 128
@@ -28,7 +29,7 @@ class Codec:
     def __init__(self, job: Job, width: int, seed: int | None = None) -> None:
         train = job.train
         refreshing = train.mode == "async" and train.correction == "refresh"
-        bits = job.wire.bits or _BITS
+        bits = job.wire.bits or _BITS[train.mode]
         self._compact = job.wire.codec == "compact"
         self._shape = (train.micro_batch, train.sequence_length, width)
         self._rows = train.micro_batch * train.sequence_length
