@@ -33,7 +33,7 @@ def a_client_half_needs_no_server_half(patch):
 def saved_is_announced_before_the_commit(patch):
     def announce_only(self, new):
         self._base = new
-        self.leader.committed(Symbol.of(checkpoint=new), self.clock.now)
+        self.leader.committed(block := Symbol.of(checkpoint=new), block, self.clock.now)
 
     patch.setattr(generation.Generation, "_swap", announce_only)
 

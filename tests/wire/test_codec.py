@@ -151,6 +151,16 @@ def test_changes_are_small_and_close(size):
 
 
 @pytest.mark.parametrize("kind", KINDS)
+def test_the_rounding_of_news_does_not_add_up(kind):
+    codec, generator = make(kind), torch.Generator().manual_seed(0)
+    held = shared = torch.zeros(4096)
+    for _ in range(200):
+        shared = shared + torch.randn(4096, generator=generator)
+        held = codec.decode_news(held, codec.encode_news(held, shared))
+        assert (held - shared).square().mean().sqrt() < 0.12
+
+
+@pytest.mark.parametrize("kind", KINDS)
 def test_blocks_and_changes_of_the_wrong_length_are_refused(kind):
     codec, flat = make(kind), torch.randn(1000)
     assert error(codec.decode_block(codec.encode_block(flat), 1000), flat) < 1e-6

@@ -100,8 +100,11 @@ class Learner:
                 if offered is not None and not merged:
                     self._unmerged.delta += offered.delta
                     self._unmerged.tokens += offered.tokens
-            case c.Adopt(block):
-                self.shared = self.codec.decode_block(block, self.size)
+            case c.Adopt(block, whole):
+                if whole:
+                    self.shared = self.codec.decode_block(block, self.size)
+                else:
+                    self.shared = self.codec.decode_news(self.shared, block)
                 self.weights = self.shared + self._unmerged.delta
             case c.Discard(steps_saved):
                 self._unmerged, self._offered = Change(torch.zeros(self.size)), None

@@ -73,7 +73,7 @@ class Bench:
                 Timing(
                     machines,
                     costs.contribution_bytes,
-                    len(codec.encode_block(client_weights)),
+                    len(codec.encode_news(client_weights, client_weights)),
                     activation.nbytes,
                     3 * weights.nbytes + client_weights.nbytes,
                 )

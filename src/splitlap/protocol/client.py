@@ -72,6 +72,7 @@ class Discard(Effect):
 @dataclass(slots=True)
 class Adopt(Effect):
     block: bytes
+    whole: bool  # or else the news since the last one
 
 
 @dataclass(slots=True)
@@ -138,8 +139,8 @@ class Client(Core):
                 self._cut(checkpoint)
             case m.Rejected(reason):
                 self._discard(reason)
-            case m.Saved(checkpoint, merges, account, block):
-                self._move_to(checkpoint, merges, account, block)
+            case m.Saved(checkpoint, merges, account, news):
+                self._move_to(checkpoint, merges, account, news, whole=False)
             case m.Welcome():
                 self._begin_session(message)
         wanted = self._sent + len(self._todo)
@@ -161,7 +162,9 @@ class Client(Core):
         if rolled_back:
             self.account, self.checkpoint = welcome.account, welcome.checkpoint
             self._discard("new generation")
-        self._move_to(welcome.checkpoint, welcome.merges, welcome.account, welcome.block)
+        self._move_to(
+            welcome.checkpoint, welcome.merges, welcome.account, welcome.block, whole=True
+        )
 
     def _take_credit(self, credit: m.Credit) -> None:
         if credit.version != self._credit.version:
@@ -217,7 +220,12 @@ class Client(Core):
         self.log("contribute", checkpoint=checkpoint, seqs=seqs, steps=offer.steps, base=offer.base)
 
     def _move_to(
-        self, checkpoint: int, merges: int, account: ledger.Account, block: bytes | None
+        self,
+        checkpoint: int,
+        merges: int,
+        account: ledger.Account,
+        block: bytes | None,
+        whole: bool,
     ) -> None:
         """Every checkpoint that this client was cut for has been decided by now."""
         self.checkpoint, self.merges, self.account = checkpoint, merges, account
@@ -228,7 +236,7 @@ class Client(Core):
             self.offered = None
             self.emit(Settle(merged))
         if block is not None:
-            self.emit(Adopt(block))
+            self.emit(Adopt(block, whole))
         base = self.unmerged.base
         if not ledger.is_new(account.client_set, self.unmerged.seqs):
             self._discard("already merged")

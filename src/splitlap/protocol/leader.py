@@ -145,7 +145,7 @@ class Leader(Core):
     def request(self, what: Literal["stopped", "regroup"]) -> None:
         self._request = "stopped" if self._request == "stopped" else what
 
-    def committed(self, block: bytes | None, now: float) -> None:
+    def committed(self, block: bytes | None, news: bytes | None, now: float) -> None:
         """Enforces *saved*: this is the only place where anyone is told that a step is saved."""
         self.now = self.measures.now = now
         checkpoint, self.open = self.open, None
@@ -160,7 +160,8 @@ class Leader(Core):
         for client, server in self.directory.owners.items():
             by_server[server][client] = accounts[client]
         for server, theirs in by_server.items():
-            self.emit(ToShard(server, t.Committed(record.number, record.merges, theirs, block)))
+            message = t.Committed(record.number, record.merges, theirs, block, news)
+            self.emit(ToShard(server, message))
         parts = checkpoint.parts.values()
         self.directory.has_unsaved_work |= any(part.missed for part in parts)
         self.directory.settle(now)

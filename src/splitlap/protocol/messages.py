@@ -142,7 +142,7 @@ class Saved(Message, frozen=True):
     checkpoint: int
     merges: int
     account: Account
-    block: bytes | None  # None if no contribution was merged
+    news: bytes | None  # leads from the last shared block to this one; None if they are the same
 
 
 class Evaluate(Message, frozen=True):

@@ -221,7 +221,7 @@ class Shard(Core):
         self.block = self.block if committed.block is None else committed.block
         for session in self.sessions.values():
             session.account = committed.accounts[session.client]
-            saved = m.Saved(self.checkpoint, self.merges, session.account, committed.block)
+            saved = m.Saved(self.checkpoint, self.merges, session.account, committed.news)
             self.emit(ToClient(session.link, saved))
 
     # Events from compute.

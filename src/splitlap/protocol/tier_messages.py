@@ -126,7 +126,8 @@ class Committed(Message, frozen=True):
     checkpoint: int
     merges: int
     accounts: dict[str, Account]  # of this server's clients
-    block: bytes | None
+    block: bytes | None  # whole, for clients that join later; None if nothing was merged
+    news: bytes | None  # for those that hold the one before
 
 
 class StartEvaluation(Message, frozen=True):

@@ -43,6 +43,7 @@ class Leadership:
         """`joined` is live, and also has the servers that wait for the next generation."""
         self.job, self.member, self.watch, self.copies = begin.job, member, watch, copies
         self.joined, self.shared_block = joined, start.client
+        self._held_by_clients = start.client
         self.leader = Leader(
             begin.job,
             begin.generation,
@@ -102,9 +103,17 @@ class Leadership:
         kept = (*(each for each in older if each.reference.number == best), *newer)
         await self.watch.swap(replace(head, checkpoints=kept, next_checkpoint=reference.number + 1))
         self.shared_block = saved.client
-        block = self.member.sizes.codec.encode_block(saved.client) if saved.record.merged else None
-        self.leader.committed(block, time.monotonic())
+        block, news = (
+            await asyncio.to_thread(self._publish) if saved.record.merged else (None, None)
+        )
+        self.leader.committed(block, news, time.monotonic())
         self.poller.now()
+
+    def _publish(self) -> tuple[bytes, bytes]:
+        codec = self.member.sizes.codec
+        news = codec.encode_news(self._held_by_clients, self.shared_block)
+        self._held_by_clients = codec.decode_news(self._held_by_clients, news)
+        return codec.encode_block(self._held_by_clients), news
 
     def _assemble(self, effect: Persist, state: AtCut) -> tuple[Saved, Reference, dict[str, bytes]]:
         merge, record = Merge(len(self.shared_block)), effect.record

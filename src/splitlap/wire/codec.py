@@ -106,6 +106,18 @@ class Codec:
     def decode_block(self, payload: bytes, size: int) -> Tensor:
         return _from_bytes(payload, self._weights, size).float()
 
+    def encode_news(self, held: Tensor, shared: Tensor) -> bytes:
+        """Brings clients from the block that they hold to the shared one, as nearly as is cheap.
+
+        What the rounding leaves out is part of the next difference, so it never adds up.
+        """
+        return self.encode_change(shared - held) if self._compact else self.encode_block(shared)
+
+    def decode_news(self, held: Tensor, payload: bytes) -> Tensor:
+        if self._compact:
+            return held + self.decode_change(payload, len(held))
+        return self.decode_block(payload, len(held))
+
 
 def pack(tensor: Tensor) -> bytes:
     """Lossless fp32."""

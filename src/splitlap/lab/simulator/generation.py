@@ -94,8 +94,7 @@ class Generation:
             self._then("swapped", self._announce, new)
 
     def _announce(self, new: Checkpoint) -> None:
-        self.leader.committed(
-            Symbol.of(checkpoint=new) if new.record.merged else None, self.clock.now
-        )
+        block = Symbol.of(checkpoint=new) if new.record.merged else None
+        self.leader.committed(block, block, self.clock.now)
         self.poller.now()
         self.hooks.reached(self, "announced")
