@@ -1,6 +1,7 @@
 """What a server knows of one connected client, and of each micro-batch that it has accepted."""
 
 from dataclasses import dataclass, field
+from math import ceil
 from typing import Any
 
 from splitlap.protocol.ledger import Account
@@ -49,12 +50,20 @@ class Session:
     def remaining(self) -> int:
         return self.wanted - self.granted + self.open_trips
 
+    def adapt_window(self, load: ClientLoad, largest: int) -> None:
+        """Just enough in flight to keep the client's slowest stage busy, and one to spare."""
+        self.load = load
+        stages = (load.compute_seconds, load.upload_seconds, load.download_seconds)
+        if max(stages) > 0:
+            trip = 2 * load.rtt_seconds + sum(stages)
+            self.window = min(largest, 1 + ceil(min(largest, trip / max(stages))))
+
     @property
     def room(self) -> int:
         """The credit that it could use, if the data plan and the budget allow."""
         if self.ended or self.moving_to is not None or self.unflushed > self.window:
             return 0
-        return min(self.window - self.open_trips, self.wanted - self.granted)
+        return max(0, min(self.window - self.open_trips, self.wanted - self.granted))
 
     @property
     def owes(self) -> bool:

@@ -101,7 +101,8 @@ class Shard(Core):
             case m.Score() if session.owes_held_out:
                 self.scoring.take_score(session, message, now)
             case m.Load(load):
-                session.load = load
+                session.adapt_window(load, self._window)
+                self.desk.review(session)
 
     def disconnected(self, link: int) -> None:
         self._claims.pop(link, None)
