@@ -1,0 +1,76 @@
+# The codec: how many bits, and at what cost in time
+
+## The problem
+
+An office's upload is the slowest stage, so the bits of tensors 1 and 3 are the job's speed. Bits also
+cost gain, and gain is time: in the runs below, twice the tokens gave 13% more gain, so 1% of the gain
+is worth about 6% of the tokens. One upload bit in eight (12%) pays only if it costs under 2%.
+
+## Bits
+
+`benchmarks/studies/trade_offs.py`, the whole head, 128 tokens. pythia-14m: 16 clients, 732 versions,
+rate 5e-4, delay 5. SmolLM2-135M in bf16: 8 clients, 100 versions, rate 1e-3, delay 10. Each figure is
+the share of the same run's gain on an fp32 wire, over three seeds unless marked. One pythia run
+varies by about 0.8%, so its differences under 1% are mostly noise.
+
+| bits, with refresh | upload | pythia (0.252 nats) | SmolLM2 (0.175 nats) |
+|---|---|---|---|
+| 6/6/4/4, the starting point | 10 | 99.3 | |
+| 5/2/4/4, and 5/1/4/4 | 9 | 100.0, 99.7 | |
+| **4/4/4/4** | 8 | 99.5 (six seeds) | 99.6 |
+| 4/2/4/4 | 8 | 99.7 | |
+| 5/2/3/3 | 8 | 99.2 | 98.7 |
+| 4/2/3/3 | 7 | 98.3 | 98.5 |
+| 3/2/4/4 | 7 | 96.6 | |
+| 3/2/3/3 | 6 | 95.7 | 98.5 |
+| 4/2/2/2 | 6 | 95.4 | 95.4 |
+| 3/2/2/2 | 5 | 92.4 | 94.7 |
+| 6/2/3/4, 6/2/2/4, 6/2/1/4 | 9, 8, 7 | 98.9, 96.1, 83.5 | |
+
+| bits, lockstep | all four | pythia (0.258 nats, six seeds) | SmolLM2 (0.175 nats) |
+|---|---|---|---|
+| 6/6/4/4 | 20 | 99.9 | |
+| 5/4/4/3 | 16 | 99.6 | |
+| 4/4/4/4 | 16 | 99.2 | 99.4 |
+| 5/4/3/3 | 15 | 98.8 (three seeds) | 98.8 |
+| 4/4/4/3 | 15 | 99.1 | 99.6 |
+| **4/4/4/2** | 14 | 98.7 | 99.7 |
+| 4/3/4/2 | 13 | 98.8 | 98.5 |
+| 3/3/2/2 | 10 | | 94.2 |
+
+Overlap takes 4/4/4/4. Seven upload bits about break even, and six lose. Lockstep waits for all four
+tensors in turn, so it takes 4/4/4/2. Where links are bound by delay and not by rate, 4/4/4/4 may
+suit lockstep better, by 0.5% of pythia's gain, so a "gain kept" at the defaults can be that much kind.
+
+The first defaults (0dba45e) were 5/3/3/3 with refresh and 5/6/3/3 without. They rested on two wrong
+guesses. Tensor 2 does not need 6 bits without a refresh: once each channel's mean is off, 4 are enough.
+And a coarser tensor 2 gains nothing, since the download is free up to the size of the upload, while it
+forces a refresh on every pass, even at age 0 on a busy server.
+
+## Side information
+
+At width 128 the levels are 8,192 bytes. Scales, means and spreads in fp32 would add 1,536. One byte each,
+on a grid whose range is in the header, adds 408 with the header (140 for gradients). The encoder
+subtracts the mean as rounded, so that rounding costs nothing. Long rows count for less in the
+statistics, or one huge first token would set them. The rotation is a product of two Hartley matrices:
+it exists for every width and is its own inverse.
+
+A contribution is coded the same way in 4 bits: 17 KB for pythia's client block, against 131 KB. Every
+coded run above includes that, and the fp16 block going down.
+
+## Time
+
+`benchmarks/studies/codec_speed.py`, one core of a busy AMD EPYC. Milliseconds for a server's share of a
+trip: decode 1 and 3, encode 2 and 4.
+
+| tensor | torch (0dba45e, and still the path for GPUs) | C |
+|---|---|---|
+| 128 × 128, alone | 1.78 | 0.25 |
+| 128 × 128, eight at once | 0.87 | 0.23 |
+| 128 × 576 | 3.3 | 1.0 |
+| 512 × 2,048 | 47 | 22 |
+
+A small model's micro-batch takes about 5 ms, so torch's cost for each of a hundred small operations
+would have been a sixth to a third of the tier. The C kernel rotates sixteen rows at once, one in each
+vector lane. A test holds the two to the same payloads, and the codec's tests, fuzzing included, ran
+clean under the address and undefined-behaviour sanitisers. The GPU path was not timed here.
