@@ -103,12 +103,14 @@ def export_checkpoint(
 ) -> int:
     """Returns the checkpoint's number. `model` is the base model, if not where the job says."""
     from splitlap.learning.export import export
-    from splitlap.learning.model import fingerprint, resolve_model
+    from splitlap.learning.model import describe, fingerprint, resolve_model
 
     saved = load_checkpoint(folder, number)
     base = resolve_model(str(model or saved.job.model.name))
     if fingerprint(base) != _head(folder).model:
         raise UserError(f"{base} is not the base model of this job. Give that one with --model.")
+    shape = describe(base, saved.job)
+    saved.require_layouts(shape.client, shape.server)
     export(base, saved.job, saved.client, saved.server, out, merged)
     return saved.record.number
 

@@ -35,10 +35,13 @@ class Engine:
 
     async def starting_point(self, job: Job, files: dict[str, bytes] | None) -> Saved:
         require_resumable(self._loaded_for, job)
+        layouts = (self.shape.client, self.shape.server)
         if files is not None:
-            return await asyncio.to_thread(Saved.from_files, files)
+            saved = await asyncio.to_thread(Saved.from_files, files)
+            saved.require_layouts(*layouts)
+            return saved
         client, server = await asyncio.to_thread(initial_weights, self.folder, job)
-        return Saved(Record(), job, client, server, {})
+        return Saved(Record(), job, client, server, {}, layouts)
 
     async def load(self, job: Job) -> Sizes:
         sizes = await asyncio.to_thread(Sizes, job, self.shape.width, self.device)

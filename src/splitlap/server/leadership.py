@@ -43,7 +43,7 @@ class Leadership:
         """`joined` is live, and also has the servers that wait for the next generation."""
         self.job, self.member, self.watch, self.copies = begin.job, member, watch, copies
         self.joined, self.shared_block = joined, start.client
-        self._held_by_clients = start.client
+        self._held_by_clients, self._layouts = start.client, start.layouts
         self.leader = Leader(
             begin.job,
             begin.generation,
@@ -120,7 +120,7 @@ class Leadership:
         for part in effect.parts:
             merge.absorb(part.partial_merge)
         block = merge.apply(self.shared_block)
-        saved = Saved(record, self.job, block, state.weights, state.optimizer)
+        saved = Saved(record, self.job, block, state.weights, state.optimizer, self._layouts)
         return saved, *seal(record.number, record.generation, saved.to_files())
 
     async def _store(self, reference: Reference, files: dict[str, bytes]) -> tuple[str, ...]:
