@@ -12,6 +12,8 @@ from msgspec.structs import replace
 
 from splitlap.errors import UserError
 
+MOST_KEPT = 2000  # checkpoints: the commit record lists them, and etcd limits its size
+
 Count = Annotated[int, Meta(ge=1, le=2**40)]
 Positive = Annotated[float, Meta(gt=0, le=1e12)]
 NonNegative = Annotated[float, Meta(ge=0, le=1e12)]
@@ -27,7 +29,9 @@ class Section(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
 
 class Model(Section, frozen=True):
     name: str
-    client_layers: Count = 1
+    client_layers: MOST_KEPT = 2000  # checkpoints: the commit record lists them, and etcd limits its size
+
+Count = 1
     adapter: Literal["lora", "full"] = "lora"
     lora_rank: Annotated[int, Meta(ge=1, le=1024)] = 16
     precision: Literal["auto", "fp32", "bf16"] = "auto"
@@ -80,7 +84,7 @@ class Clients(Section, frozen=True):
 class Checkpoint(Section, frozen=True):
     every_seconds: Positive | None = None
     every_versions: Count | None = None
-    keep: Annotated[int, Meta(ge=2)] = 3
+    keep: Annotated[int, Meta(ge=2, le=MOST_KEPT)] = 3
 
 
 class Link(Section, frozen=True):

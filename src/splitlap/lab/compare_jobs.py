@@ -6,9 +6,9 @@ from operator import attrgetter
 from msgspec.structs import replace
 
 from splitlap.errors import UserError
-from splitlap.job import Job, with_settings
+from splitlap.job import MOST_KEPT, Job, with_settings
 
-KEEP_ALL = 10**9
+KEEP_ALL = MOST_KEPT
 
 # Two runs are comparable only with the same model, text, links, machines and length.
 SHARED = (

@@ -3,14 +3,15 @@
 from bisect import bisect_right
 from collections.abc import Callable, Iterable, Iterator
 from itertools import pairwise
+from typing import Annotated
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 
 class Ranges(Struct, frozen=True, array_like=True):
     """`edges` lists start, stop, start, stop, ... of half-open ranges, strictly rising."""
 
-    edges: tuple[int, ...] = ()
+    edges: tuple[Annotated[int, Meta(le=2**56)], ...] = ()
 
     def __post_init__(self) -> None:
         if len(self.edges) % 2 or any(a >= b for a, b in pairwise((-1, *self.edges))):

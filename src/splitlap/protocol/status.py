@@ -1,9 +1,10 @@
 """What the leader tells the operator about a job. Counts only, never text or tensors."""
 
-from typing import Literal
+from typing import Annotated, Literal
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
+Seconds = Annotated[float, Meta(ge=0, le=1e12)]  # JSON has no NaN, and an office may send one
 Ending = Literal["complete", "incomplete", "limit", "stopped", "diverged", "failed"]
 Stage = Literal["client compute", "upload", "download", "round trips", "servers", "data plan"]
 
@@ -11,10 +12,10 @@ Stage = Literal["client compute", "upload", "download", "round trips", "servers"
 class ClientLoad(Struct, frozen=True):
     """An office's own measurements: seconds for one micro-batch in each stage, and its link."""
 
-    compute_seconds: float = 0
-    upload_seconds: float = 0
-    download_seconds: float = 0
-    rtt_seconds: float = 0
+    compute_seconds: Seconds = 0
+    upload_seconds: Seconds = 0
+    download_seconds: Seconds = 0
+    rtt_seconds: Seconds = 0
 
 
 class ServerLoad(Struct, frozen=True):

@@ -30,7 +30,7 @@ from splitlap.server.worker import Done, Item, Sizes, Task
 from splitlap.storage.contents import Saved
 from splitlap.storage.events import EventLog
 from splitlap.wire.channel import Channel, ChannelClosed
-from splitlap.wire.codec import CodecError, pack, unpack
+from splitlap.wire.codec import CodecError, unpack
 
 FROM_CLIENT: msgspec.msgpack.Decoder[m.Message] = msgspec.msgpack.Decoder(m.FromClient)
 LEDGER_BYTES = 2**20  # the ranges in a contribution
@@ -239,7 +239,7 @@ class Member:
 
     def _copy_state(self) -> AtCut:
         weights = self.replica.weights
-        digest = hashlib.sha256(pack(weights)).hexdigest()
+        digest = hashlib.sha256(weights.cpu().numpy().data).hexdigest()
         return AtCut(weights, self.replica.optimizer_state(), digest)
 
     async def _deliver(self, collected: t.Collected, merge: Merge) -> None:

@@ -307,18 +307,17 @@ class Tier:
         rank = list(begin.members).index(self.name)
         sizes = await self.engine.load(begin.job)
         timeout = COLLECTIVE_SECONDS + start.server.nbytes / SLOWEST_TIER_BYTES_A_SECOND
-        collective = await asyncio.to_thread(
-            Collective,
-            rank,
-            len(hosts),
-            hosts[rank],
-            hosts[0],
-            begin.rendezvous_port,
-            self.engine.device,
-            timeout,
+        place = (rank, len(hosts), hosts[rank], hosts[0], begin.rendezvous_port)
+        meeting = asyncio.create_task(
+            asyncio.to_thread(Collective, *place, self.engine.device, timeout)
         )
+        try:
+            collective = await asyncio.shield(meeting)
+        except asyncio.CancelledError:
+            meeting.add_done_callback(_close_if_met)
+            raise
         with closing(collective):
-            replica = self.engine.replica(begin.job, collective, start)
+            replica = await asyncio.to_thread(self.engine.replica, begin.job, collective, start)
             member = Member(begin, start, sizes, replica, self.engine.lanes, self.log, to_leader)
             self.log.write(
                 "resume",
@@ -337,3 +336,8 @@ class Tier:
                     yield member
                 finally:
                     self.member = None
+
+
+def _close_if_met(meeting: asyncio.Task[Collective]) -> None:
+    if not meeting.cancelled() and meeting.exception() is None:
+        meeting.result().close()
