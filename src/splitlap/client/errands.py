@@ -1,5 +1,6 @@
 """Short visits to the servers. They take no lock, so they work beside a running client."""
 
+import io
 from contextlib import closing
 from types import UnionType
 
@@ -7,7 +8,7 @@ from splitlap.client.dialler import FROM_SERVER, Dialler, OfficeOptions
 from splitlap.client.enrol import enrol
 from splitlap.errors import UserError
 from splitlap.protocol import messages as m
-from splitlap.wire.channel import DEFAULT_LIMIT, ChannelClosed
+from splitlap.wire.channel import DEFAULT_LIMIT, PIECE_BYTES, Channel, ChannelClosed
 
 REACH_CURE = (
     "Let this box out through the firewall to the servers' ports, or give your proxy with "
@@ -59,7 +60,7 @@ async def _first_answer(
                     return settings
                 channel.limit = most_bytes
                 channel.send(request)
-                answer = await channel.receive(FROM_SERVER)
+                answer = await _whole_answer(channel)
             if isinstance(answer, expected):
                 return answer
             problems[address] = f"an unexpected {type(answer).__name__}"
@@ -67,3 +68,15 @@ async def _first_answer(
             problems[address] = closed.reason
     listed = "".join(f"\n  {address}: {problem}" for address, problem in problems.items())
     raise UserError(f"no server could do this. {REACH_CURE}{listed}")
+
+
+async def _whole_answer(channel: Channel) -> m.Message:
+    """Weights come in pieces, up to a short one."""
+    payload = io.BytesIO()
+    while isinstance(answer := await channel.receive(FROM_SERVER), m.Weights):
+        payload.write(answer.payload)
+        if payload.tell() > channel.limit:
+            raise ChannelClosed(f"weights larger than the limit of {channel.limit} bytes")
+        if len(answer.payload) != PIECE_BYTES:
+            return m.Weights(answer.checkpoint, payload.getvalue())
+    return answer

@@ -4,7 +4,9 @@ import asyncio
 import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from weakref import WeakValueDictionary
 
+from splitlap.errors import UserError
 from splitlap.server.peers import Answer, Get, Peer, Store
 from splitlap.storage.checkpoints import BadCopy, CheckpointStore, Reference, verify
 from splitlap.storage.head import Kept
@@ -14,18 +16,35 @@ SCRUBBED = 3  # the newest checkpoints, besides the oldest, which may be kept as
 LEAST_SCRUB_GAP_SECONDS = 10
 
 
+class _Files(dict[str, bytes]):
+    """Unlike a plain dict, it can be referred to weakly."""
+
+
 class Copies:
     def __init__(self, name: str, store: CheckpointStore, log: Callable[..., None]) -> None:
         self.name, self.store, self._log = name, store, log
         self._scrub_after = 0.0
+        self._lent: WeakValueDictionary[Reference, _Files] = WeakValueDictionary()
+        self._lending = asyncio.Lock()
 
     async def serve(self, request: Get | Store, others: Sequence[Peer] = ()) -> Answer:
         if isinstance(request, Store):
             return Answer(
                 request.request, problem=await self._write(request.reference, request.files)
             )
-        files = await self.obtain(request.reference, others)
+        try:
+            files = await self.lend(request.reference, others)
+        except UserError as error:  # a newer format
+            return Answer(request.request, problem=str(error))
         return Answer(request.request, files or {}, "" if files else "it has no good copy")
+
+    async def lend(self, reference: Reference, peers: Sequence[Peer]) -> dict[str, bytes] | None:
+        """Like `obtain`, but all who download it at the same time share one copy in memory."""
+        async with self._lending:
+            lent = self._lent.get(reference)
+            if lent is None and (files := await self.obtain(reference, peers)):
+                lent = self._lent[reference] = _Files(files)
+            return lent
 
     async def obtain(self, reference: Reference, peers: Sequence[Peer]) -> dict[str, bytes] | None:
         """This server's copy if it is good. Otherwise a peer's, which then replaces it."""
@@ -71,6 +90,6 @@ class Copies:
     async def _write(self, reference: Reference, files: dict[str, bytes]) -> str:
         try:
             await asyncio.to_thread(self.store.write, reference, files)
-        except (OSError, BadCopy) as error:
+        except (OSError, BadCopy, UserError) as error:
             return getattr(error, "strerror", None) or str(error)
         return ""

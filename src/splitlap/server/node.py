@@ -32,7 +32,7 @@ from splitlap.storage.events import EventLog
 from splitlap.storage.folder import occupy
 from splitlap.storage.head import CHECKPOINTS_FOLDER
 from splitlap.storage.registry import RegistryUnavailable
-from splitlap.wire.channel import Channel, ChannelClosed
+from splitlap.wire.channel import PIECE_BYTES, Channel, ChannelClosed
 from splitlap.wire.credentials import Identity
 from splitlap.wire.probe import PROBE_PATH, answer_probes
 from splitlap.wire.sockets import split_address
@@ -146,7 +146,7 @@ class Node:
             case m.Leave():
                 with suppress(RegistryUnavailable):
                     await asyncio.to_thread(self.watch.server.roster.leave, channel.peer.name)
-                    del self._channels[channel]  # so that the answer is not cut off
+                    self._channels.pop(channel, None)  # so that the answer is not cut off
                     channel.send(m.Refused("this office has left the job."))
 
     async def _send_weights(self, channel: Channel) -> None:
@@ -155,8 +155,10 @@ class Node:
             channel.send(
                 m.Refused("the job has no finished model yet. Try again when it has ended.")
             )
-        elif files := await self.copies.obtain(head.checkpoints[-1].reference, ()):
-            channel.send(m.Weights(head.checkpoints[-1].reference.number, files[WEIGHTS_FILE]))
+        elif files := await self.copies.lend(head.checkpoints[-1].reference, ()):
+            number, data = head.checkpoints[-1].reference.number, files[WEIGHTS_FILE]
+            for start in range(0, len(data) + 1, PIECE_BYTES):  # a short piece marks the end
+                await channel.send_and_wait(m.Weights(number, data[start : start + PIECE_BYTES]))
 
     async def keep_looking(self) -> NoReturn:
         """Follows the registry, and ends the connections of anyone who has been revoked."""

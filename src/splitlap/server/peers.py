@@ -1,21 +1,24 @@
 """Links between servers, and from the operator: who is in a generation, and checkpoint copies."""
 
 import asyncio
+import io
 import itertools
+from collections import defaultdict
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
 import msgspec
+from msgspec.structs import replace
 
 from splitlap.job import Job
 from splitlap.protocol.messages import Message
 from splitlap.protocol.status import Status
 from splitlap.protocol.tier_messages import ToLeaderMessage, ToShardMessage
 from splitlap.storage.checkpoints import Reference
-from splitlap.wire.channel import Channel, ChannelClosed
+from splitlap.wire.channel import PIECE_BYTES, Channel, ChannelClosed
 
 SILENCE_SECONDS = 6.0
-LARGEST_MESSAGE = 2**40  # a checkpoint, from a peer that the operator vouches for
+LARGEST_MESSAGE = 2**40  # from a peer that the operator vouches for
 
 
 class Join(Message, frozen=True):
@@ -53,6 +56,15 @@ class Answer(Message, frozen=True):
     problem: str = ""
 
 
+class Piece(Message, frozen=True):
+    """Part of a file. The `Store` or `Answer` follows, and has the last part of each."""
+
+    request: int
+    of_answer: bool  # each end numbers its own requests
+    name: str
+    data: bytes
+
+
 class AskStatus(Message, frozen=True):
     pass
 
@@ -63,15 +75,45 @@ class TellStatus(Message, frozen=True):
 
 DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
     ToLeaderMessage | ToShardMessage | Join | Begin | Ready | Get | Store | Answer
-    | AskStatus | TellStatus
+    | Piece | AskStatus | TellStatus
 )  # fmt: skip
+
+
+async def send_files(channel: Channel, message: Store | Answer) -> None:
+    """Other messages pass between the pieces. A `Reader` puts them together."""
+    last_parts, of_answer = {}, isinstance(message, Answer)
+    for name, data in message.files.items():
+        last = max(0, len(data) - PIECE_BYTES)
+        for start in range(0, last, PIECE_BYTES):
+            part = data[start : min(start + PIECE_BYTES, last)]
+            await channel.send_and_wait(Piece(message.request, of_answer, name, part))
+        last_parts[name] = data[last:]
+    channel.send(replace(message, files=last_parts))
+
+
+class Reader:
+    def __init__(self, channel: Channel) -> None:
+        channel.limit = LARGEST_MESSAGE
+        self._channel = channel
+        self._begun: defaultdict[tuple[int, bool, str], io.BytesIO] = defaultdict(io.BytesIO)
+
+    async def receive(self) -> Message:
+        """The next message, with its files whole."""
+        while isinstance(message := await self._channel.receive(DECODER), Piece):
+            self._begun[message.request, message.of_answer, message.name].write(message.data)
+        if isinstance(message, Store | Answer):
+            for name, last_part in message.files.items():
+                key = message.request, isinstance(message, Answer), name
+                if file := self._begun.pop(key, None):
+                    file.write(last_part)
+                    message.files[name] = file.getvalue()  # copies nothing
+        return message
 
 
 class Peer:
     """Answers requests for copies by itself, and passes every other message to `on_message`."""
 
     def __init__(self, channel: Channel, serve: Callable[[Get | Store], Awaitable[Answer]]) -> None:
-        channel.limit = LARGEST_MESSAGE
         self.channel, self.name = channel, channel.peer.name
         self.inbox: asyncio.Queue[Message] = asyncio.Queue()
         self.on_message: Callable[[Message], None] = self.inbox.put_nowait
@@ -80,7 +122,7 @@ class Peer:
         self._requests = itertools.count()
         self._answers: dict[int, asyncio.Future[Answer]] = {}
         self._serving: set[asyncio.Task[None]] = set()
-        self.reader = asyncio.create_task(self._read())
+        self.reader = asyncio.create_task(self._read(Reader(channel)))
 
     def deliver_to(self, on_message: Callable[[Message], None]) -> None:
         self.on_message = on_message
@@ -99,17 +141,24 @@ class Peer:
 
     async def _ask(self, request: Get | Store) -> Answer:
         answer = self._answers[request.request] = asyncio.get_running_loop().create_future()
-        self.channel.send(request)
         try:
+            await self._send(request)
             await asyncio.wait([answer, self.reader], return_when=asyncio.FIRST_COMPLETED)
         finally:
             del self._answers[request.request]
         return answer.result() if answer.done() else Answer(0, problem="its link broke")
 
-    async def _read(self) -> str:
+    async def _send(self, message: Get | Store | Answer) -> None:
+        if isinstance(message, Get):
+            self.channel.send(message)
+        else:
+            with suppress(ChannelClosed):  # `reader` reports it
+                await send_files(self.channel, message)
+
+    async def _read(self, messages: Reader) -> str:
         try:
             while True:
-                match await self.channel.receive(DECODER):
+                match await messages.receive():
                     case Answer() as answer:
                         with suppress(KeyError):
                             self._answers[answer.request].set_result(answer)
@@ -125,4 +174,4 @@ class Peer:
             return closed.reason
 
     async def _reply(self, request: Get | Store) -> None:
-        self.channel.send(await self._serve(request))
+        await self._send(await self._serve(request))

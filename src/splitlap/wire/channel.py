@@ -20,9 +20,12 @@ from splitlap.wire.credentials import Identity
 from splitlap.wire.meter import LinkMeter
 from splitlap.wire.tls import ChannelClosed, TlsStream
 
-__all__ = ["Channel", "ChannelClosed", "Terms"]
+__all__ = ["PIECE_BYTES", "Channel", "ChannelClosed", "Terms"]
 
 FRAGMENT_BYTES = 32 * 1024
+# Anything as large as a model travels in pieces: msgpack holds under 4 GiB in one value, and a
+# message stops the event loop while it is encoded and keeps all later ones waiting.
+PIECE_BYTES = 2**20
 DEFAULT_LIMIT = 64 * 1024
 INBOX_BYTES = 64 * 1024  # with this much unread, the socket is left alone
 MAX_QUEUED_MESSAGES = 50_000
@@ -75,7 +78,7 @@ class Channel:
         self._counted = stream.bytes_received
         self._reading = True
         self._arrival = asyncio.Event()
-        self._ended = asyncio.Event()
+        self._ended = self._loop.create_future()
 
         self._heartbeat = min(terms.peer_silence / 5, _LONGEST_HEARTBEAT)
         self._tick_seconds = min(terms.silence / 5, self._heartbeat, _LONGEST_TICK)
@@ -126,6 +129,14 @@ class Channel:
         self._outbox.append((memoryview(data), on_flushed))
         self._pump()
 
+    async def send_and_wait(self, message: msgspec.Struct) -> None:
+        """Returns once the message has left the queue, so that a long series needs no memory."""
+        flushed = self._loop.create_future()
+        self.send(message, lambda: flushed.set_result(None))
+        await asyncio.wait([flushed, self._ended], return_when=asyncio.FIRST_COMPLETED)
+        if closed := self._stream.closed:
+            raise ChannelClosed(closed.reason, refused=closed.refused)
+
     async def receive(self, decoder: msgspec.msgpack.Decoder[T]) -> T:
         """The next message. It is safe to cancel."""
         while (data := self._assemble()) is None:
@@ -153,12 +164,9 @@ class Channel:
         try:
             while not self.closed:
                 before = self._meter.acknowledged
-                try:
-                    async with asyncio.timeout(min(self._terms.silence, FINISH_SECONDS)):
-                        await self._ended.wait()
-                except TimeoutError:
-                    if self._meter.acknowledged == before:
-                        break
+                await asyncio.wait([self._ended], timeout=min(self._terms.silence, FINISH_SECONDS))
+                if self._meter.acknowledged == before:
+                    break
         finally:
             self.close("finished")
 
@@ -305,4 +313,5 @@ class Channel:
         self._outbox.clear()
         self.queued = 0
         self._arrival.set()
-        self._ended.set()
+        if not self._ended.done():
+            self._ended.set_result(None)

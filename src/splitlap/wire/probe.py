@@ -8,7 +8,7 @@ from typing import Annotated
 
 import msgspec
 
-from splitlap.wire.channel import Channel
+from splitlap.wire.channel import Channel, ChannelClosed
 
 PROBE_PATH = "/probe"
 PIECE_BYTES = 16 * 1024
@@ -32,12 +32,11 @@ _PROBE, _ECHO = msgspec.msgpack.Decoder(Probe), msgspec.msgpack.Decoder(Echo)
 
 
 async def answer_probes(channel: Channel) -> None:
-    with suppress(TimeoutError):
+    with suppress(TimeoutError, ChannelClosed):
         async with asyncio.timeout(MOST_SECONDS):
             for _ in range(MOST_PIECES):
-                probe, flushed = await channel.receive(_PROBE), asyncio.Event()
-                channel.send(Echo(bytes(probe.wanted)), flushed.set)
-                await flushed.wait()
+                probe = await channel.receive(_PROBE)
+                await channel.send_and_wait(Echo(bytes(probe.wanted)))
 
 
 async def measure_mbps(channel: Channel, *, upload: bool) -> float:
