@@ -29,9 +29,7 @@ class Section(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
 
 class Model(Section, frozen=True):
     name: str
-    client_layers: MOST_KEPT = 2000  # checkpoints: the commit record lists them, and etcd limits its size
-
-Count = 1
+    client_layers: Count = 1
     adapter: Literal["lora", "full"] = "lora"
     lora_rank: Annotated[int, Meta(ge=1, le=1024)] = 16
     precision: Literal["auto", "fp32", "bf16"] = "auto"
