@@ -8,6 +8,7 @@ from pathlib import Path
 from benchmarks.bench import Bench, Request
 from benchmarks.results import report
 from splitlap.errors import UserError
+from splitlap.lab.launcher import RunError
 
 SCENARIOS = ("links", "uneven", "wire", "delay", "fleet", "slow-shard", "churn", "full-size")
 ABOUT_ARMS = """A scenario has arms: runs, baselines and single measurements. Each is kept in
@@ -45,9 +46,9 @@ def main() -> int:
         scenario = importlib.import_module(f"benchmarks.scenarios.{name}")
         benches = [Bench(request, seed) for seed in given.seed or scenario.SEEDS]
         report(request, {bench: list(scenario.measure(bench)) for bench in benches})
-    except UserError as error:
+    except (UserError, RunError) as error:
         print(f"benchmarks: {error}", file=sys.stderr)
-        return 2
+        return 2 if isinstance(error, UserError) else 1
     except KeyboardInterrupt:
         return 130
     return 0

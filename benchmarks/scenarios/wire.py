@@ -21,11 +21,11 @@ from benchmarks.stages import measure_stages, slowest_stages
 SEEDS = (1,)
 EPOCH_CHARACTERS = 60_000  # for each client: about 100 micro-batches
 MODES = {"async": (), "sync": LOCKSTEP, "textbook": TEXTBOOK}
-# hivemind's codec, and its concurrent calls a client. Only the first, its best, runs unless named.
+# hivemind's codec, and its concurrent calls a client. The first is fastest; the rest run if named.
 HIVEMIND = (
-    ("BLOCKWISE_8BIT", 6),
-    *(("BLOCKWISE_8BIT", calls) for calls in (1, 2, 3, 12)),
-    *((codec, 6) for codec in ("QUANTILE_8BIT", "UNIFORM_8BIT", "FLOAT16", "NONE")),
+    ("UNIFORM_8BIT", 6),
+    *(("BLOCKWISE_8BIT", calls) for calls in (1, 2, 3, 6, 12)),
+    *((codec, 6) for codec in ("QUANTILE_8BIT", "FLOAT16", "NONE")),
 )
 
 
