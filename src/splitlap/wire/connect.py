@@ -16,7 +16,7 @@ from websockets.uri import WebSocketURI
 from splitlap.errors import UserError
 from splitlap.wire.channel import FRAGMENT_BYTES, Channel, ChannelClosed, Terms
 from splitlap.wire.credentials import Credentials, Identity
-from splitlap.wire.sockets import open_socket, split_address
+from splitlap.wire.sockets import allow_most_open_files, open_socket, split_address
 from splitlap.wire.tls import TlsStream
 
 PROTOCOL_VERSION = 1
@@ -110,6 +110,8 @@ class Listener:
         self._admit = admit
         self._tasks: set[asyncio.Task[None]] = set()
         self._strangers: dict[TlsStream, None] = {}  # oldest first
+        # The other files are for members, checkpoints and the registry.
+        self._most_strangers = min(MAX_HANDSHAKES, allow_most_open_files() // 4)
 
     async def bind(self, host: str, port: int) -> None:
         self._credentials.context(listening=True)
@@ -134,7 +136,7 @@ class Listener:
     def _accept(self) -> TlsStream:
         stream = TlsStream(self._credentials.context(listening=True))
         websocket = ServerProtocol(max_size=_SIZES, logger=_library_log)
-        if len(self._strangers) >= MAX_HANDSHAKES:
+        if len(self._strangers) >= self._most_strangers:
             oldest = next(iter(self._strangers))
             del self._strangers[oldest]
             oldest.close(ChannelClosed("too many handshakes at once"))

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import logging
+import resource
 import socket
 from urllib.parse import urlsplit
 from urllib.request import getproxies, proxy_bypass
@@ -29,6 +30,13 @@ def split_address(address: str) -> tuple[str, int]:
         if plain and parts.hostname and parts.port:
             return parts.hostname.encode("idna").decode(), parts.port
     raise UserError(f"{address!r} is not an address. Write HOST:PORT, such as 10.0.0.5:443.")
+
+
+def allow_most_open_files() -> int:
+    """Raises this process's limit, often 1,024, as far as it may. Returns the new one."""
+    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+    return most
 
 
 def check_proxy(url: str) -> Proxy:
