@@ -1,7 +1,9 @@
 """Settings for every test, and for the processes that tests start."""
 
 import os
+import tracemalloc
 
+import pytest
 from hypothesis import settings
 
 # Tests run side by side, so each keeps to one core.
@@ -11,3 +13,13 @@ os.environ["TOKENIZERS_PARALLELISM"] = "false"
 
 settings.register_profile("repeatable", derandomize=True, deadline=None, database=None)
 settings.load_profile("repeatable")
+
+
+@pytest.fixture
+def memory_cap():
+    """For fuzzing a parser. It sees what Python and numpy allocate."""
+    tracemalloc.start()
+    yield
+    peak = tracemalloc.get_traced_memory()[1]
+    tracemalloc.stop()
+    assert peak < 32 * 2**20

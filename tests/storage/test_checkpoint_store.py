@@ -100,6 +100,8 @@ json_values = st.recursive(
 )
 
 
+@pytest.mark.timeout(90)
+@pytest.mark.usefixtures("memory_cap")
 @given(st.sampled_from(["format", "number", "generation", "files"]), json_values)
 def test_any_other_field_value_is_refused(field, value):
     if value != json.loads(FILES[MANIFEST])[field]:
@@ -107,6 +109,8 @@ def test_any_other_field_value_is_refused(field, value):
             verify(*with_fields(**{field: value}))
 
 
+@pytest.mark.timeout(90)
+@pytest.mark.usefixtures("memory_cap")
 @given(st.integers(0, len(FILES[MANIFEST])), st.integers(0, 8), st.binary(max_size=8))
 def test_a_spliced_manifest_is_refused_or_means_the_same(start, length, patch):
     manifest = FILES[MANIFEST][:start] + patch + FILES[MANIFEST][start + length :]

@@ -122,6 +122,8 @@ def test_a_bad_number_spoils_only_its_own_payload(kind, bad):
 
 
 @pytest.mark.parametrize("kind", KINDS)
+@pytest.mark.timeout(90)
+@pytest.mark.usefixtures("memory_cap")
 def test_fuzzed_payloads_are_refused_or_finite(kind):
     codec, draw, outcomes = make(kind, width=12, length=3), random.Random(1), set()
     for _ in range(1500):

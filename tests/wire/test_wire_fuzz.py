@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import random
-import tracemalloc
 
 import msgspec
 import pytest
@@ -17,7 +16,7 @@ from splitlap.wire.invite import Invite, encode_invite, read_invite
 from splitlap.wire.sockets import split_address
 from splitlap.wire.tls import READ_BYTES
 
-pytestmark = pytest.mark.timeout(90)
+pytestmark = [pytest.mark.timeout(90), pytest.mark.usefixtures("memory_cap")]
 GOOD = msgspec.msgpack.encode(Note(b"x" * 40, [1, 2, 3]))
 INVITE = Invite(
     format=1,
@@ -29,15 +28,6 @@ INVITE = Invite(
     key=CLIENT.key,
     chain=CLIENT.chain,
 )
-
-
-@pytest.fixture(autouse=True)
-def memory_cap():
-    tracemalloc.start()
-    yield
-    peak = tracemalloc.get_traced_memory()[1]
-    tracemalloc.stop()
-    assert peak < 32 * 2**20
 
 
 def frame(data, opcode=Opcode.BINARY, fin=True):
