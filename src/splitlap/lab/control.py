@@ -162,10 +162,9 @@ def _copies(folder: Path, reference: Reference) -> Iterable[dict[str, bytes]]:
 async def _ask(cluster: Cluster, address: str, request: Message) -> Message | None:
     with suppress(ChannelClosed):
         channel = await dial(address, cluster.credentials, silence=peers.SILENCE_SECONDS)
-        channel.limit = peers.LARGEST_MESSAGE
         channel.send(request)
         try:
-            return await channel.receive(peers.DECODER)
+            return await peers.Reader(channel).receive()
         finally:
             channel.close()
     return None

@@ -120,7 +120,7 @@ class Node:
                 case peers.Join() as join if channel.peer.role == "server":
                     await self.tier.welcome(channel, join)
                 case peers.Get() as request:
-                    channel.send(await self.copies.serve(request))
+                    await peers.send_files(channel, await self.copies.serve(request))
                 case peers.AskStatus():
                     channel.send(peers.TellStatus(self.tier.status))
 

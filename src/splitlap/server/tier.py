@@ -137,6 +137,7 @@ class Tier:
         if begin.start and not files:
             raise GenerationOver(f"no good copy of checkpoint {begin.start.number} arrived")
         start = await self.engine.starting_point(begin.job, files or None)
+        del files  # three times the block, and this frame lasts the whole generation
         async with self._membership(begin, start, leader.channel.send) as member:
             leader.deliver_to(member.from_leader)
             leader.channel.send(peers.Ready())
