@@ -11,7 +11,7 @@ from wire_helpers import NOTE, Note, Proxy, on_both_loops, on_uvloop, pair, unti
 from splitlap.wire import channel as channel_module
 from splitlap.wire.channel import FRAGMENT_BYTES, INBOX_BYTES, ChannelClosed
 from splitlap.wire.meter import LinkMeter
-from splitlap.wire.sockets import UNSENT_BYTES, bbr_available
+from splitlap.wire.sockets import TCP_NOTSENT_LOWAT, UNSENT_BYTES, bbr_available
 from splitlap.wire.tls import READ_BYTES
 
 
@@ -44,12 +44,13 @@ async def test_a_small_message_is_written_without_a_turn_of_the_loop():
 
 
 @on_both_loops
-async def test_both_sockets_are_tuned():
+async def test_both_sockets_are_tuned(monkeypatch):
+    monkeypatch.delattr(socket, "TCP_NOTSENT_LOWAT", raising=False)  # as in conda's Python
     async with pair() as ends:
         for end in ends:
             option = end._stream.transport.get_extra_info("socket").getsockopt
             assert option(socket.IPPROTO_TCP, socket.TCP_NODELAY)
-            assert option(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT) == UNSENT_BYTES
+            assert option(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT) == UNSENT_BYTES
             congestion = option(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16)
             assert congestion.startswith(b"bbr") == bbr_available()
 

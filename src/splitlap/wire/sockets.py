@@ -17,6 +17,7 @@ from splitlap.errors import UserError
 
 # What the kernel may hold beyond the bytes in flight. The rest waits where it can be counted.
 UNSENT_BYTES = 128 * 1024
+TCP_NOTSENT_LOWAT = 25  # Linux's. A Python built on old headers, as conda's is, lacks the name
 MAX_PROXY_REPLY = 16 * 1024
 ENVIRONMENT_PROXY = "environment"  # in place of a URL: as https_proxy and no_proxy say
 
@@ -65,7 +66,7 @@ def bbr_available() -> bool:
 
 def tune(sock: socket.socket) -> None:
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, UNSENT_BYTES)
+    sock.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, UNSENT_BYTES)
     if bbr_available():
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
 
