@@ -10,11 +10,15 @@ import pytest
 from msgspec.structs import replace
 
 from splitlap.errors import UserError
+from splitlap.job import MOST_KEPT
 from splitlap.lab.etcd import LocalEtcd
 from splitlap.lab.network.base import loopback_hosts
+from splitlap.protocol.status import ClientLoad, ClientStatus, Status
 from splitlap.storage import etcd_gateway
+from splitlap.storage.checkpoints import Reference
 from splitlap.storage.etcd import Answer
 from splitlap.storage.etcd_gateway import Gateway
+from splitlap.storage.head import Head, Kept, read_head, swap_head
 from splitlap.storage.registry import Entry, RegistrySettings, RegistryUnavailable, open_registry
 
 
@@ -180,3 +184,13 @@ def test_a_new_run_ends_the_members_that_a_killed_run_left(tmp_path):
         with LocalEtcd(tmp_path, hosts) as resumed:
             assert killed.processes[0].wait() == -signal.SIGKILL
             assert open_registry(resumed.settings).get("commit").value == b"saved"
+
+
+def test_the_largest_commit_record_fits_in_one_request(etcd_settings):
+    name, load = "n" * 40, ClientLoad(1 / 3, 1 / 30, 1 / 300, 1 / 7)
+    kept = Kept(Reference(10**6, 1000, "a" * 64), (name,) * 3)
+    offices = [ClientStatus(name, "departed", name, 10**7, 10**7, load)] * 2000
+    head = Head(checkpoints=(kept,) * (MOST_KEPT + 1), final=Status(mode="async", clients=offices))
+    registry = open_registry(etcd_settings)
+    assert swap_head(registry, 0, head)
+    assert read_head(registry)[0] == head

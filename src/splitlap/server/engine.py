@@ -1,6 +1,7 @@
 """The base model on this server, loaded once and used by every generation."""
 
 import asyncio
+import gc
 from pathlib import Path
 
 import torch
@@ -35,6 +36,7 @@ class Engine:
 
     async def starting_point(self, job: Job, files: dict[str, bytes] | None) -> Saved:
         require_resumable(self._loaded_for, job)
+        gc.collect()  # the last generation is a cycle, and the collector cannot see its size
         layouts = (self.shape.client, self.shape.server)
         if files is not None:
             saved = await asyncio.to_thread(Saved.from_files, files)

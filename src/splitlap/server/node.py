@@ -1,6 +1,7 @@
 """One server process: its door, and the chores that go on across generations."""
 
 import asyncio
+import gc
 import logging
 import time
 from contextlib import suppress
@@ -73,6 +74,7 @@ async def run_server(options: ServerOptions) -> None:
                 Engine, folder, node.model, watch.job, options.device, options.lanes
             )
             await engine.load(watch.job)
+            gc.freeze()  # a collection would otherwise stop the loop to walk all of torch
             await node.tier.run(engine)
 
         try:

@@ -172,6 +172,8 @@ class Peer:
                         self.on_message(message)
         except ChannelClosed as closed:
             return closed.reason
+        finally:
+            self.on_message = self.inbox.put_nowait  # or it keeps a past generation's tensors
 
     async def _reply(self, request: Get | Store) -> None:
         await self._send(await self._serve(request))

@@ -1,0 +1,93 @@
+"""A server that goes through many generations is left with what it had after the first."""
+
+import asyncio
+import gc
+import threading
+from types import SimpleNamespace
+
+import psutil
+import uvloop
+from msgspec.structs import replace
+
+from splitlap.lab import control
+from splitlap.server import tier
+from splitlap.server.lanes import Lanes
+from splitlap.server.member import Member
+from splitlap.server.node import ServerOptions, run_server
+from splitlap.storage.events import read_events
+
+POOLS = ("chores", "registry")  # they grow on demand, up to a fixed size
+
+
+async def serve(site, name):
+    invite, model = site.folder / f"{name}.invite", site.options.model
+    await run_server(ServerOptions(invite, site.folder / name, None, model, Lanes("cpu", 1), "cpu"))
+
+
+def holdings():
+    members = sum(type(each) is Member for each in gc.get_objects())
+    threads = sum(not each.name.startswith(POOLS) for each in threading.enumerate())
+    return members, threads, len(psutil.Process().net_connections()), len(asyncio.all_tasks())
+
+
+def test_generations_leak_no_members_threads_sockets_or_tasks(site):
+    names = ["server-0", "server-1"]
+
+    async def until_generation(number):
+        for name in names:
+            begun = ("resume", number)
+            while not any(
+                (e["event"], e["generation"]) == begun for e in read_events(site.folder / name)
+            ):
+                await asyncio.sleep(0.05)
+
+    async def regroup():
+        await until_generation(1)
+        first = holdings()
+        gc.disable()  # as good as off, in a server that makes few objects
+        for generation in range(2, 5):
+            train = replace(site.job.train, epochs=generation)
+            control.resume(site.folder / "cluster", replace(site.job, train=train))
+            await until_generation(generation)
+        # Threads and connections end a moment after their generation.
+        for _ in range(50):
+            growth = [now - then for now, then in zip(holdings(), first, strict=True)]
+            if max(growth) <= 0:
+                break
+            await asyncio.sleep(0.1)
+        return growth
+
+    async def together():
+        tasks = [
+            asyncio.create_task(each) for each in (regroup(), *(serve(site, x) for x in names))
+        ]
+        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        return done.pop().result()
+
+    try:
+        growth = uvloop.run(together())
+    finally:
+        gc.enable()
+        gc.unfreeze()
+    assert max(growth) <= 0, growth
+
+
+def test_a_group_that_forms_after_its_generation_ended_is_closed(site, monkeypatch):
+    began, may_form, closed = threading.Event(), threading.Event(), threading.Event()
+
+    def slow_group(*_):
+        began.set()
+        may_form.wait(60)
+        return SimpleNamespace(close=closed.set)
+
+    async def cancel_meanwhile():
+        server = asyncio.create_task(serve(site, "server-0"))
+        assert await asyncio.to_thread(began.wait, 60)
+        server.cancel()
+        await asyncio.wait([server])
+        may_form.set()
+        assert await asyncio.to_thread(closed.wait, 10)
+
+    monkeypatch.setattr(tier, "Collective", slow_group)
+    site.cluster.revoke("server-1")
+    uvloop.run(cancel_meanwhile())
