@@ -7,16 +7,18 @@ from benchmarks.runs import train
 from splitlap.job import Job
 from splitlap.lab.compare import HELD_OUT_TOKENS
 from splitlap.lab.compare_history import read_history
-from splitlap.lab.compare_scoring import Judge
+from splitlap.lab.compare_scoring import Judge, held_out_sample
 from splitlap.learning.model import resolve_model
 
 
 def train_and_score(job: Job, folder: Path) -> dict[str, Any]:
-    """A run that diverged is scored at its last checkpoint."""
+    """The curve has tokens and gain for each kept checkpoint, and `gain` is its last."""
     figures = train(job, folder)
-    judge = Judge(resolve_model(job.model.name), job, folder, HELD_OUT_TOKENS)
-    before = figures["checkpoint"] - 1
-    for last in judge.points(folder, read_history(folder).commits, after=before):
-        if judge.base.loss is not None and last.loss is not None:
-            figures["gain"] = judge.base.loss - last.loss
-    return figures
+    sample = held_out_sample(job, folder, HELD_OUT_TOKENS)
+    judge = Judge(resolve_model(job.model.name), job, sample, progress=False)
+    curve = [
+        (point.tokens, judge.base.loss - point.loss)
+        for point in judge.points(folder, read_history(folder).commits)
+        if judge.base.loss is not None and point.loss is not None
+    ]
+    return figures | {"curve": curve, "gain": curve[-1][1] if curve else None}

@@ -64,6 +64,10 @@ def measure(bench: Bench) -> Iterator[Measure]:
         settings = (*LOCKSTEP, "local.shaper=none", f"train.learning_rate={rate}")
         trial = bench.arm(f"rate-{rate:g}", train_and_score, *settings, optional=True)
         yield Measure(f"lockstep: gain at a rate of {rate:g}", trial["gain"], "nats")
+    for rate in RATES:
+        setting = f"train.learning_rate={rate}"
+        trial = bench.arm(f"async-rate-{rate:g}", train_and_score, setting, optional=True)
+        yield Measure(f"async: gain at a rate of {rate:g}", trial["gain"], "nats")
 
 
 def _train_and_count(job: Job, folder: Path) -> dict[str, Any]:
