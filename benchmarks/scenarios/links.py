@@ -20,7 +20,7 @@ from splitlap.lab.network import draw_links
 
 SEEDS = (1, 2, 3)
 RATES = (2.5e-4, 5e-4, 1e-3, 2e-3)
-LOCKSTEP_RATE = 5e-4  # the best of the `rate-*` arms
+LOCKSTEP_RATE = 5e-4  # the `rate-*` arms try the others
 
 
 def measure(bench: Bench) -> Iterator[Measure]:
