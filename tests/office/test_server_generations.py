@@ -61,7 +61,7 @@ def test_generations_leak_no_members_threads_sockets_or_tasks(site):
         tasks = [
             asyncio.create_task(each) for each in (regroup(), *(serve(site, x) for x in names))
         ]
-        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        done, _ = await asyncio.wait([*tasks], return_when=asyncio.FIRST_COMPLETED)
         return done.pop().result()
 
     try:

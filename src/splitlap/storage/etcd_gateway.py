@@ -76,6 +76,8 @@ def _check_endpoint(endpoint: str, tls_given: bool) -> None:
 def _tls_context(settings: RegistrySettings) -> ssl.SSLContext:
     try:
         context = ssl.create_default_context(cadata=settings.ca)
+        # From Python 3.13 it would refuse an authority that etcd, and older Pythons, accept.
+        context.verify_flags &= ~ssl.VERIFY_X509_STRICT
         if settings.certificate or settings.key:
             with tempfile.NamedTemporaryFile("w") as pair:  # ssl reads a key only from a file
                 pair.write(f"{settings.certificate}\n{settings.key}")
