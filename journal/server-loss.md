@@ -1,0 +1,99 @@
+# A server's loss: roll everyone back, or carry on
+
+## The problem
+
+A lost server sends every node back to the newest checkpoint, although the survivors hold newer weights.
+`churn` asks for 80% of the clean throughput with a loss every 3 minutes. Is the undone work what matters?
+
+## The two designs
+
+**Roll back** (measured at `6df9b74`). A generation always starts from the last ordinary commit.
+
+**Carry on** (`a8e63f2`, built on that commit). It adds three things:
+
+1. After each step the servers gather the optimizer's moments, which are sharded, and the micro-batches
+   that joined the version, which only each office's server knows. So each has one whole version.
+2. The next leader commits its whole version as a *salvage*: a checkpoint that merges nothing, with the
+   usual three copies and compare-and-swap. There is still one way to start a generation.
+3. Tensor 4 leaves before its version closes, so an office's newest updates may lack the server's half.
+   It undoes up to 8 of them, moments included, and keeps the rest. With more it discards them all.
+
+It still rolls back if the new leader has restarted, if too few servers are up for the copies (so with
+three servers or fewer, unless the lost one is back at once), and before the first checkpoint.
+
+## Numbers
+
+The simulator, in virtual time: 400 offices, 16 servers, a lost server back after 10 s. Four seeds spread
+the kill over a checkpoint's interval. Cost is the job's extra length over one seed with no server lost.
+In eight shorter pairs with no server lost, both designs took the same time.
+
+| `churn`: checkpoints every 10 s, office kills, 2 losses, 419 s without them | roll back | carry on |
+|---|---|---|
+| seconds | 484, 490, 506, 496 | 462, 478, 468, 472 |
+| trips done twice, of 80,000 (142 with no loss) | 2,961, 1,716, 4,825, 3,320 | 942, 892, 761, 946 |
+| versions lost, counting open ones | 7, 4, 12, 8 | 2, 2, 2, 2 |
+| mean cost of a loss | 38 s | 26 s |
+| projected throughput at a loss every 180 s | 79% | 86% |
+
+| like Quillmark: checkpoints every 60 s, 1 loss, 840 s without it | roll back | carry on |
+|---|---|---|
+| seconds | 947, 1,012, 1,087, 1,006 | 983, 1,063, 980, 984 |
+| trips done twice, of 43,200 | 682, 1,482, 2,314, 2,972 | 244, 280, 310, 172 |
+| versions lost | 2, 4, 6, 8 | 1, 1, 1, 1 |
+| mean cost of a loss | 173 s | 163 s |
+| projected cost at a loss a day | 0.20% | 0.19% |
+
+The second table's times differ by less than their spread. The trips spared are worth 31 s, or 0.04% of a day.
+The simulated tiers are slow (about 190 and 50 trips a second), so their queues are long. The simulator
+charges neither design for the size of a step or of a checkpoint, which flatters carrying on.
+
+| real processes: built-in model, 6 offices, 4 servers, 3 kills, 3 seeds | roll back | carry on |
+|---|---|---|
+| trips done twice, of 2,363 | 581, 559, 313 | 219, 287, 16 |
+| versions lost | 97, 94, 53 | 37, 48, 3 |
+| salvages | | 2, 2, 3 |
+| held-out loss | 3.781, 3.801, 3.797 | 3.800, 3.802, 3.799 |
+| `splitlap audit` | passes | passes |
+
+In two seeds the first kill came before the first checkpoint, and so rolled back. The machine was too busy
+to compare wall times. The scripts are `benchmarks/studies/server_loss.py` (shapes `churn-long` and
+`quillmark-long`) and `server_loss_real.py`, both in `a8e63f2`.
+
+Carrying on broke no promise in 800 seeds (110 salvages), half of them with five servers and four extra
+losses. Its first commit, `9594671`, passed 2,500 seeds (1,239 salvages). With plain SGD and known gradients,
+real processes ended with each micro-batch in each block once.
+
+## What carrying on costs and risks
+
+- 196 lines added and 28 removed in 15 files, and 72 added to the simulator.
+- Every step moves four copies of the server block between servers and not two, even if nothing ever fails.
+  That is a count, not a timing. The ledger adds 50 kB and 3.8 ms of each server's time to a version of 400.
+- A server holds all the moments. An office holds 24 more copies of its trainable weights, which is
+  little with LoRA and far over 2 GiB with a full layer of a 1.3B model.
+- A salvage is one replica's word: no digests are compared.
+- Logs are synced only at cuts. After a power cut, the audit may miss the lines behind a salvage.
+- `max_tokens` does not count carried work until it is merged, so a job can overshoot. Read, not run.
+
+## Wrong guesses
+
+**That the undone work is the cost.** With almost none of it left, a loss still cost 26 s and 163 s.
+One rolled-back run like Quillmark's showed where the time goes:
+
+- The server's return drained the tier for 90 s, and for half of that only 9 or 10 servers had work.
+- A move took longer than the 10 s for which placement remembered it, so 63 offices piled onto one server.
+  They fell behind, and the data plan then held back more than 340 of the 400 for over a minute.
+
+At `647764b`, with newer placement, rolling back took 1,002 s for that seed and not 1,087 s. On `churn` it took
+504, 476, 491 and 485 s, which projects to 81% against the same 419 s.
+
+**That a salvage is just one more checkpoint.** The first commit kept every promise and broke two other
+tests. A salvage before the first checkpoint lost the base model's score. Carried updates forced a cut
+before the starting checkpoint was scored. Mending the first raised the real runs' repeated trips from
+14, 15 and 14 to the figures above.
+
+## Recommendation
+
+**Roll back.** Carrying on wins `churn` by 7 points, and rolling back is at the edge of that target. But
+at a loss a day it spares 0.04%, and pays with twice the tier's traffic on every step and a second way to
+make a checkpoint. The larger costs are shared by both designs: the drain when a server returns, and uneven
+placement afterwards. Work on those first. Carry on only where servers vanish every few minutes.
