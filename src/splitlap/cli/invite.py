@@ -41,7 +41,7 @@ def run(arguments: argparse.Namespace) -> int:
     else:
         cluster.invite_clients(files)
         print(
-            f"Wrote {quoted}. An invite works once, within {INVITE_LIFETIME.days} days. "
+            f"Wrote {quoted if len(files) == 1 else f'{len(files)} invites'}. An invite works once, within {INVITE_LIFETIME.days} days. "
             f"At the office: splitlap client {quoted} --data FOLDER"
         )
     return 0

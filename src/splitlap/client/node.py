@@ -7,7 +7,7 @@ from concurrent.futures import Executor
 from functools import partial
 from typing import Any
 
-from splitlap.client.dialler import FROM_SERVER, Dialler, OfficeOptions
+from splitlap.client.dialler import FROM_SERVER, SILENCE_SECONDS, Dialler, OfficeOptions
 from splitlap.client.hours import Hours
 from splitlap.client.learner import Learner
 from splitlap.client.preparation import prepare
@@ -40,6 +40,7 @@ async def run_client(options: OfficeOptions) -> Ending:
     with occupy(options.folder) as log:
         dialler, office = await Dialler.open(options), None
         compute = executor("compute", options.cores)
+        on_trial = not (options.folder / SNAPSHOT).exists()
         while True:
             await _wait_for_hours(options.hours)
             channel, settings = await dialler.connect()
@@ -51,6 +52,10 @@ async def run_client(options: OfficeOptions) -> Ending:
                 office = await _set_up(dialler, settings, compute, log)
             try:
                 ending = await office.session(channel)
+            except UserError:
+                if on_trial and not office.core.generation:  # or it would hide the right --data
+                    (options.folder / SNAPSHOT).unlink(missing_ok=True)
+                raise
             except CodecError as error:
                 _log.warning(
                     "%s sent something unusable (%s). Going back to what is saved. "
@@ -129,6 +134,8 @@ class Office:
         except ChannelClosed as closed:
             if self._failure is None and self.dialler.options.hours.are_now():
                 self._say(f"Lost {self.dialler.address} ({closed.reason}). Connecting again.")
+            if time.monotonic() - channel.last_progress > SILENCE_SECONDS:
+                self.dialler.avoid()  # a paused server would take as long again to fail
             return None
         finally:
             reporter.cancel()

@@ -113,8 +113,8 @@ class Directory:
             reason = "this office has another base model than the servers. Give it the job's model."
         elif known and (known.digest, known.per_epoch) != (hello.digest, hello.per_epoch):
             reason = (
-                "this office has other data than it joined with. Restore those files and delete "
-                "its snapshot, or ask for an invite under a new name."
+                "this office has other data than it joined with. Give it those files (and delete "
+                "any `snapshot` in its --dir), or ask for an invite under a new name."
             )
         elif 0 < hello.incarnation < self._newest_alive.get(client, 0):
             reason = "a newer process of this office has joined. Run only one."

@@ -85,11 +85,14 @@ async def run_server(options: ServerOptions) -> None:
 
 
 async def _first_look(identity: ServerIdentity, folder: Path) -> Watch:
+    attempt = 0
     while True:
         try:
             return await asyncio.to_thread(Watch, identity, folder)
         except RegistryUnavailable as error:
-            _log.warning("Waiting for the registry: %s", error)
+            if attempt % 60 == 0:
+                _log.warning("Waiting for the registry: %s", error)
+            attempt += 1
             await asyncio.sleep(1)
 
 

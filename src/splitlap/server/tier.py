@@ -5,6 +5,7 @@ membership follows what can be reached. Any broken link between members ends the
 """
 
 import asyncio
+import logging
 import time
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, closing, suppress
@@ -42,6 +43,8 @@ LONELY_SECONDS = 6.0
 COLLECTIVE_SECONDS = 10.0
 SLOWEST_TIER_BYTES_A_SECOND = 5e6
 
+_log = logging.getLogger(__name__)
+
 
 class Tier:
     def __init__(
@@ -63,6 +66,7 @@ class Tier:
         self._benched: dict[str, float] = {}
         self._failed_meetings = 0
         self._rest_until = 0.0
+        self._notice = ""
 
     async def run(self, engine: Engine) -> NoReturn:
         self.engine = engine
@@ -81,6 +85,7 @@ class Tier:
             except (GenerationOver, CollectiveError, ChannelClosed, RegistryUnavailable) as error:
                 if self._in_generation:
                     self.log.write("regroup", self.watch.head.generation, reason=str(error))
+                    _log.info("The generation is over: %s.", str(error).rstrip("."))
             finally:
                 self._leading = self._in_generation = False
                 self.status = None
@@ -128,7 +133,14 @@ class Tier:
         self._track(channel)
         peer = self.links[leader] = Peer(channel, self.copies.serve)
         channel.send(Join(self.engine.fingerprint, self._was_member))
-        await first_of(peer.lost(), self._serve_under(peer))
+        await first_of(peer.lost(), self._serve_under(peer), self._replaced(leader))
+
+    async def _replaced(self, leader: str) -> None:
+        """Raises once the registry shows a generation under another leader."""
+        generation = self.watch.head.generation
+        while self.watch.head.generation == generation or self.watch.head.leader == leader:
+            await asyncio.sleep(0.5)
+        raise GenerationOver("another server has become the leader")
 
     async def _serve_under(self, leader: Peer) -> None:
         begin = await leader.inbox.get()
@@ -294,6 +306,9 @@ class Tier:
 
     def _publish(self, status: Status) -> None:
         status.time = time.time()
+        if status.notice != self._notice:
+            self._notice = status.notice
+            _log.info("%r", status.notice or "All is well.")
         self.status = status
         self.watch.publish(STATUS_FILE, status)
 
@@ -329,6 +344,13 @@ class Tier:
                 members=list(begin.members),
                 bound=begin.job.train.bound,
                 budget_bytes=member.shard.budget.total,
+            )
+            _log.info(
+                "Generation %d begins at checkpoint %d with %d servers, led by %s.",
+                begin.generation,
+                start.record.number,
+                len(hosts),
+                next(iter(begin.members)),
             )
             with closing(member):
                 self.member, self._was_member = member, True
