@@ -5,6 +5,7 @@ server's output, and the block's summed updates. Token ids and labels stay in th
 """
 
 import time
+from collections import deque
 from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -67,6 +68,7 @@ class Learner:
         self._unmerged = Change(torch.zeros(self.size))
         self._offered: Change | None = None
         self._gradient: Change | None = None
+        self._recent: deque[tuple[Change, dict[str, Tensor]]] = deque(maxlen=c.MOST_UNDONE)
         self._held: dict[int, Held] = {}
         self._scoring = Scoring()
 
@@ -100,6 +102,12 @@ class Learner:
                 if offered is not None and not merged:
                     self._unmerged.delta += offered.delta
                     self._unmerged.tokens += offered.tokens
+            case c.Undo():
+                undone, moments = self._recent.pop()
+                self.weights = self.weights - undone.delta
+                self._unmerged.delta -= undone.delta
+                self._unmerged.tokens -= undone.tokens
+                self._optimizer.load(moments)
             case c.Adopt(block):
                 self.shared = self.codec.decode_block(block, self.size)
                 self.weights = self.shared + self._unmerged.delta
@@ -143,8 +151,11 @@ class Learner:
 
     def _update(self, rate: float) -> None:
         gradient, self._gradient = self._gradient, None
+        made = Change(torch.zeros(()))
+        self._recent.append((made, self._optimizer.state()))
         if gradient is not None and gradient.tokens:
             change = self._optimizer.change(gradient.delta / gradient.tokens, rate)
+            made.delta, made.tokens = change, gradient.tokens
             self.weights = self.weights + change
             self._unmerged.delta += change
             self._unmerged.tokens += gradient.tokens

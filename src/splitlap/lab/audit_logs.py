@@ -113,6 +113,14 @@ class LogReader:
                 evidence.generations[generation].resumes[self.node] = event
             case "resume":
                 self._end_life(generation, event["checkpoint"])
+            case "carry_on":
+                kept = set(Ranges(tuple(event["seqs"])))
+                if not kept <= self._held and self._life.client in evidence.per_epoch:
+                    self._lacks("saved", "kept updates that it had not applied")
+                client = self._life.client
+                self._end_life(generation, event["checkpoint"])
+                self._life.client = client
+                self._held = kept if client in evidence.per_epoch else set()
             case "shut_down":
                 for trip in sorted(self._open):
                     self._lacks("accepted", f"accepted {_trip(*trip)}, and never ended it")

@@ -46,6 +46,17 @@ class OpenCheckpoint:
         return self.record
 
 
+def commit_fields(record: Record) -> dict[str, object]:
+    return {
+        "checkpoint": record.number,
+        "version": record.version,
+        "tokens_saved": record.tokens_saved,
+        "saved": record.saved,
+        "merges": record.merges,
+        "merged": {client: seqs.edges for client, seqs in record.merged.items()},
+    }
+
+
 @dataclass(slots=True)
 class Cadence:
     settings: Checkpoint

@@ -4,6 +4,7 @@ Its weights are the shared block of the newest checkpoint plus its own unmerged 
 runs the effects strictly in order, so each decision here is final when it is emitted.
 """
 
+from collections import deque
 from dataclasses import dataclass, field
 
 from splitlap.job import Train
@@ -11,6 +12,8 @@ from splitlap.protocol import ledger
 from splitlap.protocol import messages as m
 from splitlap.protocol.effects import Core, Effect, Send
 from splitlap.protocol.ranges import Ranges
+
+MOST_UNDONE = 8  # an office with more updates in lost versions discards all its unmerged ones
 
 
 @dataclass(slots=True)
@@ -70,6 +73,11 @@ class Discard(Effect):
 
 
 @dataclass(slots=True)
+class Undo(Effect):
+    """Take back the newest update, from the weights and from the optimizer."""
+
+
+@dataclass(slots=True)
 class Adopt(Effect):
     block: bytes
 
@@ -103,6 +111,7 @@ class Client(Core):
         self.offered: Updates | None = None  # the contribution whose fate is not known yet
         self.flights: dict[int, Flight] = {}
         self._gathered: dict[int, Flight] = {}  # gradients that wait for the next update
+        self._recent: deque[Ranges] = deque(maxlen=MOST_UNDONE)
         self._todo = Ranges()
         self._credit = m.Credit(0, 0, 0)
         self._sent = 0
@@ -155,13 +164,33 @@ class Client(Core):
         return self.take_effects()
 
     def _begin_session(self, welcome: m.Welcome) -> None:
-        rolled_back = welcome.generation != self.generation
+        regrouped = welcome.generation != self.generation
+        # Only a job that diverged goes back past a checkpoint, and its updates are worthless.
+        carries = regrouped and self._held().steps and welcome.checkpoint >= self.checkpoint
         self.generation, self.incarnation = welcome.generation, welcome.incarnation
         self._credit, self._sent, self._wanted = m.Credit(0, 0, 0), 0, None
-        if rolled_back:
+        if regrouped and not carries:
             self.account, self.checkpoint = welcome.account, welcome.checkpoint
             self._discard("new generation")
         self._move_to(welcome.checkpoint, welcome.merges, welcome.account, welcome.block)
+        if carries:
+            self._carry_on()
+
+    def _carry_on(self) -> None:
+        """Keeps the updates whose server halves live on. Those that do not are the newest."""
+        held, kept = self.unmerged.seqs, self.unmerged
+        while self._recent and not ledger.has_server_half(self.account.server_set, kept.seqs):
+            steps = kept.steps - 1
+            kept = Updates(kept.seqs - self._recent.pop(), steps, kept.base if steps else None)
+            self.emit(Undo())
+        if not ledger.has_server_half(self.account.server_set, kept.seqs):
+            self._discard("new generation")
+            return
+        if undone := (held - kept.seqs).edges:
+            self.log("discard", reason="new generation", seqs=undone, checkpoint=self.checkpoint)
+        self.log("carry_on", checkpoint=self.checkpoint, seqs=kept.seqs.edges)
+        self.unmerged = kept
+        self._plan()
 
     def _take_credit(self, credit: m.Credit) -> None:
         if credit.version != self._credit.version:
@@ -196,6 +225,7 @@ class Client(Core):
         delay = self.version - min(flight.version for flight in flights.values())
         self.emit(Update(delay, self._credit.progress))
         self.version += 1
+        self._recent.append(Ranges.of(flights))
         self.unmerged += Updates(Ranges.of(flights), 1, min(f.merges for f in flights.values()))
 
     def _send_again(self, seq: int, side: str, reason: str, age: int) -> None:
@@ -243,6 +273,7 @@ class Client(Core):
             self.log("discard", reason=reason, seqs=undone.edges, checkpoint=self.checkpoint)
         self.log("resume", checkpoint=self.checkpoint, reason=reason)
         self.unmerged, self.offered = Updates(), None
+        self._recent.clear()
         self.emit(Discard(len(self.account.client_set)))
         self._plan()
 

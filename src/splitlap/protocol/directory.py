@@ -63,8 +63,7 @@ class Directory:
         hello = claim.hello
         self._issued += 1
         self.owners[client] = server
-        # Work from another generation is about to be discarded, and needs no checkpoint.
-        self.has_unsaved_work |= hello.has_unsaved_work and hello.generation == self.generation
+        self.has_unsaved_work |= hello.has_unsaved_work
         account = self.accounts.setdefault(client, Account(hello.digest, hello.per_epoch))
         admit = t.Admit(client, claim.link, hello.incarnation or self._issued, account)
         self.core.emit(ToShard(server, admit))

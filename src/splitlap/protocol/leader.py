@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from splitlap.job import Job
 from splitlap.protocol import tier_messages as t
-from splitlap.protocol.checkpointing import Cadence, OpenCheckpoint
+from splitlap.protocol.checkpointing import Cadence, OpenCheckpoint, commit_fields
 from splitlap.protocol.directory import Directory, ToShard
 from splitlap.protocol.effects import Core, Effect
 from splitlap.protocol.evaluation import Scores
@@ -174,15 +174,7 @@ class Leader(Core):
             self._move_clients()
         if now >= self._evaluate_after and not self._request:
             self._evaluate()
-        self.log(
-            "commit",
-            checkpoint=record.number,
-            version=record.version,
-            tokens_saved=record.tokens_saved,
-            saved=self.measures.saved,
-            merges=record.merges,
-            merged={client: seqs.edges for client, seqs in record.merged.items()},
-        )
+        self.log("commit", **commit_fields(record))
 
     def _note_server_sets(self, server: str, server_sets: dict[str, Ranges]) -> None:
         """What a server reports up to its answer to the cut is in the checkpoint."""

@@ -200,9 +200,9 @@ class Shard(Core):
         self.emit(ToClient(admit.link, welcome))
 
     def _close_version(self, close: t.Close) -> None:
-        self.emit(Step(close))
+        self.emit(Step(close, self.trips.halves))
         self.pipeline.version += 1
-        self.trips.done = 0
+        self.trips.done, self.trips.halves = 0, {}
         self.tallying.closed = {}
         if close.cut is not None:
             sessions = list(self.sessions.values())

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from splitlap.protocol import messages as m
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Effect
+from splitlap.protocol.salvage import Halves
 from splitlap.protocol.session import Session
 
 
@@ -35,6 +36,7 @@ class Step(Effect):
     """Update the weights together with the other servers, and answer with `stepped`."""
 
     close: t.Close
+    halves: Halves  # this server's gradients in the version
 
 
 @dataclass(slots=True)

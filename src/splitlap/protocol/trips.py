@@ -12,6 +12,7 @@ from splitlap.protocol.credit import CreditDesk
 from splitlap.protocol.effects import Core
 from splitlap.protocol.pipeline import BRIEF_HOLD_SECONDS, Outcome, Pass, Pipeline
 from splitlap.protocol.ranges import Ranges
+from splitlap.protocol.salvage import Halves, with_halves
 from splitlap.protocol.session import Session, Trip
 from splitlap.protocol.shard_effects import Accumulate, ToClient
 
@@ -25,6 +26,7 @@ class Trips:
         self.core, self.pipeline, self.budget = core, pipeline, budget
         self.costs, self.desk = costs, desk
         self.done = 0  # gradients in the open version
+        self.halves: Halves = {}  # and whose they are
         self.results = self.result_tokens = self.kept_bytes = 0
         self.drops: Counter[str] = Counter()
         self.ages: Counter[int] = Counter()
@@ -89,6 +91,9 @@ class Trips:
             session = trip.session
             if not trip.replay:
                 session.server_set = session.server_set.plus(trip.seq)
+                account, seqs = session.account, Ranges.of([trip.seq])
+                half = ledger.Account(account.digest, account.per_epoch, seqs)
+                self.halves = with_halves(self.halves, [{session.client: half}])
                 self.ages[self.pipeline.age(trip)] += 1
             self._log(
                 "replay" if trip.replay else "apply",

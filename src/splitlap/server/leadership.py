@@ -23,7 +23,7 @@ from splitlap.server.poller import Poller
 from splitlap.server.watch import GenerationOver, Watch
 from splitlap.storage.checkpoints import Reference, seal
 from splitlap.storage.contents import Saved
-from splitlap.storage.head import Kept
+from splitlap.storage.head import Kept, with_checkpoint
 
 RETRY_SECONDS = 1.0
 RATE_SECONDS = 20
@@ -89,18 +89,16 @@ class Leadership:
 
     async def _persist(self, effect: Persist) -> None:
         if len({part.weights_digest for part in effect.parts}) != 1:
+            self.member.is_suspect = True
             raise GenerationOver("the servers' copies of the weights differ")
         assert self.member.at_cut is not None
         saved, reference, files = await asyncio.to_thread(
             self._assemble, effect, self.member.at_cut.result()
         )
         holders = await self._store(reference, files)
-        head = self.watch.own_head
-        kept = (*head.checkpoints, Kept(reference, holders))
-        best = self.leader.history.best_checkpoint
-        older, newer = kept[: -self.job.checkpoint.keep], kept[-self.job.checkpoint.keep :]
-        kept = (*(each for each in older if each.reference.number == best), *newer)
-        await self.watch.swap(replace(head, checkpoints=kept, next_checkpoint=reference.number + 1))
+        keep, best = self.job.checkpoint.keep, self.leader.history.best_checkpoint
+        kept = Kept(reference, holders)
+        await self.watch.swap(with_checkpoint(self.watch.own_head, kept, keep, best))
         self.shared_block = saved.client
         block = self.member.sizes.codec.encode_block(saved.client) if saved.record.merged else None
         self.leader.committed(block, time.monotonic())

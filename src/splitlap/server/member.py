@@ -21,6 +21,7 @@ from splitlap.protocol import shard as s
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Effect, Log, Send
 from splitlap.protocol.pipeline import Pass
+from splitlap.protocol.salvage import Halves, with_halves
 from splitlap.protocol.status import ServerLoad
 from splitlap.server.lanes import Lanes
 from splitlap.server.peers import Begin
@@ -44,6 +45,17 @@ class AtCut:
     digest: str
 
 
+@dataclass(frozen=True)
+class Whole:
+    """A version of which this server has everything, and so could go on without the others."""
+
+    generation: int
+    version: int
+    weights: Tensor
+    optimizer: dict[str, Tensor]
+    halves: Halves
+
+
 class Member:
     def __init__(
         self,
@@ -65,6 +77,8 @@ class Member:
         )
         self.poller = Poller(self._poll)
         self.at_cut: asyncio.Future[AtCut] | None = None
+        self.is_suspect = False  # the replicas differ, so none may be salvaged
+        self.whole = Whole(begin.generation, start.record.version, start.server, {}, {})
         self._client_size = len(start.client)
         self._weights = {start.record.version: replica.weights}
         self._saved_weights = replica.weights
@@ -186,8 +200,10 @@ class Member:
             case s.Accumulate(tokens, count):
                 gradient, self._gradient = self._gradient, None
                 self._run(self._tier, None, self.replica.accumulate, gradient, tokens, count)
-            case s.Step(close):
+            case s.Step(close, halves):
+                self.log.flush()  # the step may outlive this server, and the audit needs its lines
                 self._run(self._tier, self._stepped, self.replica.step, close.batch, close.progress)
+                self._run(self._tier, None, self._gather_whole, halves)
                 if close.cut is not None:
                     self.at_cut = self._run(self._tier, None, self._copy_state)
             case s.HeldOutPass(requests):
@@ -237,10 +253,21 @@ class Member:
         self.shard.flushed(link)
         self.poller.soon()
 
+    def _gather_whole(self, own: Halves) -> None:
+        shared = self.replica.share(msgspec.msgpack.encode(own))
+        parts = [msgspec.msgpack.decode(each, type=Halves) for each in shared]
+        self.whole = Whole(
+            self.generation,
+            self.whole.version + 1,
+            self.replica.weights,
+            self.replica.optimizer_state(),
+            with_halves(self.whole.halves, parts),
+        )
+
     def _copy_state(self) -> AtCut:
         weights = self.replica.weights
         digest = hashlib.sha256(pack(weights)).hexdigest()
-        return AtCut(weights, self.replica.optimizer_state(), digest)
+        return AtCut(weights, self.whole.optimizer, digest)
 
     async def _deliver(self, collected: t.Collected, merge: Merge) -> None:
         assert self.at_cut is not None

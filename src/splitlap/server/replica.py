@@ -63,6 +63,15 @@ class Replica:
             for name, part in self._optimizer.state().items()
         }
 
+    def share(self, own: bytes) -> list[bytes]:
+        """Every server's bytes, on every server. All of them must call it together."""
+        size = self._collective.size
+        lengths = self._gather(torch.tensor([len(own)]), [1] * size).tolist()
+        parts = self._collective.exchange(
+            [torch.tensor(list(own), dtype=torch.uint8)] * size, lengths
+        )
+        return [part.cpu().numpy().tobytes() for part in parts]
+
     def _reduce(self) -> tuple[Tensor, float, float]:
         """The tier's sum over this server's span, with its tokens and micro-batches."""
         counts = self._gradient.new_tensor([self._tokens, self._count])

@@ -14,20 +14,23 @@ from typing import NoReturn
 from msgspec.structs import replace
 
 from splitlap.job import Job
+from splitlap.protocol.checkpointing import commit_fields
 from splitlap.protocol.messages import Message
+from splitlap.protocol.salvage import salvage
 from splitlap.protocol.status import Status
 from splitlap.server import peers
 from splitlap.server.collective import Collective, CollectiveError, Rendezvous
-from splitlap.server.copies import Copies
+from splitlap.server.copies import COPIES, Copies
 from splitlap.server.engine import Engine
 from splitlap.server.leadership import Leadership
-from splitlap.server.member import Member
+from splitlap.server.member import Member, Whole
 from splitlap.server.peers import Begin, Join, Peer
 from splitlap.server.poller import first_of
 from splitlap.server.watch import LEASE_SECONDS, GenerationOver, Watch
+from splitlap.storage.checkpoints import seal
 from splitlap.storage.contents import Saved
 from splitlap.storage.events import EventLog
-from splitlap.storage.head import STATUS_FILE, Head
+from splitlap.storage.head import STATUS_FILE, Head, Kept, with_checkpoint
 from splitlap.storage.registry import RegistryUnavailable
 from splitlap.wire.channel import Channel, ChannelClosed
 from splitlap.wire.connect import dial
@@ -61,6 +64,7 @@ class Tier:
         self._leading = self._was_member = self._in_generation = False
         self._warm_since: float | None = None
         self._benched: dict[str, float] = {}
+        self._whole: Whole | None = None  # of the last generation that this server was in
         self._failed_meetings = 0
         self._rest_until = 0.0
 
@@ -165,6 +169,7 @@ class Tier:
         if head.final is not None:
             return
         start = await self._find_start(head, job)
+        head, start = await self._salvage(head, start) or (head, start)
         members = {name: peer for name, peer in sorted(self.links.items()) if self._may_join(name)}
         roster = self.watch.roster.servers
         addresses = {self.name: self.server.address} | {name: roster[name] for name in members}
@@ -239,6 +244,30 @@ class Tier:
                 raise GenerationOver(status.notice)
             self._publish(status)
             await asyncio.sleep(1)
+
+    async def _salvage(self, head: Head, newest: Saved) -> tuple[Head, Saved] | None:
+        """Commits this server's last whole version. Without it, or the copies, all roll back."""
+        whole = self._whole
+        if whole is None or whole.generation != head.generation or not head.running:
+            return None
+        number = head.next_checkpoint
+        record = salvage(newest.record, number, whole.generation, whole.version, whole.halves)
+        needed, peers = min(COPIES, len(self.watch.roster.servers)), list(self.links.values())
+        if record is None or 1 + len(peers) < needed:
+            return None
+        saved = Saved(record, newest.job, newest.client, whole.weights, whole.optimizer)
+        reference, files = await asyncio.to_thread(
+            lambda: seal(number, whole.generation, saved.to_files())
+        )
+        problems = await self.copies.spread(reference, files, peers, needed)
+        holders = tuple(name for name, problem in problems.items() if not problem)
+        if len(holders) < needed:
+            return None
+        keep, best = self.watch.job.checkpoint.keep, record.history.best_checkpoint
+        head = with_checkpoint(head, Kept(reference, holders), keep, best)
+        await self.watch.swap(head)
+        self.log.write("commit", whole.generation, salvaged=True, **commit_fields(record))
+        return head, saved
 
     async def _preside(self, begin: Begin, start: Saved, members: dict[str, Peer]) -> None:
         def to_leader(message: Message) -> None:
@@ -337,3 +366,4 @@ class Tier:
                     yield member
                 finally:
                     self.member = None
+                    self._whole = None if member.is_suspect else member.whole

@@ -2,6 +2,7 @@
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from splitlap.errors import UserError
 from splitlap.job import Job
@@ -37,6 +38,13 @@ class Head(Struct, frozen=True, kw_only=True):
     rollbacks: int = 0
     running: bool = False  # the generation may have unsaved work
     final: Status | None = None
+
+
+def with_checkpoint(head: Head, new: Kept, keep: int, best: int) -> Head:
+    """Keeps the newest checkpoints, and the best one."""
+    kept = (*head.checkpoints, new)
+    kept = (*(each for each in kept[:-keep] if each.reference.number == best), *kept[-keep:])
+    return replace(head, checkpoints=kept, next_checkpoint=new.reference.number + 1)
 
 
 def read_head(registry: Registry) -> tuple[Head, int]:

@@ -1,5 +1,7 @@
 """The client block as symbols: does with each effect what the real learner does with tensors."""
 
+from collections import deque
+
 from msgspec.structs import replace
 
 from splitlap.lab.simulator.referee import Referee, require
@@ -21,6 +23,7 @@ class Learner:
         self._gradient: list[Term] = []
         self._unmerged: dict[Key, Term] = {}
         self._offered: dict[Key, Term] = {}
+        self._recent: deque[list[Term]] = deque(maxlen=c.MOST_UNDONE)
 
     def carry_out(self, work: Effect | m.Message) -> m.Message | None:
         match work:
@@ -46,6 +49,9 @@ class Learner:
             case c.Settle(merged):
                 self._unmerged |= {} if merged else self._offered
                 self._offered = {}
+            case c.Undo():
+                for term in self._recent.pop():
+                    del self._unmerged[term.key]
             case c.Adopt(block):
                 self.shared = read(block).checkpoint
             case c.Discard():
@@ -73,5 +79,6 @@ class Learner:
             repeat = key in self.shared.client or key in self._unmerged or key in self._offered
             self.referee.applies("client", term, self._version, repeat)
             self._unmerged[key] = term
+        self._recent.append(self._gradient)
         self._gradient = []
         self._version += 1

@@ -128,10 +128,10 @@ class Member:
                 require(trips == len(self._gradient), "once", "a sum joined without its pass")
                 self.replicas.accumulate(self._gradient, self._open_version)
                 self._gradient = []
-            case s.Step(close):
+            case s.Step(close, halves):
                 self._open_version += 1
                 stepped = partial(self._stepped, close.cut is not None)
-                self.replicas.step(self._open_version, close, self.process, stepped)
+                self.replicas.step(self._open_version, close, halves, self.process, stepped)
             case s.HeldOutPass(requests):
                 merges = {read(payload).checkpoint.merges for _, payload in requests}
                 require(

@@ -7,13 +7,17 @@ from splitlap.lab.simulator.clock import Process
 from splitlap.lab.simulator.generation import MODEL, Generation, Hooks
 from splitlap.lab.simulator.member import Member
 from splitlap.lab.simulator.referee import Referee
+from splitlap.lab.simulator.symbols import Checkpoint
+from splitlap.protocol.checkpointing import commit_fields
 from splitlap.protocol.effects import Log
 from splitlap.protocol.overview import overview
+from splitlap.protocol.salvage import salvage
 from splitlap.protocol.status import Status
 
 __all__ = ["MODEL", "Tier"]
 
 TIER_SILENCE_SECONDS = 5.0
+COPIES = 3
 
 
 class Tier:
@@ -29,7 +33,7 @@ class Tier:
         self.members: dict[str, Member] = {}
         self._away_until = dict.fromkeys(self.servers, 0.0)
         self._slow = dict.fromkeys(self.servers, 1.0)
-        self._generations = 0
+        self._generations = self._fenced = 0
         self._in_generation = False
         self._begin(rollback=False)
         self.process.after(1, self._steer)
@@ -40,13 +44,14 @@ class Tier:
         return member if awake else None
 
     def holds_registry(self, generation: Generation) -> bool:
-        return generation.number == self._generations
+        return generation.number == self._generations > self._fenced
 
     # Faults.
 
     def crash(self, server: str, seconds: float) -> None:
         if server in self.members:
             self.members[server].kill()
+            self.generation.replicas.whole.pop(self.members[server].process, None)
         self._lose(server, seconds)
 
     def partition(self, server: str, seconds: float) -> None:
@@ -79,7 +84,7 @@ class Tier:
 
     # Generations.
 
-    def _begin(self, rollback: bool) -> None:
+    def _begin(self, rollback: bool, salvaged: bool = False) -> None:
         servers = self._present()
         if not servers:
             self.process.after(1, self._begin, rollback)
@@ -88,6 +93,8 @@ class Tier:
         for server in servers:
             if server in self.members:
                 self.members[server].close()
+        if rollback and not salvaged and self._salvage(servers):
+            return
         self._generations += 1
         self._in_generation = True
         hooks = Hooks(self.holds_registry, self._reached, self._finished)
@@ -101,6 +108,32 @@ class Tier:
             self.referee.record(
                 server, self._generations, Log("resume", fields | {"members": servers})
             )
+
+    def _salvage(self, servers: list[str]) -> bool:
+        """The first of them stores its last whole version, and then races the old leader."""
+        old, base = self.generation, self.referee.newest
+        member = old.members.get(servers[0])
+        whole = old.replicas.whole.get(member.process) if member else None
+        if whole is None or len(servers) < min(COPIES, len(self.servers)):
+            return False
+        number = base.record.number + 1
+        record = salvage(base.record, number, old.number, whole.version, whole.halves)
+        if record is None:
+            return False
+        weights = old.replicas.start.server.union(old.replicas.stepped[: whole.stepped])
+
+        def commit() -> None:
+            if self.referee.newest is not base or servers[0] not in self._present():
+                self._begin(True)
+                return
+            self.referee.commits(Checkpoint(record, weights, base.client, base.merges))
+            self._fenced = old.number
+            self.referee.record(servers[0], old.number, Log("commit", commit_fields(record)))
+            self.referee.counts["salvage"] += 1
+            self._begin(True, salvaged=True)
+
+        self.process.after(self.rng.choice([0.01, 0.05, 0.3]) * 2, commit)
+        return True
 
     def _present(self) -> list[str]:
         return [server for server in self.servers if self._away_until[server] <= self.clock.now]
