@@ -15,7 +15,12 @@ from splitlap.lab.simulator.world import World
 
 OFFICES, SERVERS, LOSS_GAP_SECONDS, DOWN_SECONDS = 400, 16, 180, 10
 # Micro-batches an office, and seconds: between checkpoints, of a server's pass, of an office's.
-SHAPES = {"churn": (100, 10, 0.04, 0.01), "quillmark": (36, 60, 0.15, 0.1)}
+SHAPES = {
+    "churn": (100, 10, 0.04, 0.01),
+    "churn-long": (200, 10, 0.04, 0.01),
+    "quillmark": (36, 60, 0.15, 0.1),
+    "quillmark-long": (108, 60, 0.15, 0.1),
+}
 
 
 def scenario(shape: str, losses: int, seed: int) -> Scenario:
@@ -28,8 +33,8 @@ def scenario(shape: str, losses: int, seed: int) -> Scenario:
     offices = tuple(replace(office, compute=office_pass) for office in offices)
     # Even a run with no loss has a fault, so that the referee judges all runs alike.
     faults = [Fault("lose_connection", 1)]
-    if shape == "churn":
-        kills = [at for at in range(30, 200, 30) for _ in range(OFFICES // 100)]
+    if shape.startswith("churn"):
+        kills = [at for at in range(30, 2 * work, 30) for _ in range(OFFICES // 100)]
         faults += [Fault("crash", at, 1, rng.randrange(OFFICES)) for at in kills]
     first = 70 + interval * (seed % 4 + 0.5) / 4  # four seeds cover a checkpoint's interval
     for at in range(losses):
@@ -37,7 +42,7 @@ def scenario(shape: str, losses: int, seed: int) -> Scenario:
         faults.append(Fault("crash_server", when, DOWN_SECONDS, rng.randrange(SERVERS)))
     job = make_job(Train(sequence_length=TOKENS), every_seconds=interval)
     plain = Scenario(job, offices, SERVERS, tuple(faults), server_compute=server_pass, seed=seed)
-    if shape == "churn":
+    if shape.startswith("churn"):
         return plain
     return replace(
         plain, costs=replace(plain.costs, gradient_bytes=400_000, contribution_bytes=1_200_000)

@@ -256,6 +256,7 @@ class Leader(Core):
         idle = seating.is_idle(admitting) and not (admitting and self.placement.is_moving(now))
         # A job that is ending makes one barrier checkpoint for its offices' last updates, no more.
         has_leftovers = self.directory.has_unsaved_work and not (ending and self._settled)
+        has_leftovers = has_leftovers and not self._start_unscored  # carried ones can wait
         if idle and can_cut and (has_work or has_leftovers):
             self._close(cut=True, barrier=fragile or not bound or bool(ending))
         elif idle and seating.total("done"):

@@ -26,6 +26,8 @@ def salvage(
     newest: Record, number: int, generation: int, version: int, halves: Halves
 ) -> Record | None:
     """`halves` has all that `generation` applied before `version`. None if it is all saved."""
+    if not newest.number:
+        return None  # the base model's score is in no checkpoint yet, and would be lost
     accounts = with_halves(newest.accounts, [halves])
     if version <= newest.version or accounts == newest.accounts:
         return None
