@@ -40,8 +40,9 @@ def run(arguments: argparse.Namespace) -> int:
         print(f"Wrote {quoted}. Keep it secret. On the server: splitlap server {quoted} --dir DIR")
     else:
         cluster.invite_clients(files)
+        written = quoted if len(files) == 1 else f"{len(files)} invites"
         print(
-            f"Wrote {quoted if len(files) == 1 else f'{len(files)} invites'}. An invite works once, within {INVITE_LIFETIME.days} days. "
+            f"Wrote {written}. An invite works once, within {INVITE_LIFETIME.days} days. "
             f"At the office: splitlap client {quoted} --data FOLDER"
         )
     return 0
