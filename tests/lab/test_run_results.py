@@ -5,7 +5,7 @@ import pytest
 
 from splitlap.errors import UserError
 from splitlap.job import Job, Model, with_settings
-from splitlap.lab.progress import Progress
+from splitlap.lab.monitoring.progress import Progress
 from splitlap.lab.run_folder import claim_folder
 from splitlap.lab.summary import summarise
 from splitlap.protocol.status import Status
@@ -89,7 +89,7 @@ def test_a_run_does_not_overwrite_what_it_did_not_make(tmp_path):
 
 
 def test_progress_without_a_terminal_is_a_few_plain_lines(monkeypatch):
-    monkeypatch.setattr("splitlap.lab.progress.START_SECONDS", 0)
+    monkeypatch.setattr("splitlap.lab.monitoring.progress.START_SECONDS", 0)
     stream = io.StringIO()
     status = Status(mode="sync", version=3, progress=0.5, seconds_left=75, notice="a\x1b[2Jb")
     with Progress(stream) as progress:

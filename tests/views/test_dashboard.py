@@ -13,9 +13,9 @@ from selenium.webdriver.support.ui import Select, WebDriverWait
 from tensorboard.backend.event_processing.event_accumulator import EventAccumulator
 
 from splitlap.errors import UserError
-from splitlap.lab.dashboard import parse_address, serve
-from splitlap.lab.dashboard_terminal import render
-from splitlap.lab.metrics_tensorboard import Curves
+from splitlap.lab.monitoring.curves import Curves
+from splitlap.lab.monitoring.live_page import parse_address, serve
+from splitlap.lab.monitoring.terminal import render
 from splitlap.protocol.status import LossPoint, Status
 
 

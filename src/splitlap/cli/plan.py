@@ -13,8 +13,8 @@ from rich.table import Table
 
 from splitlap.cli.node import positive_count
 from splitlap.job import load_job
-from splitlap.lab.dashboard_words import duration, printable
-from splitlap.lab.plan import Forecast, Plan, plan_job
+from splitlap.lab.monitoring.words import duration, printable
+from splitlap.lab.plan.forecasts import Forecast, Plan, plan_job
 
 OFFICES_SHOWN = 12
 

@@ -12,10 +12,10 @@ import msgspec
 from rich.console import Console
 
 from splitlap.lab.control import read_status
-from splitlap.lab.dashboard import parse_address, serve
-from splitlap.lab.dashboard_terminal import render
-from splitlap.lab.dashboard_words import NO_STATUS
-from splitlap.lab.metrics_tensorboard import Curves
+from splitlap.lab.monitoring.curves import Curves
+from splitlap.lab.monitoring.live_page import parse_address, serve
+from splitlap.lab.monitoring.terminal import render
+from splitlap.lab.monitoring.words import NO_STATUS
 from splitlap.protocol.status import Status
 
 CURVE_SECONDS = 10

@@ -20,7 +20,7 @@ from splitlap.job import Job
 from splitlap.lab import report_plots as plots
 from splitlap.lab.compare_history import History, Trip
 from splitlap.lab.compare_measures import Comparison
-from splitlap.lab.dashboard_words import duration, figure, printable
+from splitlap.lab.monitoring.words import duration, figure, printable
 from splitlap.lab.pages import fill
 
 SYNC_TRIPS_SHOWN = 4

@@ -18,8 +18,8 @@ from splitlap.lab.fault_plan import FaultPlan
 from splitlap.lab.faults import Injector
 from splitlap.lab.launcher import Launcher
 from splitlap.lab.local_cluster import LocalCluster, name_nodes
+from splitlap.lab.monitoring.progress import Progress
 from splitlap.lab.nodes import Supervisor
-from splitlap.lab.progress import Progress
 from splitlap.lab.run_folder import RunFolder, claim_folder
 from splitlap.lab.summary import Summary, summarise
 from splitlap.protocol.status import Status

@@ -9,7 +9,7 @@ from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import Any
 
-from splitlap.lab.audit_report import Promise, Report, named
+from splitlap.lab.audit.report import Promise, Report, named
 from splitlap.protocol.ranges import Ranges
 
 Event = dict[str, Any]

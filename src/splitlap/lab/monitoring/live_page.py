@@ -14,8 +14,8 @@ import msgspec
 from prometheus_client import CONTENT_TYPE_LATEST
 
 from splitlap.errors import UserError
-from splitlap.lab import dashboard_words as words
-from splitlap.lab.metrics import prometheus_text
+from splitlap.lab.monitoring import words
+from splitlap.lab.monitoring.metrics import prometheus_text
 from splitlap.lab.pages import fill
 from splitlap.protocol.status import Status
 

@@ -12,7 +12,7 @@ from torch import Tensor
 
 from splitlap.client.trial import MOST_TIMINGS, made_up_tokens, try_block, usual_seconds
 from splitlap.job import Job
-from splitlap.lab.plan_model import Machines, PassTime
+from splitlap.lab.plan.model import Machines, PassTime
 from splitlap.learning.blocks import ClientBlock
 from splitlap.learning.model import describe, initial_weights
 from splitlap.learning.threads import use_cores

@@ -11,8 +11,8 @@ from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field, replace
 from textwrap import shorten
 
-from splitlap.lab.audit_logs import Applied, Evidence, Generation, Life
-from splitlap.lab.audit_report import Report, named
+from splitlap.lab.audit.logs import Applied, Evidence, Generation, Life
+from splitlap.lab.audit.report import Report, named
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.ranges import Ranges
 

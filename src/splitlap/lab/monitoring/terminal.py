@@ -7,7 +7,7 @@ from rich.console import Group, RenderableType
 from rich.table import Table
 from rich.text import Text
 
-from splitlap.lab import dashboard_words as words
+from splitlap.lab.monitoring import words
 from splitlap.protocol.status import Status
 
 OFFICES_SHOWN = 20

@@ -16,8 +16,8 @@ from splitlap.lab.cores import plan_cores, usable_cores
 from splitlap.lab.deal import DEFAULT_CLIENTS, prepare_offices
 from splitlap.lab.network.line import HEADER_BYTES, SEGMENT_BYTES
 from splitlap.lab.network.links import LinkSettings, draw_links
-from splitlap.lab.plan_model import Model, Office
-from splitlap.lab.plan_timing import Bench, Timing
+from splitlap.lab.plan.model import Model, Office
+from splitlap.lab.plan.timing import Bench, Timing
 from splitlap.learning.model import resolve_model
 from splitlap.protocol.checkpointing import USUAL_CHECKPOINT_SECONDS
 from splitlap.protocol.leader import LEAST_EVALUATION_GAP_SECONDS

@@ -4,14 +4,12 @@ from collections.abc import Collection, Iterable, Mapping
 
 from splitlap.errors import UserError
 from splitlap.job import Job
-from splitlap.lab.audit_history import History
-from splitlap.lab.audit_logs import Event, Evidence, LogReader
-from splitlap.lab.audit_report import Report, named
+from splitlap.lab.audit.history import History
+from splitlap.lab.audit.logs import Event, Evidence, LogReader
+from splitlap.lab.audit.report import Report, named
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.status import Ending
-
-__all__ = ["Report", "audit_events"]
 
 ENDS_AT_REST = ("complete", "incomplete", "limit", "stopped")
 
