@@ -95,4 +95,4 @@ def test_progress_without_a_terminal_is_a_few_plain_lines(monkeypatch):
     with Progress(stream) as progress:
         for _ in range(100):
             progress.show(status)
-    assert stream.getvalue() == " 50% 01:15 left, 0 tokens saved, version 3\na?[2Jb\n"
+    assert stream.getvalue() == " 50% 01:15 left, 0 tokens saved, version 3\na\\x1b[2Jb\n"

@@ -1,13 +1,12 @@
 """`splitlap check`: tests an office's box, link and files before it joins."""
 
 import argparse
-import signal
-import sys
 
+from splitlap.cli.common import clean_up_on_sigterm
 from splitlap.cli.node import add_data_argument, add_office_arguments, office_options
 from splitlap.client.checkup import examine
 from splitlap.client.preparation import require_data
-from splitlap.client.report import printable
+from splitlap.text import printable
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -18,7 +17,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(arguments: argparse.Namespace) -> int:
     options = office_options(arguments, data=arguments.data)
     require_data(options)
-    signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))  # cleans up on the way
+    clean_up_on_sigterm()
     failed = []
     for finding in examine(options):
         print(f"{finding.verdict:<7}{finding.subject:<13}{printable(finding.text)}", flush=True)

@@ -1,4 +1,4 @@
-"""`splitlap client`"""
+"""`splitlap client`: run one office."""
 
 import argparse
 import logging

@@ -1,13 +1,13 @@
 """`splitlap compare`: run a job in both modes and write a report."""
 
 import argparse
-import signal
 import sys
 from collections.abc import Sequence
 from pathlib import Path
 
 from rich.console import Console
 
+from splitlap.cli.common import add_job_arguments, add_settings_argument, clean_up_on_sigterm
 from splitlap.job import Job, load_job
 from splitlap.lab.compare import HELD_OUT_TOKENS, compare_modes
 from splitlap.lab.launcher import RunError
@@ -15,16 +15,12 @@ from splitlap.lab.report import as_text
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("job", metavar="JOB", type=Path, help="the job file")
+    add_job_arguments(parser)
     parser.add_argument(
         "--out", metavar="DIR", type=Path, required=True, help="where both runs and the report go"
     )
-    for option, meaning in (
-        ("--set", "change a key of the job file, such as train.epochs=2"),
-        ("--set-sync", "the same for sync alone, such as train.window=6"),
-        ("--set-async", "the same for async alone, such as train.learning_rate=1e-3"),
-    ):
-        parser.add_argument(option, metavar="KEY=VALUE", action="append", default=[], help=meaning)
+    add_settings_argument(parser, "--set-sync", "the same for sync alone, such as train.window=6")
+    add_settings_argument(parser, "--set-async", "the same for async alone")
     parser.add_argument(
         "--held-out-tokens",
         metavar="N",
@@ -51,7 +47,7 @@ def compare_and_show(
     set_sync: Sequence[str] = (),
     set_async: Sequence[str] = (),
 ) -> int:
-    signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))  # cleans up on the way
+    clean_up_on_sigterm()
     try:
         result = compare_modes(
             job, out, set_sync=set_sync, set_async=set_async, held_out_tokens=held_out_tokens

@@ -3,19 +3,15 @@
 import argparse
 from pathlib import Path
 
+from splitlap.cli.common import add_export_arguments, add_folder_argument
 from splitlap.lab.control import export_checkpoint
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("dir", metavar="DIR", type=Path, help="a run's or a cluster's folder")
-    parser.add_argument(
-        "--out", metavar="FOLDER", type=Path, required=True, help="where the model goes"
-    )
+    add_folder_argument(parser)
+    add_export_arguments(parser)
     parser.add_argument(
         "--checkpoint", metavar="N", type=int, help="a kept checkpoint (default: the newest)"
-    )
-    parser.add_argument(
-        "--merged", action="store_true", help="write a whole model instead of an adapter"
     )
     parser.add_argument(
         "--model", metavar="FOLDER", type=Path, help="the base model, if not where the job says"

@@ -2,11 +2,11 @@
 
 import argparse
 import asyncio
-from pathlib import Path
 
 from msgspec.structs import replace
 from safetensors import SafetensorError
 
+from splitlap.cli.common import add_export_arguments
 from splitlap.cli.node import add_office_arguments, office_options
 from splitlap.client.errands import ask_settings, ask_weights
 from splitlap.client.preparation import base_model
@@ -21,12 +21,7 @@ HEADER_BYTES = 2**16
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_office_arguments(parser)
-    parser.add_argument(
-        "--out", metavar="FOLDER", type=Path, required=True, help="where the model goes"
-    )
-    parser.add_argument(
-        "--merged", action="store_true", help="write a whole model instead of an adapter"
-    )
+    add_export_arguments(parser)
 
 
 def run(arguments: argparse.Namespace) -> int:

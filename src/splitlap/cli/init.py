@@ -4,6 +4,7 @@ import argparse
 import shlex
 from pathlib import Path
 
+from splitlap.cli.common import add_job_arguments
 from splitlap.errors import UserError
 from splitlap.job import load_job
 from splitlap.lab.operator import init_cluster
@@ -11,12 +12,9 @@ from splitlap.storage.registry import RegistrySettings
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("job", type=Path, metavar="JOB", help="the job file")
+    add_job_arguments(parser)
     parser.add_argument(
         "--out", type=Path, required=True, metavar="CLUSTER", help="the operator's new folder"
-    )
-    parser.add_argument(
-        "--set", action="append", default=[], metavar="KEY=VALUE", help="override a job key"
     )
     etcd = parser.add_argument_group("etcd", "Without etcd, all servers must run on this machine.")
     etcd.add_argument(

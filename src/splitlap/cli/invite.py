@@ -5,6 +5,7 @@ import os
 import shlex
 from pathlib import Path
 
+from splitlap.cli.common import add_cluster_argument
 from splitlap.errors import UserError
 from splitlap.lab.operator import Cluster
 from splitlap.wire.credentials import INVITE_LIFETIME
@@ -12,7 +13,7 @@ from splitlap.wire.invite import check_name, is_invite_for
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("cluster", type=Path, metavar="CLUSTER", help="the folder that init made")
+    add_cluster_argument(parser)
     parser.add_argument(
         "names",
         nargs="+",

@@ -12,6 +12,7 @@ from typing import Any
 
 import uvloop
 
+from splitlap.cli.common import positive_count
 from splitlap.client.dialler import OfficeOptions
 from splitlap.errors import UserError
 from splitlap.wire.sockets import ENVIRONMENT_PROXY
@@ -39,12 +40,6 @@ def add_office_arguments(parser: argparse.ArgumentParser) -> None:
 
 def add_data_argument(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--data", type=Path, required=True, metavar="FOLDER", help="your files")
-
-
-def positive_count(text: str) -> int:
-    if not text.isdecimal() or int(text) < 1:
-        raise argparse.ArgumentTypeError("give a whole number of at least 1")
-    return int(text)
 
 
 def positive_rate(text: str) -> float:
@@ -79,7 +74,7 @@ def office_options(arguments: argparse.Namespace, **more: Any) -> OfficeOptions:
 
 
 def run_node(work: Coroutine[Any, Any, Any]) -> Any:
-    """Runs until the work ends, or SIGTERM or Ctrl-C cancels it, in which case the result is None."""
+    """Runs until the work ends. The result is None if SIGTERM or Ctrl-C cancels it."""
     logging.basicConfig(format="%(asctime)s %(message)s", datefmt="%Y-%m-%d %H:%M:%S")
     logging.getLogger("splitlap").setLevel(logging.INFO)
 

@@ -3,7 +3,6 @@
 import argparse
 import json
 from contextlib import suppress
-from pathlib import Path
 
 import msgspec
 from rich import box
@@ -11,19 +10,17 @@ from rich.console import Console
 from rich.filesize import decimal
 from rich.table import Table
 
-from splitlap.cli.node import positive_count
+from splitlap.cli.common import add_job_arguments, positive_count
 from splitlap.job import load_job
-from splitlap.lab.monitoring.words import duration, printable
+from splitlap.lab.monitoring.words import duration
 from splitlap.lab.plan.forecasts import Forecast, Plan, plan_job
+from splitlap.text import printable
 
 OFFICES_SHOWN = 12
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("job", type=Path, metavar="JOB", help="the job file")
-    parser.add_argument(
-        "--set", action="append", default=[], metavar="KEY=VALUE", help="replaces one of its keys"
-    )
+    add_job_arguments(parser)
     parser.add_argument(
         "--tokens",
         type=_token_count,

@@ -1,17 +1,15 @@
-"""`splitlap resume`"""
+"""`splitlap resume`: continue a stopped or finished job."""
 
 import argparse
-from pathlib import Path
 
+from splitlap.cli.common import add_cluster_argument, add_settings_argument
 from splitlap.job import with_settings
 from splitlap.lab import control
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("cluster", type=Path, metavar="CLUSTER", help="the folder from `init`")
-    parser.add_argument(
-        "--set", action="append", default=[], metavar="KEY=VALUE", help="change the job"
-    )
+    add_cluster_argument(parser)
+    add_settings_argument(parser)
 
 
 def run(arguments: argparse.Namespace) -> int:

@@ -1,13 +1,13 @@
 """`splitlap revoke`: removes one office or server, and leaves the others alone."""
 
 import argparse
-from pathlib import Path
 
+from splitlap.cli.common import add_cluster_argument
 from splitlap.lab.operator import Cluster
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("cluster", type=Path, metavar="CLUSTER", help="the folder that init made")
+    add_cluster_argument(parser)
     parser.add_argument("name", metavar="NAME", help="the office or server")
 
 

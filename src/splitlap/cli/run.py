@@ -1,33 +1,30 @@
 """`splitlap run`: a whole job on this machine."""
 
-import signal
+import argparse
 import sys
-from argparse import ArgumentParser, Namespace
 from pathlib import Path
 
+from splitlap.cli.common import add_job_arguments, clean_up_on_sigterm
 from splitlap.job import load_job
 from splitlap.lab.fault_plan import load_fault_plan
 from splitlap.lab.launcher import RunError
 from splitlap.lab.run import run_job
 
 
-def add_arguments(parser: ArgumentParser) -> None:
-    parser.add_argument("job", type=Path, metavar="JOB", help="the job file")
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    add_job_arguments(parser)
     parser.add_argument(
         "--out", type=Path, metavar="DIR", required=True, help="a new folder, or one to resume"
     )
     parser.add_argument("--mode", choices=["async", "sync"], help="replaces train.mode")
-    parser.add_argument(
-        "--set", action="append", default=[], metavar="KEY=VALUE", help="replaces one of its keys"
-    )
     parser.add_argument("--faults", type=Path, metavar="PLAN", help="a file of faults to inject")
 
 
-def run(arguments: Namespace) -> int:
+def run(arguments: argparse.Namespace) -> int:
     mode = [f"train.mode={arguments.mode}"] if arguments.mode else []
     job = load_job(arguments.job, [*arguments.set, *mode])
     faults = load_fault_plan(arguments.faults) if arguments.faults else None
-    signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))  # cleans up on the way
+    clean_up_on_sigterm()
     try:
         summary = run_job(job, arguments.out, faults=faults)
     except RunError as error:

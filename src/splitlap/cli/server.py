@@ -1,4 +1,4 @@
-"""`splitlap server`"""
+"""`splitlap server`: run one server."""
 
 import argparse
 
@@ -10,7 +10,7 @@ from splitlap.server.node import ServerOptions, run_server
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_node_arguments(parser)
     parser.add_argument("--listen", metavar="HOST:PORT", help="default: the invite's address")
-    parser.add_argument("--device", choices=["cpu", "cuda"], default="cpu")
+    parser.add_argument("--device", choices=["cpu", "cuda"], default="cpu", help="default: cpu")
 
 
 def run(arguments: argparse.Namespace) -> int:

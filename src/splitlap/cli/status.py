@@ -11,6 +11,7 @@ from pathlib import Path
 import msgspec
 from rich.console import Console
 
+from splitlap.cli.common import add_folder_argument
 from splitlap.lab.control import read_status
 from splitlap.lab.monitoring.curves import Curves
 from splitlap.lab.monitoring.live_page import parse_address, serve
@@ -22,7 +23,7 @@ CURVE_SECONDS = 10
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("dir", metavar="DIR", type=Path, help="a run's or a cluster's folder")
+    add_folder_argument(parser)
     view = parser.add_mutually_exclusive_group()
     view.add_argument("--all", action="store_true", help="list every office")
     view.add_argument("--json", action="store_true", help="print the whole status as JSON")

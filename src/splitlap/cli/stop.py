@@ -1,13 +1,13 @@
 """`splitlap stop`: end a job at a checkpoint."""
 
 import argparse
-from pathlib import Path
 
+from splitlap.cli.common import add_folder_argument
 from splitlap.lab.control import read_status, request_stop
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("dir", metavar="DIR", type=Path, help="a run's or a cluster's folder")
+    add_folder_argument(parser)
 
 
 def run(arguments: argparse.Namespace) -> int:

@@ -4,7 +4,7 @@ import logging
 import math
 import time
 
-from splitlap.client.report import printable
+from splitlap.text import printable
 
 PROGRESS_SECONDS = 60.0
 REPEAT_SECONDS = 300.0

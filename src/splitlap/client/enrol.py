@@ -21,7 +21,7 @@ from splitlap.wire.invite import (
     read_invite,
 )
 
-_CREDENTIALS = "credentials.json"
+CREDENTIALS_FILE = "credentials.json"
 _PATIENCE_SECONDS = 20.0
 _LONGEST_PAUSE_SECONDS = 30.0
 _REPLY = msgspec.msgpack.Decoder(CertificateReply)
@@ -42,7 +42,7 @@ async def enrol(
     invite_path: Path, node_dir: Path, proxy: str | None = None, *, keep_trying: bool = True
 ) -> tuple[Credentials, list[str]]:
     """Returns the office's credentials, and the servers in the order to try them."""
-    kept = _load(node_dir / _CREDENTIALS)
+    kept = _load(node_dir / CREDENTIALS_FILE)
     if kept is None or invite_path.exists():  # a spent invite may be thrown away
         invite = read_invite(invite_path, "client")
         if kept and (kept.root, kept.name) != (invite.root, invite.name):
@@ -60,12 +60,12 @@ async def renew_if_due(credentials: Credentials, node_dir: Path, proxy: str | No
     if not credentials.due:
         return
     try:
-        kept = _load(node_dir / _CREDENTIALS)
+        kept = _load(node_dir / CREDENTIALS_FILE)
         if kept is None:
-            raise UserError(f"{node_dir / _CREDENTIALS} is gone.")
+            raise UserError(f"{node_dir / CREDENTIALS_FILE} is gone.")
         kept = await _certify(kept, credentials, proxy)
         credentials.replace(kept.chain)
-        _save(node_dir / _CREDENTIALS, kept)
+        _save(node_dir / CREDENTIALS_FILE, kept)
     except (ChannelClosed, UserError) as error:
         log.warning(
             "The certificate ends on %s. Not renewed: %s", credentials.expires.date(), error
@@ -74,9 +74,9 @@ async def renew_if_due(credentials: Credentials, node_dir: Path, proxy: str | No
 
 def remember_servers(node_dir: Path, servers: list[str]) -> None:
     """Keeps today's addresses for the next start, when those in the invite may all be gone."""
-    kept = _load(node_dir / _CREDENTIALS)
+    kept = _load(node_dir / CREDENTIALS_FILE)
     if kept and servers and set(servers) != set(kept.servers):
-        _save(node_dir / _CREDENTIALS, _with_servers(kept, servers))
+        _save(node_dir / CREDENTIALS_FILE, _with_servers(kept, servers))
 
 
 async def _spend(invite: Invite, node_dir: Path, proxy: str | None, keep_trying: bool) -> _Kept:
@@ -103,7 +103,7 @@ async def _spend(invite: Invite, node_dir: Path, proxy: str | None, keep_trying:
                 warned = True
         await asyncio.sleep(pause * random.uniform(0.5, 1))
         pause = min(pause * 1.3, _LONGEST_PAUSE_SECONDS)
-    _save(node_dir / _CREDENTIALS, kept)
+    _save(node_dir / CREDENTIALS_FILE, kept)
     for spent in node_dir.glob("enrolling-*.json"):
         spent.unlink()
     return kept

@@ -11,7 +11,6 @@ from splitlap.client.dialler import FROM_SERVER, SILENCE_SECONDS, Dialler, Offic
 from splitlap.client.hours import Hours
 from splitlap.client.learner import Learner
 from splitlap.client.preparation import prepare
-from splitlap.client.report import printable
 from splitlap.client.snapshot import SNAPSHOT
 from splitlap.client.tracing import STAGES, Tracer
 from splitlap.errors import UserError
@@ -22,6 +21,7 @@ from splitlap.protocol.effects import Effect, Log, Send
 from splitlap.protocol.status import ClientLoad, Ending
 from splitlap.storage.events import EventLog
 from splitlap.storage.folder import occupy
+from splitlap.text import printable
 from splitlap.wire.channel import Channel, ChannelClosed
 from splitlap.wire.codec import CodecError
 

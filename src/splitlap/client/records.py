@@ -8,9 +8,10 @@ from typing import TypeVar
 
 from splitlap.client import office_formats, text_formats
 from splitlap.client.documents import LONGEST_DOCUMENT, Document, Text, Unusable, cut_text
-from splitlap.client.report import Report, printable
+from splitlap.client.report import Report
 from splitlap.client.text_formats import Found, Reader
 from splitlap.errors import UserError
+from splitlap.text import printable
 
 T = TypeVar("T")
 

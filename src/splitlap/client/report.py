@@ -5,6 +5,8 @@ from collections import defaultdict
 import msgspec
 from msgspec import field
 
+from splitlap.text import counted, printable
+
 PLACES_NAMED = 5
 
 
@@ -63,15 +65,6 @@ class Report(msgspec.Struct):
 
     def __str__(self) -> str:
         return "\n".join(self.lines())
-
-
-def printable(text: str, keep: str = "") -> str:
-    """Spells out control characters, so that a name or a text cannot steer a terminal."""
-    return "".join(c if c.isprintable() or c in keep else ascii(c)[1:-1] for c in text)
-
-
-def counted(number: int, noun: str) -> str:
-    return f"{number:,} {noun}{'' if number == 1 else 's'}"
 
 
 def _files(number: int) -> str:

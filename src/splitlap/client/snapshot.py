@@ -16,12 +16,13 @@ from numpy.typing import NDArray
 
 from splitlap.client import packing
 from splitlap.client.records import read_documents
-from splitlap.client.report import Report, counted, printable
+from splitlap.client.report import Report
 from splitlap.client.snapshot_file import FORMAT, Damaged, Recipe, Writer, open_verified
 from splitlap.client.tokenising import NO_LOSS, Tokeniser
 from splitlap.errors import UserError
 from splitlap.job import Job
 from splitlap.storage.files import make_folder
+from splitlap.text import counted, printable
 
 Batch = tuple[NDArray[np.int64], NDArray[np.int64]]
 
@@ -115,7 +116,8 @@ def open_snapshot(
             fcntl.flock(folder, fcntl.LOCK_EX)
             if kept := _kept(path, recipe):
                 return kept
-            _build(data, node_dir, Tokeniser(model_folder), recipe, cores or _allowed_cores())
+            cores = cores or len(os.sched_getaffinity(0))
+            _build(data, node_dir, Tokeniser(model_folder), recipe, cores)
             os.fsync(folder)
             return Snapshot(path)
         finally:
@@ -170,8 +172,3 @@ def _tokenizer_digest(model_folder: Path) -> str:
     files = [model_folder / name for name in TOKENIZER_FILES]
     content = next((file.read_bytes() for file in files if file.exists()), b"")
     return hashlib.sha256(content).hexdigest()
-
-
-def _allowed_cores() -> int:
-    pinned = hasattr(os, "sched_getaffinity")
-    return len(os.sched_getaffinity(0)) if pinned else os.cpu_count() or 1

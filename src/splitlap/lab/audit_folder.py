@@ -8,7 +8,7 @@ import msgspec
 from splitlap.errors import UserError
 from splitlap.lab import control
 from splitlap.lab.audit import Report, audit_events
-from splitlap.lab.run_folder import LOCK, RECORD, RunFolder
+from splitlap.lab.run_folder import FAULTS, LOCK, RECORD, RunFolder
 from splitlap.storage.events import LOG_NAME, is_complete, read_events
 
 CHECKPOINTS_READ = 3  # the newest; each has the whole ledger
@@ -71,7 +71,7 @@ def _require_rest(folder: Path) -> None:
 
 def _filled(folder: Path) -> set[str]:
     """Nodes whose disks a fault plan filled: one that exits meanwhile cannot log its loss."""
-    path = folder / "faults.jsonl"
+    path = folder / FAULTS
     try:
         faults = msgspec.json.Decoder(_Fault).decode_lines(path.read_bytes())
     except FileNotFoundError:

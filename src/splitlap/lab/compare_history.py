@@ -8,7 +8,7 @@ from pathlib import Path
 
 import msgspec
 
-from splitlap.storage.events import read_events
+from splitlap.storage.events import LOG_NAME, read_events
 
 Span = tuple[float, float]
 
@@ -38,7 +38,7 @@ class History:
 
 def read_history(run: Path) -> History:
     history = History()
-    for log in sorted(run.glob("nodes/*/events.jsonl")):
+    for log in sorted(run.glob(f"nodes/*/{LOG_NAME}")):
         for event in read_events(log.parent):
             match event:
                 case {"event": "apply", "side": side}:

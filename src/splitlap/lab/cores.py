@@ -1,7 +1,6 @@
 """Which of this machine's cores each node runs on."""
 
 import os
-import sys
 from dataclasses import dataclass
 
 from splitlap.errors import UserError
@@ -18,9 +17,7 @@ class CorePlan:
 
 
 def usable_cores() -> list[int]:
-    if sys.platform == "linux":
-        return sorted(os.sched_getaffinity(0))
-    return list(range(os.cpu_count() or 1))
+    return sorted(os.sched_getaffinity(0))
 
 
 def plan_cores(local: Local, cores: list[int]) -> CorePlan:

@@ -13,10 +13,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitlap.client.records import is_clutter, read_documents
-from splitlap.client.report import Report, counted, printable
+from splitlap.client.report import Report
 from splitlap.errors import UserError
 from splitlap.job import Job
 from splitlap.storage.files import write_file
+from splitlap.text import counted, printable
 
 DEFAULT_CLIENTS = 8
 

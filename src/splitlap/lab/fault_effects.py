@@ -17,6 +17,7 @@ from splitlap.lab.fault_plan import Fault
 from splitlap.lab.network import Network
 from splitlap.lab.nodes import LOG, Node
 from splitlap.storage.checkpoints import MANIFEST
+from splitlap.storage.head import STATUS_FILE
 
 SLOW_PERIOD_SECONDS = 0.02
 SLOW_SHARE = 0.1
@@ -138,7 +139,7 @@ def _twinned(node: Node) -> Iterator[None]:
 
 def _copy_disk(node: Node, to: Path) -> None:
     """As a snapshot of the disk would be: at one instant, whatever the node was doing."""
-    skipped = shutil.ignore_patterns(*EVIDENCE, "status.json", "pid")
+    skipped = shutil.ignore_patterns(*EVIDENCE, STATUS_FILE, "pid")
     with _paused(node), suppress(shutil.Error):  # a rename that was under way as it stopped
         shutil.copytree(node.folder, to, ignore=skipped, dirs_exist_ok=True)
 

@@ -130,10 +130,9 @@ def _set_up_child(launch: Launch, parent: int) -> None:
     os.dup2(log, sys.stdout.fileno())
     os.dup2(log, sys.stderr.fileno())
     os.close(log)
-    if sys.platform == "linux":
-        ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
-        if launch.cores:
-            os.sched_setaffinity(0, launch.cores)
+    ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
+    if launch.cores:
+        os.sched_setaffinity(0, launch.cores)
     if os.getppid() != parent:
         os._exit(1)
     enter(launch.namespace)

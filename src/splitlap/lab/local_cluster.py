@@ -7,6 +7,7 @@ from pathlib import Path
 
 import msgspec
 
+from splitlap.client.enrol import CREDENTIALS_FILE
 from splitlap.errors import UserError
 from splitlap.job import Job
 from splitlap.lab import forkserver
@@ -23,7 +24,6 @@ from splitlap.wire.invite import check_name
 
 FIRST_PORT = 7443
 ETCD_MEMBERS = 3
-CLIENT_CREDENTIALS = "credentials.json"
 RESERVED_NAME = re.compile(r"(server|etcd)(-\d+)?|client|leader")
 
 
@@ -136,7 +136,7 @@ class LocalCluster:
         self._invited.add(node.name)
 
     def _enrol(self, node: Node) -> bool:
-        emptied = node.started_at and not (node.folder / CLIENT_CREDENTIALS).exists()
+        emptied = node.started_at and not (node.folder / CREDENTIALS_FILE).exists()
         lost_invite = node.role == "client" and (emptied or node.refused)
         late = node.role != "etcd" and node.name not in self._invited
         if (lost_invite or late) and self._is_member(node):

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from splitlap.errors import UserError
 from splitlap.job import Job
 from splitlap.storage.files import make_folder, write_file
+from splitlap.storage.head import JOB_KEY
 from splitlap.storage.registry import RegistrySettings, RegistryUnavailable, open_registry
 from splitlap.storage.roster import Member, Roster
 from splitlap.wire.credentials import (
@@ -160,7 +161,7 @@ def init_cluster(folder: Path, job: Job, registry: RegistrySettings) -> Cluster:
             raise UserError(
                 f"{cluster.settings} already serves another cluster. Choose another --etcd-prefix."
             )
-        cluster.registry.put("job", msgspec.json.encode(job))
+        cluster.registry.put(JOB_KEY, msgspec.json.encode(job))
     with _writing(folder / CLUSTER_FILE):  # last, so that a failed attempt can be made again
         write_file(folder / CLUSTER_FILE, msgspec.json.encode(kept))
     return cluster

@@ -20,8 +20,9 @@ from splitlap.job import Job
 from splitlap.lab import report_plots as plots
 from splitlap.lab.compare_history import History, Trip
 from splitlap.lab.compare_measures import Comparison
-from splitlap.lab.monitoring.words import duration, figure, printable
+from splitlap.lab.monitoring.words import duration, figure
 from splitlap.lab.pages import fill
+from splitlap.text import printable
 
 SYNC_TRIPS_SHOWN = 4
 MOST_ROWS = 48

@@ -20,7 +20,7 @@ from splitlap.lab.launcher import Launcher
 from splitlap.lab.local_cluster import LocalCluster, name_nodes
 from splitlap.lab.monitoring.progress import Progress
 from splitlap.lab.nodes import Supervisor
-from splitlap.lab.run_folder import RunFolder, claim_folder
+from splitlap.lab.run_folder import FAULTS, RunFolder, claim_folder
 from splitlap.lab.summary import Summary, summarise
 from splitlap.protocol.status import Status
 
@@ -75,7 +75,7 @@ def _run(
     folder.require_same_nodes(names)
     cluster = LocalCluster(cleanup, job, out, offices, cores, launcher)
     supervisor = cluster.supervisor
-    injector = Injector(faults, supervisor.nodes, cluster.network, out / "faults.jsonl")
+    injector = Injector(faults, supervisor.nodes, cluster.network, out / FAULTS)
     cluster.invite_all()
     reminder = threading.Timer(SLOW_CHECK_SECONDS, display.say, ["Getting and checking the model."])
     cleanup.callback(reminder.cancel)

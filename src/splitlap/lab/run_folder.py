@@ -13,6 +13,7 @@ from splitlap.job import Job, require_resumable
 from splitlap.lab.summary import Summary
 from splitlap.storage.files import make_folder, write_file
 
+FAULTS = "faults.jsonl"
 LOCK = "run.lock"
 RECORD = "run.json"
 SUMMARY = "summary.json"

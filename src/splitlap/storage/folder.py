@@ -7,7 +7,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from splitlap.errors import UserError
-from splitlap.storage.events import EventLog
+from splitlap.storage.events import LOG_NAME, EventLog
 from splitlap.storage.files import make_folder, write_file
 
 
@@ -24,7 +24,7 @@ def occupy(folder: Path) -> Iterator[EventLog]:
         raise UserError(f"cannot use {folder}: {error.strerror}. Choose another --dir.") from error
     with suppress(OSError):  # a full disk must not keep a node from serving
         write_file(folder / "pid", f"{os.getpid()}\n".encode(), sync=False)
-    log = EventLog(folder / "events.jsonl")
+    log = EventLog(folder / LOG_NAME)
     try:
         yield log
     finally:

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from typing import Literal, get_args
 
 from splitlap.protocol.ranges import Ranges
+from splitlap.text import counted, printable
 
 Promise = Literal["once", "fresh", "saved", "private", "accepted", "complete"]
 EXAMPLES = 10  # for each promise
@@ -40,8 +41,9 @@ class Report:
     def describe(self) -> str:
         counts = self.counts
         lines = [
-            f"{counts['events']:,} events in {counts['logs']:,} logs: "
-            f"{counts['generations']:,} generations, {counts['checkpoints']:,} checkpoints, "
+            f"{counted(counts['events'], 'event')} in {counted(counts['logs'], 'log')}: "
+            f"{counted(counts['generations'], 'generation')}, "
+            f"{counted(counts['checkpoints'], 'checkpoint')}, "
             f"{counts['saved']:,} micro-batches saved.",
             "",
         ]
@@ -54,7 +56,7 @@ class Report:
         if self.unchecked:
             lines += ["", "Not checked:", *(f"  {what}" for what in self.unchecked)]
         # Names come from the logs, and must not be able to steer a terminal.
-        return "\n".join("".join(filter(str.isprintable, line)) for line in lines)
+        return "\n".join(map(printable, lines))
 
     def _evidence(self, promise: Promise) -> str:
         counts = self.counts

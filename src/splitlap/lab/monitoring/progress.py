@@ -6,6 +6,7 @@ from typing import Self, TextIO
 from tqdm import tqdm
 
 from splitlap.protocol.status import Status
+from splitlap.text import printable
 
 LINE_SECONDS = 10
 START_SECONDS = 20  # that nodes are still absent is no news before this
@@ -33,7 +34,7 @@ class Progress:
 
     def say(self, message: str) -> None:
         if self._stream:
-            tqdm.write("".join(c if c.isprintable() else "?" for c in message), file=self._stream)
+            tqdm.write(printable(message), file=self._stream)
             self._stream.flush()
 
     def show(self, status: Status) -> None:

@@ -9,6 +9,7 @@ from rich.text import Text
 
 from splitlap.lab.monitoring import words
 from splitlap.protocol.status import Status
+from splitlap.text import printable
 
 OFFICES_SHOWN = 20
 
@@ -20,7 +21,7 @@ def render(status: Status, *, every_office: bool = False) -> RenderableType:
 
 def _headline(status: Status) -> Iterator[RenderableType]:
     title = f"{status.mode} job, {words.state(status)}, {status.progress:.0%} done"
-    yield Text(words.printable(title), style="bold")
+    yield Text(printable(title), style="bold")
     if notice := words.notice(status):
         yield Text(notice, style="yellow")
     rows = words.facts(status)
@@ -43,7 +44,7 @@ def _servers(status: Status) -> Table:
 def _offices(status: Status, shown: int) -> Iterator[RenderableType]:
     offices = sorted(status.clients, key=words.ORDERS["attention"])
     rows = (
-        [words.printable(office.name), office.state, *words.office_cells(office)]
+        [printable(office.name), office.state, *words.office_cells(office)]
         for office in offices[:shown]
     )
     yield Text(f"Offices: {words.attendance(status)}", style="bold")

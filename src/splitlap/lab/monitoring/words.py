@@ -6,6 +6,7 @@ from collections.abc import Callable
 from typing import Any
 
 from splitlap.protocol.status import ClientStatus, ServerStatus, Stage, Status
+from splitlap.text import printable
 
 NOTHING = "–"  # noqa: RUF001
 SILENT_SECONDS = 30
@@ -34,11 +35,6 @@ ORDERS: dict[str, Callable[[ClientStatus], Any]] = {
 
 OFFICE_COLUMNS = ("Saved", "Server", "Round trip", "Upload", "Download", "Compute")
 SERVER_COLUMNS = ("Offices", "Busy", "Held/budget", "RSS", "Refused", "Stale", "Abandoned")
-
-
-def printable(text: str) -> str:
-    """Spells out control and direction characters, which a terminal or a page would obey."""
-    return "".join(c if c.isprintable() else ascii(c)[1:-1] for c in text)
 
 
 def duration(seconds: float | None) -> str:

@@ -1,7 +1,6 @@
 """What a run asks of its network, and the network that shapes nothing."""
 
 import random
-import sys
 from collections.abc import Sequence
 from typing import Literal
 
@@ -52,7 +51,5 @@ class Network:
 
 def loopback_hosts(names: Sequence[str]) -> dict[str, str]:
     """An address for each name, in a block of this run's own so that runs share no port."""
-    if sys.platform != "linux":  # elsewhere only one loopback address answers
-        return dict.fromkeys(names, "127.0.0.1")
     second, third = (random.SystemRandom().randrange(1, 255) for _ in range(2))
     return {name: f"127.{second}.{third}.{index}" for index, name in enumerate(names, 1)}

@@ -1,0 +1,47 @@
+"""What several commands share."""
+
+import argparse
+import signal
+import sys
+from pathlib import Path
+
+
+def add_job_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("job", type=Path, metavar="JOB", help="the job file")
+    add_settings_argument(parser)
+
+
+def add_settings_argument(
+    parser: argparse.ArgumentParser,
+    option: str = "--set",
+    meaning: str = "change a key of the job, such as train.epochs=2",
+) -> None:
+    parser.add_argument(option, action="append", default=[], metavar="KEY=VALUE", help=meaning)
+
+
+def add_folder_argument(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("dir", type=Path, metavar="DIR", help="a run's or a cluster's folder")
+
+
+def add_cluster_argument(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("cluster", type=Path, metavar="CLUSTER", help="the folder that init made")
+
+
+def add_export_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--out", type=Path, required=True, metavar="FOLDER", help="where the model goes"
+    )
+    parser.add_argument(
+        "--merged", action="store_true", help="write a whole model instead of an adapter"
+    )
+
+
+def positive_count(text: str) -> int:
+    if not text.isdecimal() or int(text) < 1:
+        raise argparse.ArgumentTypeError("give a whole number of at least 1")
+    return int(text)
+
+
+def clean_up_on_sigterm() -> None:
+    """SIGTERM then unwinds the stack, so that nodes and temporary files go too."""
+    signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
