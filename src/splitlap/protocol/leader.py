@@ -276,7 +276,7 @@ class Leader(Core):
         elif ending and idle and can_cut:
             self._wrap_up(ending)
         elif bound or (admitting and self.open is None):
-            for server, count in seating.grant(self.batch, slow).items():
+            for server, count in seating.grant(self.batch, slow, self.placement.paces).items():
                 self.emit(ToShard(server, t.Seats(count)))
 
     def _score_start(self, has_work: bool, hurry: bool) -> None:

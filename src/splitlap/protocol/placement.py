@@ -1,10 +1,12 @@
-"""Spreads the clients' work evenly over the servers, and takes clients from a slow one."""
+"""Spreads the clients' work over the servers by their speed, and takes clients from a slow one."""
 
 from collections.abc import Callable
 from statistics import median_low
 
 from splitlap.protocol.tier_messages import Report
 
+BUSY_SHARE = 0.6
+FADE = 0.2  # for each report
 SLOW_FACTOR = 3
 SLOW_REPORTS_IN_A_ROW = 2
 COOL_OFF_SECONDS = 60
@@ -16,6 +18,8 @@ class Placement:
     def __init__(self, servers: list[str]) -> None:
         self.servers = servers
         self.reports: dict[str, Report] = {}
+        self.paces = dict.fromkeys(servers, 1.0)  # the time for a micro-batch, over the median
+        self._lasting_paces = dict(self.paces)  # a move takes seconds, so it ignores a moment's
         self._slow_reports = dict.fromkeys(servers, 0)
         self._slow_until = dict.fromkeys(servers, float("-inf"))
         self._times_slow = dict.fromkeys(servers, 0)
@@ -38,7 +42,13 @@ class Placement:
         paces = [r.load.seconds_per_micro_batch for r in self.reports.values()]
         usual = median_low([pace for pace in paces if pace] or [0])
         # An idle server's passes are small and so look slow: only a busy one can be judged.
-        slow = load.busy_share > 0.6 and load.seconds_per_micro_batch > SLOW_FACTOR * usual > 0
+        busy = load.busy_share > BUSY_SHARE and load.seconds_per_micro_batch > 0
+        if busy:
+            self.paces[server] = load.seconds_per_micro_batch / usual
+        elif not self.is_slow(server, now):
+            self.paces[server] += FADE * (1 - self.paces[server])
+        self._lasting_paces[server] += FADE * (self.paces[server] - self._lasting_paces[server])
+        slow = busy and self.paces[server] > SLOW_FACTOR
         self._slow_reports[server] = self._slow_reports[server] + 1 if slow else 0
         if self._slow_reports[server] >= SLOW_REPORTS_IN_A_ROW and not self.is_slow(server, now):
             self._slow_until[server] = now + COOL_OFF_SECONDS * 2 ** min(
@@ -63,19 +73,21 @@ class Placement:
             for client in report.clients
             if owners.get(client) == server and client not in under_way
         }
+        paces = self._lasting_paces
         for client, server in (settled | under_way).items():
             if server in loads:
-                loads[server] += weigh(client)
+                loads[server] += weigh(client) * paces[server]
         moves, tolerance = [], TOLERANCE * sum(loads.values()) / len(loads)
         for client in sorted(settled, key=weigh, reverse=True):
             server, weight = settled[client], weigh(client)
-            emptiest = min(loads, key=loads.__getitem__)
+            _, emptiest = min((load + weight * paces[to], to) for to, load in loads.items())
+            added = weight * paces[emptiest]
             if server in loads:
                 gap = loads[server] - loads[emptiest]
-                if client in self._moved or gap <= max(1.5 * weight, tolerance):
+                if client in self._moved or gap <= max(1.5 * added, tolerance):
                     continue
-                loads[server] -= weight
-            loads[emptiest] += weight
+                loads[server] -= weight * paces[server]
+            loads[emptiest] += added
             self._moved[client] = (now, emptiest)
             self._expected_by[client] = now + MOVE_SECONDS
             moves.append((client, emptiest))

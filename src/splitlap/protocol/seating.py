@@ -5,7 +5,9 @@ exact and the pass runs on the version that it joins. In synchronous mode it tak
 credit.
 """
 
-from collections.abc import Collection
+from collections import Counter
+from collections.abc import Collection, Mapping
+from heapq import heappop, heappush
 
 from splitlap.protocol.tier_messages import Tally
 
@@ -19,19 +21,23 @@ class Seating:
     def total(self, count: str) -> int:
         return sum(getattr(tally, count) for tally in self.tallies.values())
 
-    def grant(self, batch: int, slow: Collection[str]) -> dict[str, int]:
-        """Free seats, in proportion to what each server asks for."""
+    def grant(self, batch: int, slow: Collection[str], paces: Mapping[str, float]) -> Counter[str]:
+        """Each free seat goes to the server that would finish it first, since all wait for it."""
         free = batch - self.total("done") - self._unfinished(slow)
-        asks = {s: tally.seats_wanted - self._in_transit(s) for s, tally in self.tallies.items()}
-        asks = {server: ask for server, ask in asks.items() if ask > 0}
-        asked, grants = sum(asks.values()), {}
-        # The server that has had fewest seats is last, and so gets what rounding leaves over.
-        for server in sorted(asks, key=self._granted.__getitem__, reverse=True):
-            count = min(asks[server], max(0, free) * asks[server] // asked)
-            free, asked = free - count, asked - asks[server]
-            if count:
-                grants[server] = count
-                self._granted[server] += count
+        queue: list[tuple[float, int, str, int]] = []
+        grants: Counter[str] = Counter()
+        for server, tally in self.tallies.items() if free > 0 else ():
+            coming = self._in_transit(server)
+            if (ask := tally.seats_wanted - coming) > 0:
+                finish = (tally.seated + coming + 1) * paces[server]
+                heappush(queue, (finish, self._granted[server], server, ask))
+        while queue and free > 0:
+            finish, had, server, ask = heappop(queue)
+            free -= 1
+            grants[server] += 1
+            self._granted[server] += 1
+            if ask > 1:
+                heappush(queue, (finish + paces[server], had + 1, server, ask - 1))
         return grants
 
     def is_full(self, batch: int, slow: Collection[str]) -> bool:

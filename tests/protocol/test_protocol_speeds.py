@@ -1,0 +1,51 @@
+"""Servers of different speeds get seats and offices to match."""
+
+from collections import Counter
+
+from splitlap.protocol.placement import COOL_OFF_SECONDS, Placement
+from splitlap.protocol.seating import Seating
+from splitlap.protocol.status import ClientLoad, ServerLoad
+from splitlap.protocol.tier_messages import Report, Tally
+
+
+def seating_with(**wanted: int) -> Seating:
+    seating = Seating(list(wanted))
+    seating.tallies = {server: Tally(seats_wanted=count) for server, count in wanted.items()}
+    return seating
+
+
+def test_seats_follow_speed_and_not_the_backlog() -> None:
+    seating = seating_with(quick=40, tardy=400)
+    assert seating.grant(30, (), {"quick": 1, "tardy": 2}) == {"quick": 20, "tardy": 10}
+    assert not seating.grant(30, (), {"quick": 1, "tardy": 2})
+
+
+def test_seats_that_a_quick_server_cannot_fill_go_to_another() -> None:
+    seating = seating_with(quick=3, tardy=400)
+    assert seating.grant(30, (), {"quick": 1, "tardy": 2}) == {"quick": 3, "tardy": 27}
+
+
+def offices_after_moves(paces: dict[str, float], busy_share: float) -> Counter[str]:
+    placement = Placement(list(paces))
+    owners = {f"{server}-{n}": server for server in paces for n in range(50)}
+    for now in range(COOL_OFF_SECONDS // 2):
+        for server, pace in paces.items():
+            load = ServerLoad(busy_share=busy_share, seconds_per_micro_batch=pace)
+            theirs = {client: ClientLoad() for client in owners if owners[client] == server}
+            placement.take_report(server, Report(load, theirs, 0), now)
+    owners.update(placement.moves(owners, lambda _: 1, now))
+    return Counter(owners.values())
+
+
+def test_a_server_at_half_speed_keeps_about_half_as_many_offices() -> None:
+    counts = offices_after_moves({"a": 0.01, "b": 0.01, "c": 0.02}, busy_share=1)
+    assert 30 <= counts["c"] <= 33
+
+
+def test_a_server_at_a_tenth_keeps_none() -> None:
+    assert offices_after_moves({"a": 0.01, "b": 0.01, "c": 0.1}, 1) == {"a": 75, "b": 75}
+
+
+def test_idle_servers_are_not_judged() -> None:
+    counts = offices_after_moves({"a": 0.01, "b": 0.01, "c": 0.1}, busy_share=0.1)
+    assert counts == {"a": 50, "b": 50, "c": 50}
