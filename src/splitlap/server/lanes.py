@@ -7,8 +7,10 @@ for the interpreter, so such a model gets a process on each core.
 import asyncio
 import math
 import multiprocessing
+import os
 import signal
 import threading
+import time
 from contextlib import suppress
 from multiprocessing.connection import Connection
 from pathlib import Path
@@ -29,6 +31,8 @@ from splitlap.server.worker import Done, Sizes, Task, Worker
 NARROW_VALUES = 2**17  # tokens times width, in one micro-batch
 SHARE_OF_MEMORY = 0.25  # for the lanes' copies of the model
 PACE_SECONDS = 2.0
+# So that a server which fills its pipeline, or scores, does not look slow.
+SHARE_OF_TRIP = {"forward": 0.25, "prepare": 0, "backward": 0.75, "held out": 0.25}
 
 
 class Lane:
@@ -37,12 +41,18 @@ class Lane:
     def __init__(self, device: str = "cpu") -> None:
         self._device = device
         self._block: ServerBlock | None = None
+        self._worker: Worker | None = None
+        self._precision = ("", False)
 
     def load(self, folder: Path, job: Job) -> None:
-        self._block = self._block or ServerBlock(folder, job, self._device)
+        precision = (job.model.precision, job.wire.codec == "fp32")
+        if self._block is None or precision != self._precision:
+            self._block = self._worker = None  # their memory is needed
+            self._block, self._precision = ServerBlock(folder, job, self._device), precision
         self._worker = Worker(self._block, job, self._device)
 
     def run(self, task: Task, weights: Tensor) -> Done:
+        assert self._worker is not None
         return self._worker.run(task, weights)
 
 
@@ -94,15 +104,20 @@ class Lanes:
         self._free: LifoQueue[Lane] = LifoQueue()  # the lane that last ran has the newest weights
         self._job: Job | None = None
         self._loading, self._counting = threading.Lock(), threading.Lock()
-        self.busy_seconds = self._recent_seconds = self._recent_trips = 0.0
+        self._running_since: dict[Lane, float] = {}
+        self._finished_seconds = self._recent_seconds = self._recent_trips = 0.0
+        self.seconds_per_micro_batch = 0.0
 
     @property
     def count(self) -> int:
         return len(self._all)
 
     @property
-    def seconds_per_micro_batch(self) -> float:
-        return self._recent_seconds / self._recent_trips if self._recent_trips >= 1 else 0
+    def busy_seconds(self) -> float:
+        """With the passes under way, or a slow server would look idle between their ends."""
+        with self._counting:
+            running = sum(time.monotonic() - began for began in self._running_since.values())
+            return self._finished_seconds + running / max(1, self.count)
 
     @property
     def own_memory(self) -> int:
@@ -134,6 +149,8 @@ class Lanes:
             self._free.put(lane)
 
     def _load(self, folder: Path, job: Job) -> None:
+        if self._cores == 1:
+            _yield_to_other_threads()
         with self._loading:
             lanes = [self._free.get() for _ in self._all]
             try:
@@ -146,18 +163,31 @@ class Lanes:
 
     def _run(self, task: Task, weights: Tensor) -> Done:
         lane = self._free.get()
+        with self._counting:
+            self._running_since[lane] = time.monotonic()
         try:
             done = lane.run(task, weights)
         finally:
+            with self._counting:
+                ran = time.monotonic() - self._running_since.pop(lane)
+                self._finished_seconds += ran / self.count
             self._free.put(lane)
-        seconds = done.seconds / self.count
+        self._note_pace(done.seconds / self.count, len(task.items) * SHARE_OF_TRIP[task.kind])
+        return done
+
+    def _note_pace(self, seconds: float, trips: float) -> None:
         fade = math.exp(-seconds / PACE_SECONDS)
-        trips = len(task.items) if task.kind == "backward" else 0
         with self._counting:
-            self.busy_seconds += seconds
             self._recent_seconds = fade * self._recent_seconds + seconds
             self._recent_trips = fade * self._recent_trips + trips
-        return done
+            if trips:
+                self.seconds_per_micro_batch = self._recent_seconds / self._recent_trips
+
+
+def _yield_to_other_threads() -> None:
+    """Else this thread takes the core each time that the loop lets go of the interpreter."""
+    with suppress(OSError):  # a sandbox may forbid it
+        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
 
 
 def _serve(pipe: Connection, inherited: list[Connection]) -> None:

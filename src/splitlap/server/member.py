@@ -34,6 +34,7 @@ from splitlap.wire.codec import CodecError, unpack
 
 FROM_CLIENT: msgspec.msgpack.Decoder[m.Message] = msgspec.msgpack.Decoder(m.FromClient)
 LEDGER_BYTES = 2**20  # the ranges in a contribution
+MOST_EDGES = 10_000  # of those ranges; an honest office has a few windows' worth
 MALFORMED = "it sent a tensor of the wrong size, or one that is not finite"
 
 
@@ -91,7 +92,10 @@ class Member:
                     self.shard.from_client(link, name, message, time.monotonic())
                 else:
                     self.shard.expel(link, MALFORMED)
-                self.poller.soon()
+                # A tensor can wait for the end of a pass, which a poll would only slow down.
+                busy = len(self.shard.running) == costs.lanes
+                if not (busy and isinstance(message, m.Activation | m.Gradient)):
+                    self.poller.soon()
                 message = await channel.receive(FROM_CLIENT)
         except ChannelClosed:
             pass
@@ -151,6 +155,8 @@ class Member:
 
     async def _take_contribution(self, link: int, name: str, offer: m.Contribution) -> None:
         def decode() -> Tensor | None:
+            if len(offer.seqs.edges) > MOST_EDGES:
+                return None
             try:
                 change = self.sizes.codec.decode_change(offer.payload, self._client_size)
             except CodecError:

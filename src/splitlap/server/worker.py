@@ -18,6 +18,7 @@ from splitlap.wire.codec import Codec, pack, unpack
 
 FRAMING_BYTES = 1024
 PASS_VALUES = {"cpu": 2**18, "cuda": 2**23}  # tokens times width: past this, batching gains nothing
+LARGEST_CPU_PASS = 8  # micro-batches: the other servers wait for the end of a longer one
 OUTLIER_FACTOR = 100
 
 
@@ -55,6 +56,8 @@ class Sizes:
         self.values = math.prod(self.shape)
         self.mask_bytes = math.ceil(train.micro_batch * train.sequence_length / 8)
         self.pass_size = max(1, PASS_VALUES[torch.device(device).type] // self.values)
+        if torch.device(device).type == "cpu":
+            self.pass_size = min(self.pass_size, LARGEST_CPU_PASS)
         self.refreshes = train.correction == "refresh" and (
             train.bound > 0 or self.codec.cancels_output_error
         )
