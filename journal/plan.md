@@ -21,8 +21,8 @@ tensor, and 50 ms for a commit.
 ## Against real runs
 
 `benchmarks/studies/plan_check.py`, stream shaper, six pinned cores of an AMD EPYC machine. Other work
-kept those cores 70-100% busy whenever they were sampled. Seconds run from the first update to the
-last. Every comparison that finished is here.
+kept those cores 70-100% busy whenever they were sampled, except as noted. Seconds run from the first update to the
+last. Every comparison that finished is here, but for one lockstep line at 9d46f36 that was not kept.
 
 | case | mode | plan s | run s | error | plan MB | run MB |
 |---|---|---|---|---|---|---|
@@ -40,11 +40,15 @@ last. Every comparison that finished is here.
 | | async | 35.7 | 71.4 | -50% | 45.1 | 46.3 |
 | servers (c4624f5), again | sync | 14.1 | 43.8 | -68% | 44.5 | 45.6 |
 | | async | 34.3 | 32.7 | +5% | 45.1 | 45.5 |
+| servers (9d46f36), cores idle before and after | async | 23.0 | 23.4 | -2% | 43.7 | 44.5 |
+| servers (9d46f36), cores 58% busy afterwards | sync | 14.6 | 18.3 | -20% | 40.4 | 41.3 |
+| | async | 33.2 | 14.9 | +123% | 44.0 | 44.5 |
 
 Three cases are within 20% in both modes, on one run each. `servers` is not. Its real runs differ
 from each other by a factor of 2.6, so the shared cores explain much of that. But lockstep was
-too hopeful all three times, and a fault in the model is not ruled out: it gives each office a box
-of its own, where the run put eight on four cores. That case needs repeating on idle cores.
+too hopeful all four times, and a fault in the model is not ruled out: it gives each office a box
+of its own, where the run put eight on four cores. On quieter cores, two overlapped runs of one
+commit took 23.4 and 14.9 s, and the plan said 23.0 and 33.2 s, so neither is steady there.
 
 ## Wrong guesses
 
