@@ -52,7 +52,7 @@ class Store(Message, frozen=True):
 
 class Answer(Message, frozen=True):
     request: int
-    files: dict[str, bytes] = {}
+    files: dict[str, bytes] = msgspec.field(default_factory=dict)
     problem: str = ""
 
 

@@ -30,6 +30,7 @@ from splitlap.storage.contents import Saved
 from splitlap.storage.events import EventLog
 from splitlap.storage.head import STATUS_FILE, Head
 from splitlap.storage.registry import RegistryUnavailable
+from splitlap.text import printable
 from splitlap.wire.channel import Channel, ChannelClosed
 from splitlap.wire.connect import dial
 from splitlap.wire.sockets import split_address
@@ -40,7 +41,7 @@ COLD_GATHER_SECONDS = 20.0
 REGISTRY_SILENCE_SECONDS = 12.0
 BENCH_SECONDS = 60.0
 LONELY_SECONDS = 6.0
-COLLECTIVE_SECONDS = 10.0
+COLLECTIVE_SECONDS = 7.0
 SLOWEST_TIER_BYTES_A_SECOND = 5e6
 
 _log = logging.getLogger(__name__)
@@ -86,6 +87,8 @@ class Tier:
                 if self._in_generation:
                     self.log.write("regroup", self.watch.head.generation, reason=str(error))
                     _log.info("The generation is over: %s.", str(error).rstrip("."))
+                elif self.watch.obstacle:
+                    self._say(self.watch.obstacle)
             finally:
                 self._leading = self._in_generation = False
                 self.status = None
@@ -196,13 +199,14 @@ class Tier:
             begin = Begin(
                 head.generation + 1, job, addresses, reference, head.running, rendezvous.port
             )
+            began = time.monotonic()
             for peer in members.values():
                 peer.channel.send(begin)
             try:
                 losses = [peer.lost() for peer in members.values()]
                 await first_of(self._preside(begin, start, members), *losses)
             finally:
-                self._note_meeting(members)
+                self._note_meeting(members, time.monotonic() - began)
 
     async def _gather(self) -> None:
         began = time.monotonic()
@@ -295,22 +299,25 @@ class Tier:
     def _may_join(self, name: str) -> bool:
         return name in self.watch.roster.servers and time.monotonic() > self._benched.get(name, 0)
 
-    def _note_meeting(self, members: dict[str, Peer]) -> None:
+    def _note_meeting(self, members: dict[str, Peer], seconds: float) -> None:
         """If two servers reach the leader but not each other, one of them has to sit out."""
         missing = [name for name, peer in members.items() if not peer.ready.is_set()]
-        self._failed_meetings = self._failed_meetings + 1 if missing else 0
-        if self._failed_meetings >= 2:
-            self._benched[missing[self._failed_meetings % len(missing)]] = (
-                time.monotonic() + BENCH_SECONDS
-            )
+        if missing and seconds >= COLLECTIVE_SECONDS:  # a server that died ends it sooner
+            self._failed_meetings += 1
+            suspect = missing[self._failed_meetings % len(missing)]
+            self._benched[suspect] = time.monotonic() + BENCH_SECONDS
+            _log.warning("%s could not meet the others, and sits out for a minute.", suspect)
 
     def _publish(self, status: Status) -> None:
         status.time = time.time()
-        if status.notice != self._notice:
-            self._notice = status.notice
-            _log.info("%r", status.notice or "All is well.")
+        self._say(status.notice)
         self.status = status
         self.watch.publish(STATUS_FILE, status)
+
+    def _say(self, notice: str) -> None:
+        if notice != self._notice:
+            self._notice = notice
+            _log.info("%s", printable(notice) or "All is well.")
 
     # Both.
 

@@ -14,7 +14,7 @@ from splitlap.storage.files import write_file
 from splitlap.storage.head import Head, read_head, read_job, swap_head
 from splitlap.storage.registry import RegistryUnavailable
 
-# The lease only saves servers from competing, so it can be short: the commit record does the fencing.
+# The lease only keeps servers from competing, so it can be short. The commit record fences.
 LEASE_SECONDS = 3.0
 ALIVE_SECONDS = 6.0
 RETRY_SECONDS = 0.5

@@ -1,9 +1,13 @@
 """Calls to etcd's JSON gateway, each tried on one member after another."""
 
 import http.client
+import os
+import select
 import ssl
 import tempfile
-from contextlib import closing
+import time
+from collections import defaultdict
+from contextlib import ExitStack, suppress
 from typing import Any, TypeVar
 from urllib.parse import urlsplit
 
@@ -13,17 +17,20 @@ from splitlap.errors import UserError
 from splitlap.storage.registry import RegistrySettings, RegistryUnavailable
 
 Answer = TypeVar("Answer")
+Idle = list[tuple[http.client.HTTPConnection, float]]
 
 MEMBER_SECONDS = 2
+IDLE_SECONDS = 5
 ANSWER_LIMIT = 256 << 20
 
 
 class Gateway:
-    """Each call has a connection of its own, so threads and forks share nothing."""
+    """A call has its connection to itself, and a fork never takes up its parent's."""
 
     def __init__(self, settings: RegistrySettings) -> None:
         self._endpoints = settings.endpoints
         self._tls = _tls_context(settings)
+        self._idle: dict[tuple[int, str], Idle] = defaultdict(list)
         self._first = 0  # the member that answered last
         for endpoint in self._endpoints:
             _check_endpoint(endpoint, tls_given=bool(settings.ca or settings.certificate))
@@ -47,18 +54,39 @@ class Gateway:
         raise RegistryUnavailable(f"no etcd member answered ({'; '.join(problems)})")
 
     def _post(self, endpoint: str, method: str, body: bytes) -> bytes:
-        url = urlsplit(endpoint)
-        connection = (
-            http.client.HTTPSConnection(url.netloc, timeout=MEMBER_SECONDS, context=self._tls)
-            if url.scheme == "https"
-            else http.client.HTTPConnection(url.netloc, timeout=MEMBER_SECONDS)
-        )
-        with closing(connection):
+        idle = self._idle[os.getpid(), endpoint]
+        connection = _still_open(idle) or self._connect(endpoint)
+        with ExitStack() as on_failure:
+            on_failure.callback(connection.close)
             connection.request("POST", f"/v3/{method}", body)
             with connection.getresponse() as response:
                 if response.status != http.client.OK:
                     raise http.client.HTTPException(f"{response.status} {response.read(200)!r}")
-                return response.read(ANSWER_LIMIT)
+                reply = response.read(ANSWER_LIMIT)
+            on_failure.pop_all()
+        idle.append((connection, time.monotonic()))
+        return reply
+
+    def _connect(self, endpoint: str) -> http.client.HTTPConnection:
+        url = urlsplit(endpoint)
+        if url.scheme == "https":
+            return http.client.HTTPSConnection(
+                url.netloc, timeout=MEMBER_SECONDS, context=self._tls
+            )
+        return http.client.HTTPConnection(url.netloc, timeout=MEMBER_SECONDS)
+
+
+def _still_open(idle: Idle) -> http.client.HTTPConnection | None:
+    with suppress(IndexError):
+        while True:
+            connection, since = idle.pop()
+            if connection.sock and time.monotonic() - since < IDLE_SECONDS:
+                news = select.poll()  # the only news on an idle connection is its end
+                news.register(connection.sock, select.POLLIN)
+                if not news.poll(0):
+                    return connection
+            connection.close()
+    return None
 
 
 def _check_endpoint(endpoint: str, tls_given: bool) -> None:
