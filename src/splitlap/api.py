@@ -5,12 +5,11 @@ import os
 from collections.abc import Mapping
 from pathlib import Path
 
-from splitlap.errors import UserError
+from splitlap.errors import RunError, UserError
 from splitlap.job import Job, load_job, with_settings
 from splitlap.lab.compare import HELD_OUT_TOKENS, compare_modes
 from splitlap.lab.compare_measures import Comparison
 from splitlap.lab.control import export_checkpoint
-from splitlap.lab.launcher import RunError
 from splitlap.lab.run import run_job
 from splitlap.lab.summary import Summary
 

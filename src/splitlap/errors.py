@@ -1,4 +1,4 @@
-"""The one error that is shown to people without a traceback."""
+"""The errors that are shown to people without a traceback."""
 
 
 class UserError(Exception):

@@ -10,12 +10,12 @@ import psutil
 import pytest
 from toy_node import halve, make_node, until
 
-from splitlap.errors import UserError
+from splitlap.errors import RunError, UserError
 from splitlap.job import Local
 from splitlap.lab.chores import start_chore
 from splitlap.lab.cores import plan_cores
 from splitlap.lab.forkserver import Launch
-from splitlap.lab.launcher import Launcher, RunError
+from splitlap.lab.launcher import Launcher
 from splitlap.lab.nodes import LOG_BYTES, MOST_CRASHES, Supervisor, trim_log
 
 

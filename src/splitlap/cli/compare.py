@@ -1,7 +1,6 @@
 """`splitlap compare`: run a job in both modes and write a report."""
 
 import argparse
-import sys
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -10,7 +9,6 @@ from rich.console import Console
 from splitlap.cli.common import add_job_arguments, add_settings_argument, clean_up_on_sigterm
 from splitlap.job import Job, load_job
 from splitlap.lab.compare import HELD_OUT_TOKENS, compare_modes
-from splitlap.lab.launcher import RunError
 from splitlap.lab.report import as_text
 
 
@@ -48,13 +46,9 @@ def compare_and_show(
     set_async: Sequence[str] = (),
 ) -> int:
     clean_up_on_sigterm()
-    try:
-        result = compare_modes(
-            job, out, set_sync=set_sync, set_async=set_async, held_out_tokens=held_out_tokens
-        )
-    except RunError as error:
-        print(f"splitlap: {error}", file=sys.stderr)
-        return 1
+    result = compare_modes(
+        job, out, set_sync=set_sync, set_async=set_async, held_out_tokens=held_out_tokens
+    )
     Console(highlight=False).print(as_text(result))
     print(f"\nReport: {out / 'report.html'}\nPlot:   {out / 'compare.png'}")
     return 0 if result.sync.succeeded and result.async_.succeeded else 1

@@ -8,7 +8,7 @@ import sys
 from collections.abc import Sequence
 from importlib.metadata import version
 
-from splitlap.errors import UserError
+from splitlap.errors import RunError, UserError
 
 # Each is a module of this package with `add_arguments` and `run`. Only the chosen one is imported,
 # because importing torch takes seconds.
@@ -49,9 +49,9 @@ def main(argv: Sequence[str] | None = None) -> int:
     arguments = parser.parse_args(words)
     try:
         return int(arguments.run(arguments))
-    except UserError as error:
+    except (UserError, RunError) as error:
         print(f"splitlap: {error}", file=sys.stderr)
-        return 2
+        return 2 if isinstance(error, UserError) else 1
     except KeyboardInterrupt:
         return 130
     except BrokenPipeError:  # as under `| head`

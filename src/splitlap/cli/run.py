@@ -7,7 +7,6 @@ from pathlib import Path
 from splitlap.cli.common import add_job_arguments, clean_up_on_sigterm
 from splitlap.job import load_job
 from splitlap.lab.fault_plan import load_fault_plan
-from splitlap.lab.launcher import RunError
 from splitlap.lab.run import run_job
 
 
@@ -25,11 +24,7 @@ def run(arguments: argparse.Namespace) -> int:
     job = load_job(arguments.job, [*arguments.set, *mode])
     faults = load_fault_plan(arguments.faults) if arguments.faults else None
     clean_up_on_sigterm()
-    try:
-        summary = run_job(job, arguments.out, faults=faults)
-    except RunError as error:
-        print(f"splitlap: {error}", file=sys.stderr)
-        return 1
+    summary = run_job(job, arguments.out, faults=faults)
     print(summary.describe(), file=sys.stdout if summary.succeeded else sys.stderr)
     if (arguments.out / "model").exists():
         print(f"The model is in {arguments.out / 'model'}.")

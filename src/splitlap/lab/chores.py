@@ -10,10 +10,10 @@ from typing import TypeVar
 
 import msgspec
 
-from splitlap.errors import UserError
+from splitlap.errors import RunError, UserError
 from splitlap.job import Job
 from splitlap.lab.forkserver import Launch
-from splitlap.lab.launcher import Launcher, RunError
+from splitlap.lab.launcher import Launcher
 from splitlap.lab.nodes import REFUSED, describe_exit
 
 Result = TypeVar("Result")

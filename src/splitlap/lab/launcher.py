@@ -14,6 +14,7 @@ from typing import Self
 
 import msgspec
 
+from splitlap.errors import RunError
 from splitlap.lab import forkserver
 from splitlap.lab.forkserver import Exited, Launch, Preload, Started
 
@@ -24,10 +25,6 @@ FORK_SAFE_ENVIRONMENT = {
     "PYTHONUNBUFFERED": "1",
     "PYTHONFAULTHANDLER": "1",
 }
-
-
-class RunError(Exception):
-    """The run cannot go on, through no mistake of the user's."""
 
 
 class Process:

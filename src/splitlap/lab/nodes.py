@@ -13,9 +13,9 @@ from typing import Literal
 
 from msgspec.structs import replace
 
-from splitlap.errors import UserError
+from splitlap.errors import RunError, UserError
 from splitlap.lab.forkserver import Launch
-from splitlap.lab.launcher import Launcher, Process, RunError
+from splitlap.lab.launcher import Launcher, Process
 
 Role = Literal["server", "client", "etcd"]
 
