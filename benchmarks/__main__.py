@@ -7,8 +7,7 @@ from pathlib import Path
 
 from benchmarks.bench import Bench, Request
 from benchmarks.results import report
-from splitlap.errors import UserError
-from splitlap.lab.launcher import RunError
+from splitlap.errors import RunError, UserError
 
 SCENARIOS = ("links", "uneven", "wire", "delay", "fleet", "slow-shard", "churn", "full-size")
 ABOUT_ARMS = """A scenario has arms: runs, baselines and single measurements. Each is kept in

@@ -11,6 +11,9 @@ from splitlap.job import Job
 from splitlap.learning.base import Base
 from splitlap.learning.blocks import NO_LOSS
 from splitlap.learning.stock import load_unsplit, loss_sum, set_weights
+from splitlap.learning.threads import executor, use_cores
+
+MOST_AT_ONCE = 32  # each holds its batch's logits
 
 
 class Scorer:
@@ -18,15 +21,21 @@ class Scorer:
         self._base = Base(folder, job)
         self._model = load_unsplit(self._base)
 
-    @torch.no_grad()
     def loss(
         self, client_flat: Tensor, server_flat: Tensor, batches: Iterable[tuple[Tensor, Tensor]]
     ) -> float:
         """Nats for each labelled token; NaN if there is none."""
         set_weights(self._base, self._model, client_flat, server_flat)
-        total, tokens = 0.0, 0
-        for batch in batches:
-            input_ids, labels = map(torch.as_tensor, batch)
-            total += float(loss_sum(self._model, input_ids, labels))
-            tokens += int((labels != NO_LOSS).sum())
-        return total / tokens if tokens else nan
+        # A batch on each core: threads inside one pass spend their time waiting for each other.
+        cores = torch.get_num_threads()
+        threads = min(cores, MOST_AT_ONCE)
+        with executor("score", cores // threads, threads) as pool:
+            sums = list(pool.map(self._sums, batches))
+        use_cores(cores)
+        tokens = sum(count for _, count in sums)
+        return sum(loss for loss, _ in sums) / tokens if tokens else nan
+
+    @torch.no_grad()
+    def _sums(self, batch: tuple[Tensor, Tensor]) -> tuple[float, int]:
+        input_ids, labels = map(torch.as_tensor, batch)
+        return float(loss_sum(self._model, input_ids, labels)), int((labels != NO_LOSS).sum())

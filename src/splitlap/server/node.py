@@ -3,9 +3,11 @@
 import asyncio
 import gc
 import logging
+import socket
 import time
 from contextlib import suppress
 from dataclasses import dataclass
+from ipaddress import ip_address
 from pathlib import Path
 from typing import NoReturn
 
@@ -61,6 +63,7 @@ async def run_server(options: ServerOptions) -> None:
     use_cores(1)
     asyncio.get_running_loop().set_default_executor(executor("chores", 1, threads=8))
     identity = open_server(options.invite)
+    _require_private(split_address(identity.address)[0])
     with occupy(options.folder) as log:
         watch = await _first_look(identity, options.folder)
         folder = resolve_model(str(options.model or watch.job.model.name))
@@ -82,6 +85,18 @@ async def run_server(options: ServerOptions) -> None:
         finally:
             listener.close()
             node.log_load()
+
+
+def _require_private(host: str) -> None:
+    try:
+        address = ip_address(socket.getaddrinfo(host, None)[0][4][0])
+    except OSError as error:
+        raise UserError(f"{host} has no address here ({error}). Add it to /etc/hosts.") from error
+    if address.is_global:
+        raise UserError(
+            f"{host} is the public address {address} here, and servers exchange gradient sums "
+            "without TLS. Give that name this machine's private address in /etc/hosts."
+        )
 
 
 async def _first_look(identity: ServerIdentity, folder: Path) -> Watch:
