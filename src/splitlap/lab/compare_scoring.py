@@ -22,7 +22,7 @@ from splitlap.learning.blocks import NO_LOSS
 from splitlap.learning.model import initial_weights
 from splitlap.learning.score import Scorer
 
-TOKENS_A_PASS = 128  # enough to hide a call's overhead; more would only hold more logits
+TOKENS_A_PASS = 512  # enough to hide a call's overhead
 
 
 def fair_sample(sizes: Sequence[int], most: int) -> list[tuple[int, int]]:

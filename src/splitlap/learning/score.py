@@ -10,10 +10,12 @@ from torch import Tensor
 from splitlap.job import Job
 from splitlap.learning.base import Base
 from splitlap.learning.blocks import NO_LOSS
-from splitlap.learning.stock import load_unsplit, loss_sum, set_weights
+from splitlap.learning.projection import linear
+from splitlap.learning.stock import load_unsplit, set_weights
 from splitlap.learning.threads import executor, use_cores
 
-MOST_AT_ONCE = 32  # each holds its batch's logits
+MOST_AT_ONCE = 16  # each holds its batch's hidden states
+ROWS_A_PIECE = 512
 
 
 class Scorer:
@@ -38,4 +40,15 @@ class Scorer:
     @torch.no_grad()
     def _sums(self, batch: tuple[Tensor, Tensor]) -> tuple[float, int]:
         input_ids, labels = map(torch.as_tensor, batch)
-        return float(loss_sum(self._model, input_ids, labels)), int((labels != NO_LOSS).sum())
+        outputs = self._model(
+            input_ids=input_ids, use_cache=False, output_hidden_states=True, logits_to_keep=1
+        )
+        labelled = labels != NO_LOSS
+        hidden, labels = outputs.hidden_states[-1][labelled], labels[labelled]
+        head = self._model.get_output_embeddings()
+        bias = torch.zeros(len(head.weight)) if head.bias is None else head.bias
+        # The head in pieces that stay in the cache: whole logits made memory the bottleneck.
+        pieces = zip(head.weight.split(ROWS_A_PIECE), bias.split(ROWS_A_PIECE), strict=True)
+        totals = torch.stack([linear(hidden, *piece).logsumexp(1) for piece in pieces])
+        chosen = (hidden * head.weight[labels]).sum(1) + bias[labels]
+        return float((totals.logsumexp(0) - chosen).sum()), len(labels)
