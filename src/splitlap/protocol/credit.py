@@ -16,6 +16,7 @@ class CreditDesk:
     def __init__(self, core: Core, budget: Budget, trip_bytes: int) -> None:
         self.core, self.budget, self.trip_bytes = core, budget, trip_bytes
         self.plan = Plan()
+        self._allowance: int | None = None
         self.refusals = 0
         self.held_back: set[Session] = set()  # by the data plan
         self._room: dict[Session, int] = {}  # the credit that each could use now
@@ -29,7 +30,7 @@ class CreditDesk:
     def follow(self, plan: Plan) -> None:
         if plan.left != self.plan.left:
             self._changed.update(self.held_back, self._room)
-        self.plan = plan
+        self.plan, self._allowance = plan, plan.most_credit
 
     def grant(self, seats: int | None, paused: bool, version: int, now: float) -> tuple[int, int]:
         """Returns the credit that lacked only a seat, and the number of clients that still wait.
@@ -60,6 +61,9 @@ class CreditDesk:
         """One credit at a time: to the client with least in flight, then the furthest behind."""
         most = sum(self._room.values()) if seats is None else seats
         most = min(most, self._fitting())
+        if self._allowance is not None:
+            most = min(most, self._allowance)
+            self._allowance -= most
         # Only a client whose first turn is among the best can have any turn that is.
         firsts = [(each.open_trips, -each.left, each.link, each) for each in self._room]
         turns = [

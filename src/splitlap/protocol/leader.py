@@ -6,6 +6,7 @@ Persist, `committed`. Feed it events, then call `poll` and carry out the effects
 """
 
 from dataclasses import dataclass
+from math import ceil
 from typing import Literal
 
 from msgspec.structs import replace
@@ -302,12 +303,20 @@ class Leader(Core):
         if measures.limit_left_at_start:
             left = min(left, measures.limit_left(measures.tokens) / measures.limit_left_at_start)
         active = self.seating.total("active_clients")
-        plan = t.Plan(admitting, left, measures.progress, self.batch, active)
+        plan = t.Plan(admitting, left, measures.progress, self.batch, active, self._most_credit())
         self._plan_at = self.now
         self._settled &= not admitting
-        if plan != self.plan:
+        if plan != self.plan or (admitting and plan.most_credit):  # each one renews the credit
             self.plan = plan
             self._broadcast(plan)
+
+    def _most_credit(self) -> int | None:
+        """Else one trip short of the limit would open every office's whole window."""
+        train, measures = self.job.train, self.measures
+        if not (train.max_tokens and train.bound):
+            return None
+        trips = (train.max_tokens - measures.tokens) / measures.tokens_a_trip
+        return max(1, ceil((trips - self.seating.total("open_trips")) / len(self.servers)))
 
     def _close(self, cut: bool = False, barrier: bool = False) -> None:
         self.version += 1

@@ -110,6 +110,7 @@ class Plan(Message, frozen=True):
     progress: float = 0
     batch: int = 1
     active_clients: int = 0
+    most_credit: int | None = None  # for each server until the next plan, near `max_tokens`
 
 
 class Seats(Message, frozen=True):

@@ -41,7 +41,8 @@ COLD_GATHER_SECONDS = 20.0
 REGISTRY_SILENCE_SECONDS = 12.0
 BENCH_SECONDS = 60.0
 LONELY_SECONDS = 6.0
-COLLECTIVE_SECONDS = 7.0
+NOTICE_GAP_SECONDS = 15.0
+COLLECTIVE_SECONDS = peers.SILENCE_SECONDS
 SLOWEST_TIER_BYTES_A_SECOND = 5e6
 
 _log = logging.getLogger(__name__)
@@ -67,7 +68,7 @@ class Tier:
         self._benched: dict[str, float] = {}
         self._failed_meetings = 0
         self._rest_until = 0.0
-        self._notice = ""
+        self._notice, self._said_at = "", float("-inf")
 
     async def run(self, engine: Engine) -> NoReturn:
         self.engine = engine
@@ -315,8 +316,8 @@ class Tier:
         self.watch.publish(STATUS_FILE, status)
 
     def _say(self, notice: str) -> None:
-        if notice != self._notice:
-            self._notice = notice
+        if notice != self._notice and time.monotonic() > self._said_at + NOTICE_GAP_SECONDS:
+            self._notice, self._said_at = notice, time.monotonic()
             _log.info("%s", printable(notice) or "All is well.")
 
     # Both.
