@@ -81,6 +81,10 @@ class Session:
         clock, work = self.anchor
         return clock * self.remaining / work if work else 0
 
+    def is_last_in_plan(self, left: float) -> bool:
+        clock, work = self.anchor
+        return work * left <= clock * (self.remaining + PLAN_SLACK)
+
     def allowed_by_plan(self, left: float) -> int:
         """Enforces the data plan: no client runs dry before the job's expected end."""
         clock, work = self.anchor

@@ -48,6 +48,9 @@ class Trips:
         # A client for which the tier had to wait long rests, so that it cannot set everyone's pace.
         held = 0 if trip.expiring_since is None else now - trip.expiring_since
         if held > BRIEF_HOLD_SECONDS and self.pipeline.is_fresh(trip):
+            # Unless the job's end waits for it anyway: the others would only run dry early.
+            if self.pipeline.ends_with_data and session.is_last_in_plan(self.desk.plan.left):
+                return
             session.resting_until = now + REST_FOR_EACH_SECOND_HELD * held
             self.desk.review(session)
 
