@@ -22,7 +22,7 @@ from splitlap.job import Job, Model, Train, Wire
 from splitlap.learning.blocks import ClientBlock, ServerBlock
 from splitlap.learning.merge import Merge
 from splitlap.learning.model import initial_weights, resolve_model
-from splitlap.learning.optimizer import Optimizer, client_rate
+from splitlap.learning.optimizer import Optimizer, client_keeps_momentum, client_rate
 from splitlap.learning.stack import Graph
 from splitlap.wire.codec import Codec
 
@@ -144,11 +144,13 @@ class Study:
         self.server_weights = self.server_weights + change
 
         rate = client_rate(self.job.train, 0, options.delay)
+        momentum = client_keeps_momentum(self.job.train, options.delay)
         if options.client_scale is not None:
-            rate = options.rate * options.client_scale
+            rate, momentum = options.rate * options.client_scale, True
         for i, gradient in enumerate(self.over_wire(4, returned).split(options.micro_batch)):
             mean = self.client.backward(trip.tapes[i], gradient) / (len(gradient) * LENGTH)
-            self.weights[i] = self.weights[i] + self.optimizers[i].change(mean, rate)
+            change = self.optimizers[i].change(mean, rate, momentum=momentum)
+            self.weights[i] = self.weights[i] + change
         self.steps += 1
 
     def merge(self) -> None:

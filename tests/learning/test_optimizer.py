@@ -7,7 +7,13 @@ from safetensors.torch import load, save
 from splitlap.job import Job, Model, Train
 from splitlap.learning.layout import Layout
 from splitlap.learning.merge import Merge, plausible_change
-from splitlap.learning.optimizer import WARM_UP_STEPS, Optimizer, client_rate, server_rate
+from splitlap.learning.optimizer import (
+    WARM_UP_STEPS,
+    Optimizer,
+    client_keeps_momentum,
+    client_rate,
+    server_rate,
+)
 
 LAYOUT = Layout(("down", "bias", "up"), ((4, 24), (5,), (24, 4)))
 
@@ -74,12 +80,46 @@ def test_an_overflowed_gradient_spoils_nothing():
     assert torch.equal(ours.change(gradient, 1e-3), optimizer().change(gradient, 1e-3))
 
 
+@pytest.mark.parametrize(
+    ("settings", "delay", "rate", "momentum"),
+    [
+        ({}, 4, 5e-4, True),
+        ({}, 13, 5e-4, False),
+        ({}, 28, 2.5e-4, False),
+        ({"micro_batch": 4}, 10, 4e-4, False),
+        ({"micro_batch": 16}, 10, 2e-4, True),
+        ({"learning_rate": 2e-3}, 5, 5e-4, True),
+        ({"learning_rate": 2e-3}, 10, 5e-4, False),
+        ({"correction": "precondition"}, 10, 2e-4, True),
+    ],
+)
+def test_a_noisy_client_trades_its_momentum_for_a_longer_step(settings, delay, rate, momentum):
+    train = Train(**{"learning_rate": 5e-4, "sequence_length": 128} | settings)
+    assert client_rate(train, 0, delay) == pytest.approx(rate)
+    assert client_keeps_momentum(train, delay) == momentum
+
+
+def test_a_step_without_momentum_turns_with_the_gradient():
+    ours, gradient = optimizer(), torch.randn(LAYOUT.size)
+    for _ in range(WARM_UP_STEPS):
+        ours.change(gradient, 1e-3)
+    turned = ours.change(-gradient, 1e-3, momentum=False)
+    assert torch.allclose(turned, 1e-3 * gradient.sign(), rtol=1e-2)
+
+
+def test_a_spike_without_momentum_is_still_plausible():
+    ours, gradient = optimizer(), torch.randn(LAYOUT.size)
+    for _ in range(500):
+        ours.change(gradient * 1e-5, 5e-4)
+    assert plausible_change(ours.change(gradient, 5e-4, momentum=False), 1, Train())
+
+
 def test_rates():
-    train = Train(learning_rate=1e-3, server_learning_rate=0.0)
+    train = Train(learning_rate=1e-3, server_learning_rate=0.0, micro_batch=16)
     assert server_rate(train, 0.5, 1.0) == 0
     assert client_rate(train, 0.5, 0) == 1e-3
     assert client_rate(train, 0.5, 10) == pytest.approx(2.5e-4)
-    gentle = Train(learning_rate=1e-4)
+    gentle = Train(learning_rate=1e-4, micro_batch=16)
     assert [client_rate(gentle, 0, d) for d in (0, 4, 8)] == pytest.approx([1e-4, 1e-4, 5e-5])
     assert server_rate(Train(learning_rate=1e-3), 0.9, 0.25) == 2.5e-4
     cosine = Train(learning_rate=1.0, schedule="cosine")

@@ -19,7 +19,7 @@ from torch import Tensor
 from splitlap.client.snapshot import Snapshot
 from splitlap.job import Job
 from splitlap.learning.blocks import NO_LOSS, ClientBlock
-from splitlap.learning.optimizer import Optimizer, client_rate
+from splitlap.learning.optimizer import Optimizer, client_keeps_momentum, client_rate
 from splitlap.learning.stack import Graph
 from splitlap.protocol import client as c
 from splitlap.protocol import messages as m
@@ -87,7 +87,7 @@ class Learner:
             case c.Backward(seq, payload):
                 self._backward(seq, payload)
             case c.Update(delay, progress):
-                self._update(client_rate(self.job.train, progress, delay))
+                self._update(progress, delay)
             case c.Forget(seq):
                 del self._held[seq]
             case c.Contribute(message, steps_saved_if_merged):
@@ -144,10 +144,14 @@ class Learner:
             self._gradient.delta += gradient
             self._gradient.tokens += held.tokens
 
-    def _update(self, rate: float) -> None:
+    def _update(self, progress: float, delay: int) -> None:
         gradient, self._gradient = self._gradient, None
         if gradient is not None and gradient.tokens:
-            change = self._optimizer.change(gradient.delta / gradient.tokens, rate)
+            change = self._optimizer.change(
+                gradient.delta / gradient.tokens,
+                client_rate(self.job.train, progress, delay),
+                momentum=client_keeps_momentum(self.job.train, delay),
+            )
             self.weights = self.weights + change
             self._unmerged.delta += change
             self._unmerged.tokens += gradient.tokens

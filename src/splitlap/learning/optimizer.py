@@ -14,9 +14,12 @@ WARM_UP_STEPS = 10
 BETAS = (0.9, 0.999)
 EPSILON = 1e-8
 CLIP_NORM = 1.0
+LARGEST_STEP = 7  # in learning rates: what momentum allows, and so what a merge finds plausible
 # How far a client's weight may move while a gradient is in flight: in full steps, and at most.
 # Twice that distance made training unstable, whatever the delay.
 BLIND_STEPS, BLIND_DISTANCE = 4, 2.5e-3
+# Adam divides by the gradient's noise, so below this many tokens a weight may move further.
+QUIET_TOKENS, LARGEST_ALLOWANCE, LARGEST_NOISY_RATE = 2048, 3.5, 5e-4
 
 _log = logging.getLogger(__name__)
 
@@ -43,7 +46,9 @@ class Optimizer:
         self._momentum = torch.zeros(stop - start, device=device)
         self._variance = torch.zeros(stop - start, device=device)
 
-    def change(self, mean_gradient: Tensor, rate: float, norm: float | None = None) -> Tensor:
+    def change(
+        self, mean_gradient: Tensor, rate: float, norm: float | None = None, momentum: bool = True
+    ) -> Tensor:
         """What to add to the weights. `norm` is the whole block's, if this is only a span of it."""
         if norm is None:
             norm = math.sqrt(squared_norm(mean_gradient))
@@ -58,8 +63,11 @@ class Optimizer:
         self._momentum = self._momentum.lerp(gradient, 1 - self.betas[0])
         self._variance = self._variance.lerp(gradient.square(), 1 - self.betas[1])
         first, second = (1 - beta**self._steps for beta in self.betas)
-        direction = self._momentum / self._variance.sqrt().div_(second**0.5).add_(EPSILON)
-        direction /= first
+        scale = self._variance.sqrt().div_(second**0.5).add_(EPSILON)
+        if momentum:
+            direction = (self._momentum / scale).div_(first)
+        else:
+            direction = (gradient / scale).clamp_(-LARGEST_STEP, LARGEST_STEP)
         for part, shape in self._matrices:
             ahead = gradient[part].lerp(self._momentum[part], self.betas[0])
             direction[part] = _orthogonalised(ahead.view(shape)).flatten()
@@ -97,10 +105,27 @@ def server_rate(train: Train, progress: float, fill: float) -> float:
 
 def client_rate(train: Train, progress: float, delay: float) -> float:
     """`delay` is the update's age in the client's own versions."""
-    rate = train.learning_rate
-    if delay and train.optimizer != "sgd":
-        rate = min(rate, min(BLIND_STEPS * rate, BLIND_DISTANCE) / delay)
+    rate = max(min(train.learning_rate, _blind_rate(train, delay)), _noisy_rate(train, delay))
     return rate * _schedule(train, progress)
+
+
+def client_keeps_momentum(train: Train, delay: float) -> bool:
+    """Momentum is more delay, so a step that uses the allowance for noise goes without."""
+    return _noisy_rate(train, delay) <= _blind_rate(train, delay)
+
+
+def _blind_rate(train: Train, delay: float) -> float:
+    if not delay or train.optimizer == "sgd":
+        return math.inf
+    return min(BLIND_STEPS * train.learning_rate, BLIND_DISTANCE) / delay
+
+
+def _noisy_rate(train: Train, delay: float) -> float:
+    if _orthogonalises(train):
+        return 0.0
+    noise = math.sqrt(QUIET_TOKENS / (train.micro_batch * train.sequence_length))
+    allowed = min(noise, LARGEST_ALLOWANCE) * _blind_rate(train, delay)
+    return min(allowed, train.learning_rate, LARGEST_NOISY_RATE)
 
 
 def _schedule(train: Train, progress: float) -> float:
