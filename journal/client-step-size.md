@@ -54,8 +54,7 @@ square root is the wrong shape: it must fail at some delay. The rule bounds that
 steps, and to 2.5e-3. The absolute bound was measured only on LoRA of rank 16. It can only lower the step.
 
 We expected less momentum to help, since momentum is more delay. It softened some divergences and
-helped SmolLM2's client block alone (below), but gained nothing with the server training, so both
-sides keep one optimizer.
+helped SmolLM2's client block alone (below), but gained nothing with the server training.
 
 ## The miss: only the client block training
 
@@ -72,7 +71,8 @@ With the server frozen, at delay 10 and rate 1e-3, no rule came near 98% of lock
 
 These are two or three seeds. A short run of the client block alone gains more with every increase of the
 rate (lockstep gains 0.078 at twice the rate), and delay caps the rate. Nothing refreshes the client's
-own staleness, since that needs a new tensor 1. A job that trains mostly at the clients needs a smaller window.
+own staleness, since that needs a new tensor 1. At the default rate, small micro-batches now take a longer step
+without momentum, which closes this gap: see `staleness.md`.
 
 ## The other corrections
 
