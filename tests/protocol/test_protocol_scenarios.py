@@ -150,7 +150,8 @@ def test_an_office_that_returns_changed_is_told_why_it_is_refused(changed, cause
 @pytest.mark.parametrize(
     "seed",
     [
-        4108,  # the office that sets the job's end was made to rest, and the others ran dry
+        pytest.param(4108, id="the office that sets the job's end is made to rest"),
+        pytest.param(8863, id="a moved office waits for a checkpoint that a hung one holds up"),
         pytest.param(394, id="two evaluations at once fill the budget"),
         pytest.param(1926, id="a batch closes short while its only office is moving"),
         pytest.param(3735, id="an overdue checkpoint stops everyone for one office"),

@@ -171,9 +171,7 @@ class Leader(Core):
         self.cadence.took_seconds = now - checkpoint.cut_at
         self.measures.result_tokens_at_cut = checkpoint.result_tokens
         self.measures.count_work()
-        if not self.job.train.bound:
-            # Only now: with K = 0 an office that is between servers at a cut loses its updates.
-            self._move_clients()
+        self._move_clients()
         if now >= self._evaluate_after and not self._request:
             self._evaluate()
         self.log(
@@ -217,7 +215,9 @@ class Leader(Core):
         elapsed, self._swept_at = self.now - self._swept_at, self.now
         self.measures.count_absence(self.directory.owners, elapsed)
         self.measures.count_work()
-        if self.job.train.bound:
+        # A moved office waits for an open checkpoint, and with K = 0 it loses its updates if a cut
+        # finds it between servers. Those moves are made just after a commit.
+        if self.job.train.bound and self.open is None:
             self._move_clients()
 
     def _move_clients(self) -> None:
