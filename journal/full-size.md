@@ -70,6 +70,10 @@ Neither column is a quiet machine: the 8 threads got 3.4 cores on average in the
 Read the ratios, and take the seconds as upper bounds. A refreshed trip costs about 1.5 times one from a kept
 graph, and most of the difference is the second forward pass, not the head.
 
+On eight quiet cores, later: forward 1.14 s, m(ĥ) 0.13, refreshed backward 2.88, plain backward 2.72, and backward from
+a kept graph 1.48. So a trip takes 4.15 s with refresh, 3.86 without, and 2.60 from a kept graph. The benchmarks page
+projects from these.
+
 A first attempt left OpenMP's default of spinning on. On those crowded cores it took about 50 s a forward pass, and
 we ended it at version 0. A full-size server needs cores of its own.
 

@@ -97,3 +97,14 @@ offices on 16 servers. The test suite runs 120 seeds, and one with 1,000 offices
 `b79ca97` then kept an evaluation to a quarter of the budget, because a benchmark with a tight budget
 accepted no micro-batch while the offices were scoring. It also counts the job's seconds from the
 first result. A second run of the 10,000 seeds hit its time limit at 165 s, with no failure by then.
+
+## After the speed work
+
+Two of 10,000 seeds failed on the later code. Neither broke a safety promise, and both are now tests.
+
+- **4108.** The farthest office made the tier wait, so it was made to rest, and the plan's clock ran on without it. The
+  others ran dry 52% early. The office that sets the job's end now never rests.
+- **8863.** An office was moved while a checkpoint was open, and waited 21 s for it, because a hung office held it up.
+  Moves now start only between checkpoints.
+
+All 10,000 pass at 035f122.
