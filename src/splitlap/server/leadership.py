@@ -13,6 +13,7 @@ from splitlap.protocol import tier_messages as t
 from splitlap.protocol.directory import ToShard
 from splitlap.protocol.effects import Log
 from splitlap.protocol.leader import Finish, Leader, Persist
+from splitlap.protocol.ledger import Record
 from splitlap.protocol.messages import Message
 from splitlap.protocol.overview import overview
 from splitlap.protocol.status import Status
@@ -42,8 +43,8 @@ class Leadership:
     ) -> None:
         """`joined` is live, and also has the servers that wait for the next generation."""
         self.job, self.member, self.watch, self.copies = begin.job, member, watch, copies
-        self.joined, self.shared_block = joined, start.client
-        self._held_by_clients, self._layouts = start.client, start.layouts
+        self.joined, self._layouts = joined, start.layouts
+        self._shared = self._unrounded = start.client
         self.leader = Leader(
             begin.job,
             begin.generation,
@@ -92,9 +93,9 @@ class Leadership:
         if len({part.weights_digest for part in effect.parts}) != 1:
             raise GenerationOver("the servers' copies of the weights differ")
         assert self.member.at_cut is not None
-        saved, reference, files = await asyncio.to_thread(
-            self._assemble, effect, self.member.at_cut.result()
-        )
+        state = self.member.at_cut.result()
+        block, news = await asyncio.to_thread(self._merge, effect)
+        reference, files = await asyncio.to_thread(self._seal, effect.record, state)
         holders = await self._store(reference, files)
         head = self.watch.own_head
         kept = (*head.checkpoints, Kept(reference, holders))
@@ -102,26 +103,26 @@ class Leadership:
         older, newer = kept[: -self.job.checkpoint.keep], kept[-self.job.checkpoint.keep :]
         kept = (*(each for each in older if each.reference.number == best), *newer)
         await self.watch.swap(replace(head, checkpoints=kept, next_checkpoint=reference.number + 1))
-        self.shared_block = saved.client
-        block, news = (
-            await asyncio.to_thread(self._publish) if saved.record.merged else (None, None)
-        )
         self.leader.committed(block, news, time.monotonic())
         self.poller.now()
 
-    def _publish(self) -> tuple[bytes, bytes]:
-        codec = self.member.sizes.codec
-        news = codec.encode_news(self._held_by_clients, self.shared_block)
-        self._held_by_clients = codec.decode_news(self._held_by_clients, news)
-        return codec.encode_block(self._held_by_clients), news
-
-    def _assemble(self, effect: Persist, state: AtCut) -> tuple[Saved, Reference, dict[str, bytes]]:
-        merge, record = Merge(len(self.shared_block)), effect.record
+    def _merge(self, effect: Persist) -> tuple[bytes | None, bytes | None]:
+        """Moves the shared block, and codes it whole and as news. A failed commit ends its use."""
+        if not effect.record.merged:
+            return None, None
+        merge, codec = Merge(len(self._shared)), self.member.sizes.codec
         for part in effect.parts:
             merge.absorb(part.partial_merge)
-        block = merge.apply(self.shared_block)
-        saved = Saved(record, self.job, block, state.weights, state.optimizer, self._layouts)
-        return saved, *seal(record.number, record.generation, saved.to_files())
+        self._unrounded = merge.apply(self._unrounded)
+        news = codec.encode_news(self._shared, self._unrounded)
+        # A checkpoint has the block that the offices get. The rounding joins the next merge.
+        rounds = self.job.wire.codec == "compact"
+        self._shared = codec.decode_news(self._shared, news) if rounds else self._unrounded
+        return codec.encode_block(self._shared), news
+
+    def _seal(self, record: Record, state: AtCut) -> tuple[Reference, dict[str, bytes]]:
+        saved = Saved(record, self.job, self._shared, state.weights, state.optimizer, self._layouts)
+        return seal(record.number, record.generation, saved.to_files())
 
     async def _store(self, reference: Reference, files: dict[str, bytes]) -> tuple[str, ...]:
         while True:
