@@ -4,7 +4,8 @@ The tests, the simulator and the audit were written with the code, and share its
 check was written from the brief and the manual, reading only `protocol/messages.py` and the
 channel's method names. The checker is kept outside the repository.
 
-**No safety promise was broken.** One fault misses the 20 s target, and one line of the manual was wrong.
+**The first runs broke no safety promise.** One fault missed the 20 s target, and one line of the manual
+was wrong. A later run with 400 offices failed one check, which held after a fix.
 
 ## Method
 
@@ -88,6 +89,51 @@ job failed, and said so.
 The new-user trial passed twice from a `pip install`, last at ad9e7a9: three servers, pythia-14m,
 five untidy folders, one office revoked, and one killed and restarted. The exported adapter and the
 fetched model both generated text in stock `transformers`.
+
+## Again, with 400 offices and 16 servers
+
+The same checker, unchanged, on 16 servers of 2 cores, three etcd members, and 400 offices forked 40
+to a machine. Offices' links had 120-180 ms of delay and 0.5% loss. K was 10 and the budget 44 MiB.
+A checkpoint was due every second, on disks capped as above.
+
+**At 0fd927e one of the 31 checks failed:** one checkpoint number had two contents, in 24 of 178,290
+comparisons. At five checkpoints, the shared client block sent after a rollback differed from the one
+sent before it. Measured once, the difference was 0.11% of the block's norm, a tenth of that
+checkpoint's own change. No step was lost or repeated, and `splitlap audit` saw nothing.
+
+The job ended complete after one epoch, and again after a second with checkpoints 10 s apart:
+109,940 of 109,940 saved, through 10 rollbacks.
+
+**At 3bf0e5f, which saves the block exactly as the offices get it, all 31 held.** That was a new and
+shorter job, with one core a server, 70 kills of offices and no partitions. It ended complete, with
+14,493 of 14,493 saved. At each of its three rollbacks the same bytes were sent before and after.
+
+Seconds run from the fault to a gradient in a later generation. Each row is one trial.
+
+| code | fault | in flight | first office | median | last | target |
+|---|---|---|---|---|---|---|
+| 0fd927e | Follower killed | 1,393 | 3.0 | 5.7 | 10.9 | 10 |
+| | Follower killed, second epoch | 28 | 2.9 | 6.4 | 13.3 | 10 |
+| | Leader killed | 345 | 6.5 | 10.5 | 15.6 | 10 |
+| | Leader paused | 212 | 8.9 | 9.7 | 21.2 | 20 |
+| | Two followers cut from each other | 1,360 | 10.6, then **18.3** | 11.3 | 29.1 | 20 |
+| | Leader cut from one follower | 682 | 9.5 | 10.3 | 23.7 | 20 |
+| | Servers cut eight from eight, near the epoch's end | 162 | 9.0 | 10.0 | 30.4 | 20 |
+| | Power lost on all servers, with all 400 contributions sent and unsaved | 0 | 21.7 | 26.9 | 65.2 | |
+| | Power lost on every machine, 0.4 s after a commit | 249 | 13.2 | 14.6 | 23.0 | |
+| 3bf0e5f | Follower killed | 702 | 3.2 | 5.5 | 28.8 | 10 |
+| | Leader killed, with 398 contributions sent and unsaved | 672 | 5.9 | 8.5 | 24.9 | 10 |
+| | Power lost on all servers | 25 | 15.0 | 22.1 | 52.4 | |
+
+- The tier met every target, but the last office never did.
+- With two followers cut apart, training ran for 2 s and stopped again. It went on from 18.3 s, with one
+  server left out.
+- **No kill caught 2,000 micro-batches in flight.** The most was 1,393. Two later tries, with the
+  servers slowed, caught 28 and 702.
+- After power loss on all servers at 0fd927e, nothing was saved for a further 27 s, until the held-out
+  score was done.
+- Forty offices killed at once at 0fd927e caused no rollback.
+- A first start at adff961 had no faults, and was dropped unchecked after a minute as too long a job.
 
 ## Not checked
 
