@@ -4,7 +4,7 @@ import os
 import tracemalloc
 
 import pytest
-from hypothesis import settings
+from hypothesis import settings, strategies
 
 # Tests run side by side, so each keeps to one core.
 os.environ["OMP_NUM_THREADS"] = "1"
@@ -18,6 +18,7 @@ settings.load_profile("repeatable")
 @pytest.fixture
 def memory_cap():
     """For fuzzing a parser. It sees what Python and numpy allocate."""
+    strategies.text().validate()  # in a fresh clone this builds hypothesis's Unicode tables
     tracemalloc.start()
     yield
     peak = tracemalloc.get_traced_memory()[1]

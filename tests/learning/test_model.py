@@ -1,5 +1,6 @@
 import json
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import torch
@@ -17,7 +18,7 @@ from tiny_models import (
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
 from splitlap.errors import UserError
-from splitlap.job import with_settings
+from splitlap.job import Job, Model, with_settings
 from splitlap.learning.blocks import ClientBlock, ServerBlock
 from splitlap.learning.builtin import write_builtin_model
 from splitlap.learning.export import export
@@ -172,3 +173,11 @@ def test_the_builtin_model_is_repeatable_and_reads_any_text(tmp_path):
     tokenizer, text = AutoTokenizer.from_pretrained(tmp_path / "a"), "Müller v. 李, § 12\n"
     ids = tokenizer(text)["input_ids"]
     assert len(ids) == len(text.encode()) and tokenizer.decode(ids) == text
+
+
+def test_models_described_in_several_threads_leave_torch_as_it_was(tmp_path):
+    write_builtin_model(tmp_path, layers=2, width=32)
+    job = Job(Model(str(tmp_path)))
+    with ThreadPoolExecutor(4) as threads:
+        list(threads.map(lambda _: describe(tmp_path, job), range(24)))
+    assert not torch.nn.Linear(1, 1).weight.is_meta

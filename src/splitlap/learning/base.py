@@ -1,6 +1,7 @@
 """A base model's folder: its modules without weights, and its weights mapped but not read."""
 
 import json
+import threading
 from pathlib import Path
 from typing import Any
 
@@ -63,6 +64,10 @@ def projections(layer: nn.Module) -> dict[str, tuple[int, int]]:
     return found
 
 
+# `init_empty_weights` patches torch for the whole process. Two at once would leave it patched.
+_BUILDING = threading.Lock()
+
+
 class Base:
     """The parts of one model that the split needs. `depth` keeps only the first layers."""
 
@@ -70,7 +75,7 @@ class Base:
         self.folder, self.job = folder, job
         self.config = self._read_config(depth)
         try:
-            with init_empty_weights(include_buffers=False):
+            with _BUILDING, init_empty_weights(include_buffers=False):
                 self.model: Any = AutoModelForCausalLM.from_config(
                     self.config, dtype=torch.float32, trust_remote_code=False
                 )
