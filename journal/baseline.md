@@ -32,3 +32,11 @@ With pythia-14m, 8 offices, short round trips and two small servers, overlap too
 each, `benchmarks/studies/plan_check.py CORPUS servers`). There was no waiting to remove, and refresh adds two m(h) to
 each trip, which on a tiny model with a large vocabulary doubles its cost. A busy server should stop running ahead, so that
 most gradients return within their own version. It runs ahead whenever it has no backward pass ready, which is too often.
+
+## Which commit each headline figure is from
+
+Lockstep and the other baselines ran at 2bc42ee, and the overlapped `links` and `wire` runs at 035f122. Two fixes came after:
+a checkpoint keeps the rounded client block (window.md), and a lock around building a model. The figures were not taken again.
+
+In `links` the servers were only about 55% busy, and a gradient waited some 200 ms for its seat. A version is a chain:
+seats, one backward pass with its m(h), then the step, about 115 ms in all. That chain, not the links, is what to shorten next.

@@ -37,3 +37,6 @@ With four bits on every tensor the download is as large as the upload, and the w
 (64 KB at every checkpoint, against 17 KB a trip) was a seventh of it. Offices now get the block's change
 in four bits, with the rounding carried into the next change. Seed 1 went from 5,929 to 6,436 tokens/s
 (one run each).
+
+At first the checkpoint kept the unrounded block. The independent check then saw offices get two different blocks under
+one checkpoint number, before and after a rollback. The checkpoint now holds what they were sent.
