@@ -10,7 +10,7 @@ import uvloop
 from msgspec.structs import replace
 
 from splitlap.lab import control
-from splitlap.server import tier
+from splitlap.server import membership
 from splitlap.server.lanes import Lanes
 from splitlap.server.member import Member
 from splitlap.server.node import ServerOptions, run_server
@@ -88,6 +88,6 @@ def test_a_group_that_forms_after_its_generation_ended_is_closed(site, monkeypat
         may_form.set()
         assert await asyncio.to_thread(closed.wait, 10)
 
-    monkeypatch.setattr(tier, "Collective", slow_group)
+    monkeypatch.setattr(membership, "Collective", slow_group)
     site.cluster.revoke("server-1")
     uvloop.run(cancel_meanwhile())

@@ -121,11 +121,11 @@ class Node:
         self._lanes_memory = 0
         store = CheckpointStore(watch.folder / CHECKPOINTS_FOLDER)
         self.copies = Copies(watch.server.name, store, self._write_event)
-        self.tier = Tier(watch, self.copies, log, self._track, self._announce_change)
+        self.tier = Tier(watch, self.copies, log, self._track)
+        self.membership = self.tier.membership
         self._channels: dict[Channel, float] = {}  # with the time at which each was let in
         self._client_bytes = 0  # of connections that have closed
         self._load = ServerLoad()
-        self._change = asyncio.Event()
 
     async def handle(self, channel: Channel) -> None:
         theirs = [each for each in self._channels if each.peer == channel.peer and not each.closed]
@@ -142,7 +142,7 @@ class Node:
                 case peers.Get() as request:
                     await peers.send_files(channel, await self.copies.serve(request))
                 case peers.AskStatus():
-                    channel.send(peers.TellStatus(self.tier.status))
+                    channel.send(peers.TellStatus(self.tier.notices.status))
 
     async def _serve_office(self, channel: Channel) -> None:
         job, servers = self.watch.job, list(self.watch.roster.servers.values())
@@ -154,9 +154,9 @@ class Node:
             case m.Hello() as hello:
                 with suppress(TimeoutError):
                     async with asyncio.timeout(HELLO_WAITS_SECONDS):
-                        while self.tier.member is None and self.watch.head.final is None:
-                            await self._change.wait()
-                member, final = self.tier.member, self.watch.head.final
+                        while self.membership.member is None and self.watch.head.final is None:
+                            await self.membership.changed()
+                member, final = self.membership.member, self.watch.head.final
                 if member is not None and member.job == job:
                     await member.serve(channel, hello)
                 elif member is None and final is not None and final.ending:
@@ -203,8 +203,8 @@ class Node:
             for channel in [each for each in self._channels if each.closed]:
                 del self._channels[channel]
                 self._client_bytes += _client_traffic(channel)
-            if self.tier.member is not None:
-                self._load = self.tier.member.report(self._wire_bytes(), self._memory())
+            if self.membership.member is not None:
+                self._load = self.membership.member.report(self._wire_bytes(), self._memory())
             if time.monotonic() - logged_at > LOAD_EVENT_SECONDS and self.watch.head.final is None:
                 logged_at = time.monotonic()
                 self._lanes_memory = await asyncio.to_thread(lambda: self._lanes.own_memory)
@@ -234,10 +234,6 @@ class Node:
 
     def _track(self, channel: Channel) -> None:
         self._channels[channel] = time.monotonic()
-
-    def _announce_change(self) -> None:
-        self._change.set()
-        self._change = asyncio.Event()
 
     def _write_event(self, event: str, **fields: object) -> None:
         self.log.write(event, self.watch.head.generation, **fields)

@@ -1,0 +1,238 @@
+"""The lease holder's side of a generation: gathers the servers, finds the checkpoint, and steers.
+
+The others dial it, and whoever has dialled in time is a member. So membership follows what can be
+reached.
+"""
+
+import asyncio
+import logging
+import time
+from contextlib import closing, suppress
+from functools import partial
+from typing import NoReturn
+
+from msgspec.structs import replace
+
+from splitlap.job import Job
+from splitlap.protocol.messages import Message
+from splitlap.protocol.status import Status
+from splitlap.server import peers
+from splitlap.server.collective import Rendezvous
+from splitlap.server.copies import Copies
+from splitlap.server.engine import Engine
+from splitlap.server.leadership import Leadership
+from splitlap.server.membership import COLLECTIVE_SECONDS, Membership
+from splitlap.server.notices import Notices
+from splitlap.server.peers import Begin, Join, Peer
+from splitlap.server.poller import first_of
+from splitlap.server.watch import LEASE_SECONDS, GenerationOver, Watch
+from splitlap.storage.contents import Saved
+from splitlap.storage.head import Head
+from splitlap.storage.registry import RegistryUnavailable
+from splitlap.wire.channel import Channel
+from splitlap.wire.sockets import split_address
+
+WARM_GATHER_SECONDS = 1.0
+COLD_GATHER_SECONDS = 20.0
+REGISTRY_SILENCE_SECONDS = 12.0
+BENCH_SECONDS = 60.0
+LONELY_SECONDS = 6.0
+
+_log = logging.getLogger(__name__)
+
+
+class Presiding:
+    def __init__(
+        self,
+        watch: Watch,
+        engine: Engine,
+        copies: Copies,
+        membership: Membership,
+        links: dict[str, Peer],
+        notices: Notices,
+    ) -> None:
+        self.watch, self.engine, self.copies = watch, engine, copies
+        self.membership, self.links, self.notices = membership, links, notices
+        self.server, self.name = watch.server, watch.server.name
+        self.rest_until = 0.0  # after standing down, so that another server takes the lease
+        self._leading = False
+        self._warm_since: float | None = None
+        self._benched: dict[str, float] = {}
+        self._failed_meetings = 0
+
+    async def run(self) -> None:
+        """One generation."""
+        self._leading = True
+        try:
+            await first_of(self._lead(), self._keep_lease())
+        finally:
+            self._leading = False
+
+    async def welcome(self, channel: Channel, join: Join) -> None:
+        """Serves another server that has dialled this one as its leader."""
+        name = channel.peer.name
+        if not self._leading or join.model != self.engine.fingerprint:
+            return
+        if name in self.links:
+            self.links[name].channel.close("the server connected again")
+
+        async def serve(request: peers.Get | peers.Store) -> peers.Answer:
+            return await self.copies.serve(
+                request, [p for p in self.links.values() if p is not peer]
+            )
+
+        peer = self.links[name] = Peer(channel, serve)
+        if join.was_member and self._warm_since is None:
+            self._warm_since = time.monotonic()
+        try:
+            await peer.reader
+        finally:
+            if self.links.get(name) is peer:
+                del self.links[name]
+
+    async def _keep_lease(self) -> None:
+        while True:
+            await asyncio.sleep(LEASE_SECONDS / 4)
+            with suppress(RegistryUnavailable):
+                if await self.watch.campaign() != self.name:
+                    raise GenerationOver("another server has become the leader")
+            # Perhaps only this server has lost the registry, and another could save.
+            if (
+                self.watch.obstacle
+                and time.monotonic() - self.watch.seen_at > REGISTRY_SILENCE_SECONDS
+            ):
+                raise GenerationOver(self.watch.obstacle)
+
+    async def _lead(self) -> None:
+        await self._gather()
+        head, job = await self.watch.take_head(), self.watch.job
+        self.engine.require_model(head)
+        if head.final is not None:
+            return
+        start = await self._find_start(head, job)
+        members = {name: peer for name, peer in sorted(self.links.items()) if self._may_join(name)}
+        roster = self.watch.roster.servers
+        addresses = {self.name: self.server.address} | {name: roster[name] for name in members}
+        await self.watch.swap(
+            replace(
+                head,
+                generation=head.generation + 1,
+                leader=self.name,
+                model=self.engine.fingerprint,
+                rollbacks=head.rollbacks + head.running,
+                running=True,
+            )
+        )
+        with closing(Rendezvous(split_address(self.server.address)[0])) as rendezvous:
+            reference = head.checkpoints[-1].reference if head.checkpoints else None
+            begin = Begin(
+                head.generation + 1, job, addresses, reference, head.running, rendezvous.port
+            )
+            began = time.monotonic()
+            for peer in members.values():
+                peer.channel.send(begin)
+            try:
+                losses = [peer.lost() for peer in members.values()]
+                await first_of(self._preside(begin, start, members), *losses)
+            finally:
+                self._note_meeting(members, time.monotonic() - began)
+
+    async def _gather(self) -> None:
+        began = time.monotonic()
+        self._warm_since = began if self.membership.was_member else None
+        while self.watch.roster.servers.keys() - {self.name, *self.links}:
+            now = time.monotonic()
+            if now - began > COLD_GATHER_SECONDS:
+                break
+            if self._warm_since is not None and now - self._warm_since > WARM_GATHER_SECONDS:
+                break
+            await asyncio.sleep(0.02)
+        if 2 * (1 + len(self.links)) < self.watch.alive:
+            await self._stand_down("most servers are up but cannot reach this one")
+
+    async def _stand_down(self, reason: str) -> NoReturn:
+        self._leading = False
+        self.membership.log.write("resign", self.watch.head.generation, reason=reason)
+        self.rest_until = time.monotonic() + 2 * LEASE_SECONDS
+        await self.watch.resign()
+        raise GenerationOver(reason)
+
+    async def _find_start(self, head: Head, job: Job) -> Saved:
+        """The newest committed checkpoint, and never an older one: that would lose saved steps."""
+        if not head.checkpoints:
+            return await self.engine.starting_point(job, None)
+        reference = head.checkpoints[-1].reference
+        while True:
+            asked = list(self.links.values())
+            if files := await self.copies.obtain(reference, asked):
+                return await self.engine.starting_point(job, files)
+            answered = {self.name, *(peer.name for peer in asked if not peer.channel.closed)}
+            absent = sorted(self.watch.roster.servers.keys() - answered)
+            notice = f"No server that is up has a good copy of checkpoint {reference.number}. "
+            status = Status(
+                mode=job.train.mode,
+                notice=notice + f"Waiting for {', '.join(absent)}.",
+                generation=head.generation,
+                rollbacks=head.rollbacks,
+                checkpoint=reference.number,
+            )
+            if not absent:
+                status.ending = "failed"
+                status.notice = (
+                    notice + "Restore a server's folder and resume, or export an older one."
+                )
+                await self.watch.swap(replace(head, final=status))
+                raise GenerationOver(status.notice)
+            self.notices.publish(status)
+            await asyncio.sleep(1)
+
+    async def _preside(self, begin: Begin, start: Saved, members: dict[str, Peer]) -> None:
+        def to_leader(message: Message) -> None:
+            leadership.from_shard(self.name, message)
+
+        async with self.membership.take_part(self.engine, begin, start, to_leader) as member:
+            leadership = Leadership(
+                begin, start, member, self.watch, self.copies, members, self.links
+            )
+            for name, peer in members.items():
+                peer.deliver_to(partial(leadership.from_shard, name))
+            try:
+                await first_of(
+                    leadership.finished.wait(),
+                    leadership.poller.failure(),
+                    member.poller.failure(),
+                    self._steer(leadership, begin),
+                )
+            finally:
+                leadership.poller.stop()
+        if (final := self.watch.own_head.final) is not None:
+            self.notices.publish(final)
+
+    async def _steer(self, leadership: Leadership, begin: Begin) -> None:
+        """Passes on what the registry and the other servers ask for, and publishes the status."""
+        leader, accompanied_at = leadership.leader, time.monotonic()
+        while True:
+            leader.set_roster(self.watch.roster.clients)
+            if self.watch.stop_requested:
+                leader.request("stopped")
+            waiting = [name for name in self.links if name not in begin.members]
+            if any(map(self._may_join, waiting)) or self.watch.job != begin.job:
+                leader.request("regroup")
+            if self.links or leader.directory.owners or self.watch.alive == 1:
+                accompanied_at = time.monotonic()
+            elif time.monotonic() - accompanied_at > LONELY_SECONDS:
+                await self._stand_down("no server or office can reach this one")
+            self.notices.publish(leadership.status())
+            await asyncio.sleep(1)
+
+    def _may_join(self, name: str) -> bool:
+        return name in self.watch.roster.servers and time.monotonic() > self._benched.get(name, 0)
+
+    def _note_meeting(self, members: dict[str, Peer], seconds: float) -> None:
+        """If two servers reach the leader but not each other, one of them has to sit out."""
+        missing = [name for name, peer in members.items() if not peer.ready.is_set()]
+        if missing and seconds >= COLLECTIVE_SECONDS:  # a server that died ends it sooner
+            self._failed_meetings += 1
+            suspect = missing[self._failed_meetings % len(missing)]
+            self._benched[suspect] = time.monotonic() + BENCH_SECONDS
+            _log.warning("%s could not meet the others, and sits out for a minute.", suspect)
