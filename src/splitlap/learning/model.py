@@ -89,10 +89,6 @@ def fingerprint(folder: Path) -> str:
     return digest.hexdigest()
 
 
-def weights_digest(flat: Tensor) -> str:
-    return hashlib.sha256(flat.cpu().numpy().data).hexdigest()
-
-
 def describe(folder: Path, job: Job) -> Shape:
     base = Base(folder, job)
     return Shape(base.width, *base.layouts())
