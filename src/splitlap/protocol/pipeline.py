@@ -1,7 +1,7 @@
 """A server's accepted micro-batches: which pass runs next, and which gradients join a version."""
 
 from bisect import bisect_left, insort
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from itertools import count, islice, takewhile
 from math import ceil
@@ -110,11 +110,14 @@ class Pipeline:
                 trips.append(trip)
         return trips
 
-    def next_pass(self, most_forwarded: int, spare: int, free_lanes: int) -> Pass | None:
+    def next_pass(self, most_forwarded: int, spare: int, running: Sequence[object]) -> Pass | None:
         """Backward work first. Run ahead, or prepare a refresh, only with nothing else to do."""
+        # The version waits for its longest backward pass, so those also count on lanes that a
+        # shorter kind is about to leave.
+        long = sum(isinstance(each, Pass) and each.kind == "backward" for each in running)
         task = (
-            self._backward(free_lanes)
-            or self._forward(most_forwarded, spare, free_lanes)
+            self._backward(self.costs.lanes - long)
+            or self._forward(most_forwarded, spare, self.costs.lanes - len(running))
             or self._prepare(spare)
         )
         for trip in task.trips if task else ():

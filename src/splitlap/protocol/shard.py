@@ -315,14 +315,13 @@ class Shard(Core):
 
     def _next_pass(self) -> Pass | HeldOutPass | None:
         costs, plan = self.costs, self.desk.plan
-        free_lanes = costs.lanes - len(self.running)
-        if task := self.scoring.next_pass(free_lanes):
+        if task := self.scoring.next_pass(costs.lanes - len(self.running)):
             return task
         share = self.tallying.last.active_clients / max(1, plan.active_clients)
         most_forwarded = max(1, ceil(self.pipeline.bound * plan.batch * min(1, share)))
         for_trips = len(self.sessions) * (self._window + 1) * costs.trip_bytes
         spare = self.budget.total - max(for_trips + self.trips.kept_bytes, self.budget.held)
-        return self.pipeline.next_pass(most_forwarded, spare // costs.lanes, free_lanes)
+        return self.pipeline.next_pass(most_forwarded, spare // costs.lanes, self.running)
 
     # Endings.
 
