@@ -13,6 +13,7 @@ from selenium.webdriver.support.ui import Select, WebDriverWait
 from tensorboard.backend.event_processing.event_accumulator import EventAccumulator
 
 from splitlap.errors import UserError
+from splitlap.lab.monitoring import live_page
 from splitlap.lab.monitoring.curves import Curves
 from splitlap.lab.monitoring.live_page import parse_address, serve
 from splitlap.lab.monitoring.terminal import render
@@ -110,6 +111,23 @@ def test_metrics_and_json_carry_the_status(status):
     assert found["splitlap_update_age_bucket", "4", "server-3"] == 70
     assert found["splitlap_update_age_count", "server-3"] == 200
     assert found["splitlap_office_state", name, "absent"] == 1
+
+
+def test_the_last_status_stays_while_no_leader_answers(status, monkeypatch):
+    answers = [status, None, UserError("The registry does not answer."), status]
+
+    def read():
+        if isinstance(answer := answers.pop(0), UserError):
+            raise answer
+        return answer
+
+    monkeypatch.setattr(live_page, "FRESH_SECONDS", 0)
+    with serve(read, "127.0.0.1", 0) as url:
+        seen = [msgspec.json.decode(get(url + "status.json")) for _ in range(4)]
+    assert {each["saved"] for each in seen} == {status.saved}
+    assert "regrouping" in seen[1]["notice"]
+    assert "registry" in seen[2]["notice"]
+    assert seen[3] == seen[0]
 
 
 def test_the_server_only_reads_and_only_under_its_own_name(status):

@@ -11,6 +11,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import parse_qsl, urlsplit
 
 import msgspec
+from msgspec.structs import replace
 from prometheus_client import CONTENT_TYPE_LATEST
 
 from splitlap.errors import UserError
@@ -19,6 +20,7 @@ from splitlap.lab.monitoring.metrics import prometheus_text
 from splitlap.lab.pages import fill
 from splitlap.protocol.status import Status
 
+FRESH_SECONDS = 1
 HTML = "text/html; charset=utf-8"
 POLICY = (
     "default-src 'none'; script-src 'self'; connect-src 'self'; style-src 'unsafe-inline'; "
@@ -63,10 +65,22 @@ class _Server(ThreadingHTTPServer):
     def status(self) -> Status | None:
         """However many people watch, the job is asked once a second."""
         with self._lock:
-            if time.monotonic() - self._read_at >= 1:
-                self._status = self._read()
+            if time.monotonic() - self._read_at >= FRESH_SECONDS:
+                self._status = self._newest()
                 self._read_at = time.monotonic()
             return self._status
+
+    def _newest(self) -> Status | None:
+        """While no leader answers, the last figures stay, and the notice says why."""
+        try:
+            status, notice = self._read(), words.REGROUPING
+        except UserError as error:
+            if self._status is None:
+                raise
+            status, notice = None, str(error)
+        if status is None and self._status is not None:
+            return replace(self._status, notice=notice)
+        return status
 
     def answers_to(self, host_header: str) -> bool:
         """Another site could point its own name at loopback, and read the page from a browser."""

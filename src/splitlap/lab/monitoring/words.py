@@ -10,7 +10,8 @@ from splitlap.text import printable
 
 NOTHING = "–"  # noqa: RUF001
 SILENT_SECONDS = 30
-NO_STATUS = "No server has reported yet. The job is starting, or its servers are down."
+NO_STATUS = "No server has reported yet. The servers are starting, regrouping or down."
+REGROUPING = "The servers are regrouping. These figures are from just before."
 
 ADVICE: dict[Stage, str] = {
     "client compute": "Offices wait for their own processors. Give them more cores.",
