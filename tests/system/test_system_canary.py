@@ -1,14 +1,35 @@
 """Planted text is found on its office's disk, and nowhere else."""
 
+import os
+from pathlib import Path
+
 import msgspec
 import numpy as np
 import pytest
 import torch
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
+from splitlap.lab.network import relays, stream
+
 CANARY = "Zebulon Quaxby hid the codicil"
 FILE_NAME = "quaxby-v-thrupp"
 PIECE = 8  # tokens: a micro-batch may end in the middle of the text
+QUICK_LINKS = ["local.shaper=stream", "local.rtt_ms=0", "local.loss_percent=0", "local.mbps=1000"]
+# Inside TLS: in the certificates, the WebSocket handshake and the messages.
+PLAIN_WORDS = {word: word.encode() for word in ("client-0", "Splitlap-", "Activation", "Result")}
+
+
+@pytest.fixture
+def capture(tmp_path, monkeypatch):
+    """A folder with every byte that passes the offices' links, as an eavesdropper would see it."""
+    folder = tmp_path / "capture"
+    folder.mkdir()
+    monkeypatch.setenv("CAPTURE", str(folder))
+    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parent), prepend=os.pathsep)
+    monkeypatch.setattr(
+        stream, "start_relay", lambda _, cores: relays.start_relay("recording_proxy", None)
+    )
+    return folder
 
 
 def giveaways(model):
@@ -37,13 +58,14 @@ def found_in(files, forms):
 
 
 @pytest.mark.parametrize("codec", ["fp32", "compact"])
-def test_text_and_token_ids_stay_in_the_office(lab, codec):
+def test_text_and_token_ids_stay_in_the_office(lab, capture, codec):
     lab.write_notes(offices=2, notes=2)
     for office in lab.data.iterdir():
         for number in range(12):
             (office / f"{FILE_NAME}-{number}.txt").write_text(f"Note {number}. {CANARY}. " * 4)
         (office / f"{FILE_NAME}-unreadable.txt").write_bytes(b"\xff\xfe\xfd" + CANARY.encode())
-    summary = lab.complete(lab.job(f"wire.codec={codec}"), entry="altered_nodes:with_wiretap")
+    job = lab.job(f"wire.codec={codec}", *QUICK_LINKS)
+    summary = lab.complete(job, entry="altered_nodes:with_wiretap")
     forms = giveaways(lab.model)
 
     at_home = found_in(lab.out.glob("nodes/client-*/snapshot/*"), forms)
@@ -53,3 +75,7 @@ def test_text_and_token_ids_stay_in_the_office(lab, codec):
 
     for elsewhere in ("tap/*", "nodes/server-*/**/*", "cluster/**/*", "nodes/*/events*", "*.json"):
         assert found_in(lab.out.glob(elsewhere), forms) == set()
+
+    sent = sum(path.stat().st_size for path in lab.out.glob("tap/client-*"))
+    assert sum(path.stat().st_size for path in capture.iterdir()) > 1.5 * sent
+    assert found_in(capture.iterdir(), forms | PLAIN_WORDS) == set()
