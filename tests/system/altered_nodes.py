@@ -79,6 +79,20 @@ def with_wiretap(words):
         return main(words)
 
 
+def with_followers_cut_apart(words):
+    """No knock of one follower reaches another until the job has made two commits."""
+    nodes, real_unreachable = folder_of(words).parent, peers.unreachable
+
+    async def unreachable(addresses):
+        events = (line for server in nodes.glob("server-*") for line in read_events(server))
+        if sum(line["event"] == "commit" for line in events) >= 2:
+            return await real_unreachable(addresses)
+        return tuple(addresses)
+
+    peers.unreachable = unreachable
+    return main(words)
+
+
 def with_another_model(words):
     folder = folder_of(words)
     if folder.name == "client-1":

@@ -77,6 +77,15 @@ def test_the_weights_and_the_audit_both_show_a_broken_ledger(lab):
     assert audit_folder(lab.out).broken == {"once"}
 
 
+def test_one_of_two_followers_that_are_cut_apart_sits_out_until_their_link_heals(lab):
+    lab.write_notes(offices=3, notes=14)
+    job = lab.job(*LINKS, "local.servers=3", "train.window=2")
+    summary = lab.complete(job, entry="altered_nodes:with_followers_cut_apart")
+    sizes = {line["generation"]: len(line["members"]) for line in lab.events("server-*", "resume")}
+    assert sizes == {1: 2, 2: 3}
+    assert summary.rollbacks == 0
+
+
 def test_a_seeded_plan_of_faults_with_etcd_costs_no_promise(lab):
     lab.write_notes(offices=3, notes=40)
     faults = FaultPlan(

@@ -56,6 +56,7 @@ class Following:
     async def _serve_under(self, leader: Peer) -> None:
         begin = await leader.inbox.get()
         assert isinstance(begin, Begin)
+        self.membership.invited_to = begin.generation
         files = begin.start and await self.copies.obtain(begin.start, [leader])
         if begin.start and not files:
             raise GenerationOver(f"no good copy of checkpoint {begin.start.number} arrived")

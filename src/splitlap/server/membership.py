@@ -11,6 +11,7 @@ from splitlap.server.collective import Collective
 from splitlap.server.engine import Engine
 from splitlap.server.member import Member
 from splitlap.server.peers import Begin
+from splitlap.server.watch import Watch
 from splitlap.storage.contents import Saved
 from splitlap.storage.events import EventLog
 from splitlap.wire.sockets import split_address
@@ -22,15 +23,22 @@ _log = logging.getLogger(__name__)
 
 
 class Membership:
-    def __init__(self, name: str, log: EventLog) -> None:
-        self.name, self.log = name, log
+    def __init__(self, watch: Watch, log: EventLog) -> None:
+        self.watch, self.name, self.log = watch, watch.server.name, log
+        self.invited_to = watch.head.generation  # at first, the one that it came too late for
         self.member: Member | None = None
         self.begun = False  # a meeting, since the last generation was cleared away
         self.was_member = False
         self._change = asyncio.Event()
 
-    async def changed(self) -> None:
-        await self._change.wait()
+    async def wait(self) -> None:
+        """Until this server is a member, the job has ended, or the others have begun without it."""
+        while (
+            self.member is None
+            and self.watch.head.final is None
+            and self.watch.head.generation <= self.invited_to
+        ):
+            await self._change.wait()
 
     def announce(self) -> None:
         self._change.set()

@@ -15,7 +15,7 @@ import psutil
 from msgspec.structs import replace
 
 from splitlap.errors import UserError
-from splitlap.job import Local
+from splitlap.job import Job, Local
 from splitlap.learning.model import fingerprint, resolve_model
 from splitlap.learning.threads import executor, use_cores
 from splitlap.protocol import messages as m
@@ -152,15 +152,7 @@ class Node:
         channel.send(m.Settings(told, self.model, servers))
         match await channel.receive(FROM_CLIENT):
             case m.Hello() as hello:
-                with suppress(TimeoutError):
-                    async with asyncio.timeout(HELLO_WAITS_SECONDS):
-                        while self.membership.member is None and self.watch.head.final is None:
-                            await self.membership.changed()
-                member, final = self.membership.member, self.watch.head.final
-                if member is not None and member.job == job:
-                    await member.serve(channel, hello)
-                elif member is None and final is not None and final.ending:
-                    channel.send(m.Ended(final.ending))
+                await self._take_on(channel, hello, job)
             case m.Fetch():
                 await self._send_weights(channel)
             case m.Leave():
@@ -168,6 +160,17 @@ class Node:
                     await asyncio.to_thread(self.watch.server.roster.leave, channel.peer.name)
                     self._channels.pop(channel, None)  # so that the answer is not cut off
                     channel.send(m.Refused("this office has left the job."))
+
+    async def _take_on(self, channel: Channel, hello: m.Hello, job: Job) -> None:
+        """With no answer, the office tries another server."""
+        with suppress(TimeoutError):
+            await asyncio.wait_for(self.membership.wait(), HELLO_WAITS_SECONDS)
+        member, final = self.membership.member, self.watch.head.final
+        if member is None:
+            if final is not None and final.ending:
+                channel.send(m.Ended(final.ending))
+        elif member.job == job:
+            await member.serve(channel, hello)
 
     async def _send_weights(self, channel: Channel) -> None:
         head = self.watch.head
@@ -187,6 +190,7 @@ class Node:
             began = time.monotonic()
             with suppress(RegistryUnavailable):
                 await self.watch.look()
+                self.membership.announce()
                 roster = self.watch.roster
                 if not roster.allows(self.watch.server.credentials.identity):
                     raise UserError(

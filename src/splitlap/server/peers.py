@@ -14,6 +14,7 @@ from splitlap.job import Job
 from splitlap.protocol.messages import Message
 from splitlap.protocol.status import Status
 from splitlap.protocol.tier_messages import ToLeaderMessage, ToShardMessage
+from splitlap.server.reach import unreachable
 from splitlap.storage.checkpoints import Reference
 from splitlap.wire.channel import PIECE_BYTES, Channel, ChannelClosed
 
@@ -50,10 +51,18 @@ class Store(Message, frozen=True):
     files: dict[str, bytes]
 
 
+class Knock(Message, frozen=True):
+    """Try the door of each of these servers."""
+
+    request: int
+    addresses: dict[str, str]
+
+
 class Answer(Message, frozen=True):
     request: int
     files: dict[str, bytes] = msgspec.field(default_factory=dict)
     problem: str = ""
+    unreached: tuple[str, ...] = ()
 
 
 class Piece(Message, frozen=True):
@@ -74,7 +83,7 @@ class TellStatus(Message, frozen=True):
 
 
 DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
-    ToLeaderMessage | ToShardMessage | Join | Begin | Ready | Get | Store | Answer
+    ToLeaderMessage | ToShardMessage | Join | Begin | Ready | Get | Store | Knock | Answer
     | Piece | AskStatus | TellStatus
 )  # fmt: skip
 
@@ -111,7 +120,7 @@ class Reader:
 
 
 class Peer:
-    """Answers requests for copies by itself, and passes every other message to `on_message`."""
+    """Answers requests by itself, and passes every other message to `on_message`."""
 
     def __init__(self, channel: Channel, serve: Callable[[Get | Store], Awaitable[Answer]]) -> None:
         self.channel, self.name = channel, channel.peer.name
@@ -135,11 +144,14 @@ class Peer:
     async def store(self, reference: Reference, files: dict[str, bytes]) -> Answer:
         return await self._ask(Store(next(self._requests), reference, files))
 
+    async def knock(self, addresses: dict[str, str]) -> Answer:
+        return await self._ask(Knock(next(self._requests), addresses))
+
     async def lost(self) -> None:
         """Raises when the link breaks."""
         raise ChannelClosed(f"{self.name}: {await asyncio.shield(self.reader)}")
 
-    async def _ask(self, request: Get | Store) -> Answer:
+    async def _ask(self, request: Get | Store | Knock) -> Answer:
         answer = self._answers[request.request] = asyncio.get_running_loop().create_future()
         try:
             await self._send(request)
@@ -148,8 +160,8 @@ class Peer:
             del self._answers[request.request]
         return answer.result() if answer.done() else Answer(0, problem="its link broke")
 
-    async def _send(self, message: Get | Store | Answer) -> None:
-        if isinstance(message, Get):
+    async def _send(self, message: Get | Store | Knock | Answer) -> None:
+        if isinstance(message, Get | Knock):
             self.channel.send(message)
         else:
             with suppress(ChannelClosed):  # `reader` reports it
@@ -162,7 +174,7 @@ class Peer:
                     case Answer() as answer:
                         with suppress(KeyError):
                             self._answers[answer.request].set_result(answer)
-                    case Get() | Store() as request:
+                    case Get() | Store() | Knock() as request:
                         task = asyncio.create_task(self._reply(request))
                         self._serving.add(task)
                         task.add_done_callback(self._serving.discard)
@@ -175,5 +187,9 @@ class Peer:
         finally:
             self.on_message = self.inbox.put_nowait  # or it keeps a past generation's tensors
 
-    async def _reply(self, request: Get | Store) -> None:
-        await self._send(await self._serve(request))
+    async def _reply(self, request: Get | Store | Knock) -> None:
+        if isinstance(request, Knock):
+            answer = Answer(request.request, unreached=await unreachable(request.addresses))
+        else:
+            answer = await self._serve(request)
+        await self._send(answer)

@@ -1,7 +1,6 @@
 """The lease holder's side of a generation: gathers the servers, finds the checkpoint, and steers.
 
-The others dial it, and whoever has dialled in time is a member. So membership follows what can be
-reached.
+The members are those that have dialled it in time and can reach each other.
 """
 
 import asyncio
@@ -25,6 +24,7 @@ from splitlap.server.membership import COLLECTIVE_SECONDS, Membership
 from splitlap.server.notices import Notices
 from splitlap.server.peers import Begin, Join, Peer
 from splitlap.server.poller import first_of
+from splitlap.server.reach import left_out
 from splitlap.server.watch import LEASE_SECONDS, GenerationOver, Watch
 from splitlap.storage.contents import Saved
 from splitlap.storage.head import Head
@@ -59,6 +59,7 @@ class Presiding:
         self._warm_since: float | None = None
         self._benched: dict[str, float] = {}
         self._failed_meetings = 0
+        self._who_sits_out = ""
 
     async def run(self) -> None:
         """One generation."""
@@ -110,9 +111,10 @@ class Presiding:
         if head.final is not None:
             return
         start = await self._find_start(head, job)
-        members = {name: peer for name, peer in sorted(self.links.items()) if self._may_join(name)}
-        roster = self.watch.roster.servers
-        addresses = {self.name: self.server.address} | {name: roster[name] for name in members}
+        others = await self._able_to_meet()
+        members = {name: self.links[name] for name in others}
+        addresses = {self.name: self.server.address} | others
+        self.membership.invited_to = head.generation + 1
         await self.watch.swap(
             replace(
                 head,
@@ -202,6 +204,7 @@ class Presiding:
                     leadership.poller.failure(),
                     member.poller.failure(),
                     self._steer(leadership, begin),
+                    self._let_in(leadership, begin),
                 )
             finally:
                 leadership.poller.stop()
@@ -209,27 +212,56 @@ class Presiding:
             self.notices.publish(final)
 
     async def _steer(self, leadership: Leadership, begin: Begin) -> None:
-        """Passes on what the registry and the other servers ask for, and publishes the status."""
+        """Passes on what the registry asks for, and publishes the status."""
         leader, accompanied_at = leadership.leader, time.monotonic()
         while True:
             leader.set_roster(self.watch.roster.clients)
             if self.watch.stop_requested:
                 leader.request("stopped")
-            waiting = [name for name in self.links if name not in begin.members]
-            if any(map(self._may_join, waiting)) or self.watch.job != begin.job:
+            if self.watch.job != begin.job:
                 leader.request("regroup")
             if self.links or leader.directory.owners or self.watch.alive == 1:
                 accompanied_at = time.monotonic()
             elif time.monotonic() - accompanied_at > LONELY_SECONDS:
                 await self._stand_down("no server or office can reach this one")
-            self.notices.publish(leadership.status())
+            status = leadership.status()
+            status.notice = status.notice or self._who_sits_out
+            self.notices.publish(status)
             await asyncio.sleep(1)
+
+    async def _let_in(self, leadership: Leadership, begin: Begin) -> None:
+        """Regroups once that would make the tier larger."""
+        while True:
+            await asyncio.sleep(1)
+            if not any(map(self._may_join, self.links.keys() - begin.members.keys())):
+                self._who_sits_out = ""
+            elif 1 + len(await self._able_to_meet()) > len(begin.members):
+                leadership.leader.request("regroup")
+
+    async def _able_to_meet(self) -> dict[str, str]:
+        """The other servers for a generation that began now, with their addresses."""
+        asked = {name: peer for name, peer in sorted(self.links.items()) if self._may_join(name)}
+        addresses = {name: self.watch.roster.servers[name] for name in asked}
+        knocks = [
+            peer.knock({other: addresses[other] for other in asked if other != name})
+            for name, peer in asked.items()
+        ]
+        answers = dict(zip(asked, await asyncio.gather(*knocks), strict=True))
+        out = left_out({name: answer.unreached for name, answer in answers.items()})
+        self._who_sits_out = " ".join(
+            f"{name} sits out, cut off from {', '.join(others)}." for name, others in out.items()
+        )
+        return {
+            name: addresses[name]
+            for name, peer in asked.items()
+            if name not in out and self.links.get(name) is peer
+        }
 
     def _may_join(self, name: str) -> bool:
         return name in self.watch.roster.servers and time.monotonic() > self._benched.get(name, 0)
 
     def _note_meeting(self, members: dict[str, Peer], seconds: float) -> None:
-        """If two servers reach the leader but not each other, one of them has to sit out."""
+        """A firewall may pass a knock and stop the all-reduce. Then the culprit is a guess."""
         missing = [name for name, peer in members.items() if not peer.ready.is_set()]
         if missing and seconds >= COLLECTIVE_SECONDS:  # a server that died ends it sooner
             self._failed_meetings += 1

@@ -31,7 +31,7 @@ class Tier:
         self, watch: Watch, copies: Copies, log: EventLog, track: Callable[[Channel], None]
     ) -> None:
         self.watch, self.copies, self.log, self._track = watch, copies, log, track
-        self.membership = Membership(watch.server.name, log)
+        self.membership = Membership(watch, log)
         self.notices = Notices(watch)
         self.links: dict[str, Peer] = {}  # the leader's to all the others, or the one to the leader
         self._presiding: Presiding | None = None  # until the model is loaded
@@ -46,7 +46,6 @@ class Tier:
             try:
                 await watch.look()
                 if (final := watch.head.final) is not None:
-                    membership.announce()
                     watch.publish(STATUS_FILE, final)
                     pause = 1
                 elif (leader := await watch.campaign()) == watch.server.name:
