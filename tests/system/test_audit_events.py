@@ -46,6 +46,12 @@ def commit(generation, checkpoint, version, saved, seqs):
     return line("commit", generation, checkpoint=checkpoint, merged={"office": seqs}, **counts)
 
 
+def block(event, generation, checkpoint, whole):
+    digest = f"{checkpoint}{whole:d}"
+    fields = {"checkpoint": checkpoint, "merges": checkpoint, "whole": whole, "size": 8}
+    return line(event, generation, digest=digest, **fields)
+
+
 class Story:
     """Checkpoint 1 has 0, and the server's half of 1. Then server-0 dies, and 2 is done again."""
 
@@ -56,6 +62,8 @@ class Story:
                 *trip(1, 0, 0),
                 *trip(1, 1, 1),
                 commit(1, 1, 2, 1, [0, 1]),
+                block("share", 1, 1, whole=True),
+                block("share", 1, 1, whole=False),
                 *trip(1, 2, 2),
                 about("accept", 1, 3),
                 begin(2, 1, 2),
@@ -74,12 +82,15 @@ class Story:
             ],
             "office": [
                 line("resume", 1, checkpoint=0),
+                block("adopt", 1, 0, whole=True),
                 update(1, 0),
                 line("contribute", 1, checkpoint=1, seqs=[0, 1], base=0),
                 update(1, 1),
+                block("adopt", 1, 1, whole=False),
                 update(1, 2),
                 line("discard", 2, seqs=[1, 3], checkpoint=1),
                 line("resume", 2, checkpoint=1),
+                block("adopt", 2, 1, whole=True),
                 *(update(2, seq) for seq in (1, 2, 3)),
                 line("contribute", 2, checkpoint=2, seqs=[1, 4], base=1),
             ],
@@ -153,6 +164,21 @@ def test_lines_that_a_full_disk_cost_are_no_violation():
     assert any("server-1" in what for what in report.unchecked)
 
 
+def test_logs_from_before_the_digests_pass_and_the_gap_is_named():
+    story = Story()
+    for events in story.logs.values():
+        events[:] = [each for each in events if "digest" not in each]
+    report = story.audit()
+    assert report.violations == []
+    assert "same shared block" in report.unchecked[0]
+
+
+def test_a_resumed_job_may_code_its_block_another_way():
+    story = Story()
+    story.find("office", "adopt", 2).update(size=16, digest="other")
+    assert story.audit().violations == []
+
+
 def test_a_twin_may_repeat_work_that_was_never_merged():
     story = Story()
     story.logs["office.twin-1"] = [line("resume", 2, checkpoint=1), update(2, 1)]
@@ -223,6 +249,13 @@ WRONGS = {
     "saved: none of generation 2": lambda story: story.find("office", "resume", 2).update(
         checkpoint=0
     ),
+    "saved: checkpoint 1 has two shared blocks": lambda story: story.find(
+        "office", "adopt", 2
+    ).update(digest="other"),
+    "saved: two shared blocks: server-0 logged 10": lambda story: story.find(
+        "office", "adopt", 1
+    ).update(digest="other"),
+    "saved: change to another block": lambda story: story.remove("office", "adopt", 1, whole=True),
     "saved: without resuming": lambda story: story.remove("office", "resume", 2),
     "accepted: again, without ending it": lambda story: story.remove("server-1", "drop", 2),
     "accepted: never accepted it": lambda story: story.remove("server-1", "accept", 2),

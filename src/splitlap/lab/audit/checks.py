@@ -102,4 +102,6 @@ def _name_gaps(evidence: Evidence, nodes: Collection[str], report: Report) -> No
         report.pass_over(f"Part of what {node} did: its log was rotated, or its disk was full.")
     if count := report.counts["unlogged"]:
         report.pass_over(f"{count:,} entries in the checkpoints' ledgers: no log has them.")
+    if report.counts["client apply"] and not report.counts["adopt"]:
+        report.pass_over("Whether all offices got the same shared block: no log has its digest.")
     report.pass_over("What crossed the network, and the weights: logs cannot show either.")

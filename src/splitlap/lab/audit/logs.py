@@ -60,6 +60,8 @@ class Evidence:
     lives: list[Life] = field(default_factory=list)
     # By client, generation and checkpoint: its micro-batches, and the merge that they began from.
     offers: dict[tuple[str, int, int], tuple[Ranges, int | None]] = field(default_factory=dict)
+    # By checkpoint, whole or news, and size (a resumed job may change its codec): digest and node.
+    blocks: dict[tuple[int, bool, int], tuple[str, str]] = field(default_factory=dict)
     losses: dict[int, float] = field(default_factory=dict)
     peak_held: dict[str, int] = field(default_factory=dict)
 
@@ -71,6 +73,7 @@ class LogReader:
         self._open: set[tuple[str, int, int]] = set()
         self._life = Life(node, 0, None)
         self._held: set[int] = set()
+        self._merges: int | None = None  # in the shared block that this client holds
 
     def read(self, events: Iterable[Event]) -> None:
         count = 0
@@ -107,6 +110,10 @@ class LogReader:
             case "commit":
                 merged = {name: Ranges(tuple(edges)) for name, edges in event["merged"].items()}
                 evidence.generations[generation].commits.append(event | {"merged": merged})
+            case "share":
+                self._compare_block(event)
+            case "adopt":
+                self._adopt(event)
             case "resume" if "version" in event:
                 self._leave_generation()
                 self._generation = generation
@@ -178,6 +185,13 @@ class LogReader:
         key = client, event["generation"], event["checkpoint"]
         self.evidence.offers[key] = seqs, event.get("base")
 
+    def _adopt(self, event: Event) -> None:
+        self._compare_block(event)
+        self.report.counts["adopt"] += 1
+        if not event["whole"] and event["merges"] - 1 != self._merges:
+            self._lacks("saved", f"added merge {event['merges']}'s change to another block")
+        self._merges = event["merges"]
+
     def _end_life(self, generation: int, checkpoint: int | None) -> None:
         if self._held or self._life.checkpoint is not None:
             self._life.applied = Ranges.of(self._held)
@@ -189,6 +203,14 @@ class LogReader:
     def _seq(self, event: Event) -> int:
         per_epoch = self.evidence.per_epoch.get(event["client"], UNKNOWN_PER_EPOCH)
         return int(event["epoch"] * per_epoch + event["index"])
+
+    def _compare_block(self, event: Event) -> None:
+        number, digest = event["checkpoint"], event["digest"]
+        key = number, event["whole"], event["size"]
+        known, witness = self.evidence.blocks.setdefault(key, (digest, self.node))
+        if digest != known:
+            message = f"checkpoint {number} has two shared blocks: {witness} logged {known}"
+            self.report.violate("saved", f"{message}, and {self.node} {digest}.")
 
     def _note_age(self, event: Event) -> None:
         age = event["applied_at"] - event["computed_at"]
