@@ -5,11 +5,11 @@ import importlib
 import sys
 from pathlib import Path
 
-from benchmarks.bench import Bench, Request
+from benchmarks.bench import JOBS, Bench, Request
 from benchmarks.results import report
 from splitlap.errors import RunError, UserError
 
-SCENARIOS = ("links", "uneven", "wire", "delay", "fleet", "slow-shard", "churn", "full-size")
+SCENARIOS = sorted(job.stem for job in JOBS.glob("*.toml"))
 ABOUT_ARMS = """A scenario has arms: runs, baselines and single measurements. Each is kept in
 DIR/seed-N/ARM.json and reused, so several commands with --only may fill one DIR at once. ARM may be
 a pattern such as 'sync*'. `--only none` lists the arms and reports those that DIR has."""

@@ -1,0 +1,70 @@
+"""Half an hour of disconnects and kills: does any node's memory or disk keep growing?"""
+
+import math
+import statistics
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from benchmarks.bench import Bench
+from benchmarks.corpora import builtin_model, equal_data
+from benchmarks.footprint import Series, watch_footprint
+from benchmarks.results import Measure
+from benchmarks.runs import train
+from splitlap.job import Job
+from splitlap.lab.fault_plan import Fault, FaultPlan
+
+SEEDS = (1,)
+# The kills have fixed victims, so that the other nodes live long enough to show growth.
+FAULTS = (
+    Fault(kind="reconnect", target="client", share=0.25, at=10, every=10),
+    Fault(kind="cut", target="client", at=20, every=60, seconds=40),
+    Fault(kind="kill", target="client-0", at=15, every=30),
+    Fault(kind="kill", target="client-1", at=30, every=30),
+    Fault(kind="kill", target="server-2", at=120, every=300),
+)
+PARTS = 6  # of the run. The first is warm-up, and the last is compared with the second.
+
+
+def measure(bench: Bench) -> Iterator[Measure]:
+    bench.use(builtin_model(bench), equal_data(bench))
+    run = bench.arm("soak", _soak)
+    for role in "server", "client", "run":
+        yield Measure(f"memory growth, worst {role}", run[f"{role}_growth"], "%", most=0.05)
+    yield Measure("growth of a disk without its log, worst node", run["disk_growth"], "MiB")
+    yield Measure("largest event log", run["largest_log"], "MiB")
+    yield Measure("promises broken, by the audit", run["violations"], most=0)
+    yield Measure("micro-batches saved", run["saved"])
+    yield Measure("rollbacks", run["rollbacks"])
+
+
+def _soak(job: Job, folder: Path) -> dict[str, Any]:
+    with watch_footprint(folder) as footprint:
+        figures = train(job, folder, FaultPlan(seed=job.seed, fault=FAULTS))
+    (folder / "footprint.json").write_bytes(msgspec.json.encode(footprint))
+    seconds = figures["seconds"]
+    memory = _early_and_late(footprint.memory, seconds)
+    for role in "server", "client", "run":
+        ratios = [late / early for name, (early, late) in memory.items() if name.startswith(role)]
+        figures[f"{role}_growth"] = max(ratios, default=math.nan) - 1
+    disks = _early_and_late(footprint.other_files, seconds).values()
+    return figures | {
+        "memory_mib": memory,
+        "disk_growth": max(late - early for early, late in disks),
+        "largest_log": max(size for series in footprint.logs.values() for _, size in series),
+    }
+
+
+def _early_and_late(sampled: dict[str, Series], seconds: float) -> dict[str, list[float]]:
+    """The medians of the second part and of the last, for whatever lived in both."""
+    medians = {}
+    for name, series in sampled.items():
+        parts = [
+            [size for at, size in series if int(PARTS * at / seconds) == part]
+            for part in (1, PARTS - 1)
+        ]
+        if all(parts):
+            medians[name] = [statistics.median(part) for part in parts]
+    return medians
