@@ -3,6 +3,7 @@
 from bisect import bisect_left, insort
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
+from heapq import nlargest
 from itertools import count, islice, takewhile
 from math import ceil
 from operator import attrgetter
@@ -76,15 +77,17 @@ class Pipeline:
         """Trips whose gradient is back too late."""
         return [t for t in self._expired() if t.gradient is not None and not t.in_pass]
 
-    def seat(self, seats: int, expiring: list[Trip]) -> int:
-        """Gives seats to the oldest gradients, and returns how many are left standing."""
+    def seat(self, seats: int, expiring: list[Trip], now: float) -> int:
+        """Gives out seats, and returns how many gradients are left standing."""
         # An expiring gradient takes a seat even in a full batch.
         forced = sum(t.gradient is not None and not (t.seated or t.replay) for t in expiring)
-        for trip in self._standing[: forced + seats]:
+        standing, seats = self._standing, forced + seats
+        aging = list(takewhile(lambda t: 2 * self.age(t) >= self.bound, standing[:seats]))
+        del standing[: len(aging)]
+        for trip in aging + _take_most_deserving(standing, seats - len(aging), now):
             trip.seated = True
             insort(self._ready, trip, key=_TURN)
-        del self._standing[: forced + seats]
-        return len(self._standing)
+        return len(standing)
 
     def seated(self) -> int:
         return sum(not trip.replay for trip in self._ready)
@@ -110,14 +113,16 @@ class Pipeline:
                 trips.append(trip)
         return trips
 
-    def next_pass(self, most_forwarded: int, spare: int, running: Sequence[object]) -> Pass | None:
+    def next_pass(
+        self, most_forwarded: int, spare: int, running: Sequence[object], now: float
+    ) -> Pass | None:
         """Backward work first. Run ahead, or prepare a refresh, only with nothing else to do."""
         # The version waits for its longest backward pass, so those also count on lanes that a
         # shorter kind is about to leave.
         long = sum(isinstance(each, Pass) and each.kind == "backward" for each in running)
         task = (
             self._backward(self.costs.lanes - long)
-            or self._forward(most_forwarded, spare, self.costs.lanes - len(running))
+            or self._forward(most_forwarded, spare, self.costs.lanes - len(running), now)
             or self._prepare(spare)
         )
         for trip in task.trips if task else ():
@@ -151,17 +156,16 @@ class Pipeline:
         trips = trips[: self._share(len(ready), free_lanes)]
         return Pass("backward", trips, version, aged=any(t.computed_at != version for t in trips))
 
-    def _forward(self, most_forwarded: int, spare: int, free_lanes: int) -> Pass | None:
+    def _forward(self, most_forwarded: int, spare: int, free_lanes: int, now: float) -> Pass | None:
         lag = self.version - self.weights_version
         if not self.arrived or (lag and lag >= self.bound):
             return None
         # Little's law: what is forwarded beyond K versions' worth of seats would come back stale.
         live = len(self.forwarded) - len(self._expired()) - self._parked
         room = min(most_forwarded - live, len(self.arrived)) if self.bound else len(self.arrived)
-        trips = self.arrived[: self._share(max(0, room), free_lanes)]
+        trips = _take_most_deserving(self.arrived, self._share(max(0, room), free_lanes), now)
         if not trips:
             return None
-        del self.arrived[: len(trips)]
         for trip in trips:
             trip.computed_at, trip.turn = self.weights_version, next(self._turns)
             self.forwarded[trip] = None
@@ -176,6 +180,16 @@ class Pipeline:
         unprepared = (trip for trip in self.forwarded if trip.kept is None and not trip.in_pass)
         trips = list(islice(unprepared, most))
         return Pass("prepare", trips, self.weights_version, spare) if trips else None
+
+
+def _take_most_deserving(queue: list[Trip], most: int, now: float) -> list[Trip]:
+    """Waits are in inverse proportion to an office's work left, so its rate follows its data."""
+    if not most:
+        return []
+    taken = nlargest(most, queue, key=lambda t: (now - t.waiting_since) * t.session.remaining)
+    for trip in taken:
+        queue.remove(trip)
+    return taken
 
 
 def _hold_until(trip: Trip) -> float:

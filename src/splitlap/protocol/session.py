@@ -99,6 +99,7 @@ class Trip:
     activation: bytes
     replay: bool  # the server's half exists, so only the client is to get a gradient
     seated: bool
+    waiting_since: float  # for its forward pass, and later for a seat
     computed_at: int | None = None
     turn: int = 0  # its place in the order of forward passes
     output: bytes = b""

@@ -304,7 +304,7 @@ class Shard(Core):
             None if pipeline.bound else seats, self.scoring.needs_room, pipeline.version, now
         )
         if pipeline.bound:
-            seats_wanted = pipeline.seat(seats, expiring)
+            seats_wanted = pipeline.seat(seats, expiring, now)
         while len(self.running) < self.costs.lanes and (task := self._next_pass()):
             self.running.append(task)
             self.emit(task)
@@ -321,7 +321,7 @@ class Shard(Core):
         most_forwarded = max(1, ceil(self.pipeline.bound * plan.batch * min(1, share)))
         for_trips = len(self.sessions) * (self._window + 1) * costs.trip_bytes
         spare = self.budget.total - max(for_trips + self.trips.kept_bytes, self.budget.held)
-        return self.pipeline.next_pass(most_forwarded, spare // costs.lanes, self.running)
+        return self.pipeline.next_pass(most_forwarded, spare // costs.lanes, self.running, self.now)
 
     # Endings.
 

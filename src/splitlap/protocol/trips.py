@@ -33,7 +33,7 @@ class Trips:
         session.used += 1
         session.heard_at = now
         replay = not ledger.is_new(session.server_set, Ranges((seq, seq + 1)))
-        trip = Trip(session, seq, payload, replay, seated=not self.pipeline.bound)
+        trip = Trip(session, seq, payload, replay, seated=not self.pipeline.bound, waiting_since=now)
         session.trips[seq] = trip
         self.pipeline.arrived.append(trip)
         self._log("accept", trip)
@@ -41,6 +41,7 @@ class Trips:
     def take_gradient(self, trip: Trip, message: m.Gradient, now: float) -> None:
         session = trip.session
         trip.gradient, trip.mask, trip.tokens = message.payload, message.mask, message.tokens
+        trip.waiting_since = now
         self.pipeline.add_returned(trip)
         session.awaited_gradients -= 1
         session.heard_at = now
