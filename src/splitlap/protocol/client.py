@@ -237,6 +237,7 @@ class Client(Core):
             self.emit(Settle(merged))
         if block is not None:
             self.emit(Adopt(block, whole))
+            self.log_block("adopt", block, checkpoint=checkpoint, merges=merges, whole=whole)
         base = self.unmerged.base
         if not ledger.is_new(account.client_set, self.unmerged.seqs):
             self._discard("already merged")

@@ -1,5 +1,6 @@
 """What the cores ask their shells to do, in order."""
 
+import hashlib
 from dataclasses import dataclass
 from typing import Any
 
@@ -37,6 +38,9 @@ class Core:
     def log_trip(self, event: str, client: str, per_epoch: int, seq: int, **fields: Any) -> None:
         epoch, index = divmod(seq, per_epoch)
         self.log(event, client=client, epoch=epoch, index=index, **fields)
+
+    def log_block(self, event: str, block: bytes, **fields: Any) -> None:
+        self.log(event, size=len(block), digest=hashlib.sha256(block).hexdigest()[:16], **fields)
 
     def take_effects(self) -> list[Effect]:
         effects, self._effects = self._effects, []

@@ -183,6 +183,9 @@ class Leader(Core):
             merges=record.merges,
             merged={client: seqs.edges for client, seqs in record.merged.items()},
         )
+        if block is not None and news is not None:
+            self.log_block("share", block, checkpoint=record.number, whole=True)
+            self.log_block("share", news, checkpoint=record.number, whole=False)
 
     def _note_server_sets(self, server: str, server_sets: dict[str, Ranges]) -> None:
         """What a server reports up to its answer to the cut is in the checkpoint."""
