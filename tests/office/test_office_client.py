@@ -75,7 +75,7 @@ def with_servers(site, script, work, **more):
 def welcome(site, hello, value):
     shape = describe(site.options.model, site.job)
     block = Codec(site.job, shape.width).encode_block(torch.full((shape.client.size,), value))
-    return m.Welcome(1, 1, 0, 0, Account(hello.digest, hello.per_epoch), block)
+    return [m.Block(block, True), m.Welcome(1, 1, 0, 0, Account(hello.digest, hello.per_epoch))]
 
 
 @pytest.fixture(autouse=True)
@@ -103,7 +103,7 @@ def test_a_bad_payload_is_named_and_the_office_starts_afresh(site, caplog):
 
     def bad(hello):
         hellos.append(hello)
-        return [welcome(site, hello, math.nan)]
+        return welcome(site, hello, math.nan)
 
     def ended(hello):
         hellos.append(hello)
@@ -136,7 +136,8 @@ def test_the_office_hangs_up_when_its_hours_end_and_returns_when_they_begin(
         if "Waiting until" in caplog.text:
             channel.send(m.Ended("complete"))
             return
-        channel.send(welcome(site, hello, 0.0))
+        for message in welcome(site, hello, 0.0):
+            channel.send(message)
         working[0] = False
         with pytest.raises(ChannelClosed):
             while True:

@@ -92,7 +92,7 @@ class Office:
                 return [m.Gradient(seq, b"\xff", *self.codec.encode(3, self.tensor() / 1000))]
             case m.Result(seq):
                 self.results.append(seq)
-            case m.Cut(checkpoint):
+            case m.Collect(checkpoint):
                 seqs, self.results = Ranges.of(self.results), []
                 change = self.codec.encode_change(torch.full((self.shape.client.size,), 1e-4))
                 return [m.Contribution(checkpoint, seqs, len(seqs), 8, self.merges, change)]

@@ -47,6 +47,7 @@ class Change:
 
 @dataclass(slots=True)
 class Scoring:
+    shared: Tensor  # stays, though newer checkpoints may come meanwhile
     index: int = 0
     loss: float = 0
     tokens: int = 0
@@ -68,7 +69,7 @@ class Learner:
         self._offered: Change | None = None
         self._gradient: Change | None = None
         self._held: dict[int, Held] = {}
-        self._scoring = Scoring()
+        self._scoring = Scoring(torch.empty(0))
 
     def carry_out(self, work: Effect | m.Evaluate | m.HeldOutOutput) -> m.Message | None:
         began = time.monotonic()
@@ -90,9 +91,11 @@ class Learner:
                 self._update(progress, delay)
             case c.Forget(seq):
                 del self._held[seq]
-            case c.Contribute(message, steps_saved_if_merged):
+            case c.SetAside(steps_saved_if_merged):
                 self._offered, self._unmerged = self._unmerged, Change(torch.zeros(self.size))
                 self._keep_moments(steps_saved_if_merged)
+            case c.Contribute(message):
+                assert self._offered is not None
                 payload = self.codec.encode_change(self._offered.delta)
                 return replace(message, tokens=self._offered.tokens, payload=payload)
             case c.Settle(merged):
@@ -111,7 +114,7 @@ class Learner:
                 self.weights = self.shared
                 self._restore_moments(steps_saved)
             case m.Evaluate():
-                self._scoring = Scoring()
+                self._scoring = Scoring(self.shared)
                 return self._score_next()
             case m.HeldOutOutput(payload):
                 scoring = self._scoring
@@ -159,10 +162,11 @@ class Learner:
     def _score_next(self) -> m.HeldOutActivation | m.Score:
         scoring = self._scoring
         if scoring.index >= min(self.snapshot.held_out, self.job.train.held_out_batches):
+            self._scoring = Scoring(torch.empty(0))
             return m.Score(min(1e15, scoring.loss), scoring.tokens)  # a NaN counts as the worst
         input_ids, scoring.labels = map(torch.tensor, self.snapshot.held_out_batch(scoring.index))
         scoring.index += 1
-        return m.HeldOutActivation(pack(self.block.forward(self.shared, input_ids)[0]))
+        return m.HeldOutActivation(pack(self.block.forward(scoring.shared, input_ids)[0]))
 
     def _keep_moments(self, steps_saved: int) -> None:
         """Under the number of saved steps that they go with. Losing them costs only a warm-up."""

@@ -1,6 +1,10 @@
-"""The byte budget, and the sizes of what it covers."""
+"""What a server can take on: the bytes of its budget, and the trips that its speed allows."""
 
 from dataclasses import dataclass
+from math import ceil
+
+BACKLOG_SECONDS = 3  # of accepted work, beyond what is on the links
+HEADROOM = 1.5  # for uneven round trips
 
 
 @dataclass(frozen=True)
@@ -35,3 +39,25 @@ class Budget:
 
     def release(self, size: int) -> None:
         self.held -= size
+
+
+class Workload:
+    """By Little's law. A longer queue adds no speed, and traps its clients if the server slows."""
+
+    def __init__(self, lanes: int) -> None:
+        self.lanes = lanes
+        self.pace = 0.0  # the server's seconds for a trip; the shell measures it
+        self.turnaround = 1.0  # seconds from an Output to its Gradient, over all clients
+
+    @property
+    def most_open(self) -> int:
+        """Trips with credit. Each makes two round trips."""
+        return 2 * self.lanes + self._trips_in(2 * HEADROOM * self.turnaround + BACKLOG_SECONDS)
+
+    def most_forwarded(self, seats: int) -> int:
+        """Enough to keep the link full, with one version's `seats` in hand."""
+        in_hand = min(seats, self._trips_in(BACKLOG_SECONDS))
+        return self.lanes + in_hand + self._trips_in(HEADROOM * self.turnaround)
+
+    def _trips_in(self, seconds: float) -> int:
+        return ceil(seconds / self.pace) if self.pace else 0

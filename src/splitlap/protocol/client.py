@@ -48,11 +48,17 @@ class Update(Effect):
 
 
 @dataclass(slots=True)
+class SetAside(Effect):
+    """The unmerged updates so far are to be the next contribution."""
+
+    steps_saved_if_merged: int
+
+
+@dataclass(slots=True)
 class Contribute(Effect):
-    """Set aside the unmerged updates, and send them with their token count in this message."""
+    """Send the updates set aside, with their token count, in this message."""
 
     message: m.Contribution
-    steps_saved_if_merged: int
 
 
 @dataclass(slots=True)
@@ -108,6 +114,7 @@ class Client(Core):
         self._credit = m.Credit(0, 0, 0)
         self._sent = 0
         self._wanted: int | None = None
+        self._block: m.Block | None = None
 
     @property
     def has_unsaved_work(self) -> bool:
@@ -137,10 +144,17 @@ class Client(Core):
                 self._send_again(seq, "server", "stale", age)
             case m.Cut(checkpoint):
                 self._cut(checkpoint)
+            case m.Collect(checkpoint):
+                offer = self.offered or Updates()
+                message = m.Contribution(checkpoint, offer.seqs, offer.steps, 0, offer.base or 0)
+                self.emit(Contribute(message) if offer.steps else Send(message))
             case m.Rejected(reason):
                 self._discard(reason)
-            case m.Saved(checkpoint, merges, account, news):
-                self._move_to(checkpoint, merges, account, news, whole=False)
+            case m.Block():
+                self._block = message
+                return []
+            case m.Saved(checkpoint, merges, account):
+                self._move_to(checkpoint, merges, account)
             case m.Welcome():
                 self._begin_session(message)
         wanted = self._sent + len(self._todo)
@@ -150,6 +164,7 @@ class Client(Core):
         return self.take_effects()
 
     def disconnected(self) -> list[Effect]:
+        self._block = None
         for seq in list(self.flights):
             self._send_again(seq, "client", "abandoned", 0)
         self._update()
@@ -162,9 +177,7 @@ class Client(Core):
         if rolled_back:
             self.account, self.checkpoint = welcome.account, welcome.checkpoint
             self._discard("new generation")
-        self._move_to(
-            welcome.checkpoint, welcome.merges, welcome.account, welcome.block, whole=True
-        )
+        self._move_to(welcome.checkpoint, welcome.merges, welcome.account)
 
     def _take_credit(self, credit: m.Credit) -> None:
         if credit.version != self._credit.version:
@@ -210,23 +223,14 @@ class Client(Core):
     def _cut(self, checkpoint: int) -> None:
         self._update()
         offer = self.unmerged
-        message = m.Contribution(checkpoint, offer.seqs, offer.steps, 0, offer.base or 0)
         if not offer.steps:
-            self.emit(Send(message))
             return
         self.offered, self.unmerged = offer, Updates()
-        self.emit(Contribute(message, len(self.account.client_set) + len(offer.seqs)))
+        self.emit(SetAside(len(self.account.client_set) + len(offer.seqs)))
         seqs = offer.seqs.edges
         self.log("contribute", checkpoint=checkpoint, seqs=seqs, steps=offer.steps, base=offer.base)
 
-    def _move_to(
-        self,
-        checkpoint: int,
-        merges: int,
-        account: ledger.Account,
-        block: bytes | None,
-        whole: bool,
-    ) -> None:
+    def _move_to(self, checkpoint: int, merges: int, account: ledger.Account) -> None:
         """Every checkpoint that this client was cut for has been decided by now."""
         self.checkpoint, self.merges, self.account = checkpoint, merges, account
         if self.offered is not None:
@@ -235,7 +239,8 @@ class Client(Core):
                 self.unmerged += self.offered
             self.offered = None
             self.emit(Settle(merged))
-        if block is not None:
+        if self._block is not None:
+            block, whole, self._block = self._block.payload, self._block.whole, None
             self.emit(Adopt(block, whole))
             self.log_block("adopt", block, checkpoint=checkpoint, merges=merges, whole=whole)
         base = self.unmerged.base

@@ -1,65 +1,119 @@
-"""A server's part in a checkpoint: the contributions of the clients that it had at the cut."""
+"""A server's part in a checkpoint: the contributions of the clients that it had at the cut.
+
+Every client is told of the cut at once. Each is asked for its contribution when the budget has room
+for it, and its deadline runs from then.
+"""
 
 from collections.abc import Iterable
+from operator import itemgetter
 from typing import Literal
 
 from splitlap.job import Job
 from splitlap.protocol import ledger
-from splitlap.protocol.admission import Costs
-from splitlap.protocol.messages import Contribution
+from splitlap.protocol import messages as m
+from splitlap.protocol.admission import Budget, Costs
+from splitlap.protocol.effects import Core
+from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.session import Session
+from splitlap.protocol.shard_effects import Deliver, Fold, ToClient
 from splitlap.protocol.tier_messages import Collected, Merged
 
 LEAST_SECONDS = 3
+BUDGET_SHARE = 0.5  # the rest stays with training
 
 Verdict = Literal["merge", "empty", "stale", "already merged", "no server half", "wrong counts"]
 
 
 class Collection:
-    def __init__(
-        self, checkpoint: int, sessions: Iterable[Session], job: Job, costs: Costs, now: float
-    ) -> None:
-        self.checkpoint, self.bound = checkpoint, job.train.bound
-        self.server_sets = {session: session.server_set for session in sessions}
-        size = max(1, costs.contribution_bytes / costs.gradient_bytes)
-        deadlines = [(each, now + _allowance(each, size, now)) for each in self.server_sets]
-        self.deadlines = dict(sorted(deadlines, key=lambda pair: pair[1]))  # earliest first
-        self.merged: dict[str, Merged] = {}
-        self.missed = self.too_old = False
+    def __init__(self, core: Core, budget: Budget, costs: Costs, job: Job) -> None:
+        self.core, self.budget, self.costs, self.train = core, budget, costs, job.train
+        self._most_at_once = max(1, int(BUDGET_SHARE * budget.total) // costs.contribution_bytes)
+        self._checkpoint: int | None = None
+        self._server_sets: dict[Session, Ranges] = {}  # at the cut
+        self._due: dict[Session, None] = {}  # these wait for room in the budget
+        self._deadlines: dict[Session, float] = {}  # earliest first
+        self._merged: dict[str, Merged] = {}
+        self._missed = self._too_old = False
 
-    def awaits(self, session: Session, offer: Contribution) -> bool:
-        return offer.checkpoint == self.checkpoint and session in self.deadlines
+    @property
+    def needs_room(self) -> bool:
+        return bool(self._due) and len(self._deadlines) < self._most_at_once
 
-    def judge(
-        self, session: Session, offer: Contribution, merges: int, most_tokens: int
-    ) -> Verdict:
-        del self.deadlines[session]
+    def start(self, checkpoint: int, sessions: Iterable[Session]) -> None:
+        self._checkpoint, self._merged = checkpoint, {}
+        self._missed = self._too_old = False
+        self._server_sets = {session: session.server_set for session in sessions}
+        self._due = dict.fromkeys(self._server_sets)
+        for session in self._due:
+            self.core.emit(ToClient(session.link, m.Cut(checkpoint)))
+
+    def advance(self, now: float) -> None:
+        """Nobody waits past a deadline."""
+        if self._checkpoint is None:
+            return
+        while self._deadlines and now > next(iter(self._deadlines.values())):
+            session = next(iter(self._deadlines))
+            del self._deadlines[session]
+            session.missed_cuts += 1
+            self._missed = True
+        if self.needs_room:
+            self._ask(self._checkpoint, now)
+        if not self._due and not self._deadlines:
+            self._checkpoint, self._server_sets = None, {}
+            self.core.emit(Deliver(Collected(self._merged, self._missed, self._too_old)))
+
+    def take(self, session: Session, offer: m.Contribution, merges: int) -> None:
+        session.owed_contributions -= 1  # `heard_at` stays: this excuses no unused credit
+        if not session.owed_contributions:
+            self.budget.release(self.costs.contribution_bytes)
+        if offer.checkpoint != self._checkpoint or self._deadlines.pop(session, None) is None:
+            return  # too late: the client keeps these updates for the next cut
         session.missed_cuts = max(0, session.missed_cuts - 1)
+        verdict = self._judge(session, offer, merges)
+        self._too_old |= verdict == "stale"
+        if verdict == "merge":
+            self._merged[session.client] = Merged(offer.seqs, offer.tokens)
+            self.core.emit(Fold(offer))
+        elif verdict != "empty":
+            self.core.log("reject", client=session.client, reason=verdict, seqs=offer.seqs.edges)
+            self.core.emit(ToClient(session.link, m.Rejected(verdict)))
+
+    def stop(self, session: Session) -> None:
+        self._due.pop(session, None)
+        self._deadlines.pop(session, None)
+        if session.owed_contributions:
+            self.budget.release(self.costs.contribution_bytes)
+
+    def involves(self, session: Session) -> bool:
+        return session in self._due or session in self._deadlines
+
+    def _ask(self, checkpoint: int, now: float) -> None:
+        size = self.costs.contribution_bytes
+        for session in list(self._due):
+            # Contributions come one after another, so a late one's room serves the next too.
+            if self.needs_room and (session.owed_contributions or self.budget.reserve(size)):
+                del self._due[session]
+                seconds = _allowance(session, max(1, size / self.costs.gradient_bytes), now)
+                self._deadlines[session] = now + seconds
+                session.expect(now)
+                session.owed_contributions += 1
+                self.core.emit(ToClient(session.link, m.Collect(checkpoint)))
+        self._deadlines = dict(sorted(self._deadlines.items(), key=itemgetter(1)))
+
+    def _judge(self, session: Session, offer: m.Contribution, merges: int) -> Verdict:
+        train = self.train
         if not offer.seqs.edges:
             return "empty"
-        if not ledger.is_fresh(offer.base, merges, self.bound):
-            self.too_old = True
+        if not ledger.is_fresh(offer.base, merges, train.bound):
             return "stale"
         if not ledger.is_new(session.account.client_set, offer.seqs):
             return "already merged"
-        if not ledger.has_server_half(self.server_sets[session], offer.seqs):
+        if not ledger.has_server_half(self._server_sets[session], offer.seqs):
             return "no server half"
+        most_tokens = len(offer.seqs) * train.micro_batch * train.sequence_length
         if not 0 < offer.steps <= len(offer.seqs) or offer.tokens > most_tokens:
             return "wrong counts"
-        self.merged[session.client] = Merged(offer.seqs, offer.tokens)
         return "merge"
-
-    def forget(self, session: Session) -> None:
-        self.deadlines.pop(session, None)
-
-    def outcome(self, now: float) -> Collected | None:
-        """None while it still waits. Nobody waits past a deadline."""
-        while self.deadlines and now > next(iter(self.deadlines.values())):
-            session = next(iter(self.deadlines))
-            del self.deadlines[session]
-            session.missed_cuts += 1
-            self.missed = True
-        return None if self.deadlines else Collected(self.merged, self.missed, self.too_old)
 
 
 def _allowance(session: Session, size: float, now: float) -> float:

@@ -1,9 +1,10 @@
-"""Who gets credit from the byte budget, and who is told that the server is busy."""
+"""Who gets credit, and who is told that the server is busy."""
 
+from collections.abc import Collection
 from heapq import nsmallest
 
 from splitlap.protocol import messages as m
-from splitlap.protocol.admission import Budget
+from splitlap.protocol.admission import Budget, Costs, Workload
 from splitlap.protocol.effects import Core
 from splitlap.protocol.session import Session
 from splitlap.protocol.shard_effects import ToClient
@@ -13,8 +14,11 @@ from splitlap.protocol.tier_messages import Plan
 class CreditDesk:
     """Runs for every message, so it looks again only at sessions that it is told to `review`."""
 
-    def __init__(self, core: Core, budget: Budget, trip_bytes: int) -> None:
-        self.core, self.budget, self.trip_bytes = core, budget, trip_bytes
+    def __init__(
+        self, core: Core, budget: Budget, costs: Costs, sessions: Collection[Session], window: int
+    ) -> None:
+        self.core, self.budget, self.trip_bytes = core, budget, costs.trip_bytes
+        self.sessions, self.window, self.workload = sessions, window, Workload(costs.lanes)
         self.plan = Plan()
         self._allowance: int | None = None
         self.refusals = 0
@@ -42,10 +46,12 @@ class CreditDesk:
         self._update_rooms(now)
         if not self._room:
             return 0, len(self.held_back)
-        if seats != 0 and not paused and self._fitting():
-            self._hand_out(seats, version, now)
-        fitting = 0 if paused else self._fitting()
-        if not fitting:
+        fitting = 0 if paused else self._fitting(now)
+        if seats != 0 and fitting:
+            fitting -= self._hand_out(
+                fitting if seats is None else min(seats, fitting), version, now
+            )
+        if not fitting and (self.workload.pace or self.budget.free < self.trip_bytes):
             for session in sorted(self._untold, key=lambda each: each.link):
                 self.refuse(session)
                 self.core.emit(ToClient(session.link, m.Busy()))
@@ -57,10 +63,9 @@ class CreditDesk:
         self.refusals += 1
         self.core.log("refuse", client=session.client, held_bytes=self.budget.held)
 
-    def _hand_out(self, seats: int | None, version: int, now: float) -> None:
+    def _hand_out(self, most: int, version: int, now: float) -> int:
         """One credit at a time: to the client with least in flight, then the furthest behind."""
-        most = sum(self._room.values()) if seats is None else seats
-        most = min(most, self._fitting())
+        most = min(most, sum(self._room.values()))
         if self._allowance is not None:
             most = min(most, self._allowance)
             self._allowance -= most
@@ -84,9 +89,14 @@ class CreditDesk:
         for session in credited:
             credit = m.Credit(session.granted, version, self.plan.progress)
             self.core.emit(ToClient(session.link, credit))
+        return most
 
-    def _fitting(self) -> int:
-        return self.budget.free // self.trip_bytes
+    def _fitting(self, now: float) -> int:
+        by_bytes, most_open = self.budget.free // self.trip_bytes, self.workload.most_open
+        if most_open > len(self.sessions) * self.window:
+            return by_bytes
+        open_trips = sum(each.open_trips for each in self.sessions if not each.is_stalled(now))
+        return min(by_bytes, max(0, most_open - open_trips))
 
     def _update_rooms(self, now: float) -> None:
         if self._resting:

@@ -5,7 +5,7 @@ ledgers, never a micro-batch. A checkpoint goes: Close with a cut, Collected fro
 Persist, `committed`. Feed it events, then call `poll` and carry out the effects in order.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from math import ceil
 from typing import Literal
 
@@ -37,6 +37,7 @@ class Persist(Effect):
 
     record: Record
     parts: list[t.Collected]
+    keep: set[int]  # older checkpoints that a job which diverges may go back to
 
 
 @dataclass(slots=True)
@@ -44,6 +45,13 @@ class Finish(Effect):
     """End the job, or with "regroup" only this generation. Everything that can be saved is."""
 
     ending: Ending | Literal["regroup"]
+
+
+@dataclass(slots=True)
+class Evaluation:
+    record: Record
+    began_at: float
+    parts: dict[str, Scores] = field(default_factory=dict)
 
 
 class Leader(Core):
@@ -75,7 +83,7 @@ class Leader(Core):
         self._loss_rose = self.history.diverged  # kept, since it takes a median over the offices
         self._start_unscored = True  # a checkpoint never holds its own score
         self._results_at_cut = 0
-        self._evaluation: tuple[float, dict[str, Scores]] | None = None
+        self._evaluation: Evaluation | None = None
         self._evaluate_after = self._plan_at = self._swept_at = self._began_at = now
 
     @property
@@ -132,9 +140,11 @@ class Leader(Core):
                 parts[server] = message
                 if len(parts) == len(self.servers):
                     record = self.open.assemble(self.generation, self.measures, self.history)
-                    self.emit(Persist(record, [parts[each] for each in self.servers]))
+                    keep = {self.history.best_checkpoint}
+                    keep |= {self._evaluation.record.number} if self._evaluation else set()
+                    self.emit(Persist(record, [parts[each] for each in self.servers], keep))
             case t.Scored(scores) if self._evaluation is not None:
-                self._evaluation[1][server] = scores
+                self._evaluation.parts[server] = scores
             case t.Report():
                 self.placement.take_report(server, message, now)
 
@@ -229,7 +239,8 @@ class Leader(Core):
             return
         if self.plan.admitting:
             for client, server in self.placement.moves(owners, self.measures.share_of, self.now):
-                self.emit(ToShard(owners[client], t.Move(client, server)))
+                urgent = self.placement.is_slow(owners[client], self.now)
+                self.emit(ToShard(owners[client], t.Move(client, server, urgent)))
 
     def _start_once_gathered(self) -> None:
         """A new job waits while its offices still arrive, so that its first batches are mixed."""
@@ -249,7 +260,9 @@ class Leader(Core):
         has_work = seating.total("results") > self._results_at_cut
         if self._start_unscored and started:
             self._score_start(has_work, hurry=diverged)
-        can_cut = self.open is None and self._evaluation is None
+        # The base model's score must be in the first checkpoint, or a rollback would lose it.
+        waits = diverged or ending or not self.measures.record.number
+        can_cut = self.open is None and not (self._evaluation and waits)
         if diverged and can_cut:
             self._finish("diverged")
             return
@@ -347,20 +360,20 @@ class Leader(Core):
         self.emit(Finish(ending))
 
     def _evaluate(self) -> bool:
-        """Has the offices score the newest checkpoint, unless they have. The next cut waits."""
+        """Has the offices score the newest checkpoint, unless they have."""
         if self.history.latest_checkpoint >= self.measures.record.number:
             return False
         if self._evaluation is None:
-            self._evaluation = (self.now, {})
+            self._evaluation = Evaluation(self.measures.record, self.now)
             self._broadcast(t.StartEvaluation())
         return True
 
     def _finish_evaluation(self) -> None:
-        if self._evaluation is None or len(self._evaluation[1]) < len(self.servers):
+        evaluation = self._evaluation
+        if evaluation is None or len(evaluation.parts) < len(self.servers):
             return
-        (began, parts), self._evaluation = self._evaluation, None
-        scores = {client: sums for part in parts.values() for client, sums in part.items()}
-        record = self.measures.record
+        record, began, self._evaluation = evaluation.record, evaluation.began_at, None
+        scores = {name: sums for part in evaluation.parts.values() for name, sums in part.items()}
         self.history = self.history.with_scores(
             record.number, record.saved, record.tokens_saved, record.seconds, scores
         )

@@ -34,6 +34,7 @@ class Hello(Message, frozen=True):
     per_epoch: Annotated[int, Meta(ge=1, le=2**36)]
     held_out: Number
     model: Digest
+    home: Annotated[str, Meta(max_length=512)] = ""  # the address of its last server
 
 
 class Want(Message, frozen=True):
@@ -94,13 +95,19 @@ class Settings(Message, frozen=True):
     servers: list[str]
 
 
+class Block(Message, frozen=True):
+    """The shared block of the Welcome or Saved that follows, unless the client has it already."""
+
+    payload: bytes
+    whole: bool  # or else the news since the last one
+
+
 class Welcome(Message, frozen=True):
     generation: int
     incarnation: int
     checkpoint: int
     merges: int
     account: Account
-    block: bytes | None  # None if the client has it
 
 
 class Credit(Message, frozen=True):
@@ -110,7 +117,7 @@ class Credit(Message, frozen=True):
 
 
 class Busy(Message, frozen=True):
-    """The budget is full. Credit follows when there is room."""
+    """The budget is full, or the server has work enough. Credit follows when there is room."""
 
 
 class Output(Message, frozen=True):
@@ -134,6 +141,12 @@ class Cut(Message, frozen=True):
     checkpoint: int
 
 
+class Collect(Message, frozen=True):
+    """Credit for the Contribution to the last Cut."""
+
+    checkpoint: int
+
+
 class Rejected(Message, frozen=True):
     reason: str
 
@@ -142,7 +155,6 @@ class Saved(Message, frozen=True):
     checkpoint: int
     merges: int
     account: Account
-    news: bytes | None  # leads from the last shared block to this one; None if they are the same
 
 
 class Evaluate(Message, frozen=True):
@@ -186,6 +198,7 @@ FromClient = (
 )
 FromServer = (
     Settings
+    | Block
     | Welcome
     | Credit
     | Busy
@@ -193,6 +206,7 @@ FromServer = (
     | Result
     | Drop
     | Cut
+    | Collect
     | Rejected
     | Saved
     | Evaluate

@@ -3,6 +3,7 @@
 from collections.abc import Iterable
 from math import ceil
 
+from splitlap.job import Train
 from splitlap.protocol import messages as m
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.admission import Budget, Costs
@@ -12,12 +13,14 @@ from splitlap.protocol.pipeline import Outcome
 from splitlap.protocol.session import Session
 from splitlap.protocol.shard_effects import HeldOutPass, ToClient
 
+MOST_HELD_OUT_BATCHES = 1024
 BUDGET_SHARE = 0.25  # the rest stays with training
 
 
 class Scoring:
-    def __init__(self, core: Core, budget: Budget, costs: Costs, most_tokens: int) -> None:
-        self.core, self.budget, self.costs, self.most_tokens = core, budget, costs, most_tokens
+    def __init__(self, core: Core, budget: Budget, costs: Costs, train: Train) -> None:
+        self.core, self.budget, self.costs = core, budget, costs
+        self.most_tokens = MOST_HELD_OUT_BATCHES * train.micro_batch * train.sequence_length
         self.due: dict[Session, None] = {}  # these wait for room in the budget
         self._under_way: set[Session] = set()
         self._most_under_way = max(1, int(BUDGET_SHARE * budget.total) // costs.evaluation_bytes)
@@ -44,6 +47,10 @@ class Scoring:
         if not self.due and not self._under_way:
             self.core.emit(Send(t.Scored(self._scores)))
             self._scores = None
+
+    def skip_the_rest(self) -> None:
+        """Clients that have not begun cannot score a checkpoint once a newer one replaces it."""
+        self.due = {}
 
     def take_activation(self, session: Session, payload: bytes, now: float) -> None:
         session.owes_held_out, session.heard_at = False, now

@@ -39,7 +39,6 @@ __all__ = ["Accumulate", "Deliver", "Fold", "HangUp", "HeldOutPass", "Shard", "S
 
 SLOWEST_LINK_BYTES_A_SECOND = 100_000
 SWEEP_SECONDS = 0.1
-MOST_HELD_OUT_BATCHES = 1024
 
 
 class Shard(Core):
@@ -54,20 +53,21 @@ class Shard(Core):
     ) -> None:
         super().__init__()
         self.job, self.costs, self.generation, self.addresses = job, costs, generation, addresses
-        self.checkpoint, self.merges, self.block = record.number, record.merges, block
+        self.checkpoint, self.merges = record.number, record.merges
+        self.block = m.Block(block, whole=True)
+        self._window = job.train.most_in_flight
         self.sessions: dict[int, Session] = {}
         self.budget = Budget(int(job.server.memory_mib * 2**20))
         self.pipeline = Pipeline(job.train, costs, record.version)
-        self.desk = CreditDesk(self, self.budget, costs.trip_bytes)
+        self.desk = CreditDesk(self, self.budget, costs, self.sessions.values(), self._window)
         self.trips = Trips(self, self.pipeline, self.budget, costs, self.desk)
-        self.scoring = Scoring(self, self.budget, costs, self._tokens_in(MOST_HELD_OUT_BATCHES))
+        self.scoring = Scoring(self, self.budget, costs, job.train)
+        self.collection = Collection(self, self.budget, costs, job)
         self.tallying = Tallying(self, self.trips, self.sessions.values(), len(addresses))
         self.now = 0.0
         self.wake_at: float | None = None  # poll again by then, even with no event
         self.running: list[Pass | HeldOutPass] = []
-        self._window = job.train.most_in_flight
         self._claims: dict[int, m.Hello] = {}
-        self._collection: Collection | None = None
         self._free_seats = 0
         self._swept_at = 0.0
 
@@ -91,8 +91,8 @@ class Shard(Core):
                     self._expel(link, "it sent a gradient out of turn")
             case m.Want(total):
                 self._take_want(session, total)
-            case m.Contribution():
-                self._take_contribution(session, message)
+            case m.Contribution() if session.owed_contributions:
+                self.collection.take(session, message, self.merges)
             case m.HeldOutActivation(payload) if session.owes_held_out:
                 if session.evaluated < session.held_out:
                     self.scoring.take_activation(session, payload, now)
@@ -136,18 +136,6 @@ class Shard(Core):
             session.anchor = (self.desk.plan.left, session.remaining)
         self.desk.review(session)
 
-    def _take_contribution(self, session: Session, offer: m.Contribution) -> None:
-        session.owes_contribution = False  # `heard_at` stays: this excuses no unused credit
-        collection = self._collection
-        if collection is None or not collection.awaits(session, offer):
-            return  # too late: the client keeps these updates for the next cut
-        verdict = collection.judge(session, offer, self.merges, self._tokens_in(len(offer.seqs)))
-        if verdict == "merge":
-            self.emit(Fold(offer))
-        elif verdict != "empty":
-            self.log("reject", client=session.client, reason=verdict, seqs=offer.seqs.edges)
-            self.emit(ToClient(session.link, m.Rejected(verdict)))
-
     # Events from the leader.
 
     def from_leader(self, message: t.ToShardMessage, now: float) -> None:
@@ -168,9 +156,11 @@ class Shard(Core):
             case t.Evict(client):
                 for session in self._sessions_of(client):
                     self._hang_up(session, "the client connected again")
-            case t.Move(client, server):
+            case t.Move(client, server, urgent):
                 for session in self._sessions_of(client):
                     session.moving_to = self.addresses[server]
+                    if urgent:
+                        self.scoring.due.pop(session, None)
                     self.desk.review(session)
             case t.Committed():
                 self._announce_saved(message)
@@ -192,10 +182,10 @@ class Shard(Core):
             self._window,
             self.now,
         )
-        has_block = (hello.generation, hello.checkpoint) == (self.generation, self.checkpoint)
-        block = None if has_block else self.block
+        if (hello.generation, hello.checkpoint) != (self.generation, self.checkpoint):
+            self.emit(ToClient(admit.link, self.block))
         welcome = m.Welcome(
-            self.generation, admit.incarnation, self.checkpoint, self.merges, account, block
+            self.generation, admit.incarnation, self.checkpoint, self.merges, account
         )
         self.emit(ToClient(admit.link, welcome))
 
@@ -207,21 +197,22 @@ class Shard(Core):
         if close.cut is not None:
             sessions = list(self.sessions.values())
             self.tallying.closed = {session.client: session.server_set for session in sessions}
-            self._collection = Collection(close.cut, sessions, self.job, self.costs, self.now)
-            for session in sessions:
-                session.expect(self.now)
-                session.owes_contribution = True
-                self.emit(ToClient(session.link, m.Cut(close.cut)))
+            self.collection.start(close.cut, sessions)
         # Now, because the leader reads from the order of Closed and Release which side of the cut
         # a released ledger lies on.
         self._advance()
 
     def _announce_saved(self, committed: t.Committed) -> None:
         self.checkpoint, self.merges = committed.checkpoint, committed.merges
-        self.block = self.block if committed.block is None else committed.block
+        self.scoring.skip_the_rest()
+        news = None
+        if committed.block is not None and committed.news is not None:
+            self.block, news = m.Block(committed.block, True), m.Block(committed.news, False)
         for session in self.sessions.values():
             session.account = committed.accounts[session.client]
-            saved = m.Saved(self.checkpoint, self.merges, session.account, committed.news)
+            if news is not None:
+                self.emit(ToClient(session.link, news))
+            saved = m.Saved(self.checkpoint, self.merges, session.account)
             self.emit(ToClient(session.link, saved))
 
     # Events from compute.
@@ -253,9 +244,7 @@ class Shard(Core):
         self.now = now
         if now - self._swept_at > SWEEP_SECONDS:
             self._sweep()
-        if self._collection is not None and (collected := self._collection.outcome(now)):
-            self._collection = None
-            self.emit(Deliver(collected))
+        self.collection.advance(now)
         self.scoring.advance(now)
         self._advance()
         return self.take_effects()
@@ -288,11 +277,13 @@ class Shard(Core):
         for session in list(self.sessions.values()):
             if now - session.heard_at > patience and session.owes:
                 self._expel(session.link, "it made no progress on the work that it had begun")
-            elif session.moving_to and not (
-                session.owes or session.trips or self.scoring.involves(session)
-            ):
+            elif session.moving_to and not (session.owes or self._has_work_for(session)):
                 self._hang_up(session, "moved to another server", m.Redirect(session.moving_to))
         self.pipeline.park(each for each in self.sessions.values() if each.is_stalled(now))
+
+    def _has_work_for(self, session: Session) -> bool:
+        involved = self.scoring.involves(session) or self.collection.involves(session)
+        return involved or bool(session.trips)
 
     def _advance(self) -> None:
         pipeline, now = self.pipeline, self.now
@@ -300,8 +291,9 @@ class Shard(Core):
         expiring = pipeline.expiring(now)
         # A server never sits on seats that another could fill.
         seats, self._free_seats = self._free_seats, 0
+        paused = self.scoring.needs_room or self.collection.needs_room
         seats_wanted, waiting = self.desk.grant(
-            None if pipeline.bound else seats, self.scoring.needs_room, pipeline.version, now
+            None if pipeline.bound else seats, paused, pipeline.version, now
         )
         if pipeline.bound:
             seats_wanted = pipeline.seat(seats, expiring, now)
@@ -318,7 +310,9 @@ class Shard(Core):
         if task := self.scoring.next_pass(costs.lanes - len(self.running)):
             return task
         share = self.tallying.last.active_clients / max(1, plan.active_clients)
-        most_forwarded = max(1, ceil(self.pipeline.bound * plan.batch * min(1, share)))
+        seats = plan.batch * min(1, share)  # in each version
+        still_fresh = max(1, ceil(self.pipeline.bound * seats))
+        most_forwarded = min(still_fresh, self.desk.workload.most_forwarded(ceil(seats)))
         for_trips = len(self.sessions) * (self._window + 1) * costs.trip_bytes
         spare = self.budget.total - max(for_trips + self.trips.kept_bytes, self.budget.held)
         return self.pipeline.next_pass(most_forwarded, spare // costs.lanes, self.running, self.now)
@@ -345,13 +339,9 @@ class Shard(Core):
         self.scoring.stop(session)
         session.ended = True
         self.desk.review(session)
-        if self._collection is not None:
-            self._collection.forget(session)
+        self.collection.stop(session)
         del self.sessions[session.link]
         self.emit(Send(t.Release(session.client, session.server_set, offence, unsound)))
 
     def _sessions_of(self, client: str) -> list[Session]:
         return [session for session in self.sessions.values() if session.client == client]
-
-    def _tokens_in(self, micro_batches: int) -> int:
-        return micro_batches * self.job.train.micro_batch * self.job.train.sequence_length

@@ -102,6 +102,7 @@ class Evict(Message, frozen=True):
 class Move(Message, frozen=True):
     client: str
     server: str
+    urgent: bool = False  # it is not to wait for its turn at scoring
 
 
 class Plan(Message, frozen=True):

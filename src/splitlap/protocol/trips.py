@@ -33,7 +33,9 @@ class Trips:
         session.used += 1
         session.heard_at = now
         replay = not ledger.is_new(session.server_set, Ranges((seq, seq + 1)))
-        trip = Trip(session, seq, payload, replay, seated=not self.pipeline.bound, waiting_since=now)
+        trip = Trip(
+            session, seq, payload, replay, seated=not self.pipeline.bound, waiting_since=now
+        )
         session.trips[seq] = trip
         self.pipeline.arrived.append(trip)
         self._log("accept", trip)
@@ -46,6 +48,8 @@ class Trips:
         session.awaited_gradients -= 1
         session.heard_at = now
         session.turnaround += 0.25 * (now - trip.output_at - session.turnaround)
+        workload = self.desk.workload
+        workload.turnaround += 0.05 * (now - trip.output_at - workload.turnaround)
         # A client for which the tier had to wait long rests, so that it cannot set everyone's pace.
         held = 0 if trip.expiring_since is None else now - trip.expiring_since
         if held > BRIEF_HOLD_SECONDS and self.pipeline.is_fresh(trip):

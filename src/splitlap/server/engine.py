@@ -48,11 +48,11 @@ class Engine:
     async def load(self, job: Job) -> Sizes:
         sizes = await asyncio.to_thread(Sizes, job, self.shape.width, self.device)
         await self.lanes.load(self.folder, job, sizes)
-        costs = sizes.costs(1, 1)
-        needed = max(costs.trip_bytes, costs.evaluation_bytes) / 2**20
+        costs = await asyncio.to_thread(sizes.costs, self.shape.client.size, 1)
+        needed = max(costs.trip_bytes, costs.evaluation_bytes, costs.contribution_bytes) / 2**20
         if needed > job.server.memory_mib:
             raise UserError(
-                f"one micro-batch needs {needed:.2f} MiB, more than server.memory_mib. Raise it."
+                f"one message needs {needed:.3g} MiB, more than server.memory_mib. Raise it."
             )
         return sizes
 

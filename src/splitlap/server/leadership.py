@@ -99,9 +99,8 @@ class Leadership:
         holders = await self._store(reference, files)
         head = self.watch.own_head
         kept = (*head.checkpoints, Kept(reference, holders))
-        best = self.leader.history.best_checkpoint
         older, newer = kept[: -self.job.checkpoint.keep], kept[-self.job.checkpoint.keep :]
-        kept = (*(each for each in older if each.reference.number == best), *newer)
+        kept = (*(each for each in older if each.reference.number in effect.keep), *newer)
         await self.watch.swap(replace(head, checkpoints=kept, next_checkpoint=reference.number + 1))
         self.leader.committed(block, news, time.monotonic())
         self.poller.now()

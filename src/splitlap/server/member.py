@@ -64,11 +64,14 @@ class Member:
         self.shard = s.Shard(
             begin.job, self.costs, begin.generation, start.record, block, begin.members
         )
+        self.shard.desk.workload.pace = lanes.seconds_per_micro_batch
         self.poller = Poller(self._poll)
         self.at_cut: asyncio.Future[AtCut] | None = None
         self._client_size = len(start.client)
         self._weights = {start.record.version: replica.weights}
-        self._saved_weights = replica.weights
+        self._saved_weights = self._scored_weights = replica.weights
+        self._encoded: dict[bool, tuple[m.Block, msgspec.Raw]] = {}
+        self._decoding = asyncio.Lock()
         self._gradient: Tensor | None = None
         self._merge = Merge(self._client_size)
         self._change: Tensor | None = None
@@ -82,12 +85,13 @@ class Member:
     async def serve(self, channel: Channel, hello: m.Hello) -> None:
         link, name, costs = next(self._links), channel.peer.name, self.costs
         self._channels[link] = channel
-        channel.limit = LEDGER_BYTES + max(costs.evaluation_bytes, costs.contribution_bytes)
+        self._set_limit(link)
         message: m.Message = hello
         try:
             while link in self._channels:
-                if isinstance(message, m.Contribution) and message.seqs.edges:
+                if isinstance(message, m.Contribution):
                     await self._take_contribution(link, name, message)
+                    self._set_limit(link)
                 elif self._is_sound(message):
                     self.shard.from_client(link, name, message, time.monotonic())
                 else:
@@ -96,6 +100,7 @@ class Member:
                 busy = len(self.shard.running) == costs.lanes
                 if not (busy and isinstance(message, m.Activation | m.Gradient)):
                     self.poller.soon()
+                del message  # its bytes are no longer in the budget
                 message = await channel.receive(FROM_CLIENT)
         except ChannelClosed:
             pass
@@ -108,6 +113,8 @@ class Member:
         if isinstance(message, t.Committed):
             assert self.at_cut is not None
             self._saved_weights, self.at_cut = self.at_cut.result().weights, None
+        elif isinstance(message, t.StartEvaluation):
+            self._scored_weights = self._saved_weights
         self.shard.from_leader(cast(t.ToShardMessage, message), time.monotonic())
         self.poller.soon()
 
@@ -134,7 +141,14 @@ class Member:
             channel.close("the servers are regrouping")
         self._channels.clear()
         self._tier.shutdown(wait=False, cancel_futures=True)
-        self._merger.shutdown(wait=False, cancel_futures=True)
+        self._merger.shutdown(wait=False)
+
+    def _set_limit(self, link: int) -> None:
+        """A message as large as a contribution is read only while it has credit."""
+        session, costs = self.shard.sessions.get(link), self.costs
+        owed = costs.contribution_bytes if session and session.owed_contributions else 0
+        if link in self._channels:
+            self._channels[link].limit = LEDGER_BYTES + max(costs.evaluation_bytes, owed)
 
     def _is_sound(self, message: m.Message) -> bool:
         sizes = self.sizes
@@ -163,14 +177,21 @@ class Member:
                 return None
             return change if plausible_change(change, offer.steps, self.job.train) else None
 
-        self._change = await asyncio.to_thread(decode)
-        if self._change is None:
-            offence = "its block's change was not finite, or absurdly large"
-            self.shard.expel(link, offence, m.Rejected("invalid"))
-        else:
+        if not offer.seqs.edges:
             self.shard.from_client(link, name, offer, time.monotonic())
-        self.poller.now()  # a Fold refers to this change
-        self._change = None
+            return
+        # One at a time, on the thread that folds them: a decoded change is eight times as large.
+        async with self._decoding:
+            if link not in self._channels:
+                return
+            self._change = await asyncio.wrap_future(self._merger.submit(decode))
+            if self._change is None:
+                offence = "its block's change was not finite, or absurdly large"
+                self.shard.expel(link, offence, m.Rejected("invalid"))
+            else:
+                self.shard.from_client(link, name, offer, time.monotonic())
+            self.poller.now()  # a Fold refers to this change
+            self._change = None
 
     def _poll(self, now: float) -> float | None:
         for effect in self.shard.poll(now):
@@ -182,7 +203,11 @@ class Member:
         match effect:
             case Log(event, fields):
                 self.log.write(event, self.generation, **fields)
+            case s.ToClient(link, m.Block() as block) if link in self._channels:
+                self._channels[link].send(self._encode_once(block))
             case s.ToClient(link, message, report_flush) if link in self._channels:
+                if isinstance(message, m.Collect):
+                    self._set_limit(link)
                 flushed = partial(self._flushed, link) if report_flush else None
                 self._channels[link].send(message, flushed)
             case Send(message):
@@ -198,7 +223,7 @@ class Member:
                     self.at_cut = self._run(self._tier, None, self._copy_state)
             case s.HeldOutPass(requests):
                 task = Task("held out", [Item(payload) for _, payload in requests])
-                self._start(effect, task, self._saved_weights)
+                self._start(effect, task, self._scored_weights)
             case s.Fold(offer):
                 self._run(
                     self._merger, None, self._merge.add, self._change, offer.steps, offer.tokens
@@ -214,6 +239,12 @@ class Member:
                     channel.send(last_words)
                     self.poller.spawn(channel.finish())
 
+    def _encode_once(self, block: m.Block) -> msgspec.Raw:
+        """So that the offices' queues share one copy."""
+        if block.whole not in self._encoded or self._encoded[block.whole][0] is not block:
+            self._encoded[block.whole] = (block, msgspec.Raw(msgspec.msgpack.encode(block)))
+        return self._encoded[block.whole][1]
+
     def _run(
         self,
         threads: Executor,
@@ -228,6 +259,7 @@ class Member:
 
     def _pass_finished(self, effect: Pass | s.HeldOutPass, done: Done) -> None:
         self._gradient = done.gradient
+        self.shard.desk.workload.pace = self.lanes.seconds_per_micro_batch
         self.shard.pass_finished(effect, done.outcomes, time.monotonic())
         self.poller.now()  # an Accumulate refers to this gradient
 

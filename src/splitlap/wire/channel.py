@@ -1,7 +1,8 @@
 """An open connection: typed messages in order, with bounded buffers and a watch for silence.
 
 Each message is one binary WebSocket message, sent in fragments. Heartbeats are unsolicited pongs,
-which may pass between fragments and need no answer.
+which may pass between fragments and need no answer. What an office is sent in one turn of the event
+loop, such as results and credit, shares a TLS record and a system call.
 """
 
 import asyncio
@@ -31,7 +32,7 @@ INBOX_BYTES = 64 * 1024  # with this much unread, the socket is left alone
 MAX_QUEUED_MESSAGES = 50_000
 FINISH_SECONDS = 10.0  # without progress
 _FRAME_OVERHEAD = 256  # so that empty frames fill the inbox too
-_FRAGMENTS_A_TURN = 32  # then other connections get the loop
+_WRITES_A_TURN = 32  # then other connections get the loop
 _BURST_SECONDS = 0.05
 _LONGEST_TICK = 0.5
 _LONGEST_HEARTBEAT = 15.0  # well inside any firewall's idle timeout
@@ -69,7 +70,7 @@ class Channel:
         self._offset = 0  # into the first message of the outbox
         self._fragment = int(max(256, min(FRAGMENT_BYTES, terms.bytes_per_second * _BURST_SECONDS)))
         self._paid_until = 0.0  # when the bandwidth cap allows the next fragment
-        self._pump_timer: asyncio.TimerHandle | None = None
+        self._next_pump: asyncio.Handle | None = None
         self._finishing = False
 
         self._inbox: deque[Frame] = deque()
@@ -84,7 +85,7 @@ class Channel:
         self._tick_seconds = min(terms.silence / 5, self._heartbeat, _LONGEST_TICK)
         self._quiet_seconds = 0.0
         self._ticked_at = self._reported_at = time.monotonic()
-        self._ticker = self._loop.call_later(self._tick_seconds, self._tick)
+        self._ticker = self._next_tick(self._ticked_at)
 
         stream.on_data = self._on_data
         stream.on_writable = self._pump
@@ -117,17 +118,25 @@ class Channel:
     def download_rate(self) -> float:
         return self._meter.download_rate
 
-    def send(self, message: msgspec.Struct, on_flushed: Callable[[], None] | None = None) -> None:
-        """`on_flushed` runs later, once the message has left the queue, unless we close first."""
+    def send(
+        self, message: msgspec.Struct | msgspec.Raw, on_flushed: Callable[[], None] | None = None
+    ) -> None:
+        """`on_flushed` runs later, once the message has left the queue, unless we close first.
+
+        A message that is encoded already is not copied.
+        """
         if self.closed or self._finishing:
             return
         if len(self._outbox) >= MAX_QUEUED_MESSAGES:
             self.close("the peer does not read what it is sent")
             return
-        data = _encode(message)
+        data = message if isinstance(message, msgspec.Raw) else _encode(message)
         self.queued += len(data)
         self._outbox.append((memoryview(data), on_flushed))
-        self._pump()
+        if self.peer.role != "client":
+            self._pump()
+        elif not self._next_pump:
+            self._next_pump = self._loop.call_soon(self._pump_now)
 
     async def send_and_wait(self, message: msgspec.Struct) -> None:
         """Returns once the message has left the queue, so that a long series needs no memory."""
@@ -152,6 +161,7 @@ class Channel:
     def close(self, reason: str = "closed") -> None:
         """Drops whatever is unsent or unread. The peer learns the reason if the way is clear."""
         self._clear_inbox()
+        self._pump_now()
         if self._stream.writable and not self._offset:
             self._say_goodbye(reason)
         self._stream.close(ChannelClosed(reason))
@@ -172,8 +182,8 @@ class Channel:
 
     def _pump(self) -> None:
         """Writes fragments while the socket and the bandwidth cap take them."""
-        for _ in range(_FRAGMENTS_A_TURN):
-            if self._pump_timer or self.closed or not self._stream.writable:
+        for _ in range(_WRITES_A_TURN):
+            if self._next_pump or self.closed or not self._stream.writable:
                 return
             if not self._outbox:
                 if self._finishing:
@@ -182,16 +192,28 @@ class Channel:
             now = time.monotonic()
             if now < self._paid_until:
                 break
-            seconds = self._write_fragment() / self._terms.bytes_per_second
+            seconds = self._write_fragments(now) / self._terms.bytes_per_second
             self._paid_until = max(self._paid_until, now - _BURST_SECONDS) + seconds
-        self._pump_timer = self._loop.call_later(self._paid_until - now, self._pump_again)
+        self._next_pump = self._loop.call_later(self._paid_until - now, self._pump_now)
 
-    def _pump_again(self) -> None:
-        self._pump_timer = None
+    def _pump_now(self) -> None:
+        if self._next_pump:
+            self._next_pump.cancel()
+            self._next_pump = None
         self._pump()
 
-    def _write_fragment(self) -> int:
-        """Returns the bytes that it put on the wire."""
+    def _write_fragments(self, now: float) -> int:
+        """One fragment, and those behind it that fit. Returns the bytes that it put on the wire."""
+        room = self._fragment - self._frame_fragment()
+        while self._outbox and len(self._outbox[0][0]) - self._offset <= room:
+            room -= self._frame_fragment()
+        if self._meter.has_news and now - self._reported_at > self._tick_seconds:
+            self._frame_report(now)
+        before = self.bytes_sent
+        self._write()
+        return self.bytes_sent - before
+
+    def _frame_fragment(self) -> int:
         data, on_flushed = self._outbox[0]
         fragment = data[self._offset : self._offset + self._fragment]
         last = self._offset + len(fragment) == len(data)
@@ -204,9 +226,11 @@ class Channel:
             self._outbox.popleft()
             if on_flushed:
                 self._loop.call_soon(self._tell_flushed, on_flushed)
-        before = self.bytes_sent
-        self._write()
-        return self.bytes_sent - before
+        return len(fragment)
+
+    def _frame_report(self, now: float) -> None:
+        self._reported_at = now
+        self._websocket.send_pong(self._meter.report(now))
 
     def _tell_flushed(self, on_flushed: Callable[[], None]) -> None:
         if not self.closed:
@@ -299,17 +323,25 @@ class Channel:
             reason = f"nothing was heard for {self._terms.silence:g} s"
             self._stream.close(ChannelClosed(reason))
             return
-        self._ticker = self._loop.call_later(self._tick_seconds, self._tick)
-        due = self._meter.has_news or now - self._reported_at > self._heartbeat - self._tick_seconds
+        self._ticker = self._next_tick(now)
+        # News waits a little for a message to travel with.
+        patience = self._heartbeat - self._tick_seconds
+        if self._meter.has_news:
+            patience = min(patience, 2 * self._tick_seconds)
+        due = now - self._reported_at > patience
         if due and self._stream.writable and self._websocket.state is State.OPEN:
-            self._reported_at = now
-            self._websocket.send_pong(self._meter.report(now))
+            self._frame_report(now)
             self._write()
+
+    def _next_tick(self, now: float) -> asyncio.TimerHandle:
+        """All of a process's channels tick together, so that they wake it once."""
+        ticks = round(now / self._tick_seconds) + 1
+        return self._loop.call_later(ticks * self._tick_seconds - now, self._tick)
 
     def _on_closed(self, closed: ChannelClosed) -> None:
         self._ticker.cancel()
-        if self._pump_timer:
-            self._pump_timer.cancel()
+        if self._next_pump:
+            self._next_pump.cancel()
         self._outbox.clear()
         self.queued = 0
         self._arrival.set()

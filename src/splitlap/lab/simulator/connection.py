@@ -74,6 +74,6 @@ class Connection:
             way.receiver.closed(self)
 
     def _size(self, message: m.Message) -> int:
-        if getattr(message, "block", None) or (type(message) is m.Contribution and message.payload):
+        if type(message) is m.Block or (type(message) is m.Contribution and message.payload):
             return self.costs.contribution_bytes
         return self.costs.gradient_bytes if getattr(message, "payload", None) else 50

@@ -15,7 +15,7 @@ MASK = bytes([2**TOKENS - 1])
 class Learner:
     def __init__(self, spec: OfficeSpec, referee: Referee) -> None:
         self.spec, self.referee = spec, referee
-        self.shared = Checkpoint()
+        self.shared = self._scoring = Checkpoint()
         self._version = self._scored = 0
         self._tapes: dict[int, Term] = {}
         self._gradient: list[Term] = []
@@ -36,11 +36,12 @@ class Learner:
                 self._update()
             case c.Forget(seq):
                 del self._tapes[seq]
-            case c.Contribute(message):
+            case c.SetAside():
                 require(
                     not self._offered, "once", "a contribution went before the last was settled"
                 )
                 self._offered, self._unmerged = self._unmerged, {}
+            case c.Contribute(message):
                 change = Symbol.of(*self._offered.values())
                 return replace(message, tokens=TOKENS * len(change.terms), payload=change)
             case c.Settle(merged):
@@ -51,10 +52,12 @@ class Learner:
             case c.Discard():
                 self._unmerged, self._offered = {}, {}
             case m.Evaluate() | m.HeldOutOutput():
-                self._scored = 0 if isinstance(work, m.Evaluate) else self._scored + 1
+                self._scored += 1
+                if isinstance(work, m.Evaluate):
+                    self._scored, self._scoring = 0, self.shared
                 if self._scored < self.spec.held_out:
-                    return m.HeldOutActivation(Symbol.of(checkpoint=self.shared))
-                return m.Score(1 / (1 + self.shared.merges), TOKENS)
+                    return m.HeldOutActivation(Symbol.of(checkpoint=self._scoring))
+                return m.Score(1 / (1 + self._scoring.merges), TOKENS)
         return None
 
     def check_weights(self) -> None:

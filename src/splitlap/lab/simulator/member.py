@@ -1,5 +1,6 @@
 """One server's part in one generation: the real shard, with the server block as symbols."""
 
+from collections import Counter
 from collections.abc import Callable
 from functools import partial
 from itertools import count
@@ -45,7 +46,7 @@ class Member:
         self._connections: dict[int, Connection] = {}
         self._numbers = count()
         self._open_version = self._newest_weights = start.record.version
-        self._saved = start
+        self._saved = self._scored = start
         self._computed_at: dict[object, int] = {}
         self._gradient: list[Term] = []
         self._merge: list[Term] = []
@@ -53,6 +54,7 @@ class Member:
         self._collected: t.Collected | None = None
         self._accepted: set[tuple[str, int, int]] = set()
         self._unflushed: dict[int, int] = {}
+        self._asked: Counter[int] = Counter()  # for contributions that are still on their way
         self._busy_seconds = 0.0
         self.process.after(1, self._report)
 
@@ -61,9 +63,9 @@ class Member:
         self._connections[link] = connection
 
     def receive(self, connection: Connection, message: m.Message) -> None:
-        self.shard.from_client(
-            self.links[connection], connection.spec.name, message, self.clock.now
-        )
+        link = self.links[connection]
+        self._asked[link] -= isinstance(message, m.Contribution) and self._asked[link] > 0
+        self.shard.from_client(link, connection.spec.name, message, self.clock.now)
         self.poller.soon()
 
     def closed(self, connection: Connection) -> None:
@@ -75,6 +77,8 @@ class Member:
             known = message.checkpoint in self.referee.committed
             require(known, "saved", "uncommitted checkpoint {} was announced", message.checkpoint)
             self._saved, self._has_cut = self.referee.committed[message.checkpoint], False
+        elif isinstance(message, t.StartEvaluation):
+            self._scored = self._saved
         self.shard.from_leader(message, self.clock.now)
         self.poller.soon()
 
@@ -104,7 +108,8 @@ class Member:
         for effect in self.shard.poll(self.clock.now):
             self._carry_out(effect)
         trips = len(self._accepted) + sum(self._unflushed.values())
-        held, budget = trips * self.scenario.costs.trip_bytes, self.shard.budget
+        costs, budget = self.scenario.costs, self.shard.budget
+        held = trips * costs.trip_bytes + len(+self._asked) * costs.contribution_bytes
         within = held <= budget.held <= budget.total
         require(
             within, "accepted", "{} bytes held, {} booked, of {}", held, budget.held, budget.total
@@ -117,6 +122,7 @@ class Member:
                 self._log(effect)
             case s.ToClient(link, message, report_flush) if link in self._connections:
                 connection = self._connections[link]
+                self._asked[link] += isinstance(message, m.Collect)
                 self._unflushed[link] = self._unflushed.get(link, 0) + report_flush
                 flushed = partial(self._flushed, link) if report_flush else None
                 connection.send(connection.down, message, flushed)
@@ -135,7 +141,7 @@ class Member:
             case s.HeldOutPass(requests):
                 merges = {read(payload).checkpoint.merges for _, payload in requests}
                 require(
-                    merges == {self._saved.merges}, "saved", "two checkpoints' halves were scored"
+                    merges == {self._scored.merges}, "saved", "two checkpoints' halves were scored"
                 )
                 self._compute(effect, [Outcome(Symbol.of()) for _ in requests], [])
             case s.Fold(offer):
@@ -189,6 +195,7 @@ class Member:
 
     def _pass_finished(self, task: Task, outcomes: list[Outcome], gradient: list[Term]) -> None:
         self._gradient = gradient
+        self.shard.desk.workload.pace = 2 * self._pace() / self.scenario.costs.lanes
         self.shard.pass_finished(task, outcomes, self.clock.now)
         self.poller.now()
 
@@ -214,6 +221,7 @@ class Member:
         link = self.links.pop(connection)
         del self._connections[link]
         self._unflushed.pop(link, None)
+        del self._asked[link]
         return link
 
     def _pace(self) -> float:
