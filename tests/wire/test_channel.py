@@ -44,6 +44,28 @@ async def test_a_small_message_is_written_without_a_turn_of_the_loop():
 
 
 @on_both_loops
+async def test_what_an_office_is_sent_in_one_turn_shares_a_write(monkeypatch):
+    async with pair() as (office, server):
+        writes, write = [], server._stream.write
+        monkeypatch.setattr(
+            server._stream, "write", lambda data: write(writes.append(data) or data)
+        )
+        notes = [Note(bytes(size)) for size in (9_000, 9_000, 10)]
+        for note in notes:
+            server.send(note)
+        assert [await office.receive(NOTE) for _ in notes] == notes
+        assert len(writes[0]) > 18_010
+
+
+@on_both_loops
+async def test_a_message_to_an_office_is_not_lost_by_closing_in_the_same_turn():
+    async with pair() as (office, server):
+        server.send(Note(b"last"))
+        server.close()
+        assert await office.receive(NOTE) == Note(b"last")
+
+
+@on_both_loops
 async def test_both_sockets_are_tuned(monkeypatch):
     monkeypatch.delattr(socket, "TCP_NOTSENT_LOWAT", raising=False)  # as in conda's Python
     async with pair() as ends:

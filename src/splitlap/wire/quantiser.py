@@ -11,6 +11,7 @@ A payload is, in order:
 import hashlib
 import math
 import random
+import struct
 from functools import cache
 
 import numpy as np
@@ -31,7 +32,8 @@ class Quantiser:
 
     def __init__(self, rows: int, width: int, bits: int, *, centred: bool) -> None:
         self._rows, self._width, self._bits, self._centred = rows, width, bits, centred
-        self._ranges_end = SEED_BYTES + 4 * (5 if centred else 2)
+        self._ranges = struct.Struct("<5f" if centred else "<2f")
+        self._ranges_end = SEED_BYTES + self._ranges.size
         self._sides = [rows, width, width] if centred else [rows]
         self._level_bytes = -(-rows * width // 8) * bits
         self.size = self._ranges_end + sum(self._sides) + self._level_bytes
@@ -87,7 +89,7 @@ class Quantiser:
         """Every other byte decodes to something within these ranges, whatever its value."""
         if len(payload) != self.size:
             return False
-        ranges = np.frombuffer(payload[SEED_BYTES : self._ranges_end], np.float32).tolist()
+        ranges = self._ranges.unpack_from(payload, SEED_BYTES)
         largest = max(ranges[:2]) * max(ranges[2:4], default=1)
         return all(0 <= value <= LARGEST for value in ranges) and largest <= LARGEST
 
