@@ -93,3 +93,11 @@ def test_a_full_disk_delays_events_and_counts_those_it_costs(path, disk_full_at,
     *kept, lost = read_events(path.parent)
     assert [event["index"] for event in kept] == list(range(len(kept)))
     assert (lost["event"], lost["events"]) == ("lost", 100 - len(kept))
+
+
+def test_a_log_that_is_deleted_begins_again(path):
+    log = EventLog(path)
+    log_each(log, [0])
+    path.unlink()
+    log_each(log, [1])
+    assert indices(path) == [1]

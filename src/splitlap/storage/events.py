@@ -42,6 +42,7 @@ class EventLog:
         self._flush_at = FLUSH_BYTES
         self._lost = 0
         self._generation = 0
+        self._file: int | None = None
         self._archiver: threading.Thread | None = None
         with contextlib.suppress(OSError):
             make_folder(path.parent)
@@ -75,20 +76,29 @@ class EventLog:
 
     def close(self) -> None:
         self.flush()
+        self._let_go()
         if self._archiver:
             self._archiver.join()
 
     def _open(self) -> int:
         return os.open(self.path, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
 
+    def _let_go(self) -> None:
+        with self._lock:
+            file, self._file = self._file, None
+            if file is not None:
+                os.close(file)
+
     def _append(self, sync: bool) -> None:
-        with open(self._open(), "ab", buffering=0) as file:
-            # What a short write leaves stays in the buffer, so the next one completes the line.
-            del self._buffer[: file.write(self._buffer)]
-            if sync:
-                os.fsync(file.fileno())
-            full = file.tell() >= self._part_bytes
-        if full and not self._buffer:
+        if self._file is None or not os.fstat(self._file).st_nlink:  # somebody made room
+            self._let_go()
+            self._file = self._open()
+        # What a short write leaves stays in the buffer, so the next one completes the line.
+        del self._buffer[: os.write(self._file, self._buffer)]
+        if sync:
+            os.fsync(self._file)
+        if os.lseek(self._file, 0, os.SEEK_CUR) >= self._part_bytes and not self._buffer:
+            self._let_go()
             self._rotate()
 
     def _rotate(self) -> None:
