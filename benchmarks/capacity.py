@@ -22,6 +22,7 @@ from splitlap.learning.base import Base
 from splitlap.learning.blocks import ServerBlock
 from splitlap.learning.model import describe, initial_weights, resolve_model
 from splitlap.learning.stock import load_unsplit
+from splitlap.learning.threads import keep_freed_memory
 
 SECONDS = 2.0
 PASS_SIZES = (1, 2, 4, 8, 16)
@@ -62,6 +63,7 @@ def _rates(
 ) -> dict[str, float]:
     os.sched_setaffinity(0, cores)
     torch.set_num_threads(len(cores))
+    keep_freed_memory()
     train, device, rates = job.train, job.local.device, {}
     for name, passes in _candidates(model, job):
         for size in PASS_SIZES:

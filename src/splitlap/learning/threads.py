@@ -1,8 +1,11 @@
-"""Threads that each have their own number of cores for torch."""
+"""Threads that each have their own number of cores for torch, and the memory that they reuse."""
 
+import ctypes
 from concurrent.futures import ThreadPoolExecutor
 
 import torch
+
+M_TRIM_THRESHOLD, M_TOP_PAD, M_MMAP_THRESHOLD = -1, -2, -3  # as in glibc's malloc.h
 
 
 def use_cores(cores: int) -> None:
@@ -13,3 +16,11 @@ def use_cores(cores: int) -> None:
 
 def executor(name: str, cores: int, threads: int = 1) -> ThreadPoolExecutor:
     return ThreadPoolExecutor(threads, name, initializer=use_cores, initargs=(cores,))
+
+
+def keep_freed_memory() -> None:
+    """Else glibc hands a pass's memory back to the kernel, and the next pass faults it in again."""
+    mallopt = ctypes.CDLL(None).mallopt
+    mallopt(M_MMAP_THRESHOLD, 32 << 20)
+    mallopt(M_TRIM_THRESHOLD, 128 << 20)
+    mallopt(M_TOP_PAD, 64 << 20)  # a thread's whole heap, which is then never unmapped

@@ -5,6 +5,7 @@ for the interpreter, so such a model gets a process on each core.
 """
 
 import asyncio
+import concurrent.futures
 import math
 import multiprocessing
 import os
@@ -25,12 +26,14 @@ from torch import Tensor
 from splitlap.job import Job
 from splitlap.learning.base import weight_files
 from splitlap.learning.blocks import ServerBlock
-from splitlap.learning.threads import executor, use_cores
+from splitlap.learning.threads import executor, keep_freed_memory, use_cores
 from splitlap.server.worker import Done, Sizes, Task, Worker
 
 NARROW_VALUES = 2**17  # tokens times width, in one micro-batch
 SHARE_OF_MEMORY = 0.25  # for the lanes' copies of the model
 PACE_SECONDS = 2.0
+LONGEST_LULL_SECONDS = 0.15
+TURNS_TO_SEND = 3  # of the loop: the last pass's results, and then the credit that they free
 # So that a server which fills its pipeline, or scores, does not look slow.
 SHARE_OF_TRIP = {"forward": 0.25, "prepare": 0, "backward": 0.75, "held out": 0.25}
 
@@ -50,6 +53,8 @@ class Lane:
             self._block = self._worker = None  # their memory is needed
             self._block, self._precision = ServerBlock(folder, job, self._device), precision
         self._worker = Worker(self._block, job, self._device)
+        if self._worker.values <= NARROW_VALUES:
+            keep_freed_memory()
 
     def run(self, task: Task, weights: Tensor) -> Done:
         assert self._worker is not None
@@ -97,6 +102,7 @@ class Lanes:
     def __init__(self, device: str, cores: int) -> None:
         """Forks, so make it before any thread starts."""
         self._device, self._cores = device, cores
+        self._shares_core = device == "cpu" and len(os.sched_getaffinity(0)) == 1  # with the loop
         self._forked: list[ForkedLane] = []
         for _ in range(cores if device == "cpu" and cores > 1 else 0):
             self._forked.append(ForkedLane(self._forked))
@@ -134,7 +140,21 @@ class Lanes:
             await asyncio.wrap_future(self._threads.submit(self._load, folder, job))
 
     def run(self, task: Task, weights: Tensor) -> "asyncio.Future[Done]":
+        expected = self.seconds_per_micro_batch * len(task.items) * SHARE_OF_TRIP[task.kind]
+        if self._shares_core and task.kind == "backward" and expected < LONGEST_LULL_SECONDS:
+            return asyncio.create_task(self._run_undisturbed(task, weights))
         return asyncio.wrap_future(self._threads.submit(self._run, task, weights))
+
+    async def _run_undisturbed(self, task: Task, weights: Tensor) -> Done:
+        """Holds the loop, which then reads in one batch what would have woken it many times.
+
+        Only for a backward pass: the version cannot close before it ends, so nothing is urgent.
+        """
+        for _ in range(TURNS_TO_SEND):
+            await asyncio.sleep(0)
+        running = self._threads.submit(self._run, task, weights)
+        concurrent.futures.wait([running], LONGEST_LULL_SECONDS)
+        return await asyncio.wrap_future(running)
 
     def _choose(self, folder: Path, sizes: Sizes) -> None:
         in_fp32 = 2 * sum(path.stat().st_size for path in weight_files(folder))

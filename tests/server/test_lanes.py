@@ -1,0 +1,48 @@
+"""A server whose passes share one core with its event loop."""
+
+import asyncio
+import os
+import threading
+
+import pytest
+import torch
+
+from splitlap.server import lanes
+from splitlap.server.worker import Done, Item, Task
+
+
+@pytest.fixture
+def one_core(monkeypatch, tmp_path):
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: {0})
+    monkeypatch.setattr(lanes, "weight_files", lambda _: [])
+    made = lanes.Lanes("cpu", 1)
+    made._choose(tmp_path, type("Sizes", (), {"values": 1}))
+    return made
+
+
+def test_a_backward_pass_that_drags_on_lets_the_loop_run_again(one_core, monkeypatch):
+    loop_ran, done = threading.Event(), Done([])
+    monkeypatch.setattr(lanes.Lane, "run", lambda *_: loop_ran.wait(30) and done)
+
+    async def serve():
+        running = one_core.run(Task("backward", [Item()]), torch.empty(0))
+        while not one_core._running_since:
+            await asyncio.sleep(0)
+        loop_ran.set()
+        return await running
+
+    assert asyncio.run(serve()) is done
+
+
+def test_what_was_due_is_sent_before_the_loop_is_held(one_core, monkeypatch):
+    order = []
+    monkeypatch.setattr(lanes.Lane, "run", lambda *_: order.append("pass") or Done([]))
+
+    async def serve():
+        loop = asyncio.get_running_loop()
+        # A result is written, its room is freed, the shard is polled, and the credit is written.
+        loop.call_soon(loop.call_soon, loop.call_soon, loop.call_soon, order.append, "credit")
+        await one_core.run(Task("backward", [Item()]), torch.empty(0))
+
+    asyncio.run(serve())
+    assert order == ["credit", "pass"]
