@@ -14,6 +14,7 @@ from splitlap.learning.blocks import ClientBlock, ServerBlock
 from splitlap.protocol import ledger
 from splitlap.protocol import messages as m
 from splitlap.server import peers
+from splitlap.server.leadership import Leadership
 from splitlap.server.replica import Replica
 from splitlap.storage.events import read_events
 from splitlap.wire.channel import Channel
@@ -166,3 +167,17 @@ def _stop_reading_once(folder):
         return message
 
     Channel.receive = receive
+
+
+def with_unrounded_checkpoints(words):
+    """Offices get the shared block as its coded change leaves it, but another one is saved."""
+    real_seal = Leadership._seal
+
+    def seal(self, *arguments):
+        given, self._shared = self._shared, self._unrounded
+        sealed = real_seal(self, *arguments)
+        self._shared = given
+        return sealed
+
+    Leadership._seal = seal
+    return main(words)
