@@ -15,7 +15,7 @@ def train_and_score(job: Job, folder: Path) -> dict[str, Any]:
     """The curve has tokens and gain for each kept checkpoint, and `gain` is its last."""
     figures = train(job, folder)
     sample = held_out_sample(job, folder, HELD_OUT_TOKENS)
-    judge = Judge(resolve_model(job.model.name), job, sample, progress=False)
+    judge = Judge(resolve_model(job.model.name), job, sample, folder)
     curve = [
         (point.tokens, judge.base.loss - point.loss)
         for point in judge.points(folder, read_history(folder).commits)

@@ -108,13 +108,19 @@ def test_the_fingerprint_follows_content_and_not_place(model_folder, copy, file)
     assert fingerprint(copy) != fingerprint(model_folder("gpt2"))
 
 
+def scored_loss(folder, job, weights, input_ids, labels):
+    scorer = Scorer(folder, job)
+    scorer.use(*weights)
+    return float(scorer.sums(input_ids, labels).sum() / (labels >= 0).sum())
+
+
 @pytest.mark.parametrize("adapter", ["lora", "full"])
 def test_initial_weights_compute_the_base_model(copy, adapter):
     job, (input_ids, labels) = job_for(copy, adapter=adapter), random_batch(0)
     with torch.no_grad():
         logits = AutoModelForCausalLM.from_pretrained(copy)(input_ids).logits
     true = torch.nn.functional.cross_entropy(logits.flatten(0, 1), labels.flatten())
-    loss = Scorer(copy, job).loss(*initial_weights(copy, job), [(input_ids, labels)])
+    loss = scored_loss(copy, job, initial_weights(copy, job), input_ids, labels)
     assert loss == pytest.approx(float(true), rel=1e-5)
 
 
@@ -146,7 +152,7 @@ def test_the_export_gives_the_split_logits_in_stock_libraries(model_folder, tmp_
     for model in loaded:
         torch.testing.assert_close(model(input_ids).logits, logits, atol=1e-4, rtol=1e-4)
     true = torch.nn.functional.cross_entropy(logits.flatten(0, 1), labels.flatten())
-    scored = Scorer(folder, job).loss(*weights, [(input_ids, labels)])
+    scored = scored_loss(folder, job, weights, input_ids, labels)
     assert scored == pytest.approx(float(true), rel=1e-5)
     assert AutoTokenizer.from_pretrained(tmp_path).eos_token_id == 0
 

@@ -14,6 +14,7 @@ import splitlap
 from splitlap.cli.demo import write_demo
 from splitlap.cli.main import main
 from splitlap.client.snapshot import Snapshot
+from splitlap.lab.compare_runs import starts
 from splitlap.lab.compare_scoring import fair_sample
 
 SMALL = {
@@ -59,8 +60,8 @@ def test_a_comparison_from_start_to_export(tmp_path, capsys):
     assert 0 < result.gain_kept < 0.9
     assert result.time_to_quality_speedup is None
     assert result.curves.extension[-1].tokens >= 2 * result.sync.tokens_saved
-    seconds = [point.seconds for point in result.curves.async_ + result.curves.extension]
-    assert seconds == sorted(seconds)
+    assert result.curves.extension[0].tokens > result.async_.tokens_saved
+    assert len(starts(tmp_path / "async-extended")) == 1
     assert 'id="timeline"' in (tmp_path / "report.html").read_text()
 
     assert compare(tmp_path) == result
@@ -80,7 +81,7 @@ def test_a_comparison_from_start_to_export(tmp_path, capsys):
     options = ["--out", str(tmp_path / "early"), "--checkpoint", str(early.checkpoint), "--merged"]
     assert main(["export", run, *options]) == 0
     merged = AutoModelForCausalLM.from_pretrained(tmp_path / "early")
-    assert held_out_loss(merged, tmp_path) == pytest.approx(early.loss, abs=1e-4)
+    assert held_out_loss(merged, tmp_path) == pytest.approx(early.loss, abs=4 * early.error + 1e-4)
     assert main(["export", run, "--out", str(tmp_path / "none"), "--checkpoint", "999"]) == 2
 
 

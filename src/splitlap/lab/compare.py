@@ -11,16 +11,8 @@ from splitlap.job import Job
 from splitlap.lab.chores import check_model
 from splitlap.lab.compare_history import read_history
 from splitlap.lab.compare_jobs import at_equal_tokens, at_twice_the_tokens, mode_jobs
-from splitlap.lab.compare_measures import (
-    Comparison,
-    Curves,
-    Point,
-    measure,
-    reaches,
-    seconds_to,
-    target_loss,
-)
-from splitlap.lab.compare_runs import branch, finish, require_same_job
+from splitlap.lab.compare_measures import Comparison, Curves, Point, measure, reaches, seconds_to
+from splitlap.lab.compare_runs import clear_unless_same_job, finish, require_same_job
 from splitlap.storage.files import write_file
 
 HELD_OUT_TOKENS = 32_768
@@ -57,21 +49,22 @@ def compare_modes(
     require_same_job(jobs["async"], out / "async")
     summaries["async"] = finish(jobs["async"], out / "async", progress=progress)
 
-    judge = Judge(model, job, sample, progress=progress)
     histories = {mode: read_history(out / mode) for mode in jobs}
-    count = sum(len(history.commits) for history in histories.values())
-    say(f"Scoring {count} checkpoints on {judge.tokens:,} held-out tokens.")
+    say(f"Scoring {sum(len(history.commits) for history in histories.values())} checkpoints.")
+    judge = Judge(model, job, sample, out / "sync")
     sync, async_ = (
-        [judge.base, *judge.points(out / mode, histories[mode].commits)] for mode in jobs
+        [judge.base, *judge.points(out / mode, histories[mode].commits, progress=progress)]
+        for mode in jobs
     )
-    curves = Curves(sync=sync, async_=async_)
-    target = target_loss(sync)
+    curves, target = Curves(sync=sync, async_=async_), judge.target
     if target is not None and seconds_to(target, async_) is None and summaries["async"].succeeded:
-        say("Async is short of sync's quality, so a copy of it runs on, to twice the tokens.")
-        copy = out / "async-extended"
-        branch(out / "async", copy)
-        finish(at_twice_the_tokens(jobs["async"], tokens), copy, progress=progress)
-        later = judge.points(copy, read_history(copy).commits, after=async_[-1].checkpoint)
+        # From the start, since a resumed run would be charged a second start-up.
+        say("Async is short of sync's quality, so it runs again, to twice the tokens.")
+        longer, run = at_twice_the_tokens(jobs["async"], tokens), out / "async-extended"
+        clear_unless_same_job(longer, run)
+        finish(longer, run, progress=progress)
+        # Earlier checkpoints have had their chance, and sync gets no second one.
+        later = judge.points(run, read_history(run).commits, async_[-1].tokens, progress)
         curves.extension = _until_reached(later, target)
 
     comparison = measure(jobs, summaries, curves, judge.tokens)

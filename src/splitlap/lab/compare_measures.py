@@ -21,12 +21,13 @@ class Point(Struct, frozen=True):
     tokens: int
     seconds: float
     loss: float | None  # None if it is not finite
+    error: float = 0  # the standard error of a loss that was estimated from part of the text
 
 
 class Curves(Struct, kw_only=True, rename={"async_": "async"}):
     sync: list[Point]
     async_: list[Point]
-    extension: list[Point] = []  # async beyond equal tokens
+    extension: list[Point] = []  # a longer async run, beyond equal tokens
 
 
 class Comparison(Struct, kw_only=True, rename={"async_": "async"}):
@@ -54,12 +55,11 @@ def gain(curve: list[Point]) -> float | None:
     return None if before is None or after is None else before - after
 
 
-def target_loss(sync: list[Point]) -> float | None:
+def target_loss(base: float | None, sync: float | None) -> float | None:
     """The loss to which both modes are timed. There is none if sync learnt nothing."""
-    base, gained = sync[0].loss, gain(sync)
-    if base is None or gained is None or gained <= 0:
+    if base is None or sync is None or sync >= base:
         return None
-    return base - QUALITY * gained
+    return base - QUALITY * (base - sync)
 
 
 def reaches(point: Point, target: float | None) -> bool:
@@ -73,8 +73,9 @@ def seconds_to(target: float | None, curve: Iterable[Point]) -> float | None:
 def measure(
     jobs: dict[str, Job], summaries: dict[str, Summary], curves: Curves, held_out_tokens: int
 ) -> Comparison:
-    target, base = target_loss(curves.sync), curves.sync[0].loss
+    base = curves.sync[0].loss
     assert base is not None
+    target = target_loss(base, curves.sync[-1].loss)
     sync_seconds = seconds_to(target, curves.sync)
     async_seconds = seconds_to(target, curves.async_ + curves.extension)
     rates = {mode: summary.tokens_per_second for mode, summary in summaries.items()}
@@ -125,8 +126,8 @@ def _notes(result: Comparison, jobs: Iterable[Job]) -> Iterator[str]:
         yield f"Async did not reach sync's quality in {last.tokens:,} tokens: there is no speed-up."
     elif curves.extension:
         yield (
-            f"Async needed {last.tokens / sync.tokens:.2f} times sync's tokens, so it was resumed. "
-            "Its time includes that second start-up."
+            f"Async needed {last.tokens / sync.tokens:.2f} times sync's tokens. Its time is that "
+            "of a second, longer run."
         )
     if abs(equal.tokens - sync.tokens) > TOKEN_TOLERANCE * sync.tokens:
         yield f"The modes ended at unequal tokens: sync {sync.tokens:,}, async {equal.tokens:,}."

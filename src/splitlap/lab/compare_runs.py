@@ -32,23 +32,9 @@ def finish(job: Job, run: Path, *, progress: bool) -> Summary:
     return summary
 
 
-def branch(run: Path, copy: Path) -> None:
-    """Copies a finished run, unless `copy` already continues it."""
-    begun = starts(run)
-    if continued := starts(copy):
-        if continued[: len(begun)] == begun:
-            return
-        shutil.rmtree(copy)  # it continues a run that has since been removed
-    draft = copy.with_name(f".{copy.name}.draft")
-    try:
-        shutil.copytree(run, draft, symlinks=True, dirs_exist_ok=True)
-        draft.rename(copy)
-    except OSError as error:
-        raise UserError(
-            f"cannot copy {run} to {copy}: {error}. Make room there, and give the command again."
-        ) from error
-    finally:
-        shutil.rmtree(draft, ignore_errors=True)
+def clear_unless_same_job(job: Job, run: Path) -> None:
+    if (record := _record(run)) and record.job != job:
+        shutil.rmtree(run)
 
 
 def _record(run: Path) -> Record | None:

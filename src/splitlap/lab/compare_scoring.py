@@ -14,15 +14,14 @@ from tqdm import tqdm
 from splitlap.client.snapshot import Snapshot
 from splitlap.errors import UserError
 from splitlap.job import Job
+from splitlap.lab.compare_estimate import Sums, estimate_loss, mean_loss
 from splitlap.lab.compare_history import Commit, commit_seconds
-from splitlap.lab.compare_measures import Point
+from splitlap.lab.compare_measures import Point, target_loss
 from splitlap.lab.compare_runs import starts
 from splitlap.lab.control import kept_checkpoints, load_checkpoint, read_status
 from splitlap.learning.blocks import NO_LOSS
 from splitlap.learning.model import initial_weights
 from splitlap.learning.score import Scorer
-
-TOKENS_A_PASS = 512  # enough to hide a call's overhead
 
 
 def fair_sample(sizes: Sequence[int], most: int) -> list[tuple[int, int]]:
@@ -35,8 +34,8 @@ def fair_sample(sizes: Sequence[int], most: int) -> list[tuple[int, int]]:
     return [(office, index) for _, office, index in islice(merged, most)]
 
 
-def held_out_sample(job: Job, run: Path, most_tokens: int) -> list[tuple[Tensor, Tensor]]:
-    """Batches of token ids and labels, from the snapshots of a run's offices."""
+def held_out_sample(job: Job, run: Path, most_tokens: int) -> tuple[Tensor, Tensor]:
+    """Token ids and labels from the snapshots of a run's offices, in a shuffled order."""
     status = read_status(run)
     names = sorted(office.name for office in status.clients) if status else []
     snapshots = [Snapshot.load(run / "nodes" / name) for name in names]
@@ -48,32 +47,57 @@ def held_out_sample(job: Job, run: Path, most_tokens: int) -> list[tuple[Tensor,
             "Give the offices more documents, and compare in a new folder."
         )
     batches = [snapshots[office].held_out_batch(index) for office, index in picks]
-    rows = math.ceil(TOKENS_A_PASS / job.train.sequence_length)
     ids, labels = (torch.from_numpy(np.concatenate(part)) for part in zip(*batches, strict=True))
-    return list(zip(ids.split(rows), labels.split(rows), strict=True))
+    order = torch.randperm(len(ids), generator=torch.Generator().manual_seed(0))
+    order = order[(labels[order] != NO_LOSS).any(1)]
+    return ids[order], labels[order]
 
 
 class Judge:
-    """Gives every checkpoint of both modes the same text, in stock transformers and fp32."""
+    """Gives every checkpoint the same text, in stock transformers and fp32.
+
+    The last checkpoint of `reference` sets the quality. A run's last checkpoint reads all the text,
+    and an earlier one only until it is clear on which side of that quality it lies.
+    """
 
     def __init__(
-        self, model: Path, job: Job, batches: list[tuple[Tensor, Tensor]], *, progress: bool
+        self, model: Path, job: Job, sample: tuple[Tensor, Tensor], reference: Path
     ) -> None:
         self._scorer = Scorer(model, job)
-        self._batches = batches
-        self._progress = progress
-        self.tokens = sum(int((labels != NO_LOSS).sum()) for _, labels in batches)
-        loss = self._scorer.loss(*initial_weights(model, job), batches)
-        self.base = Point(checkpoint=0, version=0, tokens=0, seconds=0, loss=loss)
+        self._ids, self._labels = sample
+        self._counts = (self._labels != NO_LOSS).sum(1).numpy()
+        self.tokens = int(self._counts.sum())
+        self._scorer.use(*initial_weights(model, job))
+        self._reference = self._sums(slice(None))
+        self.base = Point(0, 0, 0, 0, self._mean(self._reference))
+        if kept_checkpoints(reference):
+            self._use(reference, None)
+            self._reference = self._sums(slice(None))
+        self.target = target_loss(self.base.loss, self._mean(self._reference))
 
-    def points(self, run: Path, commits: dict[int, Commit], after: int = 0) -> Iterator[Point]:
-        """Scores the run's checkpoints with numbers above `after`, oldest first, as asked for."""
+    def points(
+        self, run: Path, commits: dict[int, Commit], beyond_tokens: int = 0, progress: bool = False
+    ) -> Iterator[Point]:
+        """Scores the run's checkpoints, oldest first, as they are asked for."""
         seconds = commit_seconds(commits, starts(run))
         kept = commits.keys() & set(kept_checkpoints(run))
-        numbers = [n for n in sorted(kept) if n > after and commits[n].tokens_saved]
+        numbers = [n for n in sorted(kept) if commits[n].tokens_saved > beyond_tokens]
         # disable=None shows the bar on a terminal only.
-        for number in tqdm(numbers, run.name, leave=False, disable=not self._progress or None):
-            commit, saved = commits[number], load_checkpoint(run, number)
-            loss = self._scorer.loss(saved.client, saved.server, self._batches)
-            finite = loss if math.isfinite(loss) else None
-            yield Point(number, commit.version, commit.tokens_saved, seconds[number], finite)
+        for number in tqdm(numbers, run.name, leave=False, disable=not progress or None):
+            self._use(run, number)
+            if number == numbers[-1]:
+                loss, error = self._mean(self._sums(slice(None))), 0.0
+            else:
+                loss, error = estimate_loss(self._sums, self._reference, self._counts, self.target)
+            commit = commits[number]
+            yield Point(number, commit.version, commit.tokens_saved, seconds[number], loss, error)
+
+    def _use(self, run: Path, number: int | None) -> None:
+        saved = load_checkpoint(run, number)
+        self._scorer.use(saved.client, saved.server)
+
+    def _sums(self, part: slice) -> Sums:
+        return self._scorer.sums(self._ids[part], self._labels[part]).numpy()
+
+    def _mean(self, sums: Sums) -> float | None:
+        return mean_loss(sums, self._counts)

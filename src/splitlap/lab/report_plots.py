@@ -43,8 +43,7 @@ def losses(result: Comparison) -> Figure:
         _curve(axes, along, curves.sync, result.target_loss, "sync")
         _curve(axes, along, curves.async_, result.target_loss, "async")
         if curves.extension:
-            later = curves.async_[-1:] + curves.extension
-            _curve(axes, along, later, result.target_loss, "async", resumed=True)
+            _curve(axes, along, curves.extension, result.target_loss, "async", longer=True)
         if result.target_loss is not None:
             axes.axhline(result.target_loss, color=GREY, ls=":", lw=1, label="99% of sync's gain")
         axes.set_xlim(left=0)
@@ -62,11 +61,11 @@ def _curve(
     points: list[Point],
     target: float | None,
     mode: str,
-    resumed: bool = False,
+    longer: bool = False,
 ) -> None:
     place = attrgetter(along, "loss")
     line = [place(point) for point in points if point.loss is not None]
-    label, style = (f"{mode}, resumed", "--") if resumed else (mode, "-")
+    label, style = (f"{mode}, a longer run", "--") if longer else (mode, "-")
     axes.plot(*zip(*line, strict=True), ls=style, marker=".", color=COLOURS[mode], label=label)
     if first := next((point for point in points if reaches(point, target)), None):
         axes.plot(*place(first), marker="o", ms=11, mfc="none", mew=1.5, color=COLOURS[mode])

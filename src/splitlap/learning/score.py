@@ -1,7 +1,6 @@
 """Held-out loss by stock transformers and peft in fp32, independent of the split's kernels."""
 
-from collections.abc import Iterable
-from math import nan
+import math
 from pathlib import Path
 
 import torch
@@ -15,6 +14,7 @@ from splitlap.learning.stock import load_unsplit, set_weights
 from splitlap.learning.threads import executor, use_cores
 
 MOST_AT_ONCE = 16  # each holds its batch's hidden states
+TOKENS_A_PASS = 512  # enough to hide a call's overhead
 ROWS_A_PIECE = 512
 
 
@@ -22,33 +22,41 @@ class Scorer:
     def __init__(self, folder: Path, job: Job) -> None:
         self._base = Base(folder, job)
         self._model = load_unsplit(self._base)
+        whole = self._model.get_base_model() if job.model.adapter == "lora" else self._model
+        self._backbone, head = whole.base_model, whole.get_output_embeddings()
+        self._head = head.weight, torch.zeros(len(head.weight)) if head.bias is None else head.bias
 
-    def loss(
-        self, client_flat: Tensor, server_flat: Tensor, batches: Iterable[tuple[Tensor, Tensor]]
-    ) -> float:
-        """Nats for each labelled token; NaN if there is none."""
+    def use(self, client_flat: Tensor, server_flat: Tensor) -> None:
         set_weights(self._base, self._model, client_flat, server_flat)
+
+    def sums(self, input_ids: Tensor, labels: Tensor) -> Tensor:
+        """Each sequence's loss in nats, summed over its labelled tokens."""
+        rows = math.ceil(TOKENS_A_PASS / input_ids.shape[1])
+        batches = input_ids.split(rows), labels.split(rows)
         # A batch on each core: threads inside one pass spend their time waiting for each other.
         cores = torch.get_num_threads()
-        threads = min(cores, MOST_AT_ONCE)
+        threads = min(cores, MOST_AT_ONCE, len(batches[0]))
         with executor("score", cores // threads, threads) as pool:
-            sums = list(pool.map(self._sums, batches))
+            sums = torch.cat(list(pool.map(self._sums, *batches)))
         use_cores(cores)
-        tokens = sum(count for _, count in sums)
-        return sum(loss for loss, _ in sums) / tokens if tokens else nan
+        return sums
 
     @torch.no_grad()
-    def _sums(self, batch: tuple[Tensor, Tensor]) -> tuple[float, int]:
-        input_ids, labels = map(torch.as_tensor, batch)
-        outputs = self._model(
-            input_ids=input_ids, use_cache=False, output_hidden_states=True, logits_to_keep=1
-        )
-        labelled = labels != NO_LOSS
-        hidden, labels = outputs.hidden_states[-1][labelled], labels[labelled]
-        head = self._model.get_output_embeddings()
-        bias = torch.zeros(len(head.weight)) if head.bias is None else head.bias
-        # The head in pieces that stay in the cache: whole logits made memory the bottleneck.
-        pieces = zip(head.weight.split(ROWS_A_PIECE), bias.split(ROWS_A_PIECE), strict=True)
-        totals = torch.stack([linear(hidden, *piece).logsumexp(1) for piece in pieces])
-        chosen = (hidden * head.weight[labels]).sum(1) + bias[labels]
-        return float((totals.logsumexp(0) - chosen).sum()), len(labels)
+    def _sums(self, input_ids: Tensor, labels: Tensor) -> Tensor:
+        labelled, losses = labels != NO_LOSS, torch.zeros(labels.shape, dtype=torch.float64)
+        hidden = self._backbone(input_ids=input_ids, use_cache=False).last_hidden_state[labelled]
+        weight, bias = self._head
+        chosen = (hidden * weight[labels[labelled]]).sum(1) + bias[labels[labelled]]
+        losses[labelled] = (_log_totals(hidden, weight, bias) - chosen).double()
+        return losses.sum(1)
+
+
+def _log_totals(hidden: Tensor, weight: Tensor, bias: Tensor) -> Tensor:
+    """The logits' logsumexp, in pieces that stay in the cache: whole, they wait for memory."""
+    totals = []
+    for piece in zip(weight.split(ROWS_A_PIECE), bias.split(ROWS_A_PIECE), strict=True):
+        logits = linear(hidden, *piece)
+        top = logits.amax(1, keepdim=True)
+        odds = logits.sub_(top).mul_(math.log2(math.e)).exp2_()  # exp_ takes three times as long
+        totals.append(odds.sum(1).log_() + top[:, 0])
+    return torch.stack(totals).logsumexp(0)
