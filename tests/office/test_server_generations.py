@@ -1,20 +1,24 @@
-"""A server that goes through many generations is left with what it had after the first."""
+"""A server between generations: what it lets go of, and where it sends the offices that wait."""
 
 import asyncio
 import gc
 import threading
+from contextlib import suppress
 from types import SimpleNamespace
 
 import psutil
 import uvloop
 from msgspec.structs import replace
 
+from splitlap.client.dialler import FROM_SERVER, Dialler
 from splitlap.lab import control
+from splitlap.protocol import messages as m
 from splitlap.server import membership
 from splitlap.server.lanes import Lanes
 from splitlap.server.member import Member
 from splitlap.server.node import ServerOptions, run_server
 from splitlap.storage.events import read_events
+from splitlap.wire.channel import ChannelClosed
 
 POOLS = ("chores", "registry")  # they grow on demand, up to a fixed size
 
@@ -91,3 +95,30 @@ def test_a_group_that_forms_after_its_generation_ended_is_closed(site, monkeypat
     monkeypatch.setattr(membership, "Collective", slow_group)
     site.cluster.revoke("server-1")
     uvloop.run(cancel_meanwhile())
+
+
+def test_an_office_that_waited_at_another_server_is_sent_home(site):
+    async def greet(dialler):
+        while True:
+            with suppress(ChannelClosed):
+                return await dialler.greet(site.addresses[0])
+            await asyncio.sleep(0.05)
+
+    async def answers():
+        servers = [asyncio.create_task(serve(site, "server-0"))]
+        dialler, answered = await Dialler.open(site.options), []
+        for _ in range(2):  # before the generation, and during it, when home may be out of reach
+            channel, settings = await greet(dialler)
+            channel.limit = 2**24
+            channel.send(m.Hello(0, 0, 0, False, "", 1, 0, settings.model, site.addresses[1]))
+            if len(servers) == 1:
+                servers.append(asyncio.create_task(serve(site, "server-1")))
+            answered.append(await channel.receive(FROM_SERVER))
+        return answered
+
+    try:
+        early, late = uvloop.run(answers())
+    finally:
+        gc.unfreeze()
+    assert early == m.Redirect(site.addresses[1])
+    assert not isinstance(late, m.Redirect | m.Refused)

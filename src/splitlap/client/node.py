@@ -7,6 +7,8 @@ from concurrent.futures import Executor
 from functools import partial
 from typing import Any
 
+from msgspec.structs import replace
+
 from splitlap.client.dialler import FROM_SERVER, SILENCE_SECONDS, Dialler, OfficeOptions
 from splitlap.client.hours import Hours
 from splitlap.client.learner import Learner
@@ -127,7 +129,7 @@ class Office:
     async def session(self, channel: Channel) -> Ending | None:
         """One connection. Returns the job's ending, if that is what the server had to say."""
         channel.limit = self._largest_message
-        channel.send(self.core.hello())
+        channel.send(replace(self.core.hello(), home=self.dialler.home))
         reporter = asyncio.create_task(self._keep_reporting(channel))
         try:
             return await self._listen(channel)

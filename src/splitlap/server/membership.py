@@ -27,6 +27,7 @@ class Membership:
         self.watch, self.name, self.log = watch, watch.server.name, log
         self.invited_to = watch.head.generation  # at first, the one that it came too late for
         self.member: Member | None = None
+        self.other_addresses: set[str] = set()  # of its fellow members
         self.begun = False  # a meeting, since the last generation was cleared away
         self.was_member = False
         self._change = asyncio.Event()
@@ -82,6 +83,7 @@ class Membership:
             )
             with closing(member):
                 self.member, self.was_member = member, True
+                self.other_addresses = {*begin.members.values()} - {begin.members[self.name]}
                 self.announce()
                 try:
                     yield member

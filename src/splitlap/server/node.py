@@ -163,12 +163,16 @@ class Node:
 
     async def _take_on(self, channel: Channel, hello: m.Hello, job: Job) -> None:
         """With no answer, the office tries another server."""
+        came_early = self.membership.member is None
         with suppress(TimeoutError):
             await asyncio.wait_for(self.membership.wait(), HELLO_WAITS_SECONDS)
         member, final = self.membership.member, self.watch.head.final
         if member is None:
             if final is not None and final.ending:
                 channel.send(m.Ended(final.ending))
+        elif came_early and hello.home in self.membership.other_addresses:
+            # After an outage, the offices wait at whichever servers were first to listen.
+            channel.send(m.Redirect(hello.home))
         elif member.job == job:
             await member.serve(channel, hello)
 
