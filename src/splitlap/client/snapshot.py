@@ -103,7 +103,12 @@ class Snapshot:
 
 
 def open_snapshot(
-    data: Path, node_dir: Path, model_folder: Path, job: Job, cores: int | None = None
+    data: Path,
+    node_dir: Path,
+    model_folder: Path,
+    job: Job,
+    cores: int | None = None,
+    tokeniser: Tokeniser | None = None,
 ) -> Snapshot:
     """The snapshot in `node_dir`. `data` is read only if there is no good one for this job."""
     train, path = job.train, node_dir / SNAPSHOT
@@ -117,7 +122,7 @@ def open_snapshot(
             if kept := _kept(path, recipe):
                 return kept
             cores = cores or len(os.sched_getaffinity(0))
-            _build(data, node_dir, Tokeniser(model_folder), recipe, cores)
+            _build(data, node_dir, tokeniser or Tokeniser(model_folder), recipe, cores)
             os.fsync(folder)
             return Snapshot(path)
         finally:

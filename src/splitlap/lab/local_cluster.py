@@ -75,11 +75,16 @@ class LocalCluster:
     def invite_all(self) -> None:
         """Addresses differ from run to run, so each run invites every node again."""
         members = self._operator.roster.read().members
+        offices = {}
         for node in self.supervisor.nodes.values():
             if node.name in members and members[node.name].state != "active":
                 node.held = True
-            if node.role != "etcd" and not node.held:
+            if node.role == "server" and not node.held:
                 self._invite(node)
+            elif node.role == "client" and not node.held:
+                offices[node.name] = self._invite_file(node.name)
+        self._operator.invite_clients(offices)
+        self._invited.update(offices)
 
     def use_model(self, folder: str) -> None:
         for node in self.supervisor.nodes.values():

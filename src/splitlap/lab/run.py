@@ -16,11 +16,12 @@ from splitlap.lab.cores import plan_cores, usable_cores
 from splitlap.lab.deal import prepare_offices
 from splitlap.lab.fault_plan import FaultPlan
 from splitlap.lab.faults import Injector
+from splitlap.lab.head_start import HeadStart
 from splitlap.lab.launcher import Launcher
 from splitlap.lab.local_cluster import LocalCluster, name_nodes
 from splitlap.lab.monitoring.progress import Progress
 from splitlap.lab.nodes import Supervisor
-from splitlap.lab.run_folder import FAULTS, RunFolder, claim_folder
+from splitlap.lab.run_folder import DRAFT_NODES, FAULTS, RunFolder, claim_folder
 from splitlap.lab.summary import Summary, summarise
 from splitlap.protocol.status import Status
 
@@ -69,19 +70,23 @@ def _run(
     launcher.preload(HEAVY_MODULES)
     checked_model = start_chore(cleanup, launcher, check_model, job)
     launcher.preload(NODE_MODULES)
+    until_checked = cleanup.enter_context(ExitStack())
+    head_start = None if folder.record else HeadStart(until_checked)
 
     offices = prepare_offices(job, out)
     names = name_nodes(job, offices)
     folder.require_same_nodes(names)
+    if head_start:
+        head_start.tokenise(job, offices, out / DRAFT_NODES, len(usable_cores()))
     cluster = LocalCluster(cleanup, job, out, offices, cores, launcher)
     supervisor = cluster.supervisor
     injector = Injector(faults, supervisor.nodes, cluster.network, out / FAULTS)
     cluster.invite_all()
     reminder = threading.Timer(SLOW_CHECK_SECONDS, display.say, ["Getting and checking the model."])
-    cleanup.callback(reminder.cancel)
+    until_checked.callback(reminder.cancel)
     reminder.start()
     model = checked_model()
-    reminder.cancel()
+    until_checked.close()
     launcher.preload(model.modules)
     cluster.use_model(model.folder)
 

@@ -17,7 +17,8 @@ FAULTS = "faults.jsonl"
 LOCK = "run.lock"
 RECORD = "run.json"
 SUMMARY = "summary.json"
-MADE_BEFORE_NODES = ("cluster", "etcd")
+DRAFT_NODES = ".nodes.draft"  # becomes `nodes` once every check has passed
+MADE_BEFORE_NODES = ("cluster", "etcd", DRAFT_NODES)
 MADE_BY_A_RUN = (*MADE_BEFORE_NODES, "nodes", "model", "dealt", RECORD, SUMMARY)
 
 
@@ -80,6 +81,8 @@ class RunFolder:
         self.record = Record(job, list(names), [*earlier, started])
         (self.path / SUMMARY).unlink(missing_ok=True)
         self._write(RECORD, self.record)
+        if not earlier and (self.path / DRAFT_NODES).exists():
+            (self.path / DRAFT_NODES).rename(self.path / "nodes")
         make_folder(self.path / "nodes")
         return self.record
 

@@ -1,6 +1,5 @@
 """A base model's folder: its modules without weights, and its weights mapped but not read."""
 
-import json
 import threading
 from pathlib import Path
 from typing import Any
@@ -10,11 +9,13 @@ from accelerate import init_empty_weights  # type: ignore[import-untyped]
 from safetensors import SafetensorError, safe_open
 from torch import Tensor, nn
 from transformers import AutoConfig, AutoModelForCausalLM
+from transformers.initialization import no_init_weights
 from transformers.pytorch_utils import Conv1D
 
 from splitlap.errors import UserError
 from splitlap.job import Job
 from splitlap.learning.layout import Layout
+from splitlap.learning.model_files import weight_files as weight_files
 
 FAMILIES = "GPT-NeoX, Llama, GPT-2, Phi or Qwen2"
 FINAL_NORMS = ("norm", "final_layer_norm", "final_layernorm", "ln_f")
@@ -25,20 +26,6 @@ INEXACT_SETTINGS = {
     "quantization_config": "is quantised",
     "is_encoder_decoder": "is an encoder-decoder",
 }
-
-
-def weight_files(folder: Path) -> list[Path]:
-    single, index = folder / "model.safetensors", folder / "model.safetensors.index.json"
-    if single.is_file():
-        return [single]
-    try:
-        shards = json.loads(index.read_bytes())["weight_map"].values()
-        return [folder / Path(shard).name for shard in sorted(set(shards))]
-    except (OSError, ValueError, KeyError, TypeError, AttributeError) as error:
-        raise UserError(
-            f"{folder} has no model.safetensors and no readable index of shards. "
-            "Save the model with save_pretrained(), which writes safetensors."
-        ) from error
 
 
 def open_weights(folder: Path) -> dict[str, Any]:
@@ -75,7 +62,7 @@ class Base:
         self.folder, self.job = folder, job
         self.config = self._read_config(depth)
         try:
-            with _BUILDING, init_empty_weights(include_buffers=False):
+            with _BUILDING, init_empty_weights(include_buffers=False), no_init_weights():
                 self.model: Any = AutoModelForCausalLM.from_config(
                     self.config, dtype=torch.float32, trust_remote_code=False
                 )

@@ -1,0 +1,47 @@
+"""Tokenises the offices' text while a run waits for torch, which takes seconds to import.
+
+It is cut short when the nodes start. An office with no snapshot by then makes its own, and reports
+whatever is wrong.
+"""
+
+import os
+from contextlib import ExitStack
+from pathlib import Path
+
+import msgspec
+
+from splitlap.job import Job
+from splitlap.lab.forkserver import Launch
+from splitlap.lab.launcher import Launcher
+
+MODULES = ["splitlap.client.snapshot", "splitlap.learning.model_files"]
+MOST_PROCESSES = 8
+
+
+class HeadStart:
+    """Ending `cleanup` ends the work."""
+
+    def __init__(self, cleanup: ExitStack) -> None:
+        self._launcher = cleanup.enter_context(Launcher())
+        self._launcher.preload(MODULES)
+
+    def tokenise(self, job: Job, offices: dict[str, Path], nodes: Path, cores: int) -> None:
+        processes = min(max(1, cores // 2), MOST_PROCESSES, len(offices))
+        pairs = [(str(data), str(nodes / name)) for name, data in offices.items()]
+        for first in range(processes):
+            words = [msgspec.json.encode(job).decode()]
+            words += [path for pair in pairs[first::processes] for path in pair]
+            self._launcher.start(Launch(f"{__name__}:{_tokenise.__name__}", words, os.devnull))
+
+
+def _tokenise(words: list[str]) -> int:
+    from splitlap.client.snapshot import open_snapshot
+    from splitlap.client.tokenising import Tokeniser
+    from splitlap.learning.model_files import resolve_model
+
+    job, paths = msgspec.json.decode(words[0], type=Job), list(map(Path, words[1:]))
+    model = resolve_model(job.model.name, download=False)  # the check does that
+    tokeniser = Tokeniser(model)  # one for all, since it remembers words
+    for data, node in zip(paths[::2], paths[1::2], strict=True):
+        open_snapshot(data, node, model, job, 1, tokeniser)
+    return 0
