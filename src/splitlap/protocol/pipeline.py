@@ -136,7 +136,8 @@ class Pipeline:
         return list(takewhile(lambda trip: not self.is_fresh(trip), self.forwarded))
 
     def _share(self, available: int, free_lanes: int) -> int:
-        return min(self.costs.pass_size, ceil(available / free_lanes))
+        """Evenly: a last pass of one micro-batch would cost twice as much for it."""
+        return ceil(available / max(free_lanes, ceil(available / self.costs.pass_size)))
 
     def _backward(self, free_lanes: int) -> Pass | None:
         if self.weights_version != self.version:
