@@ -6,6 +6,7 @@ import math
 from contextlib import asynccontextmanager
 from dataclasses import replace
 from datetime import time
+from time import sleep
 
 import msgspec
 import pytest
@@ -112,6 +113,24 @@ def test_a_bad_payload_is_named_and_the_office_starts_afresh(site, caplog):
     assert with_servers(site, in_turn(bad, ended), lambda: node.run_client(site.options)) == "limit"
     assert "sent something unusable" in caplog.text
     assert hellos[1] == hellos[0]  # it does not claim to hold the block that it could not read
+
+
+def test_an_office_that_is_stuck_in_a_step_asks_for_no_more(site, caplog, monkeypatch):
+    def stuck(*_):
+        while "stuck in a step" not in caplog.text and len(said) < 2:
+            sleep(0.01)
+
+    async def script(channel, hello):
+        answer = [m.Ended("limit")] if hello.incarnation else welcome(site, hello, 0)
+        said.append("stuck in a step" in caplog.text)
+        for message in answer:
+            channel.send(message)
+
+    said = []
+    monkeypatch.setattr(node, "STUCK_SECONDS", 0.05)
+    monkeypatch.setattr(node.Learner, "carry_out", stuck)
+    assert with_servers(site, script, lambda: node.run_client(site.options)) == "limit"
+    assert said == [False, True]
 
 
 def test_a_malformed_message_is_named(site, caplog):

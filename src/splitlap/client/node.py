@@ -30,6 +30,7 @@ from splitlap.wire.codec import CodecError
 LOAD_SECONDS = 2.0
 WAIT_SECONDS = 15.0  # while the job is stopped
 BAD_PAYLOAD_SECONDS = 5.0
+STUCK_SECONDS = 60.0
 RECONNECT_NEWS_SECONDS = 10.0
 LEDGER_BYTES = 2**24
 
@@ -52,6 +53,7 @@ async def run_client(options: OfficeOptions) -> Ending:
             if office is None or office.settings != (settings.job, settings.model):
                 office = None  # its memory is needed for the new one
                 office = await _set_up(dialler, settings, compute, log)
+            await office.catch_up()
             try:
                 ending = await office.session(channel)
             except UserError:
@@ -125,6 +127,15 @@ class Office:
         self._results = 0
         self._job_progress = 0.0
         self._measured = (0, 0.0)
+
+    async def catch_up(self) -> None:
+        """A box that hangs would otherwise take credit again, and hold up the others each time."""
+        idle = asyncio.wrap_future(self.compute.submit(lambda: None))
+        while not (await asyncio.wait([idle], timeout=STUCK_SECONDS))[0]:
+            self.dialler.commentary.say(
+                "This box is stuck in a step. Training goes on without it until the step ends. "
+                "If this lasts, check its memory and disk, and restart it."
+            )
 
     async def session(self, channel: Channel) -> Ending | None:
         """One connection. Returns the job's ending, if that is what the server had to say."""
