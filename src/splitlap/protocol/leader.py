@@ -29,6 +29,7 @@ PLAN_GAP_SECONDS = 0.01  # for each server
 LEAST_EVALUATION_GAP_SECONDS = 60
 RETURN_SECONDS = 15
 FIRST_MOVE_SECONDS = 3
+SHORT_VERSION_SECONDS = 5
 
 
 @dataclass(slots=True)
@@ -83,6 +84,7 @@ class Leader(Core):
         self._loss_rose = self.history.diverged  # kept, since it takes a median over the offices
         self._start_unscored = True  # a checkpoint never holds its own score
         self._results_at_cut = 0
+        self._version_seconds = 0.0
         self._evaluation: Evaluation | None = None
         self._evaluate_after = self._plan_at = self._swept_at = self._began_at = now
 
@@ -101,6 +103,13 @@ class Leader(Core):
     @property
     def batch(self) -> int:
         return self.job.train.batch or max(1, len(self.measures.roster))
+
+    @property
+    def laggards(self) -> list[str]:
+        """To be left out of the next generation, since every step still waits for their slice."""
+        if self._version_seconds > SHORT_VERSION_SECONDS or not self.plan.admitting:
+            return []
+        return self.placement.laggards(self.directory.owners, self.now)
 
     @property
     def has_diverged(self) -> bool:
@@ -336,6 +345,7 @@ class Leader(Core):
 
     def _close(self, cut: bool = False, barrier: bool = False) -> None:
         self.version += 1
+        self._version_seconds = self.now - self.cadence.closed_at
         self.cadence.closed_at = self.now
         number = self._next_checkpoint if cut else None
         self._broadcast(t.Close(self.batch, self.progress, number))

@@ -36,6 +36,11 @@ class Placement:
     def is_slow(self, server: str, now: float) -> bool:
         return now < self._slow_until[server]
 
+    def laggards(self, owners: dict[str, str], now: float) -> list[str]:
+        """Servers that have lost all their clients, and were still slow when last busy."""
+        slow = [s for s in self.servers if self.is_slow(s, now) and self.paces[s] > SLOW_FACTOR]
+        return [server for server in slow if server not in owners.values()]
+
     def take_report(self, server: str, report: Report, now: float) -> None:
         self.reports[server] = report
         load = report.load
