@@ -4,6 +4,7 @@ import argparse
 from pathlib import Path
 
 from splitlap.cli.common import add_export_arguments, add_folder_argument
+from splitlap.cli.importing import import_quickly
 from splitlap.lab.control import export_checkpoint
 
 
@@ -19,6 +20,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(arguments: argparse.Namespace) -> int:
+    import_quickly("splitlap.learning.export")
     number = export_checkpoint(
         arguments.dir, arguments.out, arguments.checkpoint, arguments.merged, arguments.model
     )
