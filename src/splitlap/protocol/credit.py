@@ -64,16 +64,16 @@ class CreditDesk:
         self.core.log("refuse", client=session.client, held_bytes=self.budget.held)
 
     def _hand_out(self, most: int, version: int, now: float) -> int:
-        """One credit at a time: to the client with least in flight, then the furthest behind."""
+        """One credit at a time: to the client furthest behind, counting the credit that it has."""
         most = min(most, sum(self._room.values()))
         if self._allowance is not None:
             most = min(most, self._allowance)
             self._allowance -= most
         # Only a client whose first turn is among the best can have any turn that is.
-        firsts = [(each.open_trips, -each.left, each.link, each) for each in self._room]
+        firsts = [(-each.left_to_grant(0), each.link, each) for each in self._room]
         turns = [
-            (in_flight + turn, behind, link, session)
-            for in_flight, behind, link, session in nsmallest(most, firsts)
+            (-session.left_to_grant(turn), link, session)
+            for _, link, session in nsmallest(most, firsts)
             for turn in range(self._room[session])
         ]
         credited: dict[Session, None] = {}

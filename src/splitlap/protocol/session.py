@@ -75,11 +75,10 @@ class Session:
     def is_stalled(self, now: float) -> bool:
         return now - self.heard_at > LEAST_STALL_SECONDS + 3 * self.turnaround and self.owes
 
-    @property
-    def left(self) -> float:
-        """Where the plan's clock would stand if it followed this client."""
+    def left_to_grant(self, more: int) -> float:
+        """Where the plan's clock would stand if it followed this client's credit, and `more`."""
         clock, work = self.anchor
-        return clock * self.remaining / work if work else 0
+        return clock * (self.wanted - self.granted - more) / work if work else 0
 
     def is_last_in_plan(self, left: float) -> bool:
         clock, work = self.anchor
