@@ -50,7 +50,7 @@ async def run_client(options: OfficeOptions) -> Ending:
             if not options.hours.are_now():  # it took that long to find a server
                 channel.close()
                 continue
-            if office is None or office.settings != (settings.job, settings.model):
+            if office is None or office.settings != replace(settings, servers=[]):
                 office = None  # its memory is needed for the new one
                 office = await _set_up(dialler, settings, compute, log)
             await office.catch_up()
@@ -109,7 +109,7 @@ class Office:
         log: EventLog,
     ) -> None:
         self.dialler, self.learner, self.compute, self.log = dialler, learner, compute, log
-        self.settings = (settings.job, settings.model)
+        self.settings = replace(settings, servers=[])
         snapshot, train = learner.snapshot, settings.job.train
         self.core = c.Client(
             dialler.name,

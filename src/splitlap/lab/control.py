@@ -1,6 +1,7 @@
 """The operator's hand on a job: look, stop, resume, export. `folder` is a run's or a cluster's."""
 
 import asyncio
+import time
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -63,7 +64,7 @@ def resume(folder: Path, job: Job) -> None:
         registry.put(keys.JOB_KEY, msgspec.json.encode(job))
         registry.delete(keys.STOP_KEY)
         if head.final is not None:
-            swap_head(registry, revision, replace(head, final=None))
+            swap_head(registry, revision, replace(head, final=None, resumed_at=time.time()))
     for path in folder.glob(f"nodes/*/{keys.STATUS_FILE}"):
         path.unlink()
 

@@ -93,6 +93,7 @@ class Settings(Message, frozen=True):
     job: Job
     model: str
     servers: list[str]
+    resumed_at: float = 0  # when this changes, the office forgets what it was told before
 
 
 class Block(Message, frozen=True):

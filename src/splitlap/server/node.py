@@ -149,7 +149,7 @@ class Node:
         # An office is never told a path to read.
         name = "" if Path(job.model.name).is_absolute() else job.model.name
         told = replace(job, model=replace(job.model, name=name), local=Local())
-        channel.send(m.Settings(told, self.model, servers))
+        channel.send(m.Settings(told, self.model, servers, self.watch.head.resumed_at))
         match await channel.receive(FROM_CLIENT):
             case m.Hello() as hello:
                 await self._take_on(channel, hello, job)

@@ -37,6 +37,8 @@ class Head(Struct, frozen=True, kw_only=True):
     rollbacks: int = 0
     running: bool = False  # the generation may have unsaved work
     final: Status | None = None
+    # A restored backup uses generation and checkpoint numbers again, so offices go by this too.
+    resumed_at: float = 0
 
 
 def read_head(registry: Registry) -> tuple[Head, int]:

@@ -258,7 +258,7 @@ def _require_our_version(headers: Headers) -> None:
     if theirs != str(PROTOCOL_VERSION):
         raise ChannelClosed(
             f"the server speaks protocol {PROTOCOL_VERSION} and this node {theirs[:20]!r}. "
-            "Install the same release of splitlap on both.",
+            "Install the same release of splitlap here, and start it again. Nothing saved is lost.",
             refused=True,
         )
 
