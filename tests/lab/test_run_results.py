@@ -48,6 +48,14 @@ def test_the_summary_spans_restarts_and_leaves_out_the_pause_between_runs(tmp_pa
     assert (summary.max_age_applied, summary.dropped_stale, summary.refused) == (5, 1, 1)
 
 
+def test_the_rate_does_not_rise_once_the_oldest_events_are_gone(tmp_path):
+    update = {"computed_at": 0, "applied_at": 0}
+    write_events(tmp_path / "server-0", (190, "apply", update), (200, "apply", update))
+    (tmp_path / "server-0/events.17.jsonl").touch()
+    status = Status(mode="async", ending="complete", tokens_saved=500, seconds=100)
+    assert summarise(status, tmp_path, starts=[95], ended=201).tokens_per_second == 5
+
+
 def finish(path, ending):
     with claim_folder(path) as folder:
         folder.begin(JOB, ["server-0", "server-1"], 1)

@@ -9,7 +9,7 @@ from typing import Any
 import msgspec
 
 from splitlap.protocol.status import Ending, LossPoint, Status
-from splitlap.storage.events import read_events
+from splitlap.storage.events import is_complete, read_events
 
 
 class Summary(msgspec.Struct, kw_only=True):
@@ -107,10 +107,13 @@ class _Tally:
 
 def summarise(status: Status, nodes: Path, starts: Sequence[float], ended: float) -> Summary:
     tally = _Tally(starts, ended)
-    for folder in sorted(nodes.iterdir()):
+    folders = sorted(nodes.iterdir())
+    for folder in folders:
         tally.add_node(read_events(folder))
     ends = [*tally.last_event[:-1], ended]
     training = sum(tally.last_update[run] - first for run, first in tally.first_update.items())
+    if not all(map(is_complete, folders)):  # the first updates may have been rotated away
+        training = status.seconds
     return Summary(
         mode=status.mode,
         ending=status.ending or "failed",
