@@ -19,7 +19,8 @@ from splitlap.lab.nodes import LOG, Node
 from splitlap.storage.checkpoints import MANIFEST
 from splitlap.storage.head import STATUS_FILE
 
-SLOW_PERIOD_SECONDS = 0.02
+# Each turn must outlast several of the scheduler's slices, or one thread takes all of it.
+SLOW_PERIOD_SECONDS = 0.2
 SLOW_SHARE = 0.1
 # A node's logs are the evidence that the audit needs, so disk faults leave them alone.
 EVIDENCE = ("events.*", f"{LOG}*")
