@@ -1,6 +1,7 @@
 """Entry points that change one thing in a real node, and then start it."""
 
 import asyncio
+import time
 from pathlib import Path
 
 import msgspec
@@ -10,11 +11,13 @@ from msgspec.structs import replace
 
 from splitlap.cli.main import main
 from splitlap.client.snapshot import Snapshot
+from splitlap.lab.control import request_stop
 from splitlap.learning.blocks import ClientBlock, ServerBlock
 from splitlap.protocol import ledger
 from splitlap.protocol import messages as m
 from splitlap.server import peers
 from splitlap.server.leadership import Leadership
+from splitlap.server.notices import Notices
 from splitlap.server.replica import Replica
 from splitlap.storage.events import read_events
 from splitlap.wire.channel import Channel
@@ -91,6 +94,25 @@ def with_followers_cut_apart(words):
         return tuple(addresses)
 
     peers.unreachable = unreachable
+    return main(words)
+
+
+def with_a_slow_first_leader(words):
+    """The job is stopped once the status says that a server sits out a later generation."""
+    real_forward, real_publish, slow = ServerBlock.forward, Notices.publish, []
+
+    def forward(self, weights, inputs, *more, **options):
+        time.sleep(0.25 * len(inputs) if slow else 0)
+        return real_forward(self, weights, inputs, *more, **options)
+
+    def publish(self, status):
+        if status.generation == 1:
+            slow.append(True)
+        elif "sits out: it is so slow" in status.notice:
+            request_stop(folder_of(words).parents[1])
+        real_publish(self, status)
+
+    ServerBlock.forward, Notices.publish = forward, publish
     return main(words)
 
 

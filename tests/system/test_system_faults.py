@@ -86,6 +86,16 @@ def test_one_of_two_followers_that_are_cut_apart_sits_out_until_their_link_heals
     assert summary.rollbacks == 0
 
 
+def test_a_slow_leader_hands_over_and_sits_out_with_nothing_undone(lab):
+    lab.write_notes(offices=4, notes=10)
+    job = lab.job(*LINKS, "local.servers=2", "train.epochs=1000", "train.max_seconds=120")
+    summary = lab.run(job, entry="altered_nodes:with_a_slow_first_leader")
+    assert (summary.ending, summary.rollbacks) == ("stopped", 0)
+    members = {line["generation"]: line["members"] for line in lab.events("server-*", "resume")}
+    assert members == {1: members[1], 2: members[1][1:]}
+    assert audit_folder(lab.out).violations == []
+
+
 def test_a_seeded_plan_of_faults_with_etcd_costs_no_promise(lab):
     lab.write_notes(offices=3, notes=40)
     faults = FaultPlan(

@@ -43,7 +43,8 @@ class Following:
             return
         self._track(channel)
         peer = self.links[leader] = Peer(channel, self.copies.serve)
-        channel.send(Join(self.engine.fingerprint, self.membership.was_member))
+        sits_out = self.membership.bench.seconds_left(self.membership.name)
+        channel.send(Join(self.engine.fingerprint, self.membership.was_member, sits_out))
         await first_of(peer.lost(), self._serve_under(peer), self._replaced(leader))
 
     async def _replaced(self, leader: str) -> None:

@@ -7,6 +7,7 @@ from contextlib import asynccontextmanager, closing
 
 from splitlap.protocol.messages import Message
 from splitlap.server import peers
+from splitlap.server.bench import Bench
 from splitlap.server.collective import Collective
 from splitlap.server.engine import Engine
 from splitlap.server.member import Member
@@ -30,6 +31,7 @@ class Membership:
         self.other_addresses: set[str] = set()  # of its fellow members
         self.begun = False  # a meeting, since the last generation was cleared away
         self.was_member = False
+        self.bench = Bench()  # as far as this server has judged, while it led
         self._change = asyncio.Event()
 
     async def wait(self) -> None:

@@ -25,6 +25,7 @@ LARGEST_MESSAGE = 2**40  # from a peer that the operator vouches for
 class Join(Message, frozen=True):
     model: str
     was_member: bool  # of an earlier generation, so the other servers are probably up too
+    sits_out_seconds: float = 0  # it found itself too slow while it led
 
 
 class Begin(Message, frozen=True):

@@ -4,7 +4,6 @@ The members are those that have dialled it in time and can reach each other.
 """
 
 import asyncio
-import logging
 import time
 from contextlib import closing, suppress
 from functools import partial
@@ -35,10 +34,10 @@ from splitlap.wire.sockets import split_address
 WARM_GATHER_SECONDS = 1.0
 COLD_GATHER_SECONDS = 20.0
 REGISTRY_SILENCE_SECONDS = 12.0
-BENCH_SECONDS = 60.0
+UNMET_BENCH_SECONDS = 30.0
+SLOW_BENCH_SECONDS = 120.0
 LONELY_SECONDS = 6.0
-
-_log = logging.getLogger(__name__)
+TOO_SLOW = "it is so slow that every step waited for it"
 
 
 class Presiding:
@@ -57,9 +56,9 @@ class Presiding:
         self.rest_until = 0.0  # after standing down, so that another server takes the lease
         self._leading = False
         self._warm_since: float | None = None
-        self._benched: dict[str, float] = {}
+        self._bench = membership.bench
         self._failed_meetings = 0
-        self._who_sits_out = ""
+        self._cut_off: dict[str, list[str]] = {}  # who sits out, and whom it cannot reach
 
     async def run(self) -> None:
         """One generation."""
@@ -83,6 +82,8 @@ class Presiding:
             )
 
         peer = self.links[name] = Peer(channel, serve)
+        if join.sits_out_seconds:
+            self._bench.add(name, TOO_SLOW, join.sits_out_seconds)
         if join.was_member and self._warm_since is None:
             self._warm_since = time.monotonic()
         try:
@@ -210,6 +211,8 @@ class Presiding:
                 leadership.poller.stop()
         if (final := self.watch.own_head.final) is not None:
             self.notices.publish(final)
+        elif self._bench.seconds_left(self.name) and members:
+            await self._stand_down(TOO_SLOW)
 
     async def _steer(self, leadership: Leadership, begin: Begin) -> None:
         """Passes on what the registry asks for, and publishes the status."""
@@ -218,14 +221,16 @@ class Presiding:
             leader.set_roster(self.watch.roster.clients)
             if self.watch.stop_requested:
                 leader.request("stopped")
-            if self.watch.job != begin.job:
+            for name in (laggards := leader.laggards):
+                self._bench.add(name, TOO_SLOW, SLOW_BENCH_SECONDS)
+            if laggards or self.watch.job != begin.job:
                 leader.request("regroup")
             if self.links or leader.directory.owners or self.watch.alive == 1:
                 accompanied_at = time.monotonic()
             elif time.monotonic() - accompanied_at > LONELY_SECONDS:
                 await self._stand_down("no server or office can reach this one")
             status = leadership.status()
-            status.notice = status.notice or self._who_sits_out
+            status.notice = " ".join(filter(None, [*self._who_sits_out(), status.notice]))
             self.notices.publish(status)
             await asyncio.sleep(1)
 
@@ -234,7 +239,7 @@ class Presiding:
         while True:
             await asyncio.sleep(1)
             if not any(map(self._may_join, self.links.keys() - begin.members.keys())):
-                self._who_sits_out = ""
+                self._cut_off = {}
             elif 1 + len(await self._able_to_meet()) > len(begin.members):
                 leadership.leader.request("regroup")
 
@@ -247,18 +252,20 @@ class Presiding:
             for name, peer in asked.items()
         ]
         answers = dict(zip(asked, await asyncio.gather(*knocks), strict=True))
-        out = left_out({name: answer.unreached for name, answer in answers.items()})
-        self._who_sits_out = " ".join(
-            f"{name} sits out, cut off from {', '.join(others)}." for name, others in out.items()
-        )
+        self._cut_off = left_out({name: answer.unreached for name, answer in answers.items()})
         return {
             name: addresses[name]
             for name, peer in asked.items()
-            if name not in out and self.links.get(name) is peer
+            if name not in self._cut_off and self.links.get(name) is peer
         }
 
     def _may_join(self, name: str) -> bool:
-        return name in self.watch.roster.servers and time.monotonic() > self._benched.get(name, 0)
+        return name in self.watch.roster.servers and not self._bench.seconds_left(name)
+
+    def _who_sits_out(self) -> list[str]:
+        cut = {name: f"it is cut off from {', '.join(x)}" for name, x in self._cut_off.items()}
+        reasons = self._bench.reasons() | cut
+        return [f"{name} sits out: {why}." for name, why in reasons.items() if name in self.links]
 
     def _note_meeting(self, members: dict[str, Peer], seconds: float) -> None:
         """A firewall may pass a knock and stop the all-reduce. Then the culprit is a guess."""
@@ -266,5 +273,4 @@ class Presiding:
         if missing and seconds >= COLLECTIVE_SECONDS:  # a server that died ends it sooner
             self._failed_meetings += 1
             suspect = missing[self._failed_meetings % len(missing)]
-            self._benched[suspect] = time.monotonic() + BENCH_SECONDS
-            _log.warning("%s could not meet the others, and sits out for a minute.", suspect)
+            self._bench.add(suspect, "it could not meet the others", UNMET_BENCH_SECONDS)
