@@ -71,6 +71,18 @@ def test_any_tier_gives_one_optimizers_result_on_identical_replicas(size, settin
     assert all(torch.equal(weights, results[0][0]) for weights, _ in results)
 
 
+def test_a_wrong_guess_that_nothing_is_clipped_leaves_no_trace():
+    scales = torch.tensor([1e-3, 1e-3, 1, 1, 1e-3, 1e-3, torch.inf, 1e-3])
+    versions = GRADIENTS * scales.view(-1, 1, 1)
+    job, expected = make_job(), torch.ones(LAYOUT.size)
+    optimizer = Optimizer(LAYOUT, job)
+    for gradients in versions:
+        expected += optimizer.change(gradients.sum(0) / sum(TOKENS), 0.1)
+    for weights, state in train(3, job, versions):
+        torch.testing.assert_close(weights, expected)
+        torch.testing.assert_close(state, optimizer.state())
+
+
 def test_state_reloads_on_another_number_of_servers():
     job = make_job()
     weights, state = train(3, job, GRADIENTS[:4])[0]

@@ -58,8 +58,8 @@ class Optimizer:
         if self._plain:
             return mean_gradient * -rate
         self._steps += 1
-        gradient = mean_gradient * min(1.0, CLIP_NORM / (norm + 1e-6))
-        # New tensors each step, so a state that was handed out stays as it was.
+        gradient = mean_gradient * clip_factor(norm)
+        # New tensors each step, so a copy, or a state that was handed out, stays as it was.
         self._momentum = self._momentum.lerp(gradient, 1 - self.betas[0])
         self._variance = self._variance.lerp(gradient.square(), 1 - self.betas[1])
         first, second = (1 - beta**self._steps for beta in self.betas)
@@ -95,6 +95,10 @@ def spans(layout: Layout, train: Train, parts: int) -> list[slice]:
 
 def squared_norm(gradient: Tensor) -> float:
     return gradient.square().sum().item()
+
+
+def clip_factor(norm: float) -> float:
+    return min(1.0, CLIP_NORM / (norm + 1e-6))
 
 
 def server_rate(train: Train, progress: float, fill: float) -> float:

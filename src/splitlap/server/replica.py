@@ -5,13 +5,14 @@ computed twice, so replicas stay bit-identical even on different processors.
 """
 
 import math
+from copy import copy
 
 import torch
 from torch import Tensor
 
 from splitlap.job import Job
 from splitlap.learning.layout import Layout
-from splitlap.learning.optimizer import Optimizer, server_rate, spans, squared_norm
+from splitlap.learning.optimizer import Optimizer, clip_factor, server_rate, spans, squared_norm
 from splitlap.server.collective import Collective
 
 
@@ -36,6 +37,7 @@ class Replica:
         self.weights = weights.to(collective.device)
         self._gradient = torch.zeros_like(self.weights)
         self._tokens = self._count = 0
+        self._clipped = False
 
     def accumulate(self, gradient_sum: Tensor, tokens: int, count: int) -> None:
         """Adds the summed gradient of `count` micro-batches with `tokens` labelled tokens."""
@@ -49,11 +51,20 @@ class Replica:
         if not tokens:
             return self.weights
         gradient /= tokens
-        own_square = gradient.new_tensor([squared_norm(gradient)])
-        squares = self._gather(own_square, [1] * self._collective.size)
         rate = server_rate(self._train, progress, min(1.0, count / batch))
-        change = self._optimizer.change(gradient, rate, math.sqrt(sum(squares.tolist())))
-        self.weights = self._gather(change.add_(self.weights[self._own]), self._sizes)
+        # Clipping needs the whole norm, but is rare: a guess that it is not needed saves a hop.
+        guesser = None if self._clipped else copy(self._optimizer)
+        guess = gradient[:0] if guesser is None else self._stepped(guesser, gradient, rate, 0)
+        own = torch.cat([guess, gradient.new_tensor([squared_norm(gradient)])])
+        sizes = [1 + (size if guesser else 0) for size in self._sizes]
+        parts = self._collective.exchange([own] * len(sizes), sizes)
+        norm = math.sqrt(math.fsum(torch.cat([part[-1:] for part in parts]).tolist()))
+        self._clipped = not (math.isfinite(norm) and clip_factor(norm) == 1)
+        if guesser and not self._clipped:
+            self._optimizer, self.weights = guesser, torch.cat([part[:-1] for part in parts])
+        else:
+            own = self._stepped(self._optimizer, gradient, rate, norm)
+            self.weights = self._gather(own, self._sizes)
         return self.weights
 
     def optimizer_state(self) -> dict[str, Tensor]:
@@ -62,6 +73,9 @@ class Replica:
             name: self._gather(part, self._sizes).cpu() if part.dim() else part
             for name, part in self._optimizer.state().items()
         }
+
+    def _stepped(self, optimizer: Optimizer, gradient: Tensor, rate: float, norm: float) -> Tensor:
+        return optimizer.change(gradient, rate, norm).add_(self.weights[self._own])
 
     def _reduce(self) -> tuple[Tensor, float, float]:
         """The tier's sum over this server's span, with its tokens and micro-batches."""
