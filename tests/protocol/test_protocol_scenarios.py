@@ -1,5 +1,8 @@
 """One story for each fault that the simulator has found. `simulate` checks every promise."""
 
+from collections import Counter
+from itertools import accumulate
+
 import pytest
 
 from splitlap.job import Train
@@ -48,6 +51,39 @@ def test_an_evaluation_leaves_most_of_a_tight_budget_to_training():
     job = make_job(train(), budget_trips=4)
     result = simulate(Scenario(job, offices(*[4] * 9, rtt=0.5, held_out=8), 1))
     assert events(result, "accept")[0]["time"] < 5 < events(result, "evaluate")[0]["time"]
+
+
+def test_checkpoints_go_on_while_an_older_one_is_scored():
+    """After each rollback nothing was saved until all offices had scored the last checkpoint."""
+    job = make_job(train(), every_seconds=1)
+    scorers = offices(150, 150, rtt=0.5, held_out=8)
+    result = simulate(Scenario(job, scorers, 2, (Fault("crash_server", 12, 1),)))
+    scored = next(e for e in events(result, "evaluate") if e["checkpoint"])
+    earlier = [e["checkpoint"] for e in events(result, "commit") if e["time"] < scored["time"]]
+    assert max(earlier) > scored["checkpoint"]
+
+
+def test_contributions_take_turns_in_a_budget_that_holds_one():
+    job = make_job(train(mode="sync"), budget_trips=2, every_versions=2)
+    result = simulate(Scenario(job, offices(*[6] * 5), 1, costs=LARGE_BLOCK))
+    assert len(events(result, "commit")) == 3
+    assert events(result, "discard") == []
+
+
+def test_a_busy_server_accepts_only_a_few_seconds_of_work():
+    result = simulate(Scenario(make_job(train()), offices(*[10] * 30), 1, server_compute=0.25))
+    changes = ({"accept": 1, "apply": -1}.get(e["event"], 0) for e in result.events["server-0"])
+    assert max(accumulate(changes)) <= 16  # of the 180 that its offices offer
+    assert events(result, "refuse")
+    assert events(result, "drop") == []
+
+
+@pytest.mark.parametrize(("budget_trips", "compute"), [(6, 0.002), (1000, 0.02), (1000, 0.2)])
+def test_under_a_token_limit_a_large_office_gets_half_its_share(budget_trips, compute):
+    job = make_job(train(max_tokens=600 * TOKENS), budget_trips)
+    result = simulate(Scenario(job, offices(600, *[100] * 14), 1, server_compute=compute))
+    shares = Counter(event["client"] for event in events(result, "accept"))
+    assert shares["client-0"] / shares.total() > 0.3 / 2
 
 
 def test_evening_out_the_servers_costs_a_synchronous_run_nothing():

@@ -5,7 +5,7 @@ ledgers, never a micro-batch. A checkpoint goes: Close with a cut, Collected fro
 Persist, `committed`. Feed it events, then call `poll` and carry out the effects in order.
 """
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from math import ceil
 from typing import Literal
 
@@ -16,7 +16,8 @@ from splitlap.protocol import tier_messages as t
 from splitlap.protocol.checkpointing import Cadence, OpenCheckpoint
 from splitlap.protocol.directory import Directory, ToShard
 from splitlap.protocol.effects import Core, Effect
-from splitlap.protocol.evaluation import Scores
+from splitlap.protocol.evaluation import History
+from splitlap.protocol.evaluator import LEAST_EVALUATION_GAP_SECONDS, Evaluator
 from splitlap.protocol.ledger import Account, Record
 from splitlap.protocol.measures import Measures
 from splitlap.protocol.messages import Message
@@ -26,7 +27,6 @@ from splitlap.protocol.seating import Seating
 from splitlap.protocol.status import Ending
 
 PLAN_GAP_SECONDS = 0.01  # for each server
-LEAST_EVALUATION_GAP_SECONDS = 60
 RETURN_SECONDS = 15
 FIRST_MOVE_SECONDS = 3
 SHORT_VERSION_SECONDS = 5
@@ -48,13 +48,6 @@ class Finish(Effect):
     ending: Ending | Literal["regroup"]
 
 
-@dataclass(slots=True)
-class Evaluation:
-    record: Record
-    began_at: float
-    parts: dict[str, Scores] = field(default_factory=dict)
-
-
 class Leader(Core):
     def __init__(
         self,
@@ -68,12 +61,13 @@ class Leader(Core):
     ) -> None:
         super().__init__()
         self.job, self.generation, self.servers = job, generation, servers
-        self.version, self.history, self.now = record.version, record.history, now
+        self.version, self.now = record.version, now
         self.directory = Directory(self, generation, record.accounts, model)
         self.seating = Seating(servers)
         self.placement = Placement(servers)
         self.measures = Measures(job, record, self.seating, self.directory.accounts, now)
         self.cadence = Cadence(job.checkpoint, now, record.version, now)
+        self.evaluator = Evaluator(self, servers, record, now)
         self.plan = t.Plan()
         self.open: OpenCheckpoint | None = None
         self.finished = False
@@ -81,12 +75,10 @@ class Leader(Core):
         self._request: Literal["stopped", "regroup"] | None = None
         self._settled = True  # no work has been admitted since a barrier checkpoint
         self._needs_barrier = False
-        self._loss_rose = self.history.diverged  # kept, since it takes a median over the offices
         self._start_unscored = True  # a checkpoint never holds its own score
         self._results_at_cut = 0
         self._version_seconds = 0.0
-        self._evaluation: Evaluation | None = None
-        self._evaluate_after = self._plan_at = self._swept_at = self._began_at = now
+        self._plan_at = self._swept_at = self._began_at = now
 
     @property
     def seconds(self) -> float:
@@ -101,6 +93,10 @@ class Leader(Core):
         return self.measures.progress
 
     @property
+    def history(self) -> History:
+        return self.evaluator.history
+
+    @property
     def batch(self) -> int:
         return self.job.train.batch or max(1, len(self.measures.roster))
 
@@ -113,7 +109,7 @@ class Leader(Core):
 
     @property
     def has_diverged(self) -> bool:
-        return self._loss_rose or self._has_blown_up()
+        return self.evaluator.loss_rose or self._has_blown_up()
 
     def _has_blown_up(self) -> bool:
         """Bad tensors from most offices are the model's fault. One office alone cannot show it."""
@@ -149,11 +145,10 @@ class Leader(Core):
                 parts[server] = message
                 if len(parts) == len(self.servers):
                     record = self.open.assemble(self.generation, self.measures, self.history)
-                    keep = {self.history.best_checkpoint}
-                    keep |= {self._evaluation.record.number} if self._evaluation else set()
-                    self.emit(Persist(record, [parts[each] for each in self.servers], keep))
-            case t.Scored(scores) if self._evaluation is not None:
-                self._evaluation.parts[server] = scores
+                    in_order = [parts[each] for each in self.servers]
+                    self.emit(Persist(record, in_order, self.evaluator.fallbacks))
+            case t.Scored(scores):
+                self.evaluator.take(server, scores, now)
             case t.Report():
                 self.placement.take_report(server, message, now)
 
@@ -191,8 +186,8 @@ class Leader(Core):
         self.measures.result_tokens_at_cut = checkpoint.result_tokens
         self.measures.count_work()
         self._move_clients()
-        if now >= self._evaluate_after and not self._request:
-            self._evaluate()
+        if now >= self.evaluator.due_at and not self._request:
+            self.evaluator.score(record, now)
         self.log(
             "commit",
             checkpoint=record.number,
@@ -229,7 +224,6 @@ class Leader(Core):
         if self.measures.first_result_at is None and self.seating.total("results"):
             self.measures.first_result_at = now
         if not self.finished:
-            self._finish_evaluation()
             self._advance()
         return self.take_effects()
 
@@ -259,7 +253,7 @@ class Leader(Core):
             measures.started_at = self.now
             self.cadence.cut_at, self.cadence.cut_version = self.now, self.version
             measures.count_work()
-            self._evaluate_after = self.now + LEAST_EVALUATION_GAP_SECONDS
+            self.evaluator.due_at = self.now + LEAST_EVALUATION_GAP_SECONDS
 
     def _advance(self) -> None:
         seating, bound, now = self.seating, self.job.train.bound, self.now
@@ -271,7 +265,7 @@ class Leader(Core):
             self._score_start(has_work, hurry=diverged)
         # The base model's score must be in the first checkpoint, or a rollback would lose it.
         waits = diverged or ending or not self.measures.record.number
-        can_cut = self.open is None and not (self._evaluation and waits)
+        can_cut = self.open is None and not (self.evaluator.scoring and waits)
         if diverged and can_cut:
             self._finish("diverged")
             return
@@ -311,7 +305,7 @@ class Leader(Core):
         cut_is_near = has_work and (due or self.seating.is_idle(self.plan.admitting))
         if hurry or cut_is_near or not self.measures.record.number or not self._awaits_offices():
             self._start_unscored = False
-            self._evaluate()
+            self.evaluator.score(self.measures.record, self.now)
 
     def _awaits_offices(self) -> bool:
         """After a restart, they need a moment to return and score the last checkpoint."""
@@ -361,39 +355,15 @@ class Leader(Core):
             self.directory.has_unsaved_work = False
 
     def _wrap_up(self, ending: Ending | Literal["regroup"]) -> None:
-        if ending == "regroup" or not (self._awaits_offices() or self._evaluate()):
+        if ending == "regroup" or not (
+            self._awaits_offices() or self.evaluator.score(self.measures.record, self.now)
+        ):
             self._finish(ending)
 
     def _finish(self, ending: Ending | Literal["regroup"]) -> None:
         self.finished = True
         self.log("finish", ending=ending)
         self.emit(Finish(ending))
-
-    def _evaluate(self) -> bool:
-        """Has the offices score the newest checkpoint, unless they have."""
-        if self.history.latest_checkpoint >= self.measures.record.number:
-            return False
-        if self._evaluation is None:
-            self._evaluation = Evaluation(self.measures.record, self.now)
-            self._broadcast(t.StartEvaluation())
-        return True
-
-    def _finish_evaluation(self) -> None:
-        evaluation = self._evaluation
-        if evaluation is None or len(evaluation.parts) < len(self.servers):
-            return
-        record, began, self._evaluation = evaluation.record, evaluation.began_at, None
-        scores = {name: sums for part in evaluation.parts.values() for name, sums in part.items()}
-        self.history = self.history.with_scores(
-            record.number, record.saved, record.tokens_saved, record.seconds, scores
-        )
-        self._loss_rose = self.history.diverged
-        if scores:
-            self.log("evaluate", checkpoint=record.number, loss=self.history.points[-1].loss)
-        elif record.generation != self.generation:
-            # Nothing speaks against the checkpoint that we began from, so never go back beyond it.
-            self.history = self.history.with_best(record.number, record.saved, record.tokens_saved)
-        self._evaluate_after = self.now + max(LEAST_EVALUATION_GAP_SECONDS, 30 * (self.now - began))
 
     def _broadcast(self, message: Message) -> None:
         for server in self.servers:

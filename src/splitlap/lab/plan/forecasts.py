@@ -20,7 +20,7 @@ from splitlap.lab.plan.model import Model, Office
 from splitlap.lab.plan.timing import Bench, Timing
 from splitlap.learning.model import resolve_model
 from splitlap.protocol.checkpointing import USUAL_CHECKPOINT_SECONDS
-from splitlap.protocol.leader import LEAST_EVALUATION_GAP_SECONDS
+from splitlap.protocol.evaluator import LEAST_EVALUATION_GAP_SECONDS
 from splitlap.protocol.status import Stage
 from splitlap.server.lanes import Lanes
 

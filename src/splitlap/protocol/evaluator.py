@@ -1,0 +1,55 @@
+"""The leader's part in held-out loss: has the servers score a checkpoint, and keeps the history."""
+
+from collections.abc import Sequence
+
+from splitlap.protocol import tier_messages as t
+from splitlap.protocol.directory import ToShard
+from splitlap.protocol.effects import Core
+from splitlap.protocol.evaluation import Scores
+from splitlap.protocol.ledger import Record
+
+LEAST_EVALUATION_GAP_SECONDS = 60
+GAP_FOR_EACH_SECOND_TAKEN = 30
+
+
+class Evaluator:
+    def __init__(self, core: Core, servers: Sequence[str], start: Record, now: float) -> None:
+        self.core, self.servers, self._start = core, servers, start
+        self.history = start.history
+        self.loss_rose = self.history.diverged  # kept, since it takes a median over the offices
+        self.scoring: Record | None = None
+        self.due_at = self._began_at = now
+        self._parts: dict[str, Scores] = {}
+
+    @property
+    def fallbacks(self) -> set[int]:
+        """The checkpoints that a job which diverges may go back to."""
+        return {self.history.best_checkpoint, *([self.scoring.number] if self.scoring else [])}
+
+    def score(self, newest: Record, now: float) -> bool:
+        """Returns whether that checkpoint's score is still to come."""
+        if self.history.latest_checkpoint >= newest.number:
+            return False
+        if self.scoring is None:
+            self.scoring, self._began_at, self._parts = newest, now, {}
+            for server in self.servers:
+                self.core.emit(ToShard(server, t.StartEvaluation()))
+        return True
+
+    def take(self, server: str, part: Scores, now: float) -> None:
+        self._parts[server] = part
+        if self.scoring is None or len(self._parts) < len(self.servers):
+            return
+        record, self.scoring = self.scoring, None
+        scores = {client: sums for part in self._parts.values() for client, sums in part.items()}
+        self.history = self.history.with_scores(
+            record.number, record.saved, record.tokens_saved, record.seconds, scores
+        )
+        self.loss_rose = self.history.diverged
+        if scores:
+            self.core.log("evaluate", checkpoint=record.number, loss=self.history.points[-1].loss)
+        elif record is self._start:
+            # Nothing speaks against the checkpoint that we began from, so never go back beyond it.
+            self.history = self.history.with_best(record.number, record.saved, record.tokens_saved)
+        gap = GAP_FOR_EACH_SECOND_TAKEN * (now - self._began_at)
+        self.due_at = now + max(LEAST_EVALUATION_GAP_SECONDS, gap)
