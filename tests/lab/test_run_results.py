@@ -43,7 +43,7 @@ def test_the_summary_spans_restarts_and_leaves_out_the_pause_between_runs(tmp_pa
     )
     status = Status(mode="async", ending="complete", tokens_saved=500)
     summary = summarise(status, tmp_path, starts=[100, 1000], ended=1010)
-    assert (summary.seconds, summary.tokens_per_second) == (20, 50)
+    assert (summary.seconds, summary.start_up_seconds, summary.tokens_per_second) == (20, 2, 50)
     assert (summary.wire_bytes, summary.peak_server_rss_mib) == (110, 7)
     assert (summary.max_age_applied, summary.dropped_stale, summary.refused) == (5, 1, 1)
 

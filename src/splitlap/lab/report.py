@@ -133,6 +133,7 @@ def _results(result: Comparison) -> list[tuple[str, ...]]:
     to_quality = (result.sync_seconds_to_quality, result.async_seconds_to_quality)
     return [
         ("Time to quality", *map(duration, to_quality)),
+        ("Time to the first update", *(duration(run.start_up_seconds) for run in runs)),
         ("Time to the last checkpoint", *(duration(end.seconds) for end in ends)),
         ("Saved tokens", *(f"{run.tokens_saved:,}" for run in runs)),
         ("Tokens a second", *(f"{run.tokens_per_second:,.0f}" for run in runs)),

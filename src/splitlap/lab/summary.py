@@ -20,6 +20,7 @@ class Summary(msgspec.Struct, kw_only=True):
     notice: str = ""
     started: float  # Unix time of the last run's start
     seconds: float
+    start_up_seconds: float | None = None  # from that start to its first update
     tokens_saved: int
     tokens_per_second: float
     loss_before: float | None
@@ -112,14 +113,17 @@ def summarise(status: Status, nodes: Path, starts: Sequence[float], ended: float
         tally.add_node(read_events(folder))
     ends = [*tally.last_event[:-1], ended]
     training = sum(tally.last_update[run] - first for run, first in tally.first_update.items())
-    if not all(map(is_complete, folders)):  # the first updates may have been rotated away
+    whole = all(map(is_complete, folders))
+    if not whole:  # the first updates may have been rotated away
         training = status.seconds
+    first = tally.first_update.get(len(starts) - 1)
     return Summary(
         mode=status.mode,
         ending=status.ending or "failed",
         notice=status.notice,
         started=starts[-1],
         seconds=sum(end - start for start, end in zip(starts, ends, strict=True)),
+        start_up_seconds=first - starts[-1] if first and whole else None,
         tokens_saved=status.tokens_saved,
         tokens_per_second=status.tokens_saved / training if training else 0,
         loss_before=status.loss_before,
