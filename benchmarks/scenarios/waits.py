@@ -42,7 +42,7 @@ def _start_up(bench: Bench) -> Iterator[Measure]:
         size = f"local.clients={offices}", f"train.max_tokens={offices * 2000}"
         arm = bench.arm(f"start-{offices}", _start_and_resume, *settings, *size)
         for verb in "start", "resume":
-            yield from _wait(f"{verb} {offices} offices, to the first update", arm, verb)
+            yield from _wait(f"{verb} {offices} offices", arm, verb)
 
 
 def _tokenising(bench: Bench) -> Iterator[Measure]:
@@ -87,9 +87,9 @@ def _wait(name: str, arm: Figures, key: str) -> Iterator[Measure]:
 
 
 def _start_and_resume(job: Job, folder: Path) -> dict[str, Any]:
-    start = _first_update(job, folder)
+    start = _start(job, folder)
     longer = f"train.max_tokens={2 * (job.train.max_tokens or 0)}"
-    return {"start": start, "resume": _first_update(job, folder, "--set", longer)}
+    return {"start": start, "resume": _start(job, folder, "--set", longer)}
 
 
 def _tokenise(job: Job, folder: Path, megabytes: int) -> dict[str, Any]:
@@ -100,7 +100,7 @@ def _tokenise(job: Job, folder: Path, megabytes: int) -> dict[str, Any]:
     with (office / "text.jsonl").open("wb") as file:
         while file.tell() < megabytes * 10**6:
             file.write(msgspec.json.encode({"text": next(copies)}) + b"\n")
-    start = _first_update(job, folder / "run", "--set", path_setting("local.data", office.parent))
+    start = _start(job, folder / "run", "--set", path_setting("local.data", office.parent))
     shutil.rmtree(folder)
     return {"start": start}
 
@@ -130,11 +130,16 @@ def _read_logs(job: Job, folder: Path) -> dict[str, Any]:
     }
 
 
-def _first_update(job: Job, folder: Path, *options: str) -> dict[str, Any]:
+def _start(job: Job, folder: Path, *options: str) -> dict[str, Any]:
+    """The seconds are until the first update is made and every office has been taken on."""
     run = _call("run", job, folder, *options)
-    updates = (event["time"] for event in events(folder, "server-*") if event["event"] == "apply")
-    first = min(at for at in updates if at > run["started"])
-    return run | {"seconds": first - run["started"]}
+
+    def first(nodes: str, kind: str) -> float:
+        times = (event["time"] for event in events(folder, nodes) if event["event"] == kind)
+        return float(min(at - run["started"] for at in times if at > run["started"]))
+
+    joined = (first(node.name, "resume") for node in folder.glob("nodes/*"))
+    return run | {"seconds": max(first("server-*", "apply"), *joined)}
 
 
 def _call(command: str, job: Job, folder: Path, *options: str) -> dict[str, Any]:
