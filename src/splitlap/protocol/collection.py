@@ -43,9 +43,12 @@ class Collection:
         self._checkpoint, self._merged = checkpoint, {}
         self._missed = self._too_old = False
         self._server_sets = {session: session.server_set for session in sessions}
-        self._due = dict.fromkeys(self._server_sets)
-        for session in self._due:
+        for session in self._server_sets:
             self.core.emit(ToClient(session.link, m.Cut(checkpoint)))
+            if session.owes_contribution:  # still, so this one would be late too
+                self._missed = True
+            else:
+                self._due[session] = None
 
     def advance(self, now: float) -> None:
         """Nobody waits past a deadline."""
@@ -63,10 +66,9 @@ class Collection:
             self.core.emit(Deliver(Collected(self._merged, self._missed, self._too_old)))
 
     def take(self, session: Session, offer: m.Contribution, merges: int) -> None:
-        session.owed_contributions -= 1  # `heard_at` stays: this excuses no unused credit
-        if not session.owed_contributions:
-            self.budget.release(self.costs.contribution_bytes)
-        if offer.checkpoint != self._checkpoint or self._deadlines.pop(session, None) is None:
+        session.owes_contribution = 0  # `heard_at` stays: this excuses no unused credit
+        self.budget.release(self.costs.contribution_bytes)
+        if self._deadlines.pop(session, None) is None:
             return  # too late: the client keeps these updates for the next cut
         session.missed_cuts = max(0, session.missed_cuts - 1)
         verdict = self._judge(session, offer, merges)
@@ -81,7 +83,7 @@ class Collection:
     def stop(self, session: Session) -> None:
         self._due.pop(session, None)
         self._deadlines.pop(session, None)
-        if session.owed_contributions:
+        if session.owes_contribution:
             self.budget.release(self.costs.contribution_bytes)
 
     def involves(self, session: Session) -> bool:
@@ -89,15 +91,14 @@ class Collection:
 
     def _ask(self, checkpoint: int, now: float) -> None:
         size = self.costs.contribution_bytes
-        for session in list(self._due):
-            # Contributions come one after another, so a late one's room serves the next too.
-            if self.needs_room and (session.owed_contributions or self.budget.reserve(size)):
-                del self._due[session]
-                seconds = _allowance(session, max(1, size / self.costs.gradient_bytes), now)
-                self._deadlines[session] = now + seconds
-                session.expect(now)
-                session.owed_contributions += 1
-                self.core.emit(ToClient(session.link, m.Collect(checkpoint)))
+        while self.needs_room and self.budget.reserve(size):
+            session = next(iter(self._due))
+            del self._due[session]
+            seconds = _allowance(session, max(1, size / self.costs.gradient_bytes), now)
+            self._deadlines[session] = now + seconds
+            session.expect(now)
+            session.owes_contribution = checkpoint
+            self.core.emit(ToClient(session.link, m.Collect(checkpoint)))
         self._deadlines = dict(sorted(self._deadlines.items(), key=itemgetter(1)))
 
     def _judge(self, session: Session, offer: m.Contribution, merges: int) -> Verdict:

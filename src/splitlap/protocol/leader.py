@@ -28,6 +28,7 @@ from splitlap.protocol.status import Ending
 
 PLAN_GAP_SECONDS = 0.01  # for each server
 RETURN_SECONDS = 15
+RETRY_SECONDS = 2  # before a checkpoint that is only for contributions that were late
 FIRST_MOVE_SECONDS = 3
 SHORT_VERSION_SECONDS = 5
 
@@ -78,7 +79,7 @@ class Leader(Core):
         self._start_unscored = True  # a checkpoint never holds its own score
         self._results_at_cut = 0
         self._version_seconds = 0.0
-        self._plan_at = self._swept_at = self._began_at = now
+        self._retry_at = self._plan_at = self._swept_at = self._began_at = now
 
     @property
     def seconds(self) -> float:
@@ -178,7 +179,9 @@ class Leader(Core):
             message = t.Committed(record.number, record.merges, theirs, block, news)
             self.emit(ToShard(server, message))
         parts = checkpoint.parts.values()
-        self.directory.has_unsaved_work |= any(part.missed for part in parts)
+        if any(part.missed for part in parts):
+            self.directory.has_unsaved_work = True
+            self._retry_at = now + RETRY_SECONDS
         self.directory.settle(now)
         self._needs_barrier = any(part.too_old for part in parts)
         self._settled = checkpoint.barrier
@@ -286,14 +289,14 @@ class Leader(Core):
         idle = seating.is_idle(admitting) and not (admitting and self.placement.is_moving(now))
         # A job that is ending makes one barrier checkpoint for its offices' last updates, no more.
         has_leftovers = self.directory.has_unsaved_work and not (ending and self._settled)
-        if idle and can_cut and (has_work or has_leftovers):
+        if idle and can_cut and (has_work or (has_leftovers and now >= self._retry_at)):
             self._close(cut=True, barrier=fragile or not bound or bool(ending))
         elif idle and seating.total("done"):
             self._close()
         elif seating.is_full(self.batch, slow):
             due = started and self.cadence.is_due(self.version + 1, has_work, now)
             self._close(cut=can_cut and due and not (bound and wants_barrier), barrier=not bound)
-        elif ending and idle and can_cut:
+        elif ending and idle and can_cut and not has_leftovers:
             self._wrap_up(ending)
         elif bound or (admitting and self.open is None):
             for server, count in seating.grant(self.batch, slow, self.placement.paces).items():

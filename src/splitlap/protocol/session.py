@@ -34,7 +34,7 @@ class Session:
     stale_in_a_row: int = 0
     resting_until: float = 0
     missed_cuts: int = 0
-    owed_contributions: int = 0
+    owes_contribution: int = 0  # to the checkpoint of this number
     owes_held_out: bool = False
     evaluated: int = 0
     moving_to: str | None = None
@@ -62,7 +62,7 @@ class Session:
             self.granted > self.used
             or self.awaited_gradients
             or self.unflushed
-            or self.owed_contributions
+            or self.owes_contribution
             or self.owes_held_out
             or not self.confirmed
         )

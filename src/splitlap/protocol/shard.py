@@ -91,7 +91,7 @@ class Shard(Core):
                     self._expel(link, "it sent a gradient out of turn")
             case m.Want(total):
                 self._take_want(session, total)
-            case m.Contribution() if session.owed_contributions:
+            case m.Contribution(checkpoint) if 0 < checkpoint == session.owes_contribution:
                 self.collection.take(session, message, self.merges)
             case m.HeldOutActivation(payload) if session.owes_held_out:
                 if session.evaluated < session.held_out:

@@ -146,7 +146,7 @@ class Member:
     def _set_limit(self, link: int) -> None:
         """A message as large as a contribution is read only while it has credit."""
         session, costs = self.shard.sessions.get(link), self.costs
-        owed = costs.contribution_bytes if session and session.owed_contributions else 0
+        owed = costs.contribution_bytes if session and session.owes_contribution else 0
         if link in self._channels:
             self._channels[link].limit = LEDGER_BYTES + max(costs.evaluation_bytes, owed)
 

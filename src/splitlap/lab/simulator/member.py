@@ -1,6 +1,5 @@
 """One server's part in one generation: the real shard, with the server block as symbols."""
 
-from collections import Counter
 from collections.abc import Callable
 from functools import partial
 from itertools import count
@@ -54,7 +53,7 @@ class Member:
         self._collected: t.Collected | None = None
         self._accepted: set[tuple[str, int, int]] = set()
         self._unflushed: dict[int, int] = {}
-        self._asked: Counter[int] = Counter()  # for contributions that are still on their way
+        self._asked: dict[int, int] = {}  # the checkpoint whose contribution is on its way
         self._busy_seconds = 0.0
         self.process.after(1, self._report)
 
@@ -64,7 +63,8 @@ class Member:
 
     def receive(self, connection: Connection, message: m.Message) -> None:
         link = self.links[connection]
-        self._asked[link] -= isinstance(message, m.Contribution) and self._asked[link] > 0
+        if isinstance(message, m.Contribution) and self._asked.get(link) == message.checkpoint:
+            del self._asked[link]
         self.shard.from_client(link, connection.spec.name, message, self.clock.now)
         self.poller.soon()
 
@@ -109,7 +109,7 @@ class Member:
             self._carry_out(effect)
         trips = len(self._accepted) + sum(self._unflushed.values())
         costs, budget = self.scenario.costs, self.shard.budget
-        held = trips * costs.trip_bytes + len(+self._asked) * costs.contribution_bytes
+        held = trips * costs.trip_bytes + len(self._asked) * costs.contribution_bytes
         within = held <= budget.held <= budget.total
         require(
             within, "accepted", "{} bytes held, {} booked, of {}", held, budget.held, budget.total
@@ -122,7 +122,8 @@ class Member:
                 self._log(effect)
             case s.ToClient(link, message, report_flush) if link in self._connections:
                 connection = self._connections[link]
-                self._asked[link] += isinstance(message, m.Collect)
+                if isinstance(message, m.Collect):
+                    self._asked[link] = message.checkpoint
                 self._unflushed[link] = self._unflushed.get(link, 0) + report_flush
                 flushed = partial(self._flushed, link) if report_flush else None
                 connection.send(connection.down, message, flushed)
@@ -221,7 +222,7 @@ class Member:
         link = self.links.pop(connection)
         del self._connections[link]
         self._unflushed.pop(link, None)
-        del self._asked[link]
+        self._asked.pop(link, None)
         return link
 
     def _pace(self) -> float:
