@@ -14,7 +14,7 @@ from typing import cast
 from cryptography import x509
 
 from splitlap.wire.credentials import Identity, identify
-from splitlap.wire.sockets import tune
+from splitlap.wire.sockets import revive_pacing, tune
 
 READ_BYTES = 64 * 1024
 RECORD_BYTES = 16 * 1024
@@ -70,6 +70,10 @@ class TlsStream(asyncio.BufferedProtocol):
         if data and self.closed is None:
             self._tls.write(data)
             self._flush()
+
+    def revive_pacing(self, proven_rate: float) -> None:
+        if not self.transport.is_closing():
+            revive_pacing(self.transport.get_extra_info("socket"), proven_rate)
 
     def close(self, closed: ChannelClosed) -> None:
         if self.closed is None:
