@@ -22,6 +22,21 @@ about the head: such processors got a kernel of their own (see refresh-cost.md).
 Lanes are used when a micro-batch has at most 2^17 values and the copies of the model fit a quarter of
 the memory. A full-size model has operations large enough to share between threads, and gets one lane.
 
+## A version waits for its longest pass
+
+`links` then ran at 8 versions a second, with servers 55% busy and gradients waiting 200 ms for a seat. A timeline of
+each version showed 20 ms for the step and 100 ms for backward passes, although one takes 40 ms. When new weights
+arrived, some lanes were still in a forward pass of 10 ms. The seats were divided among the free lanes alone, so
+a third of the passes held two micro-batches, and every version waited 70 ms for one of those.
+
+Dividing them among all lanes not already in a backward pass (a9cc157) took a version from 120 ms to 92, and the job from
+128 trips a second to 167 (one run each, and the machine's own passes were 15% quicker in the second). The queue for
+seats is gone, and the window now bounds `links`: 96 trips over about 0.57 s.
+
+Of that time 0.38 s is the two round trips. Packet loss costs about a tenth (164 against 181 trips a second without
+it, with the built-in model). BBR costs about another: a flow of 8 KB tensors never shows it the link's rate, and it paced
+them at about 5 Mbit/s. Padding would cure that, for small tensors only, and was not built.
+
 ## What failed
 
 A lane died on a gradient that was not contiguous, which only some pass sizes produce. The tests of

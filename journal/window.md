@@ -25,11 +25,7 @@ Neither dropped anything. The adaptive window was 1 to 2% slower in all three, a
 worth nothing while refresh makes a gradient of any age exact. It also trusts numbers that an office
 reports. The fixed window stays.
 
-## Who gets scarce credit
-
-The office with least in flight, then the one furthest behind in the data plan. Serving the furthest
-behind alone would give one office its whole window while others have none, and a lockstep version
-would then hold one office's text. That second order was not built.
+Who gets scarce credit is in `backlog.md`.
 
 ## What the same runs showed
 
