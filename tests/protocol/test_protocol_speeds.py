@@ -2,8 +2,14 @@
 
 from collections import Counter
 
+import pytest
+
+from splitlap.job import Job, Model
+from splitlap.protocol.admission import Costs
+from splitlap.protocol.ledger import Record
 from splitlap.protocol.placement import COOL_OFF_SECONDS, Placement
 from splitlap.protocol.seating import Seating
+from splitlap.protocol.shard import Shard
 from splitlap.protocol.status import ClientLoad, ServerLoad
 from splitlap.protocol.tier_messages import Report, Tally
 
@@ -23,6 +29,17 @@ def test_seats_follow_speed_and_not_the_backlog() -> None:
 def test_seats_that_a_quick_server_cannot_fill_go_to_another() -> None:
     seating = seating_with(quick=3, tardy=400)
     assert seating.grant(30, (), {"quick": 1, "tardy": 2}) == {"quick": 3, "tardy": 27}
+
+
+@pytest.mark.parametrize(
+    ("pace", "lanes", "asked"), [(0.01, 1, 12), (0.01, 4, 48), (0.001, 1, 50), (0.0001, 1, 100)]
+)
+def test_a_server_asks_only_for_seats_that_it_will_soon_use(pace, lanes, asked) -> None:
+    job, costs = Job(model=Model(name="unused")), Costs(1, 1, 1, 1, pass_size=8, lanes=lanes)
+    shard = Shard(job, costs, 1, Record(), b"", {"server": "address"})
+    shard.desk.workload.pace = pace
+    shard.tallying.send(seats_wanted=100, expiring=0, waiting=0, now=0)
+    assert shard.tallying.last.seats_wanted == asked
 
 
 def offices_after_moves(paces: dict[str, float], busy_share: float) -> Counter[str]:

@@ -1,6 +1,7 @@
 """Keeps the leader informed of a server's part in the open version, but not too often."""
 
 from collections.abc import Collection
+from math import ceil
 
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Core, Send
@@ -9,6 +10,7 @@ from splitlap.protocol.session import LEAST_STALL_SECONDS, Session
 from splitlap.protocol.trips import Trips
 
 GAP_SECONDS = 0.001  # for each server, so that the leader's load does not grow with the tier
+PASSES_SEATED, SECONDS_SEATED = 1.5, 0.05
 
 
 class Tallying:
@@ -30,7 +32,7 @@ class Tallying:
         all_open = open_trips = active = 0
         most_left: float | None = None
         for session in self.sessions:
-            # `Session.open_trips`, `remaining` and `left`, written out because this loop is hot.
+            # `Session.open_trips` and `remaining`, written out because this loop is hot.
             in_flight = session.granted - session.used + len(session.trips)
             all_open += in_flight
             if now - session.heard_at > LEAST_STALL_SECONDS and session.is_stalled(now):
@@ -43,10 +45,13 @@ class Tallying:
                 left = clock * remaining / work if work else 0
                 if (most_left is None or left > most_left) and session.resting_until <= now:
                     most_left = left
+        seated = pipeline.seated() if pipeline.bound else all_open
+        if pipeline.bound:
+            seats_wanted = max(0, min(seats_wanted, self._most_seated() - seated))
         tally = t.Tally(
             seats_received=self.seats_received,
             done=trips.done,
-            seated=pipeline.seated() if pipeline.bound else all_open,
+            seated=seated,
             seats_wanted=seats_wanted,
             expiring=expiring,
             open_trips=open_trips,
@@ -64,3 +69,9 @@ class Tallying:
         else:
             return
         self.last, self._counted_at, self.closed = tally, now, None
+
+    def _most_seated(self) -> int:
+        """Enough to last until more seats come. With more, all would wait if this server slowed."""
+        costs, pace = self.trips.costs, self.trips.desk.workload.pace
+        in_passes = PASSES_SEATED * costs.pass_size * costs.lanes
+        return ceil(max(in_passes, SECONDS_SEATED / pace if pace else 0))
