@@ -29,6 +29,17 @@ and 16 servers, on one core, not counting JSON decoding:
 | 1.2 million | 3.9 s | 34 MiB |
 | 12.2 million | 38.8 s | 198 MiB |
 
+## The shared block
+
+A check of recorded traffic found that after a rollback, offices got another block than before under
+the same checkpoint number. The audit had passed that run, since no log said what a block held.
+
+The first plan was a digest of the weights that each office holds. It would fail honest runs: a whole
+block travels as fp16 and later changes are added to it, and the C and torch decoders of one change
+differed by 5e-10. So the leader and the offices log a digest of the coded bytes, and the audit
+compares those. It also checks that an office adds each change to the block just before it.
+`tests/system/test_system_audit.py` puts the old fault back into real servers, and the audit names it.
+
 ## Counting in the weights
 
 `tests/system/test_system_faults.py` gives real nodes a model in which each micro-batch's gradient is

@@ -19,6 +19,36 @@ Seconds to score 4,096 tokens on 2 threads of a busy AMD EPYC, two tries each:
 
 The losses agreed to seven digits. Passes are now 512 tokens.
 
+## Scoring less
+
+The 61 losses of a `links` comparison took over five minutes on 10 busy cores. Each was 32,768 tokens of
+pythia-14m, 12 core-seconds. Only a third of that is the head's product, so the rest was tried first.
+Milliseconds for the head of 512 tokens, on one core, best of four:
+
+| way | ms |
+|---|---|
+| The product alone | 51 |
+| With `logsumexp` (before) | 109 |
+| With `log_softmax` | 166 |
+| With `exp2` in place (chosen) | 80 |
+
+That, and leaving out one row of logits that nothing used, gave about 9 core-seconds. Threads already
+scaled (3.1 s on one core, 1.0 s on four), so processes were not built.
+
+Most of the work answered a question that nobody asks: a checkpoint matters only for its side of the
+target. Bisection would not do, since the curves are not monotonic: one lockstep run went 3.9415, 3.9453,
+3.9367. Instead a checkpoint reads 32 sequences at a time, and is compared with sync's last on the same
+ones, until the side is clear. With every sequence's loss recorded for three `links` comparisons,
+the rule was replayed on 300 orders of the text:
+
+| stop at | of the full work | first good checkpoint wrong, of 1,800 curves |
+|---|---|---|
+| 3 standard errors | 36% | 7 |
+| 4 (chosen) | 42% | 0 |
+
+The price is a rougher plot far from the target: the median point is off by 0.003 nats, and one in
+twenty by over 0.016, on curves that fall by 0.28.
+
 ## The clock
 
 The first version (`0193f37`) started each mode in a child interpreter and kept its own record of
@@ -28,11 +58,17 @@ first, would alone pay for the download and for compiling the kernels.
 
 ## When async is short of the quality
 
-Both exports must be at equal tokens, so a copy of the async run resumes. The second start-up is
-counted, although an unbroken run would not have paid it: subtracting it would mean reporting a time
-that nobody observed. It cost 6 s on the built-in model, which is large beside a demo and small
-beside a job of minutes. The copy runs to twice the tokens without a look at its loss, because
-scoring at the same time would take its cores. Scoring stops at the first checkpoint that is good enough.
+Both exports must be at equal tokens, so that run has to end there. At first a copy of it resumed
+(`fec9534`), and its second start-up counted. That once made the demo print 2.38x beside a throughput of 8.4x.
+
+| option | against it |
+|---|---|
+| Subtract the second start-up | Reports a time that nobody observed. |
+| Always run to twice the tokens, and export the middle | Async's summary, data order and schedule would no longer be those of the user's job. |
+| Run again from the start, to twice the tokens (chosen) | The command takes one more async run. |
+
+The second run's checkpoints count only beyond equal tokens, or async would get two tries at them and
+sync one. It runs without a look at its loss, because scoring would take its cores.
 
 ## The demo
 

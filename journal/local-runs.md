@@ -7,7 +7,7 @@ Importing torch, transformers and peft takes about 4 s of one core (8.5 s with c
 
 ## Starting nodes
 
-`benchmarks/studies/start_up.py` starts clients that load the built-in model's block and run one forward
+`benchmarks/studies/start_up.py` (at `fec9534`) starts clients that load the built-in model's block and run one forward
 pass. Four cores, on a machine that had other load, one run each:
 
 | way | clients | seconds | private memory each |
