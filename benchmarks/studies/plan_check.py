@@ -1,4 +1,4 @@
-"""Sets `splitlap plan` beside real runs of the same jobs. Give it six cores with taskset.
+"""Sets `splitlap plan` beside real runs of the same jobs. Give it eight idle cores.
 
 python benchmarks/studies/plan_check.py CORPUS [CASE...]
 """
@@ -13,6 +13,7 @@ from splitlap.lab.notes import write_case_notes
 from splitlap.learning.builtin import write_builtin_model
 
 PYTHIA = ["model.name=EleutherAI/pythia-14m", "local.data={corpus}"]
+SMOL = ["model.name=HuggingFaceTB/SmolLM2-135M", "local.data={corpus}"]
 CASES = {
     "upload": [
         *("model.name={scratch}/tiny", "local.data={scratch}/notes/client-0", "local.clients=6"),
@@ -32,6 +33,16 @@ CASES = {
         *("model.name=EleutherAI/pythia-14m", "local.data={scratch}/notes/client-0"),
         *("local.clients=6", "local.skew=1.2", "train.epochs=8", "local.rtt_ms=[10,30]"),
         *("local.servers=2", "local.server_cores=1"),
+    ],
+    "lanes": [
+        *PYTHIA,
+        *("local.clients=12", "local.rtt_ms=[10,30]", "train.max_tokens=150000"),
+        *("local.servers=1", "local.server_cores=2"),
+    ],
+    "graphs": [
+        *SMOL,
+        *("local.clients=4", "local.rtt_ms=[10,30]", "train.max_tokens=20000"),
+        *("train.sequence_length=256", "local.servers=2", "local.server_cores=2"),
     ],
 }
 

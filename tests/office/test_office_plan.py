@@ -12,8 +12,9 @@ from splitlap.lab.plan import forecasts
 from splitlap.lab.plan.forecasts import Holding, forecast
 from splitlap.lab.plan.model import Machines, PassTime
 from splitlap.lab.plan.timing import Timing
+from splitlap.protocol.admission import Costs
 
-INSTANT = Machines((1,) * 4, (0, 0, 0), PassTime(0, 1e-6), PassTime(0, 1e-6), 1, 1, 2, 0, 10_000)
+INSTANT = Machines((1,) * 4, Costs(1, 1, 1, 1, 1), (0, 0, 0), *[PassTime(0, 1e-6)] * 3)
 FAR = LinkSettings(1000, 200, 0)
 
 
@@ -39,7 +40,8 @@ def test_the_largest_office_on_a_slow_link_sets_the_length_of_an_epoch():
 
 
 def test_busy_servers_share_the_work_over_their_lanes():
-    machines = replace(INSTANT, forward=PassTime(0, 0.1), backward=PassTime(0, 0.3), lanes=2)
+    machines = replace(INSTANT, forward=PassTime(0, 0.1), backward=PassTime(0, 0.3))
+    machines = replace(machines, costs=replace(INSTANT.costs, lanes=2))
     result = expect("train.batch=32", machines=machines, work=(200,) * 16)
     assert result.seconds == pytest.approx(3200 * 0.4 / 4, rel=0.05)
     assert result.bottleneck == "servers"
@@ -47,7 +49,7 @@ def test_busy_servers_share_the_work_over_their_lanes():
 
 def test_a_tight_bound_slows_small_batches():
     result = expect("train.batch=1", "train.max_staleness=5")
-    assert result.seconds == pytest.approx(2400 * 0.2 / 5, rel=0.02)  # five out at a time
+    assert result.seconds == pytest.approx(2400 * 0.2 / 6, rel=0.02)  # K + 1 out at a time
 
 
 @pytest.mark.parametrize("mode", ["sync", "async"])

@@ -22,7 +22,6 @@ from splitlap.learning.model import resolve_model
 from splitlap.protocol.checkpointing import USUAL_CHECKPOINT_SECONDS
 from splitlap.protocol.evaluator import LEAST_EVALUATION_GAP_SECONDS
 from splitlap.protocol.status import Stage
-from splitlap.server.lanes import Lanes
 
 MODELLED_TRIPS = 40_000  # a longer job is modelled in miniature
 MODELLED_VERSIONS = 100
@@ -79,8 +78,7 @@ def plan_job(job: Job, tokens: int | None = None, office_cores: int | None = Non
         raise UserError(f"--office-cores is above this machine's {len(usable_cores())}. Lower it.")
     if job.local.device != "cpu" and not torch.cuda.is_available():
         raise UserError("this machine's torch sees no GPU. Plan on one that has, or use the CPU.")
-    server_cores = len(cores.servers[0])
-    lanes = Lanes(job.local.device, server_cores)  # it forks, so it comes before any thread
+    bench = Bench(job.local.device, cores.servers[0])  # it forks, so it comes before any thread
     model = resolve_model(job.model.name)
     holdings = _counted(job, model) if tokens is None else _dealt(job, tokens)
     links = draw_links(job, list(holdings))
@@ -88,10 +86,9 @@ def plan_job(job: Job, tokens: int | None = None, office_cores: int | None = Non
         links = dict.fromkeys(links, LinkSettings(10_000, 0.1, 0))
     office_cores = office_cores or cores.client_threads(len(holdings))
     jobs = _both_modes(job)
-    bench = Bench(lanes, job.local.device, server_cores, office_cores)
-    timings = bench.time(model, jobs, len(holdings))
+    timings = bench.time(model, jobs, office_cores)
     forecasts = [forecast(*each, holdings, links) for each in zip(jobs, timings, strict=True)]
-    return Plan(server_cores, office_cores, forecasts)
+    return Plan(len(cores.servers[0]), office_cores, forecasts)
 
 
 def forecast(
@@ -101,19 +98,21 @@ def forecast(
     machines, offices = timing.machines, dict(zip(holdings, model.offices, strict=True))
     slowest = max(offices, key=lambda n: offices[n].done * max(_stages(model, offices[n]).values()))
     stages = _stages(model, offices[slowest])
-    busy = model.lane_seconds / (model.now * machines.lanes * machines.servers)
-    stepping = model.version * machines.step / model.now
-    office_busy = offices[slowest].done * stages[max(stages, key=stages.__getitem__)] / model.now
+    lanes, lasted = machines.costs.lanes * job.local.servers, model.clock.now
+    busy = model.lane_seconds / (lasted * lanes)
+    stepping = model.leader.version * machines.step / lasted
+    office_busy = offices[slowest].done * max(stages.values()) / lasted
     by_servers = busy + stepping > min(SATURATED, office_busy)
 
-    seconds = scale * model.now
+    seconds = model.seconds + (scale - 1) * lasted
     checkpoints, pause = _checkpoints(job, timing, model, scale)
     # The scoring at the start shares the links with training. That at the end comes after it.
     scorings = 1 + min(checkpoints, seconds // _evaluation_gap(job, timing, model))
-    traffic, busiest = [], 0.0
+    traffic, busiest, scored = [], 0.0, 0.0
     for name, office in offices.items():
         trips, holding, sizes = scale * office.done, holdings[name], machines.sizes
-        scoring = min(holding.held_out, job.train.held_out_batches) * timing.evaluation_bytes
+        held_out = min(holding.held_out, job.train.held_out_batches)
+        scoring, scored = held_out * timing.evaluation_bytes, scored + scorings * held_out
         up = trips * (sizes[0] + sizes[2]) + min(trips, checkpoints) * timing.contribution_bytes
         down = trips * (sizes[1] + sizes[3]) + checkpoints * timing.block_bytes
         busiest = max(busiest, _carrying(office.link, max(up, down) + scorings * scoring))
@@ -121,7 +120,8 @@ def forecast(
         down += (scorings + 1) * scoring + 2 * timing.block_bytes
         tokens = trips * holding.tokens / holding.micro_batches
         traffic.append(Traffic(name, office.link, round(tokens), round(up), round(down)))
-    seconds = max(busiest, seconds + checkpoints * pause)
+    seconds += checkpoints * pause + busy * scored * machines.forward.of(1) / lanes
+    seconds = max(busiest, seconds)
     if job.train.max_seconds and seconds > job.train.max_seconds:
         traffic = [each.scaled(job.train.max_seconds / seconds) for each in traffic]
         seconds = job.train.max_seconds
@@ -135,7 +135,7 @@ def forecast(
         slowest_office=slowest,
         server_busy_share=busy,
         client_seconds=sum(machines.client),
-        server_seconds=model.lane_seconds / machines.lanes / max(1, model.done),
+        server_seconds=model.lane_seconds / machines.costs.lanes / max(1, model.done),
         offices=traffic,
     )
 
@@ -180,7 +180,7 @@ def _run_model(
     goal = trips * min(1, (train.max_tokens or tokens) / tokens)
     most = max(MODELLED_TRIPS, MODELLED_VERSIONS * len(holdings))
     if train.max_seconds:  # no tier is faster than its backward passes
-        capacity = machines.servers * machines.lanes / machines.backward.each
+        capacity = job.local.servers * machines.costs.lanes / machines.backward.each
         goal = min(goal, train.max_seconds * capacity)
     scale = max(1, goal / most)
     offices = [
@@ -188,7 +188,13 @@ def _run_model(
         for name, each in holdings.items()
     ]
     modelled = min(math.ceil(goal / scale), sum(work for work, _ in offices))
-    model = Model(train, machines, offices, modelled, (train.max_seconds or math.inf) / scale)
+    in_miniature = replace(
+        train,
+        epochs=1,
+        max_tokens=train.max_tokens and modelled * train.micro_batch * train.sequence_length,
+        max_seconds=train.max_seconds and train.max_seconds / scale,
+    )
+    model = Model(replace(job, train=in_miniature), machines, offices)
     model.run()
     return model, goal / modelled
 
@@ -200,7 +206,7 @@ def _stages(model: Model, office: Office) -> dict[Stage, float]:
         "client compute": sum(model.machines.client),
         "upload": _carrying(link, sizes[0] + sizes[2]),
         "download": _carrying(link, sizes[1] + sizes[3]),
-        "round trips": 2 * link.rtt_ms / 1000 / model.window,
+        "round trips": 2 * link.rtt_ms / 1000 / model.job.train.most_in_flight,
     }
 
 
@@ -210,18 +216,18 @@ def _carrying(link: LinkSettings, size: float) -> float:
 
 def _checkpoints(job: Job, timing: Timing, model: Model, scale: float) -> tuple[float, float]:
     """How many come before the last, and how long training waits for each."""
-    links, training = [office.link for office in model.offices], scale * model.now
+    links, training = [office.link for office in model.offices], scale * model.seconds
     carrying = max(_carrying(x, timing.contribution_bytes + timing.block_bytes) for x in links)
     copying = (
         8 * timing.checkpoint_bytes * min(2, job.local.servers - 1) / job.local.tier_mbps / 1e6
     )
     each = carrying + max(x.rtt_ms for x in links) / 1000 + copying + COMMIT_SECONDS
     settings = job.checkpoint
-    by_versions = scale * model.version / (settings.every_versions or math.inf)
+    by_versions = scale * model.leader.version / (settings.every_versions or math.inf)
     by_time = training / (settings.every_seconds or max(USUAL_CHECKPOINT_SECONDS, 10 * each))
     if settings.every_versions and not settings.every_seconds:
         by_time = 0
-    count = math.floor(min(max(by_versions, by_time), scale * model.version))
+    count = math.floor(min(max(by_versions, by_time), scale * model.leader.version))
     return (min(count, training / each), 0) if job.train.bound else (count, each)
 
 
@@ -231,6 +237,6 @@ def _evaluation_gap(job: Job, timing: Timing, model: Model) -> float:
         for office in model.offices
     )
     machines = model.machines
-    queue = machines.forward.each * len(model.offices) / (machines.servers * machines.lanes)
+    queue = machines.forward.each * len(model.offices) / (job.local.servers * machines.costs.lanes)
     each = max(each, queue)
     return max(LEAST_EVALUATION_GAP_SECONDS, 30 * job.train.held_out_batches * each)

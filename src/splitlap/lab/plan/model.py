@@ -1,22 +1,34 @@
-"""A queueing model of a job: links, offices and servers as queues, under the protocol's pacing.
+"""A job on a virtual clock: the protocol's own rules, with measured times in place of tensors.
 
-It follows windows, seats, the data plan and the staleness bound. It has no tensors and no faults.
+It has no faults, checkpoints or held-out scoring, and each office stays with its first server.
 """
 
-import heapq
-import itertools
-from collections import Counter, deque
-from collections.abc import Callable, Sequence
-from dataclasses import dataclass, field
-from math import ceil
-from typing import Any
+from collections.abc import Sequence
+from dataclasses import dataclass
 
-from splitlap.job import Train
+from msgspec.structs import replace
+
+from splitlap.job import Checkpoint, Clients, Job
 from splitlap.lab.network.line import Line
 from splitlap.lab.network.links import LinkSettings
-from splitlap.protocol.session import PLAN_SLACK
+from splitlap.lab.simulator.clock import Clock, Poller, Process
+from splitlap.protocol import client as c
+from splitlap.protocol import messages as m
+from splitlap.protocol import shard as s
+from splitlap.protocol import tier_messages as t
+from splitlap.protocol.admission import Costs
+from splitlap.protocol.directory import ToShard
+from splitlap.protocol.effects import Send
+from splitlap.protocol.leader import Leader
+from splitlap.protocol.ledger import Record
+from splitlap.protocol.pipeline import Outcome, Pass
+from splitlap.server.poller import TICK_SECONDS
 
-RESCANS_A_ROUND = 8  # of the offices that wait, for each trip that every office makes
+NEVER = 10**9
+PAYLOAD = b"tensor"
+SMALL_BYTES = 50
+TURN_SECONDS = 1e-4  # of a server's event loop
+TENSORS = (m.Activation, m.Output, m.Gradient, m.Result)
 
 
 @dataclass(frozen=True)
@@ -27,7 +39,7 @@ class PassTime:
     each: float
 
     def of(self, count: int) -> float:
-        return self.fixed + self.each * count
+        return self.fixed + self.each * count if count else 0
 
 
 @dataclass(frozen=True)
@@ -35,207 +47,191 @@ class Machines:
     """What one mode costs. Times are in seconds."""
 
     sizes: tuple[int, ...]  # bytes of tensors 1 to 4
+    costs: Costs
     client: tuple[float, float, float]  # forward, loss, backward
     forward: PassTime
-    backward: PassTime
-    pass_size: int
-    lanes: int
-    servers: int
-    step: float  # to close a version
-    trips_in_budget: int  # on one server
-
-
-@dataclass(eq=False)
-class Office:
-    work: int
-    link: LinkSettings
-    up: Line
-    down: Line
-    server: "Server"
-    started: int = 0
-    done: int = 0
-    free_at: float = 0
+    prepare: PassTime
+    backward: PassTime  # of prepared trips
+    graph_bytes: int = 0  # 0 where none is kept
+    graph_trip: tuple[float, float] = (0, 0)  # forward and backward, if it is
+    step: float = 0  # to close a version
+    step_work: float = 0  # what that takes from each lane
+    tier_delay: float = 0  # one way
 
     @property
-    def left(self) -> float:
-        return 1 - self.done / self.work
+    def pace(self) -> float:
+        """A server's seconds for a trip."""
+        return (self.forward.each + self.prepare.each + self.backward.each) / self.costs.lanes
 
 
-@dataclass(eq=False)
-class Server:
-    free_lanes: int
-    arrived: deque[Office] = field(default_factory=deque)
-    returned: deque[tuple[Office, int]] = field(default_factory=deque)  # with the forward's version
-
-
-class Model:
-    """Runs until `goal` trips are done, or `max_seconds` have passed."""
-
+class Model(Process):
     def __init__(
-        self,
-        train: Train,
-        machines: Machines,
-        offices: Sequence[tuple[int, LinkSettings]],
-        goal: int,
-        max_seconds: float,
+        self, job: Job, machines: Machines, offices: Sequence[tuple[int, LinkSettings]]
     ) -> None:
-        self.machines, self.goal, self.max_seconds = machines, goal, max_seconds
-        self.bound, self.batch = train.bound, train.batch or len(offices)
-        fitting = machines.trips_in_budget * machines.servers // len(offices)
-        self.window = max(1, min(train.most_in_flight, fitting))
-        self.servers = [Server(machines.lanes) for _ in range(machines.servers)]
-        loads, homes = [0.0] * machines.servers, {}
-        for n, (work, _) in sorted(enumerate(offices), key=lambda each: -each[1][0]):
-            homes[n] = loads.index(min(loads))
-            loads[homes[n]] += 1 if train.max_tokens or train.max_seconds else work
+        """Each office has a number of trips to make, and a link."""
+        super().__init__(Clock())
+        patient = Clients(gather_seconds=NEVER, patience_seconds=NEVER)
+        self.job = job = replace(job, clients=patient, checkpoint=Checkpoint(every_versions=NEVER))
+        self.machines, self.done, self.lane_seconds = machines, 0, 0.0
+        names = [f"server-{number}" for number in range(job.local.servers)]
+        self.leader = Leader(job, 1, Record(), 1, names, "", 0)
+        self.poller = Poller(self, TURN_SECONDS, self._poll)
+        self.servers = {name: Server(self, name, names) for name in names}
+        loads, homes = dict.fromkeys(names, 0), {}
+        for number, (work, _) in sorted(enumerate(offices), key=lambda each: -each[1][0]):
+            homes[number] = min(loads, key=loads.__getitem__)
+            loads[homes[number]] += 1 if job.train.max_tokens or job.train.max_seconds else work
         self.offices = [
-            Office(
-                work, link, Line(link, f"up {n}"), Line(link, f"down {n}"), self.servers[homes[n]]
-            )
-            for n, (work, link) in enumerate(offices)
+            Office(self, number, work, link, self.servers[homes[number]])
+            for number, (work, link) in enumerate(offices)
         ]
-        self.now = self.lane_seconds = 0.0
-        self.done = self.version = 0
-        self._events: list[tuple[float, int, Callable[..., None], tuple[Any, ...]]] = []
-        self._order = itertools.count()
-        self._seats, self._seated, self._stepping = self.batch, 0, False
-        self._forwarded: Counter[int] = Counter()  # by version, until their backward pass ends
-        self._clock, self._laggard = 1.0, self.offices[0]
+        self.leader.set_roster(frozenset(office.core.name for office in self.offices))
+        self._stepping: list[Server] = []
+
+    @property
+    def seconds(self) -> float:
+        """Since the first update."""
+        return self.leader.seconds
+
+    @property
+    def next_tick(self) -> float:
+        """Rarer where trips are slow, or the ticks would outnumber everything else."""
+        trip = len(self.servers) * self.clock.now / (self.done + 1)
+        return self.clock.now + max(TICK_SECONDS, trip / 4)
 
     def run(self) -> None:
-        self._grant_all()
-        while self.done < self.goal and self.now < self.max_seconds:
-            if not self._events:  # nothing more can reach this version
-                self._close()
-            self.now, _, action, arguments = heapq.heappop(self._events)
-            action(*arguments)
+        """Until the cut of the job's last checkpoint."""
+        while self.leader.open is None:
+            self.clock.step()
 
-    def _at(self, when: float, action: Callable[..., None], *arguments: Any) -> None:
-        heapq.heappush(self._events, (when, next(self._order), action, arguments))
+    def from_shard(self, server: str, message: t.ToLeaderMessage) -> None:
+        self.leader.from_shard(server, message, self.clock.now)
+        self.poller.soon()
 
-    # Credit.
+    def step(self, server: "Server") -> None:
+        self._stepping.append(server)
+        if len(self._stepping) == len(self.servers):
+            while self._stepping:
+                self.after(self.machines.step, self._stepping.pop().stepped)
 
-    def _grant_all(self) -> None:
-        self._laggard = max(self.offices, key=lambda office: office.left)
-        limits = (1 - self.done / self.goal, 1 - self.now / self.max_seconds)
-        self._clock = min(self._laggard.left, *limits)
-        waiting = [office for office in self.offices if self._has_room(office)]
-        while waiting and (self.bound or self._seats):
-            waiting.sort(key=lambda office: (office.started - office.done, -office.left))
-            for office in waiting:
-                self._grant(office)
-            waiting = [office for office in waiting if self._has_room(office)]
+    def _poll(self) -> float:
+        for effect in self.leader.poll(self.clock.now):
+            if isinstance(effect, ToShard) and not isinstance(effect.message, t.Move):
+                server = self.servers[effect.server]
+                self.after(server.delay, server.from_leader, effect.message)
+        return self.next_tick
 
-    def _has_room(self, office: Office) -> bool:
-        must_keep = max(0, int(office.work * self._clock) - self.window - PLAN_SLACK)
-        in_window = office.started - office.done < self.window
-        return in_window and office.work - office.started > must_keep
 
-    def _grant(self, office: Office) -> None:
-        if not self.bound:
-            if not self._seats:
-                return
-            self._seats, self._seated = self._seats - 1, self._seated + 1
-        office.started += 1
-        self._at(office.down.send(self.now, 1), self._compute, office, 0, self._send_activation)
+class Server:
+    def __init__(self, model: Model, name: str, names: list[str]) -> None:
+        self.model, self.name, self.machines = model, name, model.machines
+        self.delay = 0 if name == names[0] else self.machines.tier_delay
+        addresses = {each: each for each in names}
+        self.shard = s.Shard(model.job, self.machines.costs, 1, Record(), PAYLOAD, addresses)
+        self.shard.desk.workload.pace = self.machines.pace
+        self.poller = Poller(model, TURN_SECONDS, self._poll)
+        self._ends: dict[int, float] = {}  # of the passes under way
 
-    # One trip.
+    def from_client(self, office: "Office", message: m.Message) -> None:
+        self.shard.from_client(office.number, office.core.name, message, self.model.clock.now)
+        self.poller.soon()
 
-    def _compute(
-        self, office: Office, stage: int, then: Callable[..., None] | None, *more: int
+    def from_leader(self, message: t.ToShardMessage) -> None:
+        self.shard.from_leader(message, self.model.clock.now)
+        self.poller.soon()
+
+    def stepped(self) -> None:
+        self.shard.stepped()
+        self.poller.now()
+
+    def _poll(self) -> float:
+        model = self.model
+        for effect in self.shard.poll(model.clock.now):
+            match effect:
+                case s.ToClient(link, message, report_flush):
+                    office = model.offices[link]
+                    model.at(office.arrival(office.down, message), office.receive, message)
+                    office.done += isinstance(message, m.Result)
+                    model.done += isinstance(message, m.Result)
+                    if report_flush:
+                        self.shard.flushed(link)
+                case Send(message):
+                    model.after(self.delay, model.from_shard, self.name, message)
+                case Pass():
+                    self._start(effect)
+                case s.Step():
+                    if len(self._ends) == self.machines.costs.lanes:  # no core is free for it
+                        self._ends = {k: v + self.machines.step_work for k, v in self._ends.items()}
+                    model.step(self)
+        return self.shard.wake_at or model.next_tick
+
+    def _start(self, task: Pass) -> None:
+        machines, count, outcome = self.machines, len(task.trips), Outcome(PAYLOAD)
+        if task.kind == "prepare":
+            seconds = machines.prepare.of(count)
+            outcome = Outcome(kept=PAYLOAD, kept_bytes=machines.costs.prepared_bytes)
+        elif task.kind == "forward" and 0 < machines.graph_bytes < task.spare_bytes:
+            seconds = machines.graph_trip[0]
+            outcome = Outcome(PAYLOAD, kept=PAYLOAD, kept_bytes=machines.graph_bytes)
+        elif task.kind == "forward":
+            seconds = machines.forward.of(count)
+        elif task.trips[0].kept_is_graph:
+            seconds = machines.graph_trip[1]
+        else:
+            unprepared = sum(trip.kept is None for trip in task.trips)
+            seconds = machines.backward.of(count) + machines.prepare.of(unprepared)
+        self.model.lane_seconds += seconds
+        self._ends[id(task)] = self.model.clock.now + seconds
+        self._finish(task, outcome)
+
+    def _finish(self, task: Pass, outcome: Outcome) -> None:
+        now = self.model.clock.now
+        if now < self._ends[id(task)]:
+            self.model.at(self._ends[id(task)], self._finish, task, outcome)
+            return
+        del self._ends[id(task)]
+        self.shard.pass_finished(task, [outcome] * len(task.trips), now)
+        self.poller.soon()
+
+
+class Office:
+    def __init__(
+        self, model: Model, number: int, work: int, link: LinkSettings, server: Server
     ) -> None:
-        office.free_at = max(self.now, office.free_at) + self.machines.client[stage]
-        if then is not None:
-            self._at(office.free_at, then, office, *more)
+        self.model, self.number, self.link, self.server = model, number, link, server
+        self.up, self.down = Line(link, f"up {number}"), Line(link, f"down {number}")
+        self.core = c.Client(str(number), model.job.train, "", work, 0, "")
+        self.done = 0
+        self._computed_at = 0.0
+        self._arrivals = {self.up: 0.0, self.down: 0.0}
+        tokens = model.job.train.micro_batch * model.job.train.sequence_length
+        self._mask = (2**tokens - 1).to_bytes(-(-tokens // 8))
+        self._send(self.core.hello())
 
-    def _send_activation(self, office: Office) -> None:
-        self._at(office.up.send(self.now, self.machines.sizes[0]), self._arrive, office)
+    def arrival(self, line: Line, message: m.Message) -> float:
+        """A stream keeps its order, so everything waits behind a lost segment."""
+        kind = type(message)
+        size = self.model.machines.sizes[TENSORS.index(kind)] if kind in TENSORS else SMALL_BYTES
+        self._arrivals[line] = max(self._arrivals[line], line.send(self.model.clock.now, size))
+        return self._arrivals[line]
 
-    def _arrive(self, office: Office) -> None:
-        office.server.arrived.append(office)
-        self._serve(office.server)
+    def receive(self, message: m.Message) -> None:
+        for effect in self.core.receive(message):
+            match effect:
+                case Send(answer):
+                    self._send(answer)
+                case c.Forward(seq):
+                    self._compute(0, m.Activation(seq, PAYLOAD))
+                case c.Loss(seq):
+                    self._compute(1, m.Gradient(seq, self._mask, PAYLOAD))
+                case c.Backward():
+                    self._compute(2, None)
 
-    def _forward_done(self, server: Server, offices: list[Office], version: int) -> None:
-        server.free_lanes += 1
-        for office in offices:
-            arrival = office.down.send(self.now, self.machines.sizes[1])
-            self._at(arrival, self._compute, office, 1, self._send_gradient, version)
-        self._serve(server)
+    def _compute(self, stage: int, then_send: m.Message | None) -> None:
+        begins = max(self.model.clock.now, self._computed_at)
+        self._computed_at = begins + self.model.machines.client[stage]
+        if then_send is not None:
+            self.model.at(self._computed_at, self._send, then_send)
 
-    def _send_gradient(self, office: Office, version: int) -> None:
-        self._at(office.up.send(self.now, self.machines.sizes[2]), self._return, office, version)
-
-    def _return(self, office: Office, version: int) -> None:
-        office.server.returned.append((office, version))
-        self._serve(office.server)
-
-    def _backward_done(self, server: Server, trips: list[tuple[Office, int]]) -> None:
-        server.free_lanes += 1
-        for office, version in trips:
-            self._at(
-                office.down.send(self.now, self.machines.sizes[3]), self._compute, office, 2, None
-            )
-            self._forwarded[version] -= 1
-            self._seated -= 1
-            self.done += 1
-            office.done += 1
-            if office is self._laggard or not self.done % ceil(len(self.offices) / RESCANS_A_ROUND):
-                self._grant_all()
-            elif self._has_room(office):
-                self._grant(office)
-        if not self._seats and not self._seated and not self._expiring():
-            self._close()
-        self._serve(server)
-
-    # The servers.
-
-    def _serve(self, server: Server) -> None:
-        machines = self.machines
-        while server.free_lanes and (self.bound or not self._stepping):
-            if trips := self._seat(server):
-                seconds = machines.backward.of(len(trips))
-                self._at(self.now + seconds, self._backward_done, server, trips)
-            elif count := self._pass_count(server, min(len(server.arrived), self._forward_room())):
-                seconds = machines.forward.of(count)
-                self._forwarded[self.version] += count
-                offices = [server.arrived.popleft() for _ in range(count)]
-                self._at(self.now + seconds, self._forward_done, server, offices, self.version)
-            else:
-                return
-            server.free_lanes -= 1
-            self.lane_seconds += seconds
-
-    def _pass_count(self, server: Server, available: int) -> int:
-        return min(self.machines.pass_size, ceil(max(0, available) / server.free_lanes))
-
-    def _forward_room(self) -> int:
-        return self.bound * self.batch - self._forwarded.total() if self.bound else self.batch
-
-    def _seat(self, server: Server) -> list[tuple[Office, int]]:
-        ready: Sequence[tuple[Office, int]] = server.returned
-        if self.bound and self._stepping:
-            ready = []
-        elif self.bound and self._seats:
-            ready = list(itertools.islice(ready, self._seats))
-        elif self.bound:  # a trip about to expire is seated even in a full batch
-            ready = [trip for trip in ready if trip[1] <= self.version - self.bound]
-        trips = list(itertools.islice(ready, self._pass_count(server, len(ready))))
-        for trip in trips:
-            server.returned.remove(trip)
-        if self.bound:
-            self._seats, self._seated = max(0, self._seats - len(trips)), self._seated + len(trips)
-        return trips
-
-    def _expiring(self) -> int:
-        return self._forwarded[self.version - self.bound]
-
-    def _close(self) -> None:
-        self._forwarded = +self._forwarded
-        self.version, self._seats, self._stepping = self.version + 1, self.batch, True
-        self._at(self.now + self.machines.step, self._stepped)
-        self._grant_all()
-
-    def _stepped(self) -> None:
-        self._stepping = False
-        for turn in range(len(self.servers)):
-            self._serve(self.servers[(self.version + turn) % len(self.servers)])
+    def _send(self, message: m.Message) -> None:
+        self.model.at(self.arrival(self.up, message), self.server.from_client, self, message)
