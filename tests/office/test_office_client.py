@@ -19,7 +19,7 @@ from splitlap.learning.model import describe, fingerprint
 from splitlap.protocol import messages as m
 from splitlap.protocol.ledger import Account
 from splitlap.server.enrol import open_server, serve
-from splitlap.wire import probe
+from splitlap.wire import credentials, probe
 from splitlap.wire.channel import ChannelClosed
 from splitlap.wire.codec import Codec
 from splitlap.wire.sockets import ENVIRONMENT_PROXY, split_address
@@ -131,6 +131,20 @@ def test_an_office_that_is_stuck_in_a_step_asks_for_no_more(site, caplog, monkey
     monkeypatch.setattr(node.Learner, "carry_out", stuck)
     assert with_servers(site, script, lambda: node.run_client(site.options)) == "limit"
     assert said == [False, True]
+
+
+def test_the_certificate_is_renewed_during_a_long_connection(site, monkeypatch):
+    monkeypatch.setattr(dialler, "RENEWAL_SECONDS", 0.01)
+    kept = site.options.folder / "credentials.json"
+
+    async def script(channel, hello):
+        before = kept.read_bytes()
+        monkeypatch.setattr(credentials.Credentials, "due", True)
+        while kept.read_bytes() == before:
+            await asyncio.sleep(0.01)
+        channel.send(m.Ended("complete"))
+
+    assert with_servers(site, script, lambda: node.run_client(site.options)) == "complete"
 
 
 def test_a_malformed_message_is_named(site, caplog):

@@ -19,6 +19,7 @@ from splitlap.wire.credentials import Credentials
 
 FROM_SERVER: msgspec.msgpack.Decoder[m.Message] = msgspec.msgpack.Decoder(m.FromServer)
 SILENCE_SECONDS = 10.0
+RENEWAL_SECONDS = 3600.0
 LONGEST_PAUSE_SECONDS = 5.0
 
 
@@ -80,6 +81,12 @@ class Dialler:
                         "`splitlap check`, or ask the operator whether the job has ended.",
                         topic="unreachable",
                     )
+
+    async def keep_renewed(self) -> None:
+        """One connection may outlast the certificate, which then could not be renewed."""
+        while True:
+            await asyncio.sleep(RENEWAL_SECONDS)
+            await renew_if_due(self.credentials, self.options.folder, self.options.proxy)
 
     async def dial(self, address: str, path: str = "/") -> Channel:
         try:

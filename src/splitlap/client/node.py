@@ -142,6 +142,7 @@ class Office:
         channel.limit = self._largest_message
         channel.send(replace(self.core.hello(), home=self.dialler.home))
         reporter = asyncio.create_task(self._keep_reporting(channel))
+        renewer = asyncio.create_task(self.dialler.keep_renewed())
         try:
             return await self._listen(channel)
         except ChannelClosed as closed:
@@ -152,6 +153,7 @@ class Office:
             return None
         finally:
             reporter.cancel()
+            renewer.cancel()
             channel.close("the office has gone")
             self._carry_out(self.core.disconnected(), channel)
             if self._failure is not None:
