@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+import time
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
@@ -18,6 +19,7 @@ from splitlap.client.dialler import Dialler, OfficeOptions
 from splitlap.client.errands import REACH_CURE, open_dialler
 from splitlap.client.preparation import base_model
 from splitlap.client.snapshot import SNAPSHOT, open_snapshot
+from splitlap.client.spare_cores import SpareCores
 from splitlap.client.trial import Trial, try_block
 from splitlap.errors import UserError
 from splitlap.job import Job
@@ -34,6 +36,7 @@ MEMORY_HEADROOM = 1.2
 LOG_BYTES = 2**28  # the event log with all its compressed parts
 MOMENT_BYTES = 32  # a weight: two fp32 moments, three copies kept and one being written
 GIB = 2**30
+WATCH_SECONDS = 0.5  # to see how busy the box is
 
 
 @dataclass(frozen=True)
@@ -143,8 +146,12 @@ def _memory(options: OfficeOptions, model: Path, job: Job) -> Finding:
 
 
 def _try_training(model: Path, job: Job, cores: int) -> Trial:
-    use_cores(cores)
-    return try_block(ClientBlock(model, job), job)
+    use_cores(1)
+    spare = SpareCores(cores)
+    block = ClientBlock(model, job)
+    time.sleep(WATCH_SECONDS)
+    use_cores(spare.count())
+    return try_block(block, job)
 
 
 def _running_client_bytes(folder: Path) -> int:

@@ -14,9 +14,10 @@ from splitlap.client.hours import Hours
 from splitlap.client.learner import Learner
 from splitlap.client.preparation import prepare
 from splitlap.client.snapshot import SNAPSHOT
+from splitlap.client.spare_cores import SpareCores
 from splitlap.client.tracing import STAGES, Tracer
 from splitlap.errors import UserError
-from splitlap.learning.threads import executor
+from splitlap.learning.threads import executor, use_cores
 from splitlap.protocol import client as c
 from splitlap.protocol import messages as m
 from splitlap.protocol.effects import Effect, Log, Send
@@ -244,8 +245,10 @@ class Office:
     async def _keep_reporting(self, channel: Channel) -> None:
         codec = self.learner.codec
         up, down = codec.size(1) + codec.size(3), codec.size(2) + codec.size(4)
+        spare = SpareCores(self.dialler.options.cores)
         while self.dialler.options.hours.are_now():
             await asyncio.sleep(LOAD_SECONDS)
+            self.compute.submit(use_cores, spare.count())
             results, busy = self._results, self.learner.busy_seconds
             if results > self._measured[0]:
                 load = ClientLoad(

@@ -1,0 +1,26 @@
+"""An office computes only on the cores that other programs leave."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from splitlap.client import spare_cores
+
+
+@pytest.mark.parametrize(
+    ("idle", "ours", "most", "expected"),
+    [(7.9, 0, 8, 8), (0, 7.9, 8, 8), (1, 5, 8, 6), (0.4, 7, 8, 7), (8, 0, 2, 2), (0, 0.1, 8, 1)],
+)
+def test_idle_cores_and_our_own_count_as_spare(monkeypatch, idle, ours, most, expected):
+    now = 0
+    clocks = SimpleNamespace(monotonic=lambda: now, process_time=lambda: now * ours)
+    monkeypatch.setattr(spare_cores, "time", clocks)
+    monkeypatch.setattr(spare_cores.os, "sched_getaffinity", lambda _: set(range(8)))
+    monkeypatch.setattr(  # half of this machine's cores are not ours to use
+        spare_cores.psutil,
+        "cpu_times",
+        lambda percpu: [SimpleNamespace(idle=now * idle / 8, iowait=0)] * 16,
+    )
+    spare = spare_cores.SpareCores(most)
+    now = 2
+    assert spare.count() == expected
