@@ -13,7 +13,6 @@ from splitlap.protocol.status import (
     Stage,
     Status,
 )
-from splitlap.protocol.tier_messages import Report
 
 BUSY_SERVERS = 0.85
 NAMES_SHOWN = 5
@@ -48,7 +47,7 @@ def overview(leader: Leader, tokens_per_second: float, progress_per_second: floa
         if progress_per_second > 0
         else None,
         tokens_per_second=tokens_per_second,
-        bottleneck=_bottleneck(list(reports.values()), leader.job.train.most_in_flight),
+        bottleneck=_bottleneck(leader, loads),
         loss_before=before,
         loss_after=after,
         losses=list(leader.history.points),
@@ -100,18 +99,23 @@ def _notice(leader: Leader) -> str:
     return f"{len(absent)} of {invited} offices are absent with work left: {names}"
 
 
-def _bottleneck(reports: list[Report], window: int) -> Stage | None:
-    loads = [load for report in reports for load in report.clients.values() if load.compute_seconds]
-    if not loads:
+def _bottleneck(leader: Leader, loads: dict[str, ClientLoad]) -> Stage | None:
+    train, reports = leader.job.train, leader.placement.reports.values()
+    stages: dict[str, dict[Stage, float]] = {
+        client: {
+            "client compute": load.compute_seconds,
+            "upload": load.upload_seconds,
+            "download": load.download_seconds,
+            "round trips": 2 * load.rtt_seconds / train.most_in_flight,
+        }
+        for client, load in loads.items()
+        if load.compute_seconds
+    }
+    if not stages:
         return None
     if median(report.load.busy_share for report in reports) > BUSY_SERVERS:
         return "servers"
-    if 2 * sum(report.paced for report in reports) > len(loads):
-        return "data plan"
-    stages: dict[Stage, float] = {
-        "client compute": median(load.compute_seconds for load in loads),
-        "upload": median(load.upload_seconds for load in loads),
-        "download": median(load.download_seconds for load in loads),
-        "round trips": median(2 * load.rtt_seconds / window for load in loads),
-    }
-    return max(stages, key=stages.__getitem__)
+    offices = list(stages)
+    if not (train.max_tokens or train.max_seconds):  # the job ends with the one that needs longest
+        offices = [max(stages, key=lambda c: leader.measures.share_of(c) * max(stages[c].values()))]
+    return max(stages[offices[0]], key=lambda stage: median(stages[c][stage] for c in offices))

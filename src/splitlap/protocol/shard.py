@@ -268,7 +268,7 @@ class Shard(Core):
             ages=dict(self.trips.ages),
         )
         working = {s.client: s.load for s in self.sessions.values() if s.remaining}
-        return t.Report(load, working, len(self.desk.held_back))
+        return t.Report(load, working)
 
     def _sweep(self) -> None:
         now = self._swept_at = self.now

@@ -6,7 +6,7 @@ from msgspec import Meta, Struct
 
 Seconds = Annotated[float, Meta(ge=0, le=1e12)]  # JSON has no NaN, and an office may send one
 Ending = Literal["complete", "incomplete", "limit", "stopped", "diverged", "failed"]
-Stage = Literal["client compute", "upload", "download", "round trips", "servers", "data plan"]
+Stage = Literal["client compute", "upload", "download", "round trips", "servers"]
 
 
 class ClientLoad(Struct, frozen=True):

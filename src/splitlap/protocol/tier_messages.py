@@ -76,7 +76,6 @@ class Scored(Message, frozen=True):
 class Report(Message, frozen=True):
     load: ServerLoad
     clients: dict[str, ClientLoad]  # those with work left
-    paced: int
 
 
 # From the leader.

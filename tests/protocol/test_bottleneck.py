@@ -1,0 +1,23 @@
+"""Which stage the status blames."""
+
+import pytest
+
+from splitlap.job import Job, Model, Train
+from splitlap.protocol.leader import Leader
+from splitlap.protocol.ledger import Account, Record
+from splitlap.protocol.overview import overview
+from splitlap.protocol.status import ClientLoad, ServerLoad
+from splitlap.protocol.tier_messages import Report
+
+
+@pytest.mark.parametrize(
+    ("max_tokens", "its_work", "stage"),
+    [(None, 100, "upload"), (None, 10, "client compute"), (1000, 100, "client compute")],
+)
+def test_one_slow_link_is_blamed_only_if_the_job_waits_for_it(max_tokens, its_work, stage):
+    accounts = {"a": Account("", 100), "b": Account("", 100), "far": Account("", its_work)}
+    job = Job(Model("any"), train=Train(max_tokens=max_tokens))
+    leader = Leader(job, 1, Record(accounts=accounts), 1, ["server"], "", 0)
+    loads = dict.fromkeys(accounts, ClientLoad(0.05)) | {"far": ClientLoad(0.05, 0.2)}
+    leader.from_shard("server", Report(ServerLoad(busy_share=0.5), loads), 1)
+    assert overview(leader, 0, 0).bottleneck == stage
