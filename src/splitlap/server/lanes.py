@@ -7,6 +7,7 @@ for the interpreter, so such a model gets a process on each core.
 import asyncio
 import concurrent.futures
 import math
+import mmap
 import multiprocessing
 import os
 import signal
@@ -16,7 +17,6 @@ from contextlib import suppress
 from multiprocessing.connection import Connection
 from pathlib import Path
 from queue import LifoQueue
-from typing import Any
 
 import msgspec
 import psutil
@@ -68,7 +68,28 @@ class _Load(msgspec.Struct, tag=True):
 
 class _Run(msgspec.Struct, tag=True):
     task: Task
-    weights: Any  # None if they are those of the last task
+    new_weights: bool  # in the tray; or else those of the last task
+
+
+class _Tray:
+    """Memory for one vector of a block's size, shared with a child. A pipe takes milliseconds."""
+
+    def __init__(self) -> None:
+        self._file = os.memfd_create("tray")
+        self._vector = torch.empty(0)
+
+    def put(self, vector: Tensor) -> None:
+        if not len(self._vector):
+            os.ftruncate(self._file, vector.nbytes)
+        self._mapped().copy_(vector)
+
+    def take(self) -> Tensor:
+        return self._mapped().clone()
+
+    def _mapped(self) -> Tensor:
+        if not len(self._vector):
+            self._vector = torch.frombuffer(mmap.mmap(self._file, 0), dtype=torch.float32)
+        return self._vector
 
 
 class ForkedLane(Lane):
@@ -77,8 +98,9 @@ class ForkedLane(Lane):
     def __init__(self, siblings: "list[ForkedLane]") -> None:
         self.pipe, theirs = multiprocessing.Pipe()
         ours = [self.pipe, *(lane.pipe for lane in siblings)]
+        self._tray = _Tray()
         context = multiprocessing.get_context("fork")
-        self.process = context.Process(target=_serve, args=(theirs, ours), daemon=True)
+        self.process = context.Process(target=_serve, args=(theirs, self._tray, ours), daemon=True)
         self.process.start()
         theirs.close()
         self._weights: Tensor | None = None
@@ -88,7 +110,11 @@ class ForkedLane(Lane):
 
     def run(self, task: Task, weights: Tensor) -> Done:
         changed, self._weights = weights is not self._weights, weights
-        return self._call(_Run(task, weights if changed else None))
+        if changed:
+            self._tray.put(weights)
+        done = self._call(_Run(task, changed))
+        done.gradient = self._tray.take() if done.gradient else None
+        return done
 
     def _call(self, request: _Load | _Run) -> Done:
         try:
@@ -210,7 +236,7 @@ def _yield_to_other_threads() -> None:
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
 
 
-def _serve(pipe: Connection, inherited: list[Connection]) -> None:
+def _serve(pipe: Connection, tray: _Tray, inherited: list[Connection]) -> None:
     for other in inherited:
         other.close()
     signal.signal(signal.SIGINT, signal.SIG_IGN)
@@ -224,8 +250,11 @@ def _serve(pipe: Connection, inherited: list[Connection]) -> None:
                 lane.load(Path(request.folder), request.job)
                 done = Done([])
             else:
-                weights = weights if request.weights is None else request.weights
+                weights = tray.take() if request.new_weights else weights
                 done = lane.run(request.task, weights)
+                if done.gradient is not None:
+                    tray.put(done.gradient)
+                    done.gradient = True
             pipe.send_bytes(_encode(done))
 
 
