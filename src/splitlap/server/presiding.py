@@ -31,7 +31,7 @@ from splitlap.storage.registry import RegistryUnavailable
 from splitlap.wire.channel import Channel
 from splitlap.wire.sockets import split_address
 
-WARM_GATHER_SECONDS = 1.0
+WARM_GATHER_SECONDS = 1.0  # since the last arrival
 COLD_GATHER_SECONDS = 20.0
 REGISTRY_SILENCE_SECONDS = 12.0
 UNMET_BENCH_SECONDS = 30.0
@@ -84,7 +84,7 @@ class Presiding:
         peer = self.links[name] = Peer(channel, serve)
         if join.sits_out_seconds:
             self._bench.add(name, TOO_SLOW, join.sits_out_seconds)
-        if join.was_member and self._warm_since is None:
+        if join.was_member:  # each notices a silent server at its own time
             self._warm_since = time.monotonic()
         try:
             await peer.reader
