@@ -221,6 +221,24 @@ def test_https_proxy_and_no_proxy_are_honoured(site, monkeypatch):
     assert {request.split()[1].decode() for request in asked} == set(site.addresses)
 
 
+def test_the_office_passes_a_paused_server_by_and_grows_patient_with_a_slow_link(site, monkeypatch):
+    real_greet, tried = dialler.Dialler.greet, []
+
+    async def greet(self, address):
+        tried.append(address)
+        await asyncio.sleep(3600 if address == tried[0] else 0.05)
+        return await real_greet(self, address)
+
+    async def work():
+        office = await errands.open_dialler(site.options)
+        (await office.connect())[0].close()
+        return office.address
+
+    monkeypatch.setattr(dialler, "GREETING_SECONDS", 0.01)
+    monkeypatch.setattr(dialler.Dialler, "greet", greet)
+    assert {with_servers(site, in_turn(), work), tried[0]} == set(site.addresses)
+
+
 def test_a_full_disk_does_not_keep_the_office_from_new_addresses(site, monkeypatch):
     def full(*_):
         raise UserError("No space left on device")

@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+import time
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -20,6 +21,8 @@ from splitlap.wire.credentials import Credentials
 FROM_SERVER: msgspec.msgpack.Decoder[m.Message] = msgspec.msgpack.Decoder(m.FromServer)
 SILENCE_SECONDS = 10.0
 RENEWAL_SECONDS = 3600.0
+GREETING_SECONDS = 2.5  # at first, for about four round trips
+LONGEST_GREETING_SECONDS = 4 * SILENCE_SECONDS
 LONGEST_PAUSE_SECONDS = 5.0
 
 
@@ -46,6 +49,7 @@ class Dialler:
         self.commentary = Commentary()
         self._untried = [self.home]
         self._failures = 0
+        self._patience = GREETING_SECONDS
 
     @classmethod
     async def open(cls, options: OfficeOptions) -> "Dialler":
@@ -105,7 +109,11 @@ class Dialler:
 
     async def greet(self, address: str) -> tuple[Channel, m.Settings]:
         channel = await self.dial(address)
-        settings = await channel.receive(FROM_SERVER)
+        try:
+            settings = await channel.receive(FROM_SERVER)
+        except asyncio.CancelledError:
+            channel.close()
+            raise
         if not isinstance(settings, m.Settings):
             channel.close("expected the job's settings")
             raise ChannelClosed("the server did not send the job's settings")
@@ -125,4 +133,12 @@ class Dialler:
         self.address = self._untried.pop()
         self._failures += 1
         await renew_if_due(self.credentials, self.options.folder, self.options.proxy)
-        return await self.greet(self.address)
+        began = time.monotonic()
+        try:
+            greeted = await asyncio.wait_for(self.greet(self.address), self._patience)
+        except TimeoutError:
+            # Another server will do as well, unless it is the link that is slow.
+            self._patience = min(2 * self._patience, LONGEST_GREETING_SECONDS)
+            raise ChannelClosed(f"{self.address} did not answer in time") from None
+        self._patience = max(GREETING_SECONDS, 2 * (time.monotonic() - began))
+        return greeted
