@@ -50,7 +50,7 @@ def offices_after_moves(paces: dict[str, float], busy_share: float) -> Counter[s
             load = ServerLoad(busy_share=busy_share, seconds_per_micro_batch=pace)
             theirs = {client: ClientLoad() for client in owners if owners[client] == server}
             placement.take_report(server, Report(load, theirs), now)
-    owners.update(placement.moves(owners, lambda _: 1, now))
+    owners.update(placement.moves(owners, lambda *_: 1, now))
     return Counter(owners.values())
 
 

@@ -6,7 +6,9 @@ from splitlap.job import Job
 from splitlap.protocol.ledger import Account, Record, unsent
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.seating import Seating
-from splitlap.protocol.status import Ending
+from splitlap.protocol.status import ClientLoad, Ending
+
+SERVER_SECONDS = 0.2  # of a trip, roughly
 
 
 class Measures:
@@ -71,12 +73,19 @@ class Measures:
             return "incomplete"
         return None
 
-    def share_of(self, client: str) -> float:
-        """The data plan ties a client's rate to its data, unless a limit ends the job sooner."""
-        train, account = self.job.train, self.accounts[client]
-        if train.max_tokens or train.max_seconds:
+    def work_left(self, client: str) -> int:
+        account = self.accounts[client]
+        return account.per_epoch * self.job.train.epochs - len(account.client_set)
+
+    def share_of(self, client: str, load: ClientLoad) -> float:
+        """The data plan ties a client's rate to its data. Under a limit, its link sets the rate."""
+        train = self.job.train
+        if not (train.max_tokens or train.max_seconds):
+            return self.work_left(client)
+        if not train.bound:
             return 1
-        return account.per_epoch * train.epochs - len(account.client_set)
+        trip = 2 * load.rtt_seconds + load.upload_seconds + load.download_seconds + SERVER_SECONDS
+        return 1 / max(trip / train.most_in_flight, *load.stages(train.most_in_flight).values())
 
     def is_departed(self, client: str) -> bool:
         return self.absent_seconds.get(client, 0) > self.job.clients.grace_seconds

@@ -101,13 +101,8 @@ def _notice(leader: Leader) -> str:
 
 def _bottleneck(leader: Leader, loads: dict[str, ClientLoad]) -> Stage | None:
     train, reports = leader.job.train, leader.placement.reports.values()
-    stages: dict[str, dict[Stage, float]] = {
-        client: {
-            "client compute": load.compute_seconds,
-            "upload": load.upload_seconds,
-            "download": load.download_seconds,
-            "round trips": 2 * load.rtt_seconds / train.most_in_flight,
-        }
+    stages = {
+        client: load.stages(train.most_in_flight)
         for client, load in loads.items()
         if load.compute_seconds
     }
@@ -117,5 +112,5 @@ def _bottleneck(leader: Leader, loads: dict[str, ClientLoad]) -> Stage | None:
         return "servers"
     offices = list(stages)
     if not (train.max_tokens or train.max_seconds):  # the job ends with the one that needs longest
-        offices = [max(stages, key=lambda c: leader.measures.share_of(c) * max(stages[c].values()))]
+        offices = [max(stages, key=lambda c: leader.measures.work_left(c) * max(stages[c].values()))]
     return max(stages[offices[0]], key=lambda stage: median(stages[c][stage] for c in offices))

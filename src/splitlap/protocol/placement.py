@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from statistics import median_low
 
+from splitlap.protocol.status import ClientLoad
 from splitlap.protocol.tier_messages import Report
 
 BUSY_SHARE = 0.6
@@ -62,9 +63,9 @@ class Placement:
             self._times_slow[server] += 1
 
     def moves(
-        self, owners: dict[str, str], weigh: Callable[[str], float], now: float
+        self, owners: dict[str, str], share_of: Callable[[str, ClientLoad], float], now: float
     ) -> list[tuple[str, str]]:
-        """Clients to move, each with its new server. `weigh` gives a client's share of the work."""
+        """Clients to move, each with its new server."""
         self._moved = {
             c: move for c, move in self._moved.items() if now - move[0] < COOL_OFF_SECONDS
         }
@@ -79,6 +80,11 @@ class Placement:
             if owners.get(client) == server and client not in under_way
         }
         paces = self._lasting_paces
+        reported = {c: load for r in self.reports.values() for c, load in r.clients.items()}
+
+        def weigh(client: str) -> float:
+            return share_of(client, reported.get(client, ClientLoad()))
+
         for client, server in (settled | under_way).items():
             if server in loads:
                 loads[server] += weigh(client) * paces[server]

@@ -17,6 +17,14 @@ class ClientLoad(Struct, frozen=True):
     download_seconds: Seconds = 0
     rtt_seconds: Seconds = 0
 
+    def stages(self, window: int) -> dict[Stage, float]:
+        return {
+            "client compute": self.compute_seconds,
+            "upload": self.upload_seconds,
+            "download": self.download_seconds,
+            "round trips": 2 * self.rtt_seconds / window,
+        }
+
 
 class ServerLoad(Struct, frozen=True):
     """Counts are since the generation began."""
