@@ -31,11 +31,24 @@ a third of the passes held two micro-batches, and every version waited 70 ms for
 
 Dividing them among all lanes not already in a backward pass (a9cc157) took a version from 120 ms to 92, and the job from
 128 trips a second to 167 (one run each, and the machine's own passes were 15% quicker in the second). The queue for
-seats is gone, and the window now bounds `links`: 96 trips over about 0.57 s.
+seats was then gone, and the window bounded `links`: 96 trips over about 0.57 s.
 
 Of that time 0.38 s is the two round trips. Packet loss costs about a tenth (164 against 181 trips a second without
 it, with the built-in model). BBR costs about another: a flow of 8 KB tensors never shows it the link's rate, and it paced
-them at about 5 Mbit/s. Padding would cure that, for small tensors only, and was not built.
+them at about 5 Mbit/s (see `scale.md`).
+
+When the host is busier, a pass takes 41 ms and not 35, and the version bounds the job again. One server nearly always has
+nine seats for its eight lanes. Five further ideas, each one run of 15 to 22 s beside an unchanged one:
+
+| idea | a version, against unchanged | |
+|---|---|---|
+| Weights and gradients through shared memory, not a pipe (6973c6c) | 109 ms, 109 | The pipe was not the 8 ms that a pass loses |
+| That, and the interpreter switching threads every 0.3 ms | 108 ms, 109 | |
+| That, and lanes at nice 10 | 118 ms, 109 | |
+| Lanes as `SCHED_IDLE`, or a 0.1 ms slice for the loop | 110 and 113 ms, 115 | The step falls from 30 ms to 25. The first starves beside any other program |
+| Offices placed by their links' rates (448585f) | 109 and 112 ms, 104 and 101 | Even loads, but the estimates are noisy, and many offices moved |
+
+None was kept. The three middle rows were one-line edits.
 
 ## What failed
 
