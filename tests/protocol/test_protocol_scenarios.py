@@ -53,6 +53,14 @@ def test_an_evaluation_leaves_most_of_a_tight_budget_to_training():
     assert events(result, "accept")[0]["time"] < 5 < events(result, "evaluate")[0]["time"]
 
 
+def test_training_goes_on_while_a_regrouping_waits_for_scores():
+    job = make_job(train(), budget_trips=4)
+    scorers = offices(*[40] * 9, rtt=0.5, held_out=8)
+    result = simulate(Scenario(job, scorers, 1, (Fault("regroup", 3, 1),)))
+    scored = events(result, "evaluate")[0]["time"]
+    assert any(8 < each["time"] < scored for each in events(result, "accept"))
+
+
 def test_checkpoints_go_on_while_an_older_one_is_scored():
     """After each rollback nothing was saved until all offices had scored the last checkpoint."""
     job = make_job(train(), every_seconds=1)

@@ -261,7 +261,9 @@ class Leader(Core):
     def _advance(self) -> None:
         seating, bound, now = self.seating, self.job.train.bound, self.now
         diverged = self.has_diverged
-        ending = "diverged" if diverged else self.measures.ending() or self._request
+        # A regrouping has to wait for the scores anyway, so training goes on until they are in.
+        request = None if self._request == "regroup" and self.evaluator.scoring else self._request
+        ending = "diverged" if diverged else self.measures.ending() or request
         started = self.measures.started_at is not None
         has_work = seating.total("results") > self._results_at_cut
         if self._start_unscored and started:
