@@ -1,13 +1,13 @@
 """Finds the command, and turns a user's mistake into one message and exit code 2."""
 
 import argparse
-import importlib
 import io
 import os
 import sys
 from collections.abc import Sequence
 from importlib.metadata import version
 
+from splitlap.cli.importing import import_quickly
 from splitlap.errors import RunError, UserError
 
 # Each is a module of this package with `add_arguments` and `run`. Only the chosen one is imported,
@@ -43,7 +43,7 @@ def main(argv: Sequence[str] | None = None) -> int:
     for name, summary in COMMANDS.items():
         command = commands.add_parser(name, help=summary, description=summary)
         if words[:1] == [name]:
-            module = importlib.import_module(f"splitlap.cli.{name}")
+            module = import_quickly(f"splitlap.cli.{name}")
             module.add_arguments(command)
             command.set_defaults(run=module.run)
     arguments = parser.parse_args(words)

@@ -34,7 +34,7 @@ def audit_folder(folder: Path) -> Report:
     records, unreadable = [], []
     for number in numbers:
         try:
-            records.append(control.load_checkpoint(folder, number).record)
+            records.append(control.load_record(folder, number))
         except UserError:
             if run is None and number == numbers[-1]:
                 raise  # a cluster's servers may only be down

@@ -13,11 +13,12 @@ from msgspec.structs import replace
 from splitlap.errors import UserError
 from splitlap.job import Job, require_resumable
 from splitlap.lab.operator import CLUSTER_FILE, Cluster, reaching_registry
+from splitlap.protocol.ledger import Record
 from splitlap.protocol.messages import Message
 from splitlap.protocol.status import Status
 from splitlap.server import peers
 from splitlap.storage import head as keys
-from splitlap.storage.checkpoints import BadCopy, CheckpointStore, Reference, verify
+from splitlap.storage.checkpoints import RECORD_FILE, BadCopy, CheckpointStore, Reference, verify
 from splitlap.storage.head import Head, read_head, read_job, swap_head
 from splitlap.storage.registry import RegistryUnavailable
 from splitlap.wire.channel import ChannelClosed
@@ -76,6 +77,14 @@ def kept_checkpoints(folder: Path) -> list[int]:
 def load_checkpoint(folder: Path, number: int | None = None) -> "Saved":
     from splitlap.storage.contents import Saved  # torch, which `status` does not need
 
+    return Saved.from_files(_good_copy(folder, number))
+
+
+def load_record(folder: Path, number: int) -> Record:
+    return msgspec.json.decode(_good_copy(folder, number)[RECORD_FILE], type=Record)
+
+
+def _good_copy(folder: Path, number: int | None) -> dict[str, bytes]:
     kept = {each.reference.number: each.reference for each in _head(folder).checkpoints}
     if not kept:
         raise UserError(
@@ -88,7 +97,7 @@ def load_checkpoint(folder: Path, number: int | None = None) -> "Saved":
     for files in _copies(folder, kept[number]):
         with suppress(BadCopy):
             verify(kept[number], files)
-            return Saved.from_files(files)
+            return files
     raise UserError(
         f"no good copy of checkpoint {number} can be reached. Start the servers that hold it, "
         f"or choose another. Others kept: {listed}."

@@ -22,6 +22,7 @@ from splitlap.storage.files import make_folder, sync_folder, write_file
 
 FORMAT = 1
 MANIFEST = "manifest.json"
+RECORD_FILE = "record.json"  # the audit reads it without torch
 MANIFEST_LIMIT = 1 << 20
 COPY_NAME = re.compile(r"(\d+)-(\d+)-[0-9a-f]{16}")
 DRAFT = ".draft-"

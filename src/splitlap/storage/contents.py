@@ -10,11 +10,11 @@ from splitlap.errors import UserError
 from splitlap.job import Job
 from splitlap.learning.layout import Layout
 from splitlap.protocol.ledger import Record
+from splitlap.storage.checkpoints import RECORD_FILE
 from splitlap.storage.tensor_files import read_sealed, to_file
 
 WEIGHTS_FILE = "weights.safetensors"
 OPTIMIZER_FILE = "optimizer.safetensors"
-RECORD_FILE = "record.json"
 JOB_FILE = "job.json"
 LAYOUTS_FILE = "layouts.json"
 
