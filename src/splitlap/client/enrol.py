@@ -3,9 +3,11 @@
 import asyncio
 import logging
 import random
+from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
+from cryptography.hazmat.primitives.asymmetric.ec import EllipticCurvePublicKey as PublicKey
 from msgspec.structs import replace
 
 from splitlap.errors import UserError
@@ -53,6 +55,13 @@ async def enrol(
     credentials = Credentials(kept.root, kept.key, kept.chain)
     await renew_if_due(credentials, node_dir, proxy)
     return credentials, kept.servers
+
+
+def enrol_in_person(invite: Invite, node_dir: Path, certify: Callable[[PublicKey], str]) -> None:
+    """For an office on the operator's own machine, which needs no connection for it."""
+    key = new_key()
+    kept = _Kept(invite.name, invite.serial, invite.root, key_to_text(key), invite.servers)
+    _save(node_dir / CREDENTIALS_FILE, replace(kept, chain=certify(key.public_key())))
 
 
 async def renew_if_due(credentials: Credentials, node_dir: Path, proxy: str | None = None) -> None:

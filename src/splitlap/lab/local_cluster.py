@@ -3,11 +3,13 @@
 import re
 import time
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
-from splitlap.client.enrol import CREDENTIALS_FILE
+from splitlap.client.enrol import CREDENTIALS_FILE, PublicKey, enrol_in_person
 from splitlap.errors import UserError
 from splitlap.job import Job
 from splitlap.lab import forkserver
@@ -18,9 +20,11 @@ from splitlap.lab.launcher import Launcher
 from splitlap.lab.network import draw_links, open_network
 from splitlap.lab.nodes import LOG, Node, Role, Supervisor
 from splitlap.lab.operator import CLUSTER_FILE, Cluster, init_cluster
+from splitlap.server.enrol import open_server
 from splitlap.storage.files import write_file
 from splitlap.storage.registry import RegistrySettings, RegistryUnavailable
-from splitlap.wire.invite import check_name
+from splitlap.wire.credentials import Identity, fingerprint
+from splitlap.wire.invite import check_name, read_invite
 
 FIRST_PORT = 7443
 ETCD_MEMBERS = 3
@@ -85,6 +89,18 @@ class LocalCluster:
                 offices[node.name] = self._invite_file(node.name)
         self._operator.invite_clients(offices)
         self._invited.update(offices)
+
+    def enrol_offices(self, nodes: Path) -> None:
+        server = open_server(self._invite_file(self._servers[0]))
+
+        def certify(identity: Identity, key: PublicKey) -> str:
+            server.roster.claim(identity, fingerprint(key))
+            return server.credentials.authority.issue(replace(identity, role="client"), key)
+
+        for name in self._invited & self._offices.keys():
+            invite = read_invite(self._invite_file(name), "client")
+            identity = Identity("invite", name, invite.serial)
+            enrol_in_person(invite, nodes / name, partial(certify, identity))
 
     def use_model(self, folder: str) -> None:
         for node in self.supervisor.nodes.values():

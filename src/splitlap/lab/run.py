@@ -82,6 +82,7 @@ def _run(
     supervisor = cluster.supervisor
     injector = Injector(faults, supervisor.nodes, cluster.network, out / FAULTS)
     cluster.invite_all()
+    cluster.enrol_offices(out / ("nodes" if folder.record else DRAFT_NODES))
     reminder = threading.Timer(SLOW_CHECK_SECONDS, display.say, ["Getting and checking the model."])
     until_checked.callback(reminder.cancel)
     reminder.start()
