@@ -94,6 +94,14 @@ def test_under_a_token_limit_a_large_office_gets_half_its_share(budget_trips, co
     assert shares["client-0"] / shares.total() > 0.3 / 2
 
 
+def test_a_busy_server_that_keeps_graphs_does_not_run_ahead():
+    """Each forward pass beyond the open version's seats lost its graph, and ran again."""
+    costs = Costs(TRIP_BYTES, TRIP_BYTES, TRIP_BYTES // 4, TRIP_BYTES // 4, pass_size=1)
+    scenario = Scenario(make_job(train()), offices(*[30] * 4), costs=costs, server_compute=1)
+    applied = [e for e in events(simulate(scenario), "apply") if e["side"] == "server"]
+    assert sum(e["applied_at"] > e["computed_at"] for e in applied) < len(applied) / 5
+
+
 def test_evening_out_the_servers_costs_a_synchronous_run_nothing():
     job = make_job(train(mode="sync"), every_versions=1)
     result = simulate(Scenario(job, offices(60, 1, 60, 1, 60, 1, rtt=0.6)))

@@ -306,16 +306,25 @@ class Shard(Core):
             self.tallying.send(seats_wanted, len(expiring), waiting, now)
 
     def _next_pass(self) -> Pass | HeldOutPass | None:
-        costs, plan = self.costs, self.desk.plan
+        costs = self.costs
         if task := self.scoring.next_pass(costs.lanes - len(self.running)):
             return task
-        share = self.tallying.last.active_clients / max(1, plan.active_clients)
-        seats = plan.batch * min(1, share)  # in each version
-        still_fresh = max(1, ceil(self.pipeline.bound * seats))
-        most_forwarded = min(still_fresh, self.desk.workload.most_forwarded(ceil(seats)))
         for_trips = len(self.sessions) * (self._window + 1) * costs.trip_bytes
         spare = self.budget.total - max(for_trips + self.trips.kept_bytes, self.budget.held)
-        return self.pipeline.next_pass(most_forwarded, spare // costs.lanes, self.running, self.now)
+        most = self._most_forwarded()
+        return self.pipeline.next_pass(most, spare // costs.lanes, self.running, self.now)
+
+    def _most_forwarded(self) -> int:
+        """How far this server may run ahead of its backward passes."""
+        pipeline, plan = self.pipeline, self.desk.plan
+        share = self.tallying.last.active_clients / max(1, plan.active_clients)
+        seats = plan.batch * min(1, share)  # in each version
+        still_fresh = max(1, ceil(pipeline.bound * seats))
+        most = min(still_fresh, self.desk.workload.most_forwarded(ceil(seats)))
+        if not self.trips.should_stay_in_version(self.now):
+            return most
+        stepping = pipeline.version != pipeline.weights_version
+        return 0 if stepping else min(most, ceil(seats) - self.trips.done)
 
     # Endings.
 

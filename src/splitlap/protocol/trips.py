@@ -28,6 +28,7 @@ class Trips:
         self.results = self.result_tokens = self.kept_bytes = 0
         self.drops: Counter[str] = Counter()
         self.ages: Counter[int] = Counter()
+        self._graph_used_at = float("-inf")
 
     def accept(self, session: Session, seq: int, payload: bytes, now: float) -> None:
         session.used += 1
@@ -76,6 +77,8 @@ class Trips:
                 trip.kept, trip.kept_bytes = outcome.kept, outcome.kept_bytes
                 trip.kept_is_graph = is_forward
                 self.kept_bytes += trip.kept_bytes
+                if is_forward:
+                    self._graph_used_at = now
                 if is_forward and outdated:
                     self._let_go(trip)
             if is_forward:
@@ -95,6 +98,8 @@ class Trips:
             self.done += len(trips)
         for trip, outcome in zip(trips, outcomes, strict=True):
             session = trip.session
+            if trip.kept_is_graph:
+                self._graph_used_at = now
             if not trip.replay:
                 session.server_set = session.server_set.plus(trip.seq)
                 self.ages[self.pipeline.age(trip)] += 1
@@ -113,6 +118,12 @@ class Trips:
             session.stale_in_a_row = 0
             session.unflushed += 1
             self.core.emit(ToClient(session.link, m.Result(trip.seq, outcome.payload), True))
+
+    def should_stay_in_version(self, now: float) -> bool:
+        """A graph ends with its version, and a short wait costs less than a second forward pass."""
+        workload = self.desk.workload
+        waited = max(workload.turnaround, now - self._graph_used_at)
+        return self.pipeline.on_current_weights and waited < workload.pace
 
     def drop_stale(self) -> None:
         for trip in self.pipeline.stale():
