@@ -158,7 +158,7 @@ def test_the_rounding_of_news_does_not_add_up(kind):
     held = shared = torch.zeros(4096)
     for _ in range(200):
         shared = shared + torch.randn(4096, generator=generator)
-        held = codec.decode_news(held, codec.encode_news(held, shared))
+        held = codec.decode_news(held, codec.encode_news(held, shared)[0])
         assert (held - shared).square().mean().sqrt() < 0.12
 
 

@@ -113,10 +113,8 @@ class Leadership:
         for part in effect.parts:
             merge.absorb(part.partial_merge)
         self._unrounded = merge.apply(self._unrounded)
-        news = codec.encode_news(self._shared, self._unrounded)
         # A checkpoint has the block that the offices get. The rounding joins the next merge.
-        rounds = self.job.wire.codec == "compact"
-        self._shared = codec.decode_news(self._shared, news) if rounds else self._unrounded
+        news, self._shared = codec.encode_news(self._shared, self._unrounded)
         return codec.encode_block(self._shared), news
 
     def _seal(self, record: Record, state: AtCut) -> tuple[Reference, dict[str, bytes]]:

@@ -11,8 +11,7 @@ from splitlap.job import Job
 from splitlap.wire.fused_quantiser import fastest_quantiser
 from splitlap.wire.quantiser import LARGEST, Quantiser
 
-# With overlap the download is free up to the size of the upload. Lockstep waits for every bit.
-_BITS = {"async": (4, 4, 4, 4), "sync": (4, 4, 4, 2)}
+_BITS = (4, 4, 4, 2)  # tensor 4 trains only the client block, which does not notice
 _FINE_OUTPUT_BITS = 4  # from here up, tensor 2's error costs no gain even without a refresh
 _CHANGE_BITS = 4
 _CHANGE_WIDTH = 128
@@ -29,7 +28,7 @@ class Codec:
     def __init__(self, job: Job, width: int, seed: int | None = None) -> None:
         train = job.train
         refreshing = train.mode == "async" and train.correction == "refresh"
-        bits = job.wire.bits or _BITS[train.mode]
+        bits = job.wire.bits or _BITS
         self._compact = job.wire.codec == "compact"
         self._shape = (train.micro_batch, train.sequence_length, width)
         self._rows = train.micro_batch * train.sequence_length
@@ -106,12 +105,16 @@ class Codec:
     def decode_block(self, payload: bytes, size: int) -> Tensor:
         return _from_bytes(payload, self._weights, size).float()
 
-    def encode_news(self, held: Tensor, shared: Tensor) -> bytes:
+    def encode_news(self, held: Tensor, shared: Tensor) -> tuple[bytes, Tensor]:
         """Brings clients from the block that they hold to the shared one, as nearly as is cheap.
 
-        What the rounding leaves out is part of the next difference, so it never adds up.
+        Also returns the next `held`. What the rounding leaves out is part of the next difference,
+        so it never adds up.
         """
-        return self.encode_change(shared - held) if self._compact else self.encode_block(shared)
+        if not self._compact:
+            return self.encode_block(shared), shared
+        news = self.encode_change(shared - held)
+        return news, self.decode_news(held, news)
 
     def decode_news(self, held: Tensor, payload: bytes) -> Tensor:
         if self._compact:
