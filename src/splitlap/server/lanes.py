@@ -9,6 +9,7 @@ import concurrent.futures
 import math
 import multiprocessing
 import os
+import select
 import signal
 import threading
 import time
@@ -28,6 +29,7 @@ from splitlap.learning.base import weight_files
 from splitlap.learning.blocks import ServerBlock
 from splitlap.learning.threads import executor, keep_freed_memory, use_cores
 from splitlap.server.worker import Done, Sizes, Task, Worker
+from splitlap.wire.channel import URGENT
 
 NARROW_VALUES = 2**17  # tokens times width, in one micro-batch
 SHARE_OF_MEMORY = 0.25  # for the lanes' copies of the model
@@ -143,6 +145,8 @@ class Lanes:
         expected = self.seconds_per_micro_batch * len(task.items) * SHARE_OF_TRIP[task.kind]
         if self._shares_core and task.kind == "backward" and expected < LONGEST_LULL_SECONDS:
             return asyncio.create_task(self._run_undisturbed(task, weights))
+        if self._shares_core and expected < LONGEST_LULL_SECONDS:
+            return asyncio.create_task(self._run_alert(task, weights))
         return asyncio.wrap_future(self._threads.submit(self._run, task, weights))
 
     async def _run_undisturbed(self, task: Task, weights: Tensor) -> Done:
@@ -154,6 +158,24 @@ class Lanes:
             await asyncio.sleep(0)
         running = self._threads.submit(self._run, task, weights)
         concurrent.futures.wait([running], LONGEST_LULL_SECONDS)
+        return await asyncio.wrap_future(running)
+
+    async def _run_alert(self, task: Task, weights: Tensor) -> Done:
+        """Holds the loop too, but lets it go whenever another server has something to say."""
+        for _ in range(TURNS_TO_SEND):
+            await asyncio.sleep(0)
+        if not hasattr(self, "_ended"):
+            self._ended = os.eventfd(0, os.EFD_NONBLOCK)
+        with suppress(BlockingIOError):
+            os.eventfd_read(self._ended)
+        running = self._threads.submit(self._run, task, weights)
+        running.add_done_callback(lambda _: os.eventfd_write(self._ended, 1))
+        deadline = time.monotonic() + LONGEST_LULL_SECONDS
+        while not running.done() and (left := deadline - time.monotonic()) > 0:
+            if self._ended in select.select([self._ended, *URGENT.values()], [], [], left)[0]:
+                break
+            for _ in range(5):
+                await asyncio.sleep(0)
         return await asyncio.wrap_future(running)
 
     def _choose(self, folder: Path, sizes: Sizes) -> None:

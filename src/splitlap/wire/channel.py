@@ -38,6 +38,7 @@ _BURST_SECONDS = 0.05
 _LONGEST_TICK = 0.5
 _LONGEST_HEARTBEAT = 15.0  # well inside any firewall's idle timeout
 
+URGENT = {}
 T = TypeVar("T")
 _encode = msgspec.msgpack.Encoder().encode
 
@@ -88,6 +89,8 @@ class Channel:
         self._ticked_at = self._reported_at = time.monotonic()
         self._ticker = self._next_tick(self._ticked_at)
 
+        if self.peer.role == "server":
+            URGENT[self] = stream.transport.get_extra_info("socket").fileno()
         stream.on_data = self._on_data
         stream.on_writable = self._pump
         stream.on_closed = self._on_closed
@@ -343,6 +346,7 @@ class Channel:
 
     def _on_closed(self, closed: ChannelClosed) -> None:
         self._ticker.cancel()
+        URGENT.pop(self, None)
         if self._next_pump:
             self._next_pump.cancel()
         self._outbox.clear()
