@@ -139,6 +139,10 @@ class Lanes:
         if job != self._job:
             await asyncio.wrap_future(self._threads.submit(self._load, folder, job))
 
+    def forget_pace(self) -> None:
+        with self._counting:
+            self._recent_seconds = self._recent_trips = self.seconds_per_micro_batch = 0.0
+
     def run(self, task: Task, weights: Tensor) -> "asyncio.Future[Done]":
         expected = self.seconds_per_micro_batch * len(task.items) * SHARE_OF_TRIP[task.kind]
         if self._shares_core and task.kind == "backward" and expected < LONGEST_LULL_SECONDS:

@@ -32,6 +32,7 @@ class Membership:
         self.begun = False  # a meeting, since the last generation was cleared away
         self.was_member = False
         self.bench = Bench()  # as far as this server has judged, while it led
+        self._last_generation = 0
         self._change = asyncio.Event()
 
     async def wait(self) -> None:
@@ -53,6 +54,9 @@ class Membership:
     ) -> AsyncIterator[Member]:
         hosts = [split_address(address)[0] for address in begin.members.values()]
         self.begun = True
+        if begin.generation != self._last_generation + 1:
+            engine.lanes.forget_pace()  # it was paused or slow then, and may not be now
+        self._last_generation = begin.generation
         rank = list(begin.members).index(self.name)
         sizes = await engine.load(begin.job)
         timeout = COLLECTIVE_SECONDS + start.server.nbytes / SLOWEST_TIER_BYTES_A_SECOND
