@@ -44,7 +44,29 @@ CASES = {
         *("local.clients=4", "local.rtt_ms=[10,30]", "train.max_tokens=20000"),
         *("train.sequence_length=256", "local.servers=2", "local.server_cores=2"),
     ],
+    # The model's constants were set on the cases above, and only checked on these.
+    "many": [
+        *PYTHIA,
+        *("local.clients=20", "train.max_tokens=150000"),
+        *("local.servers=3", "local.server_cores=1"),
+    ],
+    "large-trips": [
+        *PYTHIA,
+        *("local.clients=4", "local.rtt_ms=40", "train.max_tokens=160000", "train.micro_batch=2"),
+        *("train.sequence_length=256", "local.servers=2", "local.server_cores=2"),
+    ],
+    "deep": [
+        *SMOL,
+        *("local.clients=4", "train.max_tokens=10000", "train.sequence_length=64"),
+        *("local.servers=1", "local.server_cores=4"),
+    ],
+    "full": [
+        *PYTHIA,
+        *("local.clients=5", "local.rtt_ms=[20,60]", "train.max_tokens=80000"),
+        *("model.adapter=full", "local.servers=2", "local.server_cores=1"),
+    ],
 }
+LOOPBACK = ["local.tier_mbps=20000", "local.tier_rtt_ms=0.2"]  # the stream shaper leaves it alone
 
 
 def splitlap(*words: str) -> str:
@@ -58,6 +80,7 @@ def check(case: str, corpus: Path, scratch: Path) -> None:
     (scratch / "job.toml").touch()
     job = [str(scratch / "job.toml")]
     job += [f"--set={each.format(corpus=corpus, scratch=scratch)}" for each in CASES[case]]
+    job += [f"--set={each}" for each in LOOPBACK]
     for forecast in json.loads(splitlap("plan", *job, "--json"))["forecasts"]:
         out = scratch / forecast["mode"]
         splitlap("run", *job, "--mode", forecast["mode"], "--out", str(out))

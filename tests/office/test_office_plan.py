@@ -8,7 +8,7 @@ import pytest
 from splitlap.cli.main import main
 from splitlap.job import Job, Model, with_settings
 from splitlap.lab.network.links import LinkSettings
-from splitlap.lab.plan import forecasts
+from splitlap.lab.plan import forecasts, timing
 from splitlap.lab.plan.forecasts import Holding, forecast
 from splitlap.lab.plan.model import Machines, PassTime
 from splitlap.lab.plan.timing import Timing
@@ -63,7 +63,7 @@ def test_limits_end_the_job_early(mode):
 
 
 def test_a_job_in_miniature_takes_as_long_as_the_whole(monkeypatch):
-    work = (8000, 3000, 1000)
+    work = (4000, 1500, 500)
     whole = expect("train.mode=sync", work=work)
     monkeypatch.setattr(forecasts, "MODELLED_TRIPS", 1200)
     assert expect("train.mode=sync", work=work).seconds == pytest.approx(whole.seconds, rel=0.03)
@@ -71,6 +71,7 @@ def test_a_job_in_miniature_takes_as_long_as_the_whole(monkeypatch):
 
 def test_the_command_plans_from_a_size_alone(small_model, tmp_path, capsys, monkeypatch):
     monkeypatch.setattr(forecasts, "MODELLED_TRIPS", 1000)
+    monkeypatch.setattr(timing, "TIMING_SECONDS", 0.1)
     (tmp_path / "job.toml").write_text(f'[model]\nname = "{small_model}"\n')
     words = ["plan", str(tmp_path / "job.toml"), "--set=local.server_cores=1", "--office-cores=1"]
     assert main(words) == 2

@@ -106,13 +106,14 @@ def forecast(
 
     seconds = model.seconds + (scale - 1) * lasted
     checkpoints, pause = _checkpoints(job, timing, model, scale)
-    # The scoring at the start shares the links with training. That at the end comes after it.
+    # The scoring at the start shares the links with training, but has the servers before it.
+    # That at the end comes after it.
     scorings = 1 + min(checkpoints, seconds // _evaluation_gap(job, timing, model))
     traffic, busiest, scored = [], 0.0, 0.0
     for name, office in offices.items():
         trips, holding, sizes = scale * office.done, holdings[name], machines.sizes
         held_out = min(holding.held_out, job.train.held_out_batches)
-        scoring, scored = held_out * timing.evaluation_bytes, scored + scorings * held_out
+        scoring, scored = held_out * timing.evaluation_bytes, scored + (scorings - 1) * held_out
         up = trips * (sizes[0] + sizes[2]) + min(trips, checkpoints) * timing.contribution_bytes
         down = trips * (sizes[1] + sizes[3]) + checkpoints * timing.block_bytes
         busiest = max(busiest, _carrying(office.link, max(up, down) + scorings * scoring))

@@ -27,7 +27,7 @@ from splitlap.server.poller import TICK_SECONDS
 NEVER = 10**9
 PAYLOAD = b"tensor"
 SMALL_BYTES = 50
-TURN_SECONDS = 1e-4  # of a server's event loop
+TURN_SECONDS = 5e-4  # for a server's event loop to wake and act
 TENSORS = (m.Activation, m.Output, m.Gradient, m.Result)
 
 
@@ -48,7 +48,7 @@ class Machines:
 
     sizes: tuple[int, ...]  # bytes of tensors 1 to 4
     costs: Costs
-    client: tuple[float, float, float]  # forward, loss, backward
+    client: tuple[float, ...]  # forward, loss, backward
     forward: PassTime
     prepare: PassTime
     backward: PassTime  # of prepared trips

@@ -24,10 +24,12 @@ from splitlap.server.lanes import Lanes
 from splitlap.server.replica import Replica
 from splitlap.server.worker import Item, Sizes, Task
 
-TIMING_SECONDS = 2.0
+TIMING_SECONDS = 3.0
+LEAST_TIMINGS = 2
 LARGEST_TIMED_PASS = 16
 HANDLING_SECONDS = 0.0002  # a server's TLS, checks, log and rules, for each tensor in and out
 HANDLING_SECONDS_A_BYTE = 3e-9
+OFFICE_HANDLING_SECONDS = 0.0013  # for each pass: the same, and caches that have gone cold
 TIER_TRIPS_A_STEP = 1.5  # three exchanges
 
 
@@ -65,10 +67,11 @@ class Bench:
                 )
             costs = sizes.costs(len(client_weights), self._lanes.count)
             step_work, step_wire = self._step(model, job, weights)
+            office = (trial.forward_seconds, trial.loss_seconds, trial.backward_seconds)
             machines = Machines(
                 tuple(map(codec.size, (1, 2, 3, 4))),
                 costs,
-                (trial.forward_seconds, trial.loss_seconds, trial.backward_seconds),
+                tuple(each + OFFICE_HANDLING_SECONDS for each in office),
                 *passes,
                 graph_bytes,
                 graph_trip,
@@ -80,7 +83,7 @@ class Bench:
                 Timing(
                     machines,
                     costs.contribution_bytes,
-                    len(codec.encode_news(client_weights, client_weights)),
+                    len(codec.encode_news(client_weights, client_weights)[0]),
                     activation.nbytes,
                     3 * weights.nbytes + client_weights.nbytes,
                 )
@@ -133,7 +136,7 @@ class Bench:
 
         async def keep_busy() -> list[list[float]]:
             timings: list[list[float]] = []
-            while sum(map(sum, timings)) < TIMING_SECONDS:
+            while len(timings) < LEAST_TIMINGS or sum(map(sum, timings)) < TIMING_SECONDS:
                 timings.append((await one_trip())[0])
             return timings
 
