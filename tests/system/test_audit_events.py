@@ -156,6 +156,15 @@ def test_a_rotated_or_absent_log_is_named_and_is_no_violation(node):
     assert any(node in what for what in report.unchecked)
 
 
+def test_after_old_events_are_deleted_the_report_claims_only_what_it_saw():
+    story = Story()
+    del story.logs["server-1"][:4]
+    story.partial = ["server-1"]
+    text = story.audit().describe()
+    assert "held in the events here: 8 accepted = 5 applied + 1 replayed + 1 stale + 1 lost" in text
+    assert "Part of the work of server-1: old events were deleted" in text
+
+
 def test_lines_that_a_full_disk_cost_are_no_violation():
     story = Story()
     story.logs["server-1"][-3:] = [line("lost", 2, events=3)]

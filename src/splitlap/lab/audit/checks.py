@@ -6,7 +6,7 @@ from splitlap.errors import UserError
 from splitlap.job import Job
 from splitlap.lab.audit.history import History
 from splitlap.lab.audit.logs import Event, Evidence, LogReader
-from splitlap.lab.audit.report import Report, named
+from splitlap.lab.audit.report import Report, listed, named
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.status import Ending
@@ -96,10 +96,12 @@ def _check_complete(record: Record, job: Job, clients: list[str], report: Report
 def _name_gaps(evidence: Evidence, nodes: Collection[str], report: Report) -> None:
     lines = (line for each in evidence.generations.values() for line in each.resumes.values())
     absent = {name for line in lines for name in line.get("members", ())} - set(nodes)
-    for node in sorted(absent):
-        report.pass_over(f"What {node} did: its log is not here.")
-    for node in sorted(evidence.partial):
-        report.pass_over(f"Part of what {node} did: its log was rotated, or its disk was full.")
+    if absent:
+        report.pass_over(f"The work of {listed(absent)}: no log is here.")
+    if partial := evidence.partial:
+        cause = "old events were deleted to bound the log, or a disk was full"
+        report.pass_over(f"Part of the work of {listed(partial)}: {cause}.")
+    report.has_gaps = bool(absent or partial)
     if count := report.counts["unlogged"]:
         report.pass_over(f"{count:,} entries in the checkpoints' ledgers: no log has them.")
     if report.counts["client apply"] and not report.counts["adopt"]:

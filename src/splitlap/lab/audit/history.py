@@ -9,10 +9,9 @@ from bisect import bisect_left
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field, replace
-from textwrap import shorten
 
 from splitlap.lab.audit.logs import Applied, Evidence, Generation, Life
-from splitlap.lab.audit.report import Report, named
+from splitlap.lab.audit.report import Report, listed, named
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.ranges import Ranges
 
@@ -80,7 +79,7 @@ class History:
         for client in sorted(clients | self.evidence.per_epoch.keys()):
             self._replay(client, lives[client])
         if self._unseen:
-            names = shorten(", ".join(sorted(self._unseen)), 200)
+            names = listed(self._unseen)
             self.report.pass_over(f"Some of the own updates of {names}: no log has them.")
         for number, checkpoint in self.checkpoints.items():
             if number not in self._inexact and checkpoint.saved not in (None, self._saved[number]):

@@ -154,6 +154,7 @@ class LogReader:
             self._open.remove(trip)
         else:
             self._lacks("accepted", f"ended {_trip(*trip)} twice, or never accepted it")
+            self.report.counts["accept"] += 1  # in a line that is gone
         self.report.counts[ending] += 1
 
     def _leave_generation(self) -> None:

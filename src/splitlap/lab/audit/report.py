@@ -1,6 +1,7 @@
 """What an audit found, and what it could not look at."""
 
 from collections import Counter
+from collections.abc import Collection
 from dataclasses import dataclass, field
 from typing import Literal, get_args
 
@@ -10,6 +11,7 @@ from splitlap.text import counted, printable
 Promise = Literal["once", "fresh", "saved", "private", "accepted", "complete"]
 EXAMPLES = 10  # for each promise
 RANGES_NAMED = 5
+NAMES_LISTED = 10
 
 
 @dataclass(frozen=True)
@@ -24,6 +26,7 @@ class Report:
     unchecked: list[str] = field(default_factory=list)
     counts: Counter[str] = field(default_factory=Counter)
     totals: Counter[Promise] = field(default_factory=Counter)
+    has_gaps: bool = False  # some log is absent or partial
 
     @property
     def broken(self) -> set[Promise]:
@@ -73,7 +76,13 @@ class Report:
             "accepted": f"{counts['accept']:,} accepted = {' + '.join(ended) or 0}",
             "complete": f"all the data of {counts['complete']:,} clients is saved",
         }
-        return f"held: {evidence[promise]}"
+        limited = self.has_gaps and promise != "complete"  # which the newest ledger shows alone
+        return f"held{' in the events here' * limited}: {evidence[promise]}"
+
+
+def listed(names: Collection[str]) -> str:
+    more = len(names) - NAMES_LISTED
+    return ", ".join(sorted(names)[:NAMES_LISTED]) + f" and {more:,} more" * (more > 0)
 
 
 def named(seqs: Ranges) -> str:
