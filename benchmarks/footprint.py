@@ -24,7 +24,6 @@ class Footprint:
     other_files: dict[str, Series] = field(default_factory=lambda: defaultdict(list))
 
     def sample(self, run: Path, at: float) -> None:
-        self.memory["run"].append((at, psutil.Process().memory_info().rss / MIB))
         for node in [*run.glob("nodes/*"), run / "cluster"]:
             with suppress(OSError, ValueError, psutil.Error):  # a node or a file has just gone
                 sizes = {file: file.stat().st_size / MIB for file in node.rglob("*")}

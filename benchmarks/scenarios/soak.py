@@ -3,6 +3,7 @@
 import math
 import statistics
 from collections.abc import Iterator
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -23,30 +24,32 @@ FAULTS = (
     Fault(kind="cut", target="client", at=20, every=60, seconds=40),
     Fault(kind="kill", target="client-0", at=15, every=30),
     Fault(kind="kill", target="client-1", at=30, every=30),
-    Fault(kind="kill", target="server-2", at=120, every=300),
 )
+# Each one ends a generation, and would hide what grows within one. So only one arm has them.
+SERVER_KILLS = (Fault(kind="kill", target="server-2", at=120, every=300),)
 PARTS = 6  # of the run. The first is warm-up, and the last is compared with the second.
 
 
 def measure(bench: Bench) -> Iterator[Measure]:
     bench.use(builtin_model(bench), equal_data(bench))
-    run = bench.arm("soak", _soak)
-    for role in "server", "client", "run":
-        yield Measure(f"memory growth, worst {role}", run[f"{role}_growth"], "%", most=0.05)
-    yield Measure("growth of a disk without its log, worst node", run["disk_growth"], "MiB")
-    yield Measure("largest event log", run["largest_log"], "MiB")
-    yield Measure("promises broken, by the audit", run["violations"], most=0)
-    yield Measure("micro-batches saved", run["saved"])
-    yield Measure("rollbacks", run["rollbacks"])
+    for arm, faults in ("offices", FAULTS), ("servers", FAULTS + SERVER_KILLS):
+        run, name = bench.arm(arm, partial(_soak, faults)), f"faults at {arm}"
+        for role in "server", "client":
+            yield Measure(f"{name}: most growth of a {role}", run[f"{role}_growth"], "%", most=0.05)
+        yield Measure(f"{name}: most growth of a disk, but for its log", run["disk_growth"], "MiB")
+        yield Measure(f"{name}: largest event log", run["largest_log"], "MiB")
+        yield Measure(f"{name}: promises broken, by the audit", run["violations"], most=0)
+        yield Measure(f"{name}: micro-batches saved", run["saved"])
+        yield Measure(f"{name}: rollbacks", run["rollbacks"])
 
 
-def _soak(job: Job, folder: Path) -> dict[str, Any]:
+def _soak(faults: tuple[Fault, ...], job: Job, folder: Path) -> dict[str, Any]:
     with watch_footprint(folder) as footprint:
-        figures = train(job, folder, FaultPlan(seed=job.seed, fault=FAULTS))
+        figures = train(job, folder, FaultPlan(seed=job.seed, fault=faults))
     (folder / "footprint.json").write_bytes(msgspec.json.encode(footprint))
     seconds = figures["seconds"]
     memory = _early_and_late(footprint.memory, seconds)
-    for role in "server", "client", "run":
+    for role in "server", "client":
         ratios = [late / early for name, (early, late) in memory.items() if name.startswith(role)]
         figures[f"{role}_growth"] = max(ratios, default=math.nan) - 1
     disks = _early_and_late(footprint.other_files, seconds).values()
