@@ -200,7 +200,8 @@ class Lanes:
         return done
 
     def _note_pace(self, seconds: float, trips: float) -> None:
-        fade = math.exp(-seconds / PACE_SECONDS)
+        # Over two trips at least, or the pace would swing with the kind of the last pass.
+        fade = math.exp(-seconds / max(PACE_SECONDS, 2 * self.seconds_per_micro_batch))
         with self._counting:
             self._recent_seconds = fade * self._recent_seconds + seconds
             self._recent_trips = fade * self._recent_trips + trips
