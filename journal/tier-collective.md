@@ -5,11 +5,13 @@
 Sixteen servers close about ten versions a second, and backward passes wait for each. The replicas must
 stay bit-identical on unlike processors, and the loss of a server must free the others at once.
 
-## Three hops
+## Two hops, or three
 
-A step is three direct exchanges: each server receives everyone's gradient for its own span; they swap
-squared norms, for clipping; they swap the new spans. A ring takes 30 hops. Clipping by the previous
-step's norm would save one, but two servers would then not give the result of one.
+A step is two direct exchanges: each server receives everyone's gradient for its own span, and they swap
+the new spans, each with its squared norm. If the norms show that the gradient needed clipping, those spans
+are thrown away and a third exchange carries the right ones. A ring takes 30 hops. Clipping by the previous
+step's norm would never need a third, but two servers would then not give the result of one.
+The figures below are for three.
 
 `benchmarks/studies/tier_step.py` on 16 virtual machines, 2 ms or more apart, whose traffic goes through
 tunnels on their own cores. Median milliseconds. The step includes the optimizer; the all-reduce does not.
