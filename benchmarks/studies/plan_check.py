@@ -63,7 +63,8 @@ CASES = {
     "full": [
         *PYTHIA,
         *("local.clients=5", "local.rtt_ms=[20,60]", "train.max_tokens=80000"),
-        *("model.adapter=full", "local.servers=2", "local.server_cores=1"),
+        *("model.adapter=full", "train.learning_rate=2e-5"),
+        *("local.servers=2", "local.server_cores=1"),
     ],
 }
 LOOPBACK = ["local.tier_mbps=20000", "local.tier_rtt_ms=0.2"]  # the stream shaper leaves it alone
