@@ -22,6 +22,7 @@ from splitlap.protocol.directory import Directory
 from splitlap.protocol.effects import Core
 from splitlap.protocol.ledger import Account
 from splitlap.protocol.messages import Hello
+from splitlap.protocol.placement import Placement
 
 LARGE_BLOCK = Costs(TRIP_BYTES, TRIP_BYTES, TRIP_BYTES // 4, 2 * TRIP_BYTES, 4)
 
@@ -100,6 +101,30 @@ def test_a_busy_server_that_keeps_graphs_does_not_run_ahead():
     scenario = Scenario(make_job(train()), offices(*[30] * 4), costs=costs, server_compute=1)
     applied = [e for e in events(simulate(scenario), "apply") if e["side"] == "server"]
     assert sum(e["applied_at"] > e["computed_at"] for e in applied) < len(applied) / 5
+
+
+def test_every_office_gets_an_update_before_the_near_ones_get_many():
+    near_and_far = tuple(OfficeSpec(f"client-{n}", 20, 0, rtt=0.1 + n / 200) for n in range(24))
+    result = simulate(Scenario(make_job(train()), near_and_far, 1, server_compute=0.03))
+    order = [event["client"] for event in events(result, "apply") if event["side"] == "server"]
+    assert len(set(order[:30])) == 24
+
+
+def test_offices_that_keep_moving_do_not_stop_the_data_plans_clock(monkeypatch):
+    """Each began anew at the clock, so was the last, and the others stood at the plan's limit."""
+
+    def one_each_time(self, owners, weigh, now):
+        movers = sorted(owners)[int(now) * 7 % (len(owners) or 1) :][:1]
+        return [(each, next(x for x in self.servers if x != owners[each])) for each in movers]
+
+    def virtual_seconds():
+        equal = offices(*[30] * 30, held_out=0, rtt=0.5)
+        job = make_job(train(), every_seconds=10)
+        return events(simulate(Scenario(job, equal, 2, server_compute=0.02)), "apply")[-1]["time"]
+
+    unmoved = virtual_seconds()
+    monkeypatch.setattr(Placement, "moves", one_each_time)
+    assert virtual_seconds() < 1.3 * unmoved
 
 
 def test_evening_out_the_servers_costs_a_synchronous_run_nothing():
@@ -208,6 +233,7 @@ def test_an_office_that_returns_changed_is_told_why_it_is_refused(changed, cause
         pytest.param(1926, id="a batch closes short while its only office is moving"),
         pytest.param(3735, id="an overdue checkpoint stops everyone for one office"),
         pytest.param(76, id="an office is between two servers at a synchronous cut"),
+        pytest.param(1269, id="a moved office waits for a commit that waits for a hung one"),
     ],
 )
 def test_a_race_that_needs_its_exact_timing(seed):

@@ -32,6 +32,8 @@ class Collection:
         self._server_sets: dict[Session, Ranges] = {}  # at the cut
         self._due: dict[Session, None] = {}  # these wait for room in the budget
         self._deadlines: dict[Session, float] = {}  # earliest first
+        self._asked_at: dict[Session, float] = {}
+        self._size = max(1, costs.contribution_bytes / costs.gradient_bytes)  # in gradients
         self._merged: dict[str, Merged] = {}
         self._missed = self._too_old = False
 
@@ -62,8 +64,15 @@ class Collection:
         if self.needs_room:
             self._ask(self._checkpoint, now)
         if not self._due and not self._deadlines:
-            self._checkpoint, self._server_sets = None, {}
+            self._checkpoint, self._server_sets, self._asked_at = None, {}, {}
             self.core.emit(Deliver(Collected(self._merged, self._missed, self._too_old)))
+
+    def hurry(self, stalled: Session, now: float) -> None:
+        """An upload can look like a stall, but not while an earlier gradient is still to come."""
+        if stalled in self._deadlines and stalled.owes_gradient_since(self._asked_at[stalled]):
+            brief = self._asked_at[stalled] + _allowance(stalled, self._size, now)
+            deadlines = self._deadlines | {stalled: min(brief, self._deadlines[stalled])}
+            self._deadlines = dict(sorted(deadlines.items(), key=itemgetter(1)))
 
     def take(self, session: Session, offer: m.Contribution, merges: int) -> None:
         session.owes_contribution = 0  # `heard_at` stays: this excuses no unused credit
@@ -94,8 +103,8 @@ class Collection:
         while self.needs_room and self.budget.reserve(size):
             session = next(iter(self._due))
             del self._due[session]
-            seconds = _allowance(session, max(1, size / self.costs.gradient_bytes), now)
-            self._deadlines[session] = now + seconds
+            self._asked_at[session] = now
+            self._deadlines[session] = now + _allowance(session, self._size, now)
             session.expect(now)
             session.owes_contribution = checkpoint
             self.core.emit(ToClient(session.link, m.Collect(checkpoint)))

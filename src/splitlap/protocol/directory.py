@@ -40,6 +40,7 @@ class Directory:
         self._waiting: dict[str, tuple[str, t.Claim]] = {}
         self._issued = generation * INCARNATIONS_A_GENERATION
         self._newest_alive: dict[str, int] = {}
+        self._leads: dict[str, float] = {}
         self._offences: Counter[str] = Counter()
         self._bad_tensors: Counter[str] = Counter()
         self._barred: dict[str, tuple[float, str]] = {}
@@ -66,7 +67,8 @@ class Directory:
         # Work from another generation is about to be discarded, and needs no checkpoint.
         self.has_unsaved_work |= hello.has_unsaved_work and hello.generation == self.generation
         account = self.accounts.setdefault(client, Account(hello.digest, hello.per_epoch))
-        admit = t.Admit(client, claim.link, hello.incarnation or self._issued, account)
+        incarnation = hello.incarnation or self._issued
+        admit = t.Admit(client, claim.link, incarnation, account, self._leads.get(client, 0))
         self.core.emit(ToShard(server, admit))
 
     def confirm(self, confirm: t.Confirm, now: float) -> None:
@@ -78,6 +80,7 @@ class Directory:
     def release(self, release: t.Release, now: float) -> None:
         client = release.client
         del self.owners[client]
+        self._leads[client] = release.lead
         self.accounts[client] = replace(self.accounts[client], server_set=release.server_set)
         if release.offence:
             self._offences[client] += 1

@@ -21,6 +21,8 @@ class Session:
     held_out: int
     window: int
     heard_at: float  # when it last did something that we were waiting for
+    lead: float = 0  # over the data plan's clock, as a share of it, when its last session ended
+    starting: bool = False  # until its first Result: after a regrouping, each gets one trip first
     confirmed: bool = False
     ended: bool = False
     wanted: int = 0
@@ -54,7 +56,8 @@ class Session:
         """The credit that it could use, if the data plan and the budget allow."""
         if self.ended or self.moving_to is not None or self.unflushed > self.window:
             return 0
-        return min(self.window - self.open_trips, self.wanted - self.granted)
+        window = 1 if self.starting else self.window
+        return min(window - self.open_trips, self.wanted - self.granted)
 
     @property
     def owes(self) -> bool:
@@ -66,6 +69,10 @@ class Session:
             or self.owes_held_out
             or not self.confirmed
         )
+
+    def owes_gradient_since(self, then: float) -> bool:
+        awaited = (trip for trip in self.trips.values() if trip.output and trip.gradient is None)
+        return any(trip.output_at < then for trip in awaited)
 
     def expect(self, now: float) -> None:
         """Call before asking it for something: its silence counts only from then."""
@@ -79,6 +86,11 @@ class Session:
         """Where the plan's clock would stand if it followed this client's credit, and `more`."""
         clock, work = self.anchor
         return clock * (self.wanted - self.granted - more) / work if work else 0
+
+    def lead_over(self, left: float) -> float:
+        if not (self.anchor[1] and left):
+            return self.lead
+        return max(0, 1 - self.left_to_grant(-self.open_trips) / left)
 
     def is_last_in_plan(self, left: float) -> bool:
         clock, work = self.anchor

@@ -133,7 +133,8 @@ class Shard(Core):
             self.emit(Send(t.Confirm(session.client, session.incarnation)))
         session.wanted = max(session.wanted, total)
         if session.remaining > session.anchor[1]:
-            session.anchor = (self.desk.plan.left, session.remaining)
+            # Without its lead, each client that moved would be the last, and stop the clock.
+            session.anchor = (self.desk.plan.left * (1 - session.lead), session.remaining)
         self.desk.review(session)
 
     # Events from the leader.
@@ -181,6 +182,8 @@ class Shard(Core):
             min(hello.held_out, self.job.train.held_out_batches),
             self._window,
             self.now,
+            admit.lead,
+            starting=bool(self.pipeline.bound),
         )
         if (hello.generation, hello.checkpoint) != (self.generation, self.checkpoint):
             self.emit(ToClient(admit.link, self.block))
@@ -279,7 +282,10 @@ class Shard(Core):
                 self._expel(session.link, "it made no progress on the work that it had begun")
             elif session.moving_to and not (session.owes or self._has_work_for(session)):
                 self._hang_up(session, "moved to another server", m.Redirect(session.moving_to))
-        self.pipeline.park(each for each in self.sessions.values() if each.is_stalled(now))
+        stalled = [each for each in self.sessions.values() if each.is_stalled(now)]
+        self.pipeline.park(stalled)
+        for session in stalled:
+            self.collection.hurry(session, now)
 
     def _has_work_for(self, session: Session) -> bool:
         involved = self.scoring.involves(session) or self.collection.involves(session)
@@ -341,6 +347,7 @@ class Shard(Core):
         self.emit(HangUp(link, offence, last_words))
 
     def _end(self, session: Session, offence: str = "", unsound: bool = False) -> None:
+        lead = session.lead_over(self.desk.plan.left)
         for trip in list(session.trips.values()):
             self.trips.drop(trip, "abandoned")
         unused = session.granted - session.used + session.unflushed
@@ -350,7 +357,7 @@ class Shard(Core):
         self.desk.review(session)
         self.collection.stop(session)
         del self.sessions[session.link]
-        self.emit(Send(t.Release(session.client, session.server_set, offence, unsound)))
+        self.emit(Send(t.Release(session.client, session.server_set, offence, unsound, lead)))
 
     def _sessions_of(self, client: str) -> list[Session]:
         return [session for session in self.sessions.values() if session.client == client]

@@ -32,6 +32,7 @@ class Release(Message, frozen=True):
     server_set: Ranges
     offence: str = ""
     unsound: bool = False  # the offence was a bad tensor, which may be the model's fault
+    lead: float = 0  # over the data plan's clock, as a share of it
 
 
 class Tally(Message, frozen=True):
@@ -86,6 +87,7 @@ class Admit(Message, frozen=True):
     link: int
     incarnation: int
     account: Account
+    lead: float = 0  # from its last Release
 
 
 class Deny(Message, frozen=True):

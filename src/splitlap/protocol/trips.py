@@ -115,7 +115,7 @@ class Trips:
             self.result_tokens += trip.tokens
             self._remove(trip)
             session.expect(now)
-            session.stale_in_a_row = 0
+            session.stale_in_a_row, session.starting = 0, False
             session.unflushed += 1
             self.core.emit(ToClient(session.link, m.Result(trip.seq, outcome.payload), True))
 
