@@ -6,12 +6,14 @@ import pytest
 
 from splitlap.job import Job, Model
 from splitlap.protocol.admission import Costs
+from splitlap.protocol.directory import ToShard
+from splitlap.protocol.leader import Leader
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.placement import COOL_OFF_SECONDS, Placement
 from splitlap.protocol.seating import Seating
 from splitlap.protocol.shard import Shard
 from splitlap.protocol.status import ClientLoad, ServerLoad
-from splitlap.protocol.tier_messages import Report, Tally
+from splitlap.protocol.tier_messages import Plan, Report, Tally
 
 
 def seating_with(**wanted: int) -> Seating:
@@ -66,3 +68,18 @@ def test_a_server_at_a_tenth_keeps_none() -> None:
 def test_idle_servers_are_not_judged() -> None:
     counts = offices_after_moves({"a": 0.01, "b": 0.01, "c": 0.1}, busy_share=0.1)
     assert counts == {"a": 50, "b": 50, "c": 50}
+
+
+def test_a_slow_server_is_given_no_credit_until_it_has_cooled_off() -> None:
+    paces = {"a": 0.01, "b": 0.01, "c": 0.1}
+    leader = Leader(Job(model=Model(name="unused")), 1, Record(), 1, list(paces), "model", 0)
+    for server, pace in [*paces.items()] * 2:
+        load = ServerLoad(busy_share=1, seconds_per_micro_batch=pace)
+        leader.from_shard(server, Report(load, {}), 0)
+
+    def credit_at(now: float) -> dict[str, int | None]:
+        sent = [each for each in leader.poll(now) if isinstance(each, ToShard)]
+        return {x.server: x.message.most_credit for x in sent if isinstance(x.message, Plan)}
+
+    assert credit_at(1) == {"a": None, "b": None, "c": 0}
+    assert credit_at(COOL_OFF_SECONDS + 1) == {"a": None, "b": None, "c": None}

@@ -70,6 +70,7 @@ class Leader(Core):
         self.cadence = Cadence(job.checkpoint, now, record.version, now)
         self.evaluator = Evaluator(self, servers, record, now)
         self.plan = t.Plan()
+        self._shut: set[str] = set()  # servers whose plan has no credit
         self.open: OpenCheckpoint | None = None
         self.finished = False
         self._next_checkpoint = next_checkpoint
@@ -319,8 +320,8 @@ class Leader(Core):
         return returning and not self.measures.roster <= self.directory.owners.keys()
 
     def _send_plan(self, admitting: bool) -> None:
-        gap, measures = PLAN_GAP_SECONDS * len(self.servers), self.measures
-        if admitting == self.plan.admitting and self.now < self._plan_at + gap:
+        gap, measures, now = PLAN_GAP_SECONDS * len(self.servers), self.measures, self.now
+        if admitting == self.plan.admitting and now < self._plan_at + gap:
             return
         lefts = [x.most_left for x in self.seating.tallies.values() if x.most_left is not None]
         left = min(self.plan.left, max(lefts, default=1))
@@ -328,11 +329,16 @@ class Leader(Core):
             left = min(left, measures.limit_left(measures.tokens) / measures.limit_left_at_start)
         active = self.seating.total("active_clients")
         plan = t.Plan(admitting, left, measures.progress, self.batch, active, self._most_credit())
-        self._plan_at = self.now
+        self._plan_at = now
         self._settled &= not admitting
-        if plan != self.plan or (admitting and plan.most_credit):  # each one renews the credit
-            self.plan = plan
-            self._broadcast(plan)
+        # A slow server takes on nothing more: a drain would wait for it, and its clients can move.
+        slow = {s for s in self.servers if self.job.train.bound and self.placement.is_slow(s, now)}
+        shut = slow if len(slow) < len(self.servers) else set()
+        renews = admitting and plan.most_credit  # each plan does
+        if plan != self.plan or renews or shut != self._shut:
+            self.plan, self._shut = plan, shut
+            for server in self.servers:
+                self.emit(ToShard(server, replace(plan, most_credit=0) if server in shut else plan))
 
     def _most_credit(self) -> int | None:
         """Else one trip short of the limit would open every office's whole window."""
