@@ -143,6 +143,15 @@ def test_an_office_that_hangs_does_not_hold_the_places_of_the_others(vice):
         assert result.referee.longest_stall < 6
 
 
+@pytest.mark.parametrize("vice", ["skip_scoring", "skip_contribution"])
+def test_an_office_that_trains_on_but_never_answers_cannot_stop_the_saving(vice):
+    """Its trips counted as progress, so it held up the scores, or the budget, to the end."""
+    job = make_job(train(), budget_trips=3, every_seconds=5)
+    faults = (Fault(vice, 0.6, 25),)
+    result = simulate(Scenario(job, offices(150, 150, rtt=0.5), 1, faults, LARGE_BLOCK))
+    assert events(result, "commit")[0]["time"] < 60
+
+
 def test_a_barrier_does_not_wait_long_for_an_office_that_is_already_silent():
     job = make_job(train(max_staleness=1, batch=4), every_seconds=8)
     hangs = (Fault("hoard", 2.5, 20),)

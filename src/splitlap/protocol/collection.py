@@ -106,7 +106,7 @@ class Collection:
             self._asked_at[session] = now
             self._deadlines[session] = now + _allowance(session, self._size, now)
             session.expect(now)
-            session.owes_contribution = checkpoint
+            session.owes_contribution, session.granted_at_collect = checkpoint, session.granted
             self.core.emit(ToClient(session.link, m.Collect(checkpoint)))
         self._deadlines = dict(sorted(self._deadlines.items(), key=itemgetter(1)))
 

@@ -88,5 +88,5 @@ class Scoring:
 
     def _ask(self, session: Session, message: m.Message, now: float) -> None:
         session.expect(now)
-        session.owes_held_out = True
+        session.owes_held_out, session.granted_at_held_out = True, session.granted
         self.core.emit(ToClient(session.link, message))

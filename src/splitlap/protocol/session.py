@@ -38,6 +38,8 @@ class Session:
     missed_cuts: int = 0
     owes_contribution: int = 0  # to the checkpoint of this number
     owes_held_out: bool = False
+    granted_at_collect: int = 0  # its credit when it was last asked for each of those
+    granted_at_held_out: int = 0
     evaluated: int = 0
     moving_to: str | None = None
     load: ClientLoad = field(default_factory=ClientLoad)
@@ -57,7 +59,14 @@ class Session:
         if self.ended or self.moving_to is not None or self.unflushed > self.window:
             return 0
         window = 1 if self.starting else self.window
-        return min(window - self.open_trips, self.wanted - self.granted)
+        # A client answers in order, so it has used none of the credit that followed a request.
+        # One that trained on instead would never look stuck, and could hold up every checkpoint.
+        in_use = max(
+            self.open_trips,
+            self.granted - self.granted_at_collect if self.owes_contribution else 0,
+            self.granted - self.granted_at_held_out if self.owes_held_out else 0,
+        )
+        return min(window - in_use, self.wanted - self.granted)
 
     @property
     def owes(self) -> bool:

@@ -135,6 +135,10 @@ class Office:
             self._stricken = connection
         if connection is not self.connection or connection is self._stricken:
             return
+        if self._has_vice("skip_scoring") and isinstance(message, m.HeldOutActivation):
+            return
+        if self._has_vice("skip_contribution") and isinstance(message, m.Contribution):
+            return
         if self._has_vice("poison") and isinstance(message, m.Activation | m.Gradient):
             message = replace(message, payload=Symbol.of(*read(message.payload).terms, sound=False))
         if self._has_vice("forge") and isinstance(message, m.Contribution) and message.steps:

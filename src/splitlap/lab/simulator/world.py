@@ -94,7 +94,15 @@ class World:
                 self._start(spec, f"{spec.name}.twin-{self._twins}")
             case "pause":
                 office.pause(fault.seconds)
-            case "hoard" | "never_read" | "repeat" | "forge" | "poison":
+            case (
+                "hoard"
+                | "never_read"
+                | "repeat"
+                | "forge"
+                | "poison"
+                | "skip_scoring"
+                | "skip_contribution"
+            ):
                 self._suspect.add(spec.name)
                 office.vice, office.vice_until = fault.kind, self.clock.now + fault.seconds
             case "leave" | "vanish" if len(self.referee.gone) + 1 < len(self.processes):
