@@ -44,7 +44,6 @@ CASES = {
         *("local.clients=4", "local.rtt_ms=[10,30]", "train.max_tokens=20000"),
         *("train.sequence_length=256", "local.servers=2", "local.server_cores=2"),
     ],
-    # The model's constants were set on the cases above, and only checked on these.
     "many": [
         *PYTHIA,
         *("local.clients=20", "train.max_tokens=150000"),
@@ -65,6 +64,17 @@ CASES = {
         *("local.clients=5", "local.rtt_ms=[20,60]", "train.max_tokens=80000"),
         *("model.adapter=full", "train.learning_rate=2e-5"),
         *("local.servers=2", "local.server_cores=1"),
+    ],
+    # The model's constants were set on the cases above, and only checked on these.
+    "narrow-links": [
+        *PYTHIA,
+        *("local.clients=5", "local.mbps=[1,2]", "train.max_tokens=35000"),
+        *("local.servers=2", "local.server_cores=1"),
+    ],
+    "three-lanes": [
+        *PYTHIA,
+        *("local.clients=6", "local.rtt_ms=[20,60]", "train.max_tokens=150000", "train.batch=12"),
+        *("train.sequence_length=192", "local.servers=1", "local.server_cores=3"),
     ],
 }
 LOOPBACK = ["local.tier_mbps=20000", "local.tier_rtt_ms=0.2"]  # the stream shaper leaves it alone
