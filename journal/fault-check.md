@@ -72,7 +72,7 @@ held. That epoch was stopped on purpose, so its two completeness checks fail.
 | Between generations `/status.json` is `null`, and without etcd it is an error. | Open. |
 | An office that first gave the wrong files was then refused with the right ones. | Fixed, and retested. |
 | Servers printed nothing about generations. The manual did not say how to replace an etcd member. | Fixed, and tried. |
-| `check` reported 1.6 s for a step that then took 26 ms. | Not retested. |
+| `check` reported 1.6 s for a step that then took 26 ms. | It had more threads than free cores: see [deployment](deployment.md). |
 
 Two mistakes were the check's own. A report that a joining server waits on a paused leader came from
 pausing both. A first filling of three disks did not stop commits, probably because pruning made
