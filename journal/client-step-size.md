@@ -78,3 +78,15 @@ without momentum, which closes this gap: see `staleness.md`.
 
 SmolLM2, delay 10, one seed, share of lockstep's gain: `precondition` 50%, 71% and 67% at rates 2.5e-4,
 5e-4 and 1e-3; `none` 42% at 2.5e-4, and it diverges at 1e-3.
+
+## The default rate for whole layers
+
+The first release used LoRA's 5e-4 for `adapter = "full"` too, and a user's first try diverged. pythia-14m, 5 offices,
+80,000 tokens, one seed, held-out loss from 4.151:
+
+| rate | **2e-5** | 5e-5 | 1e-4 | 5e-4 |
+|---|---|---|---|---|
+| lockstep | **3.982** | 4.026 | 4.126 | diverges |
+| overlapped | **3.982** | 4.017 | 4.121 | diverges |
+
+Nothing lower was tried, and no other model was swept. pythia-70m trains at 2e-5.

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from splitlap.errors import UserError
 
+FULL_LEARNING_RATE = 2e-5  # the default for LoRA makes whole layers diverge
 MOST_KEPT = 2000  # checkpoints: the commit record lists them, and etcd limits its size
 
 Count = Annotated[int, Meta(ge=1, le=2**40)]
@@ -163,10 +164,13 @@ def _convert(table: dict[str, Any], settings: Iterable[str], source: str) -> Job
     for setting in settings:
         _apply_setting(table, setting)
     try:
-        return msgspec.convert(table, Job)
+        job = msgspec.convert(table, Job)
     except msgspec.ValidationError as error:
         problem = str(error).replace("`$.", "`")
         raise UserError(f"{source}: {problem}. docs/job-file.md lists the keys.") from error
+    if job.model.adapter == "full" and "learning_rate" not in table.get("train", {}):
+        return replace(job, train=replace(job.train, learning_rate=FULL_LEARNING_RATE))
+    return job
 
 
 def _apply_setting(table: dict[str, Any], setting: str) -> None:

@@ -97,3 +97,10 @@ def test_a_mistake_exits_2_before_any_node_starts(job, tmp_path, setting, named)
 def test_a_budget_too_small_for_one_micro_batch_is_refused(job):
     with pytest.raises(UserError, match=r"server\.memory_mib"):
         check_model(msgspec.json.encode(load_job(job, ["server.memory_mib=0.0001"])))
+
+
+def test_whole_layers_get_a_lower_rate_unless_the_job_sets_one(tmp_path):
+    path = tmp_path / "job.toml"
+    path.write_text('[model]\nname = "any"\n')
+    cases = [[], ["model.adapter=full"], ["model.adapter=full", "train.learning_rate=5e-4"]]
+    assert [load_job(path, each).train.learning_rate for each in cases] == [5e-4, 2e-5, 5e-4]
