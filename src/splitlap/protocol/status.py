@@ -6,7 +6,8 @@ from msgspec import Meta, Struct
 
 Seconds = Annotated[float, Meta(ge=0, le=1e12)]  # JSON has no NaN, and an office may send one
 Ending = Literal["complete", "incomplete", "limit", "stopped", "diverged", "failed"]
-Stage = Literal["client compute", "upload", "download", "round trips", "servers"]
+# "data plan" is only in the status files of release 0.1.0.
+Stage = Literal["client compute", "upload", "download", "round trips", "servers", "data plan"]
 
 
 class ClientLoad(Struct, frozen=True):

@@ -19,6 +19,7 @@ ADVICE: dict[Stage, str] = {
     "download": "Offices wait for their downlinks. Fewer wire.bits, or faster links, would help.",
     "round trips": "Offices wait for answers. Use async mode, or a larger train.window.",
     "servers": "The servers are busy all the time. Add servers, cores or a GPU.",
+    "data plan": "Small offices are paced so that their text lasts. The largest sets the length.",
 }
 
 _URGENCY = {"absent": 0, "departed": 1, "invited": 2, "training": 3, "done": 4}
