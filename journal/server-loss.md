@@ -96,4 +96,4 @@ before the starting checkpoint was scored. Mending the first raised the real run
 **Roll back.** Carrying on wins `churn` by 7 points, and rolling back is at the edge of that target. But
 at a loss a day it spares 0.04%, and pays with twice the tier's traffic on every step and a second way to
 make a checkpoint. The larger costs are shared by both designs: the drain when a server returns, and uneven
-placement afterwards. Work on those first. Carry on only where servers vanish every few minutes.
+placement afterwards. Work on those first ([return.md](return.md)). Carry on only where servers vanish every few minutes.

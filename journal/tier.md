@@ -38,6 +38,50 @@ The registry says who is alive, but a server that reaches etcd and not its peers
 members are whoever has dialled the lease holder. A leader that most servers cannot reach resigns.
 The lease is only 3 s because it fences nothing: the compare-and-swap on the commit record does.
 
+Two followers may each reach the leader and not each other. At first that showed only as a meeting that
+timed out, after which one was left out for a minute, by a guess. Now the leader has each follower
+**knock**, by opening a TCP connection to the others, before a generation and while one waits to join.
+That takes milliseconds when all is well and 1.5 s when not, names the broken link, and sees it heal.
+Heartbeats between all pairs would say the same, with 120 standing connections for 16 servers: rejected
+on paper. [return.md](return.md) has the timings.
+
+A knock cannot see a firewall that stops only the all-reduce, nor a slow server. For those there is
+still a bench, whose term doubles each time, since every return costs a regrouping.
+
+## A slow server that went silent
+
+With 2 MiB tensors and the `slow` fault, a server was twice silent for 6 s. The guess was that
+something blocked its event loop. It was the fault, which let the process run for 2 ms in every 20.
+
+In a stall of 3-7 s the loop used 7-24 ms of processor time. It was runnable, and got about 0.1 ms of
+each turn. A turn is shorter than one of the scheduler's slices, so the compute thread took it all.
+At full speed, the interpreter's lock was held 4% of the time.
+
+| two servers, 12 offices, 40 s | the loop's longest stall, s | the slow server's updates |
+|---|---|---|
+| 2 ms in 20 | 3.6, 3.1, 5.5 | 0, 0, 0 |
+| That, without `SCHED_BATCH` | 4.2 | 1 |
+| That, with the compute thread at nice 5 | 2.9, and a rollback | 0 |
+| **20 ms in 200**, the fault now | 1.4, under 0.8 | 2, 2 |
+| Nine busy programs on its core, which made passes about 6 times slower | under 0.8, three times | 12, 12, 11 |
+
+A second measurement, of a lone server, found stalls of 4.3-5.2 s under the old fault and 0.2-0.4 s
+under the new. It also found that the old fault gave a threaded server a fifth of a core, not a tenth.
+
+## An office that hangs
+
+Four offices with real processes, one trial each, at fb5f7f1. Seconds in which no other got a gradient:
+
+| one office | K = 0 | K = 1 |
+|---|---|---|
+| is paused at a cut | 10.5 | 11.0 |
+| is paused with trips in flight | 10.4 | 5.2 |
+| hangs in a step at a cut, and still sends heartbeats | 31.1 | 17.4 |
+| hangs so with trips in flight | 30.9 | none |
+
+Before d934f21 a hung office came back after it was expelled, and cost a synchronous job the
+same again. It now waits for its own compute thread before it says hello.
+
 ## Joining
 
 The design had a joiner copy live weights at a version boundary. That is a second way to start a
