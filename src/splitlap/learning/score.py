@@ -13,9 +13,10 @@ from splitlap.learning.projection import linear
 from splitlap.learning.stock import load_unsplit, set_weights
 from splitlap.learning.threads import executor, use_cores
 
-MOST_AT_ONCE = 16  # each holds its batch's hidden states
+MOST_AT_ONCE = 4  # more would queue for the interpreter
+WIDTH_A_CORE = 64  # in one pass, more cores than this allows only wait for each other
 TOKENS_A_PASS = 512  # enough to hide a call's overhead
-ROWS_A_PIECE = 512
+ROWS_A_PIECE = 2048
 
 
 class Scorer:
@@ -33,10 +34,10 @@ class Scorer:
         """Each sequence's loss in nats, summed over its labelled tokens."""
         rows = math.ceil(TOKENS_A_PASS / input_ids.shape[1])
         batches = input_ids.split(rows), labels.split(rows)
-        # A batch on each core: threads inside one pass spend their time waiting for each other.
         cores = torch.get_num_threads()
         threads = min(cores, MOST_AT_ONCE, len(batches[0]))
-        with executor("score", cores // threads, threads) as pool:
+        cores_a_pass = min(cores // threads, math.ceil(self._base.width / WIDTH_A_CORE))
+        with executor("score", cores_a_pass, threads) as pool:
             sums = torch.cat(list(pool.map(self._sums, *batches)))
         use_cores(cores)
         return sums
