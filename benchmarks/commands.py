@@ -1,6 +1,5 @@
 """Calls `splitlap` as a user does, and measures its time and memory from outside."""
 
-import subprocess
 import sys
 import tempfile
 import time
@@ -15,20 +14,21 @@ SAMPLE_SECONDS = 0.02
 
 
 def splitlap(*words: object) -> dict[str, Any]:
-    """`peak_mib` is the fall in the machine's available memory, so it wants an idle machine.
+    """`peak_mib` is its resident memory or, if more, the fall in the machine's available memory.
 
     Adding up hundreds of processes that share their pages takes too long to catch a peak.
     """
     command = [sys.executable, "-m", "splitlap", *map(str, words)]
-    before = least = psutil.virtual_memory().available
+    before, peak = psutil.virtual_memory().available, 0
     with tempfile.TemporaryFile("w+") as output:
         started = time.time()
-        with subprocess.Popen(command, stdout=output, stderr=output) as process:
+        with psutil.Popen(command, stdout=output, stderr=output) as process:
             while process.poll() is None:
-                least = min(least, psutil.virtual_memory().available)
+                fall = before - psutil.virtual_memory().available
+                peak = max(peak, fall, process.memory_info().rss)
                 time.sleep(SAMPLE_SECONDS)
         seconds = time.time() - started
         if process.returncode:
             output.seek(0)
             raise RunError(f"splitlap {words[0]} failed:\n{output.read()}")
-    return {"started": started, "seconds": seconds, "peak_mib": (before - least) / MIB}
+    return {"started": started, "seconds": seconds, "peak_mib": peak / MIB}
