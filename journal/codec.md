@@ -17,7 +17,7 @@ varies by about 0.8%, so its differences under 1% are mostly noise.
 |---|---|---|---|
 | 6/6/4/4, the starting point | 10 | 99.3 | |
 | 5/2/4/4, and 5/1/4/4 | 9 | 100.0, 99.7 | |
-| **4/4/4/4** | 8 | 99.5 (six seeds) | 99.6 |
+| 4/4/4/4 | 8 | 99.5 (six seeds) | 99.6 |
 | 4/2/4/4 | 8 | 99.7 | |
 | 5/2/3/3 | 8 | 99.2 | 98.7 |
 | 4/2/3/3 | 7 | 98.3 | 98.5 |
@@ -38,14 +38,31 @@ varies by about 0.8%, so its differences under 1% are mostly noise.
 | 4/3/4/2 | 13 | 98.8 | 98.5 |
 | 3/3/2/2 | 10 | | 94.2 |
 
-Overlap takes 4/4/4/4. Seven upload bits about break even, and six lose. Lockstep waits for all four
-tensors in turn, so it takes 4/4/4/2. Where links are bound by delay and not by rate, 4/4/4/4 may
-suit lockstep better, by 0.5% of pythia's gain, so a "gain kept" at the defaults can be that much kind.
+Seven upload bits about break even, and six lose. Lockstep waits for all four tensors in turn, so it takes 4/4/4/2.
 
-The first defaults (0dba45e) were 5/3/3/3 with refresh and 5/6/3/3 without. They rested on two wrong
-guesses. Tensor 2 does not need 6 bits without a refresh: once each channel's mean is off, 4 are enough.
-And a coarser tensor 2 gains nothing, since the download is free up to the size of the upload, while it
-forces a refresh on every pass, even at age 0 on a busy server.
+The first defaults (0dba45e) were 5/3/3/3 with refresh and 5/6/3/3 without. But tensor 2 does not need 6 bits
+without a refresh: once each channel's mean is off, 4 are enough.
+
+## The download
+
+Overlap then took 4/4/4/4, on the wrong guess that the download is free up to the size of the upload. On a link that is
+full both ways, a smaller download speeds the upload up. One run each of `wire` gave 6,490 tokens a second at 4/4/4/4, 6,716 at 4/2/4/4
+and 6,756 at 4/4/4/2. So we ran the study again at d934f21, with four seeds of pythia, and three of SmolLM2 on 192 held-out sequences.
+
+| bits, with refresh | download | pythia (0.267 nats) | SmolLM2 (0.174 nats) |
+|---|---|---|---|
+| 4/4/4/4 | 8 | 98.8 | 99.5 |
+| **4/4/4/2** | 6 | 98.8 | 99.6 |
+| 4/2/4/4 | 6 | 99.2 | 99.3 |
+| 4/2/4/3 | 5 | 98.7 | 99.1 |
+| 4/2/4/2 | 4 | 98.9 | 99.4 |
+| 4/1/4/3 | 4 | 98.5 | 99.4 |
+
+A mean is good to about 0.25, so no row is clearly worse than the first. Both modes take 4/4/4/2. A coarser tensor 2
+would cost no gain either, but it forces a refresh on every pass, even at age 0 on a busy server.
+
+Tensor 4 trains only the client block, whose loss could hide behind the server's gain. With the server frozen
+(`--server-scale 0 --versions 375`, pythia), 2 bits kept 99.1% of what 4 bits gained, and were lower at all four seeds.
 
 ## Side information
 

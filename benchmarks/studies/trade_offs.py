@@ -35,6 +35,7 @@ def parse_arguments() -> argparse.Namespace:
     add("corpus", type=Path, help="a .jsonl.gz file with a `text` field")
     add("--model", default="EleutherAI/pythia-14m")
     add("--precision", default="auto")
+    add("--adapter", default="lora")
     add("--clients", type=int, default=16)
     add("--micro-batch", type=int, default=1, help="sequences")
     add("--versions", type=int, default=732)
@@ -55,7 +56,7 @@ def make_job(options: argparse.Namespace) -> Job:
     bits = tuple(map(int, options.bits)) if options.bits not in (None, "default") else None
     return Job(
         seed=options.seed,
-        model=Model(name=options.model, precision=options.precision),
+        model=Model(name=options.model, precision=options.precision, adapter=options.adapter),
         train=Train(
             mode="async" if options.delay else "sync",
             micro_batch=options.micro_batch,
