@@ -11,7 +11,7 @@ from splitlap.job import Job
 from splitlap.wire.fused_quantiser import fastest_quantiser
 from splitlap.wire.quantiser import LARGEST, Quantiser
 
-_BITS = (4, 4, 4, 2)  # tensor 4 trains only the client block, which does not notice
+_BITS = (4, 4, 4, 2)  # tensor 4 trains only the client block, whose gain falls under 1%
 _FINE_OUTPUT_BITS = 4  # from here up, tensor 2's error costs no gain even without a refresh
 _CHANGE_BITS = 4
 _CHANGE_WIDTH = 128
