@@ -11,7 +11,7 @@ from wire_helpers import CLIENT, NOTE, ROOT, Note, listening, on_uvloop, pair, u
 
 from splitlap.errors import UserError
 from splitlap.wire.channel import INBOX_BYTES, ChannelClosed
-from splitlap.wire.connect import dial
+from splitlap.wire.connect import PROTOCOL_VERSION, dial
 from splitlap.wire.invite import Invite, encode_invite, read_invite
 from splitlap.wire.sockets import split_address
 from splitlap.wire.tls import READ_BYTES
@@ -71,6 +71,16 @@ async def test_a_bad_frame_closes_its_channel(raw, reason):
 
 
 @on_uvloop
+async def test_two_bad_frames_close_a_channel_that_has_something_to_send():
+    """After the second, the library refuses to frame what the close for the first would flush."""
+    async with pair() as (_, far):
+        far.send(Note(b"x", [1]))
+        far._on_data(frame(b"words", Opcode.TEXT) + b"\xff" * 4)
+        with pytest.raises(ChannelClosed, match="unexpected TEXT"):
+            await far.receive(NOTE)
+
+
+@on_uvloop
 async def test_a_truncated_frame_is_never_delivered():
     async with pair() as (near, far):
         near._stream.write(frame(GOOD) + frame(GOOD)[:-1])
@@ -112,8 +122,8 @@ async def test_damaged_handshakes_leave_the_server_answering(caplog):
     request = (
         b"GET / HTTP/1.1\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
         b"Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\nSec-WebSocket-Version: 13\r\n"
-        b"Splitlap-Version: 1\r\nSplitlap-Silence: 5\r\nSplitlap-Rate: inf\r\n\r\n"
-    )
+        b"Splitlap-Version: %d\r\nSplitlap-Silence: 5\r\nSplitlap-Rate: inf\r\n\r\n"
+    ) % PROTOCOL_VERSION
     async with listening() as (address, _):
         for case in range(150):
             context = CLIENT.context(listening=False) if case % 5 else None

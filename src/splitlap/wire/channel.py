@@ -162,7 +162,8 @@ class Channel:
     def close(self, reason: str = "closed") -> None:
         """Drops whatever is unsent or unread. The peer learns the reason if the way is clear."""
         self._clear_inbox()
-        self._pump_now()
+        if self._websocket.state is State.OPEN:  # a bad frame may have ended that
+            self._pump_now()
         if self._stream.writable and not self._offset:
             self._say_goodbye(reason)
         self._stream.close(ChannelClosed(reason))
