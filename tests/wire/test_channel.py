@@ -97,6 +97,14 @@ def test_only_a_light_flow_whose_pace_has_sunk_starts_afresh(pace, unsent, rtt, 
     assert chosen == ([b"reno", b"bbr"] if restarts else [])
 
 
+def test_a_flow_stays_as_it_is_where_only_bbr_is_allowed():
+    sock = Mock()
+    sock.getsockopt.return_value = struct.pack("104xQ32xII", 50_000, 0, 200_000)
+    sock.setsockopt.side_effect = PermissionError
+    revive_pacing(sock, proven_rate=2_000_000)
+    assert sock.setsockopt.call_count == 1
+
+
 def test_missing_bbr_is_named(monkeypatch, caplog):
     monkeypatch.delattr(socket, "TCP_CONGESTION")
     assert not bbr_available.__wrapped__()

@@ -86,8 +86,9 @@ def revive_pacing(sock: socket.socket, proven_rate: float) -> None:
     rtt = least_rtt_microseconds / 1e6
     light = not unsent and pace * rtt < LIGHT_BYTES_A_ROUND_TRIP
     if light and rtt > FAR_SECONDS and pace < proven_rate / 2:
-        for name in b"reno", b"bbr":  # only a change starts it afresh
-            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, name)
+        with contextlib.suppress(PermissionError):  # the sysctl may allow BBR alone
+            for name in b"reno", b"bbr":  # only a change starts it afresh
+                sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, name)
 
 
 async def open_socket(target: WebSocketURI, proxy_url: str | None) -> socket.socket:
