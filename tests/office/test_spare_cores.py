@@ -24,3 +24,17 @@ def test_idle_cores_and_our_own_count_as_spare(monkeypatch, idle, ours, most, ex
     spare = spare_cores.SpareCores(most)
     now = 2
     assert spare.count() == expected
+
+
+def test_cores_count_though_the_list_numbers_them_otherwise(monkeypatch):
+    """A container lists only its own cores, from 0. So does a machine with some switched off."""
+    now = 0
+    clocks = SimpleNamespace(monotonic=lambda: now, process_time=lambda: 0)
+    monkeypatch.setattr(spare_cores, "time", clocks)
+    monkeypatch.setattr(spare_cores.os, "sched_getaffinity", lambda _: {3, 7, 12, 15})
+    monkeypatch.setattr(
+        spare_cores.psutil, "cpu_times", lambda percpu: [SimpleNamespace(idle=now, iowait=0)] * 4
+    )
+    spare = spare_cores.SpareCores(4)
+    now = 2
+    assert spare.count() == 4

@@ -23,6 +23,8 @@ class SpareCores:
 
     def _read(self) -> tuple[float, float]:
         """The time, and the seconds for which the cores have been idle or ours."""
-        times = enumerate(psutil.cpu_times(percpu=True))
-        idle = sum(each.idle + each.iowait for core, each in times if core in self._cores)
+        times = psutil.cpu_times(percpu=True)
+        if len(times) > len(self._cores):  # else all are ours, but a container renumbers them
+            times = [each for core, each in enumerate(times) if core in self._cores]
+        idle = sum(each.idle + each.iowait for each in times)
         return time.monotonic(), idle + time.process_time()
