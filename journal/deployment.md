@@ -17,6 +17,7 @@ The model was pythia-14m, given as a folder, and each office had about 360 untid
 | A second epoch, stopped at 88%; servers upgraded to protocol 2 | The old offices exited with the message to upgrade. Two did, and finished before the third followed. All 14,257 micro-batches were saved, and the audit of all eight logs was clean. |
 | Back up in generation 6, train on to generation 9, wipe all three servers, and restore on new containers | The job was back at its checkpoint. The three offices, never restarted, trained again 15 s after `resume`. |
 | `resume` with a learning rate of 0.5 | It stopped as diverged, and went back to its best checkpoint. |
+| Wipe one etcd member, and replace it | All three were healthy again. |
 
 Not tried there: `sysctl`, which the containers may not set, so BBR; the hub's download under the
 units; and forwarding from a public address. pip and apt installed from local folders. Only one

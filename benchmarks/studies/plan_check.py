@@ -44,6 +44,7 @@ CASES = {
         *("local.clients=4", "local.rtt_ms=[10,30]", "train.max_tokens=20000"),
         *("train.sequence_length=256", "local.servers=2", "local.server_cores=2"),
     ],
+    # The model's constants were set on the cases above, and only checked on these.
     "many": [
         *PYTHIA,
         *("local.clients=20", "train.max_tokens=150000"),
@@ -65,7 +66,6 @@ CASES = {
         *("model.adapter=full", "train.learning_rate=2e-5"),
         *("local.servers=2", "local.server_cores=1"),
     ],
-    # The model's constants were set on the cases above, and only checked on these.
     "narrow-links": [
         *PYTHIA,
         *("local.clients=5", "local.mbps=[1,2]", "train.max_tokens=35000"),

@@ -26,7 +26,6 @@ from splitlap.server.worker import Item, Sizes, Task
 
 TIMING_SECONDS = 3.0
 LEAST_TIMINGS = 2
-IN_A_REAL_RUN = 1.1  # a server's passes take this much longer than back to back: journal/plan.md
 LARGEST_TIMED_PASS = 16
 HANDLING_SECONDS = 0.0002  # a server's TLS, checks, log and rules, for each tensor in and out
 HANDLING_SECONDS_A_BYTE = 3e-9
@@ -144,7 +143,7 @@ class Bench:
         lanes = range(self._lanes.count)
         (_, graph_bytes), *_ = await asyncio.gather(*(one_trip() for _ in lanes))  # to warm up
         timings = await asyncio.gather(*(keep_busy() for _ in lanes))
-        return (IN_A_REAL_RUN * np.concatenate(timings).mean(0)).tolist(), graph_bytes
+        return np.concatenate(timings).mean(0).tolist(), graph_bytes
 
     def _step(self, model: Path, job: Job, weights: Tensor) -> tuple[float, float]:
         """The seconds in which each server updates its slice, and exchanges the others twice."""
