@@ -32,8 +32,19 @@ Milliseconds for the head of 512 tokens, on one core, best of four:
 | With `log_softmax` | 166 |
 | With `exp2` in place (chosen) | 80 |
 
-That, and leaving out one row of logits that nothing used, gave about 9 core-seconds. Threads already
-scaled (3.1 s on one core, 1.0 s on four), so processes were not built.
+That, and leaving out one row of logits that nothing used, gave about 9 core-seconds.
+
+Threads seemed to scale: 3.1 s on one core, and 1.0 s on four. On another machine eight were no faster
+than one, because they queued for the interpreter. Seconds for 4,096 tokens on its 8 cores, two tries:
+
+| threads | rows of the head a piece | seconds | context switches |
+|---|---|---|---|
+| 1, on one core | 512 | 0.91, 0.73 | 29 |
+| 8 | 512 | 0.71, 0.74 | 52,000 |
+| 8 | 2,048 | 0.35, 0.33 | 17,000 |
+| 4 of two cores each (chosen) | 2,048 | 0.26, 0.24 | 9,000 |
+
+So a narrow model is scored on at most 8 cores. Processes would use more, and were not built.
 
 Most of the work answered a question that nobody asks: a checkpoint matters only for its side of the
 target. Bisection would not do, since the curves are not monotonic: one lockstep run went 3.9415, 3.9453,

@@ -6,7 +6,7 @@ import pytest
 from splitlap.errors import UserError
 from splitlap.job import Job, Model, with_settings
 from splitlap.lab.monitoring.progress import Progress
-from splitlap.lab.run_folder import claim_folder
+from splitlap.lab.run_folder import DRAFT_NODES, claim_folder
 from splitlap.lab.summary import summarise
 from splitlap.protocol.status import Status
 
@@ -54,6 +54,15 @@ def test_the_rate_does_not_rise_once_the_oldest_events_are_gone(tmp_path):
     (tmp_path / "server-0/events.17.jsonl").touch()
     status = Status(mode="async", ending="complete", tokens_saved=500, seconds=100)
     assert summarise(status, tmp_path, starts=[95], ended=201).tokens_per_second == 5
+
+
+def test_snapshots_made_ahead_are_kept_only_if_that_attempt_passes_its_checks(tmp_path):
+    with claim_folder(tmp_path):
+        (tmp_path / DRAFT_NODES / "of-a-mistaken-job").mkdir(parents=True)
+    with claim_folder(tmp_path) as folder:
+        (tmp_path / DRAFT_NODES / "client-0").mkdir(parents=True)
+        folder.begin(JOB, ["client-0"], 1)
+    assert [node.name for node in (tmp_path / "nodes").iterdir()] == ["client-0"]
 
 
 def finish(path, ending):
