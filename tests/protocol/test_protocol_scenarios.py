@@ -6,6 +6,8 @@ from itertools import accumulate
 import pytest
 
 from splitlap.job import Train
+from splitlap.lab.simulator.learner import Learner
+from splitlap.lab.simulator.referee import Referee
 from splitlap.lab.simulator.scenario import (
     TOKENS,
     TRIP_BYTES,
@@ -16,12 +18,13 @@ from splitlap.lab.simulator.scenario import (
     make_job,
 )
 from splitlap.lab.simulator.world import simulate
+from splitlap.protocol import evaluator
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.admission import Costs
 from splitlap.protocol.directory import Directory
 from splitlap.protocol.effects import Core
 from splitlap.protocol.ledger import Account
-from splitlap.protocol.messages import Hello
+from splitlap.protocol.messages import Hello, Score
 from splitlap.protocol.placement import Placement
 
 LARGE_BLOCK = Costs(TRIP_BYTES, TRIP_BYTES, TRIP_BYTES // 4, 2 * TRIP_BYTES, 4)
@@ -70,6 +73,26 @@ def test_checkpoints_go_on_while_an_older_one_is_scored():
     scored = next(e for e in events(result, "evaluate") if e["checkpoint"])
     earlier = [e["checkpoint"] for e in events(result, "commit") if e["time"] < scored["time"]]
     assert max(earlier) > scored["checkpoint"]
+
+
+@pytest.mark.parametrize(("liars", "ending"), [(1, "complete"), (3, "diverged")])
+def test_a_few_scores_that_came_before_a_commit_cannot_end_the_job(monkeypatch, liars, ending):
+    """A commit ends an evaluation's queue, so the first office in it was the whole median."""
+    score = Learner.carry_out
+
+    def carry_out(learner, work):
+        answer = score(learner, work)
+        lies = learner.spec.name < f"client-{liars}" and learner.referee.clock.now > 40
+        return Score(1e6, TOKENS) if lies and isinstance(answer, Score) else answer
+
+    monkeypatch.setattr(Learner, "carry_out", carry_out)
+    monkeypatch.setattr(Referee, "ends", lambda *_: None)  # it knows only of bad tensors
+    monkeypatch.setattr(evaluator, "GAP_FOR_EACH_SECOND_TAKEN", 0)
+    monkeypatch.setattr(evaluator, "LEAST_EVALUATION_GAP_SECONDS", 5)
+    job = make_job(train(), budget_trips=14, every_seconds=1)
+    result = simulate(Scenario(job, offices(*[200] * 4, rtt=0.5, held_out=4), 1))
+    assert result.status.ending == ending
+    assert (result.status.checkpoint < events(result, "commit")[-1]["checkpoint"]) == (liars > 1)
 
 
 def test_contributions_take_turns_in_a_budget_that_holds_one():

@@ -49,7 +49,8 @@ class History(Struct, frozen=True):
         points = self.points if len(self.points) < MOST_POINTS else self.points[::2]
         history = replace(history, first=self.first or new, latest=new, points=(*points, point))
         if _rise(self.best, new) <= 0:
-            history = replace(history, best=new).with_best(checkpoint, saved, tokens)
+            best = self.best | new  # or the few that scored would be the whole of the next median
+            history = replace(history, best=best).with_best(checkpoint, saved, tokens)
         return history
 
     @property

@@ -18,6 +18,8 @@ class Evaluator:
         self.history = start.history
         self.loss_rose = self.history.diverged  # kept, since it takes a median over the offices
         self.scoring: Record | None = None
+        self.overtaken = False  # by a commit, so perhaps only a few offices score
+        self.in_doubt = False  # those few saw a rise, and the next evaluation is to hear them all
         self.due_at = self._began_at = now
         self._parts: dict[str, Scores] = {}
 
@@ -32,6 +34,7 @@ class Evaluator:
             return False
         if self.scoring is None:
             self.scoring, self._began_at, self._parts = newest, now, {}
+            self.overtaken = False
             for server in self.servers:
                 self.core.emit(ToShard(server, t.StartEvaluation()))
         return True
@@ -42,10 +45,13 @@ class Evaluator:
             return
         record, self.scoring = self.scoring, None
         scores = {client: sums for part in self._parts.values() for client, sums in part.items()}
-        self.history = self.history.with_scores(
+        history = self.history.with_scores(
             record.number, record.saved, record.tokens_saved, record.seconds, scores
         )
-        self.loss_rose = self.history.diverged
+        self.in_doubt = self.overtaken and history.diverged
+        if self.in_doubt:
+            return
+        self.history, self.loss_rose = history, history.diverged
         if scores:
             self.core.log("evaluate", checkpoint=record.number, loss=self.history.points[-1].loss)
         elif record is self._start:

@@ -190,7 +190,8 @@ class Leader(Core):
         self.measures.result_tokens_at_cut = checkpoint.result_tokens
         self.measures.count_work()
         self._move_clients()
-        if now >= self.evaluator.due_at and not self._request:
+        self.evaluator.overtaken = True
+        if (now >= self.evaluator.due_at or self.evaluator.in_doubt) and not self._request:
             self.evaluator.score(record, now)
         self.log(
             "commit",
@@ -270,7 +271,7 @@ class Leader(Core):
         if self._start_unscored and started:
             self._score_start(has_work, hurry=diverged)
         # The base model's score must be in the first checkpoint, or a rollback would lose it.
-        waits = diverged or ending or not self.measures.record.number
+        waits = diverged or self.evaluator.in_doubt or ending or not self.measures.record.number
         can_cut = self.open is None and not (self.evaluator.scoring and waits)
         if diverged and can_cut:
             self._finish("diverged")
