@@ -55,3 +55,20 @@ The last two jobs ran their epoch: 209,600 and 229,600 micro-batches, all saved,
 violation. In the second, a fresh machine with only the lost server's invite fetched the checkpoint
 and was a member 10 s after it listened. The power loss took the log's line for one commit, so the
 audit could not check that checkpoint's 6,807 entries. A copy of the destroyed machine's log was kept for the audit.
+
+## Under the brief's load
+
+The same machines at fb5f7f1, one run each. Both ended complete, with everything saved and a clean audit.
+
+**A kill with 2,000 micro-batches in flight.** A server accepts only a few seconds of work, so with a window
+of 6 the kills above caught 530-1,868 once all cures were in. With 128 tokens and a **window of 10**, a follower's
+kill caught **2,278**: 2,094 `rolled_back` drops, and 184 open in the killed server's log. The first and last
+office were back after 2.6 and 3.4 s. The leader's kill then caught 1,783, and cost 5.3 and 8.3 s.
+
+**4.8 GB offered, with a quarter of that as the budget.** Tensors were 2 MiB, each server had 71.5 MiB, and from
+12 s on one ran for 20 ms in every 200. The most held was 70.0 MiB, with 5,035 refusals, no drop and no
+rollback. The largest server stayed at 924-984 MiB.
+
+**In that run the tier stood still for about 45 s of 315.** The slow server held 8 accepted trips at 10 s each,
+and the first commit came 2 s after the last of them. Presumably an overdue checkpoint had drained the tier, and
+waited for them. That is open. An earlier run, whose slow server kept a third of its speed, had no such stop.
