@@ -258,3 +258,12 @@ def test_start_up_imports_no_slow_library():
     code = "import sys, splitlap.client.snapshot, splitlap.lab.deal; print(*sys.modules)"
     modules = subprocess.check_output([sys.executable, "-c", code], text=True).split()
     assert not {"torch", "transformers", "pypdf", "docx"} & set(modules)
+
+
+def test_tokenising_leaves_the_environment_alone(make, monkeypatch):
+    """It runs beside the model's loading, and glibc's setenv can crash another thread's getenv."""
+    changed = []
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "putenv", lambda name, _: changed.append(name))
+        make(NOTES)
+    assert changed == []

@@ -25,6 +25,10 @@ from splitlap.client.documents import Chat, Document, Pair, Text, Unusable
 from splitlap.client.word_cache import WordCache, cuts_at_lone_spaces, short_pieces
 from splitlap.errors import UserError
 
+# The library's own pool takes every core, and switches itself off in a forked process.
+# At import, before any thread starts: glibc's setenv can crash another thread's getenv.
+os.environ["TOKENIZERS_PARALLELISM"] = "false"
+
 Tokens = NDArray[np.uint32]
 
 NO_LOSS = np.uint32(1 << 31)  # set in a token that is read but never predicted
@@ -69,8 +73,6 @@ class Tokeniser:
 
     def encode_all(self, passages: Iterable[Passage], cores: int) -> Iterator[Tokens]:
         """Each passage's tokens, in order, reading only a little ahead."""
-        # The library's own pool takes every core, and switches itself off in a forked process.
-        os.environ["TOKENIZERS_PARALLELISM"] = "false"
         with ThreadPoolExecutor(cores) as pool:
             running: deque[Future[list[Tokens]]] = deque()
             for task in _tasks(passages):
