@@ -20,7 +20,8 @@ from splitlap.job import Job
 from splitlap.lab.cores import plan_cores, usable_cores
 from splitlap.learning.base import Base
 from splitlap.learning.blocks import ServerBlock
-from splitlap.learning.model import describe, initial_weights, resolve_model
+from splitlap.learning.model import describe, initial_weights
+from splitlap.learning.model_files import resolve_model
 from splitlap.learning.stock import load_unsplit
 from splitlap.learning.threads import keep_freed_memory
 

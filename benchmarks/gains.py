@@ -8,7 +8,7 @@ from splitlap.job import Job
 from splitlap.lab.compare import HELD_OUT_TOKENS
 from splitlap.lab.compare_history import read_history
 from splitlap.lab.compare_scoring import Judge, held_out_sample
-from splitlap.learning.model import resolve_model
+from splitlap.learning.model_files import resolve_model
 
 
 def train_and_score(job: Job, folder: Path) -> dict[str, Any]:

@@ -15,7 +15,7 @@ from tokenizers import Tokenizer
 from benchmarks.corpora import texts, write_texts
 from splitlap.errors import UserError
 from splitlap.job import Job
-from splitlap.learning.model import resolve_model
+from splitlap.learning.model_files import resolve_model
 
 KINDS = ("prose", "code", "german")
 QUOTATIONS = Path("/usr/share/games/fortunes/de/zitate")

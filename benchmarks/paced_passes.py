@@ -14,7 +14,8 @@ from torch import Tensor
 
 from splitlap.job import Job, Model, Train
 from splitlap.learning.blocks import ServerBlock
-from splitlap.learning.model import initial_weights, resolve_model
+from splitlap.learning.model import initial_weights
+from splitlap.learning.model_files import resolve_model
 from splitlap.server.worker import Done, Item, Task, Worker
 
 SIZES = {"cpu": (1,), "cuda": (1, 2, 4, 8, 16)}

@@ -10,7 +10,8 @@ from splitlap.job import Job
 from splitlap.lab.deal import prepare_offices
 from splitlap.learning.base import Base
 from splitlap.learning.blocks import NO_LOSS
-from splitlap.learning.model import initial_weights, resolve_model
+from splitlap.learning.model import initial_weights
+from splitlap.learning.model_files import resolve_model
 from splitlap.learning.optimizer import CLIP_NORM, WARM_UP_STEPS
 from splitlap.learning.stock import load_unsplit, loss_sum, set_weights
 

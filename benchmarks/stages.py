@@ -16,7 +16,8 @@ from splitlap.job import Job
 from splitlap.lab.cores import plan_cores, usable_cores
 from splitlap.lab.network import draw_links, inside, open_network
 from splitlap.learning.blocks import ClientBlock
-from splitlap.learning.model import describe, resolve_model
+from splitlap.learning.model import describe
+from splitlap.learning.model_files import resolve_model
 from splitlap.learning.threads import executor
 from splitlap.wire.codec import Codec
 from splitlap.wire.sockets import open_socket, tune

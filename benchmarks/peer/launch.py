@@ -23,7 +23,7 @@ from splitlap.job import Job
 from splitlap.lab.cores import plan_cores, usable_cores
 from splitlap.lab.deal import prepare_offices
 from splitlap.lab.network import draw_links, inside, open_network
-from splitlap.learning.model import resolve_model
+from splitlap.learning.model_files import resolve_model
 
 PYTHON = "HIVEMIND_PYTHON"
 WARM_UP_SECONDS = 20

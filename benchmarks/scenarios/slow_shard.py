@@ -10,7 +10,8 @@ from benchmarks.results import Measure, ratio
 from benchmarks.runs import server_rss_growth, train
 from splitlap.job import Job
 from splitlap.lab.fault_plan import Fault, FaultPlan
-from splitlap.learning.model import describe, resolve_model
+from splitlap.learning.model import describe
+from splitlap.learning.model_files import resolve_model
 from splitlap.wire.codec import Codec
 
 SEEDS = (1,)

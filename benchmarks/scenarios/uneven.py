@@ -18,7 +18,7 @@ from benchmarks.results import Measure, ratio
 from benchmarks.runs import train
 from splitlap.client.snapshot import open_snapshot
 from splitlap.job import Job
-from splitlap.learning.model import resolve_model
+from splitlap.learning.model_files import resolve_model
 from splitlap.learning.stock import loss_sum, quiet
 
 SEEDS = (1, 2, 3)

@@ -17,7 +17,8 @@ from transformers import AutoModelForCausalLM
 from splitlap.client.snapshot import IGNORED_LABEL, Snapshot, open_snapshot
 from splitlap.job import Job, Model, with_settings
 from splitlap.learning.blocks import ClientBlock, ServerBlock
-from splitlap.learning.model import initial_weights, resolve_model
+from splitlap.learning.model import initial_weights
+from splitlap.learning.model_files import resolve_model
 from splitlap.learning.optimizer import Optimizer, client_rate
 from splitlap.wire.codec import Codec
 

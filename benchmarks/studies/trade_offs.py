@@ -21,7 +21,8 @@ from transformers import AutoTokenizer
 from splitlap.job import Job, Model, Train, Wire
 from splitlap.learning.blocks import ClientBlock, ServerBlock
 from splitlap.learning.merge import Merge
-from splitlap.learning.model import initial_weights, resolve_model
+from splitlap.learning.model import initial_weights
+from splitlap.learning.model_files import resolve_model
 from splitlap.learning.optimizer import Optimizer, client_keeps_momentum, client_rate
 from splitlap.learning.stack import Graph
 from splitlap.wire.codec import Codec

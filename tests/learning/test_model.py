@@ -22,13 +22,8 @@ from splitlap.job import Job, Model, with_settings
 from splitlap.learning.blocks import ClientBlock, ServerBlock
 from splitlap.learning.builtin import write_builtin_model
 from splitlap.learning.export import export
-from splitlap.learning.model import (
-    check_split,
-    describe,
-    fingerprint,
-    initial_weights,
-    resolve_model,
-)
+from splitlap.learning.model import check_split, describe, initial_weights
+from splitlap.learning.model_files import fingerprint, resolve_model
 from splitlap.learning.score import Scorer
 
 

@@ -15,7 +15,8 @@ import torch
 from splitlap.client import commentary, dialler, errands, node
 from splitlap.client.hours import Hours
 from splitlap.errors import UserError
-from splitlap.learning.model import describe, fingerprint
+from splitlap.learning.model import describe
+from splitlap.learning.model_files import fingerprint
 from splitlap.protocol import messages as m
 from splitlap.protocol.ledger import Account
 from splitlap.server.enrol import open_server, serve

@@ -14,7 +14,7 @@ from splitlap.client.report import Report
 from splitlap.client.snapshot import SNAPSHOT, open_snapshot
 from splitlap.errors import UserError
 from splitlap.learning.blocks import ClientBlock
-from splitlap.learning.model import fingerprint, resolve_model
+from splitlap.learning.model_files import fingerprint, resolve_model
 from splitlap.protocol.messages import Settings
 
 

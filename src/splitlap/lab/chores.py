@@ -26,7 +26,8 @@ class CheckedModel(msgspec.Struct):
 
 def check_model(job_json: bytes) -> CheckedModel:
     imported = set(sys.modules)
-    from splitlap.learning.model import check_split, describe, resolve_model
+    from splitlap.learning.model import check_split, describe
+    from splitlap.learning.model_files import resolve_model
     from splitlap.wire.codec import Codec
 
     job = msgspec.json.decode(job_json, type=Job)

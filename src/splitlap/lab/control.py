@@ -113,7 +113,8 @@ def export_checkpoint(
 ) -> int:
     """Returns the checkpoint's number. `model` is the base model, if not where the job says."""
     from splitlap.learning.export import export
-    from splitlap.learning.model import describe, fingerprint, resolve_model
+    from splitlap.learning.model import describe
+    from splitlap.learning.model_files import fingerprint, resolve_model
 
     saved = load_checkpoint(folder, number)
     base = resolve_model(str(model or saved.job.model.name))

@@ -25,8 +25,6 @@ from splitlap.lab.run_folder import DRAFT_NODES, FAULTS, RunFolder, claim_folder
 from splitlap.lab.summary import Summary, summarise
 from splitlap.protocol.status import Status
 
-__all__ = ["Summary", "run_job"]
-
 HEAVY_MODULES = ["splitlap.learning.model", "splitlap.wire.codec"]
 NODE_MODULES = ["splitlap.cli.main", "splitlap.cli.server", "splitlap.cli.client"]
 SLOW_CHECK_SECONDS = 15

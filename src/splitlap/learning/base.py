@@ -15,7 +15,7 @@ from transformers.pytorch_utils import Conv1D
 from splitlap.errors import UserError
 from splitlap.job import Job
 from splitlap.learning.layout import Layout
-from splitlap.learning.model_files import weight_files as weight_files
+from splitlap.learning.model_files import weight_files
 
 FAMILIES = "GPT-NeoX, Llama, GPT-2, Phi or Qwen2"
 FINAL_NORMS = ("norm", "final_layer_norm", "final_layernorm", "ln_f")

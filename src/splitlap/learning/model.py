@@ -12,9 +12,6 @@ from splitlap.learning import stock
 from splitlap.learning.base import Base
 from splitlap.learning.blocks import NO_LOSS, ClientBlock, ServerBlock
 from splitlap.learning.layout import Layout
-from splitlap.learning.model_files import fingerprint, resolve_model
-
-__all__ = ["Shape", "check_split", "describe", "fingerprint", "initial_weights", "resolve_model"]
 
 # An exact split differs by fp32 rounding alone: under 1e-4 on every pretrained model measured.
 TOLERANCE = 0.02

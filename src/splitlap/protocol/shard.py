@@ -23,9 +23,6 @@ from splitlap.protocol.pipeline import Outcome, Pass, Pipeline
 from splitlap.protocol.scoring import Scoring
 from splitlap.protocol.session import Session
 from splitlap.protocol.shard_effects import (
-    Accumulate,
-    Deliver,
-    Fold,
     HangUp,
     HeldOutPass,
     Step,
@@ -34,8 +31,6 @@ from splitlap.protocol.shard_effects import (
 from splitlap.protocol.status import ServerLoad
 from splitlap.protocol.tallying import Tallying
 from splitlap.protocol.trips import Trips
-
-__all__ = ["Accumulate", "Deliver", "Fold", "HangUp", "HeldOutPass", "Shard", "Step", "ToClient"]
 
 SLOWEST_LINK_BYTES_A_SECOND = 100_000
 SWEEP_SECONDS = 0.1

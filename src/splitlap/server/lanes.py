@@ -24,8 +24,8 @@ import torch
 from torch import Tensor
 
 from splitlap.job import Job
-from splitlap.learning.base import weight_files
 from splitlap.learning.blocks import ServerBlock
+from splitlap.learning.model_files import weight_files
 from splitlap.learning.threads import executor, keep_freed_memory, use_cores
 from splitlap.server.worker import Done, Sizes, Task, Worker
 

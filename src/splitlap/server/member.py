@@ -17,10 +17,11 @@ from torch import Tensor
 from splitlap.learning.merge import Merge, plausible_change
 from splitlap.learning.threads import executor
 from splitlap.protocol import messages as m
-from splitlap.protocol import shard as s
+from splitlap.protocol import shard_effects as s
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Effect, Log, Send
 from splitlap.protocol.pipeline import Pass
+from splitlap.protocol.shard import Shard
 from splitlap.protocol.status import ServerLoad
 from splitlap.server.lanes import Lanes
 from splitlap.server.peers import Begin
@@ -61,7 +62,7 @@ class Member:
         self.costs = sizes.costs(len(start.client), lanes.count)
         self.log, self.to_leader = log, to_leader
         block = sizes.codec.encode_block(start.client)
-        self.shard = s.Shard(
+        self.shard = Shard(
             begin.job, self.costs, begin.generation, start.record, block, begin.members
         )
         self.shard.desk.workload.pace = lanes.seconds_per_micro_batch

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from splitlap.errors import UserError
 from splitlap.job import Job, Local
-from splitlap.learning.model import fingerprint, resolve_model
+from splitlap.learning.model_files import fingerprint, resolve_model
 from splitlap.learning.threads import executor, use_cores
 from splitlap.protocol import messages as m
 from splitlap.protocol.status import ServerLoad

@@ -18,7 +18,7 @@ from splitlap.lab.network.line import HEADER_BYTES, SEGMENT_BYTES
 from splitlap.lab.network.links import LinkSettings, draw_links
 from splitlap.lab.plan.model import Model, Office
 from splitlap.lab.plan.timing import Bench, Timing
-from splitlap.learning.model import resolve_model
+from splitlap.learning.model_files import resolve_model
 from splitlap.protocol.checkpointing import USUAL_CHECKPOINT_SECONDS
 from splitlap.protocol.evaluator import LEAST_EVALUATION_GAP_SECONDS
 from splitlap.protocol.status import Stage

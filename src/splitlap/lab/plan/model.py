@@ -14,7 +14,7 @@ from splitlap.lab.network.links import LinkSettings
 from splitlap.lab.simulator.clock import Clock, Poller, Process
 from splitlap.protocol import client as c
 from splitlap.protocol import messages as m
-from splitlap.protocol import shard as s
+from splitlap.protocol import shard_effects as s
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.admission import Costs
 from splitlap.protocol.directory import ToShard
@@ -22,6 +22,7 @@ from splitlap.protocol.effects import Send
 from splitlap.protocol.leader import Leader
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.pipeline import Outcome, Pass
+from splitlap.protocol.shard import Shard
 from splitlap.server.poller import TICK_SECONDS
 
 NEVER = 10**9
@@ -127,7 +128,7 @@ class Server:
         self.model, self.name, self.machines = model, name, model.machines
         self.delay = 0 if name == names[0] else self.machines.tier_delay
         addresses = {each: each for each in names}
-        self.shard = s.Shard(model.job, self.machines.costs, 1, Record(), PAYLOAD, addresses)
+        self.shard = Shard(model.job, self.machines.costs, 1, Record(), PAYLOAD, addresses)
         self.shard.desk.workload.pace = self.machines.pace
         self.poller = Poller(model, TURN_SECONDS, self._poll)
         self._ends: dict[int, float] = {}  # of the passes under way

@@ -13,10 +13,11 @@ from splitlap.lab.simulator.referee import Referee, require
 from splitlap.lab.simulator.replicas import Replicas
 from splitlap.lab.simulator.symbols import Symbol, Term, read
 from splitlap.protocol import messages as m
-from splitlap.protocol import shard as s
+from splitlap.protocol import shard_effects as s
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Effect, Log, Send
 from splitlap.protocol.pipeline import Outcome, Pass
+from splitlap.protocol.shard import Shard
 from splitlap.protocol.status import ServerLoad
 
 Task = Pass | s.HeldOutPass
@@ -38,7 +39,7 @@ class Member:
         self.process = Process(self.clock)
         job, costs, block = self.scenario.job, self.scenario.costs, Symbol.of(checkpoint=start)
         addresses = {server: server for server in replicas.servers}
-        self.shard = s.Shard(job, costs, generation, start.record, block, addresses)
+        self.shard = Shard(job, costs, generation, start.record, block, addresses)
         self.poller = Poller(self.process, rng.choice([1e-4, 2e-3]), self._poll)
         self.slowdown = 1.0
         self.links: dict[Connection, int] = {}

@@ -7,11 +7,12 @@ from msgspec.structs import replace
 
 from splitlap.lab.simulator.clock import Process
 from splitlap.lab.simulator.connection import SILENCE_SECONDS, Connection
+from splitlap.lab.simulator.generation import MODEL
 from splitlap.lab.simulator.learner import Learner
 from splitlap.lab.simulator.referee import Referee
 from splitlap.lab.simulator.scenario import OfficeSpec
 from splitlap.lab.simulator.symbols import Symbol, Term, read
-from splitlap.lab.simulator.tier import MODEL, Tier
+from splitlap.lab.simulator.tier import Tier
 from splitlap.protocol import client as c
 from splitlap.protocol import messages as m
 from splitlap.protocol.effects import Effect, Log, Send

@@ -4,14 +4,12 @@ from collections.abc import Callable
 from random import Random
 
 from splitlap.lab.simulator.clock import Process
-from splitlap.lab.simulator.generation import MODEL, Generation, Hooks
+from splitlap.lab.simulator.generation import Generation, Hooks
 from splitlap.lab.simulator.member import Member
 from splitlap.lab.simulator.referee import Referee
 from splitlap.protocol.effects import Log
 from splitlap.protocol.overview import overview
 from splitlap.protocol.status import Status
-
-__all__ = ["MODEL", "Tier"]
 
 TIER_SILENCE_SECONDS = 5.0
 
