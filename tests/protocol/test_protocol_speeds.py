@@ -6,8 +6,8 @@ import pytest
 
 from splitlap.job import Job, Model
 from splitlap.protocol.admission import Costs
-from splitlap.protocol.directory import ToShard
 from splitlap.protocol.leader import Leader
+from splitlap.protocol.leader_effects import ToShard
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.placement import COOL_OFF_SECONDS, Placement
 from splitlap.protocol.seating import Seating

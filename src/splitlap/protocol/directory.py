@@ -5,24 +5,17 @@ its ledger, and after any checkpoint that the old one may have contributed to ha
 """
 
 from collections import Counter
-from dataclasses import dataclass
 
 from msgspec.structs import replace
 
 from splitlap.protocol import tier_messages as t
-from splitlap.protocol.effects import Core, Effect
+from splitlap.protocol.effects import Core
+from splitlap.protocol.leader_effects import ToShard
 from splitlap.protocol.ledger import Account
-from splitlap.protocol.messages import Message
 
 MOST_OFFENCES = 5
 UNSOUND_IN_A_ROW = 2
 INCARNATIONS_A_GENERATION = 2**28
-
-
-@dataclass(slots=True)
-class ToShard(Effect):
-    server: str
-    message: Message
 
 
 class Directory:

@@ -3,9 +3,9 @@
 from collections.abc import Sequence
 
 from splitlap.protocol import tier_messages as t
-from splitlap.protocol.directory import ToShard
 from splitlap.protocol.effects import Core
 from splitlap.protocol.evaluation import Scores
+from splitlap.protocol.leader_effects import ToShard
 from splitlap.protocol.ledger import Record
 
 LEAST_EVALUATION_GAP_SECONDS = 60

@@ -5,7 +5,6 @@ ledgers, never a micro-batch. A checkpoint goes: Close with a cut, Collected fro
 Persist, `committed`. Feed it events, then call `poll` and carry out the effects in order.
 """
 
-from dataclasses import dataclass
 from math import ceil
 from typing import Literal
 
@@ -14,10 +13,11 @@ from msgspec.structs import replace
 from splitlap.job import Job
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.checkpointing import Cadence, OpenCheckpoint
-from splitlap.protocol.directory import Directory, ToShard
+from splitlap.protocol.directory import Directory
 from splitlap.protocol.effects import Core, Effect
 from splitlap.protocol.evaluation import History
 from splitlap.protocol.evaluator import LEAST_EVALUATION_GAP_SECONDS, Evaluator
+from splitlap.protocol.leader_effects import Finish, Persist, ToShard
 from splitlap.protocol.ledger import Account, Record
 from splitlap.protocol.measures import Measures
 from splitlap.protocol.messages import Message
@@ -31,22 +31,6 @@ RETURN_SECONDS = 15
 RETRY_SECONDS = 2  # before a checkpoint that is only for contributions that were late
 FIRST_MOVE_SECONDS = 3
 SHORT_VERSION_SECONDS = 5
-
-
-@dataclass(slots=True)
-class Persist(Effect):
-    """Merge, store the copies, commit, and only then answer with `committed`."""
-
-    record: Record
-    parts: list[t.Collected]
-    keep: set[int]  # older checkpoints that a job which diverges may go back to
-
-
-@dataclass(slots=True)
-class Finish(Effect):
-    """End the job, or with "regroup" only this generation. Everything that can be saved is."""
-
-    ending: Ending | Literal["regroup"]
 
 
 class Leader(Core):
@@ -289,7 +273,7 @@ class Leader(Core):
         self._send_plan(admitting)
         if seating.closing:
             return
-        slow = [s for s in self.servers if bound and self.placement.is_slow(s, now)]
+        slow = self._slow_servers()
         idle = seating.is_idle(admitting) and not (admitting and self.placement.is_moving(now))
         # A job that is ending makes one barrier checkpoint for its offices' last updates, no more.
         has_leftovers = self.directory.has_unsaved_work and not (ending and self._settled)
@@ -333,13 +317,19 @@ class Leader(Core):
         self._plan_at = now
         self._settled &= not admitting
         # A slow server takes on nothing more: a drain would wait for it, and its clients can move.
-        slow = {s for s in self.servers if self.job.train.bound and self.placement.is_slow(s, now)}
+        slow = self._slow_servers()
         shut = slow if len(slow) < len(self.servers) else set()
         renews = admitting and plan.most_credit  # each plan does
         if plan != self.plan or renews or shut != self._shut:
             self.plan, self._shut = plan, shut
             for server in self.servers:
                 self.emit(ToShard(server, replace(plan, most_credit=0) if server in shut else plan))
+
+    def _slow_servers(self) -> set[str]:
+        """Those that versions do not wait for. With K = 0 they wait for all."""
+        if not self.job.train.bound:
+            return set()
+        return {server for server in self.servers if self.placement.is_slow(server, self.now)}
 
     def _most_credit(self) -> int | None:
         """Else one trip short of the limit would open every office's whole window."""

@@ -10,9 +10,9 @@ from msgspec.structs import replace
 
 from splitlap.learning.merge import Merge
 from splitlap.protocol import tier_messages as t
-from splitlap.protocol.directory import ToShard
 from splitlap.protocol.effects import Log
-from splitlap.protocol.leader import Finish, Leader, Persist
+from splitlap.protocol.leader import Leader
+from splitlap.protocol.leader_effects import Finish, Persist, ToShard
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.messages import Message
 from splitlap.protocol.overview import overview

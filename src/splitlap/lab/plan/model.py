@@ -17,9 +17,9 @@ from splitlap.protocol import messages as m
 from splitlap.protocol import shard_effects as s
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.admission import Costs
-from splitlap.protocol.directory import ToShard
 from splitlap.protocol.effects import Send
 from splitlap.protocol.leader import Leader
+from splitlap.protocol.leader_effects import ToShard
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.pipeline import Outcome, Pass
 from splitlap.protocol.shard import Shard

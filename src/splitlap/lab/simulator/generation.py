@@ -12,9 +12,9 @@ from splitlap.lab.simulator.referee import Referee, require
 from splitlap.lab.simulator.replicas import Replicas
 from splitlap.lab.simulator.symbols import Checkpoint, Symbol, read
 from splitlap.protocol import tier_messages as t
-from splitlap.protocol.directory import ToShard
 from splitlap.protocol.effects import Log
-from splitlap.protocol.leader import Finish, Leader, Persist
+from splitlap.protocol.leader import Leader
+from splitlap.protocol.leader_effects import Finish, Persist, ToShard
 
 MODEL = "model"
 COMMIT_STEPS = ("cut", "collected", "stored", "swapped", "announced")
