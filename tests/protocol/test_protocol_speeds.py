@@ -39,7 +39,7 @@ def test_seats_that_a_quick_server_cannot_fill_go_to_another() -> None:
 def test_a_server_asks_only_for_seats_that_it_will_soon_use(pace, lanes, asked) -> None:
     job, costs = Job(model=Model(name="unused")), Costs(1, 1, 1, 1, pass_size=8, lanes=lanes)
     shard = Shard(job, costs, 1, Record(), b"", {"server": "address"})
-    shard.desk.workload.pace = pace
+    shard.set_pace(pace)
     shard.tallying.send(seats_wanted=100, expiring=0, waiting=0, now=0)
     assert shard.tallying.last.seats_wanted == asked
 

@@ -71,8 +71,8 @@ class Collection:
         """An upload can look like a stall, but not while an earlier gradient is still to come."""
         if stalled in self._deadlines and stalled.owes_gradient_since(self._asked_at[stalled]):
             brief = self._asked_at[stalled] + _allowance(stalled, self._size, now)
-            deadlines = self._deadlines | {stalled: min(brief, self._deadlines[stalled])}
-            self._deadlines = dict(sorted(deadlines.items(), key=itemgetter(1)))
+            self._deadlines[stalled] = min(brief, self._deadlines[stalled])
+            self._sort_deadlines()
 
     def take(self, session: Session, offer: m.Contribution, merges: int) -> None:
         session.owes_contribution = 0  # `heard_at` stays: this excuses no unused credit
@@ -108,6 +108,9 @@ class Collection:
             session.expect(now)
             session.owes_contribution, session.granted_at_collect = checkpoint, session.granted
             self.core.emit(ToClient(session.link, m.Collect(checkpoint)))
+        self._sort_deadlines()
+
+    def _sort_deadlines(self) -> None:
         self._deadlines = dict(sorted(self._deadlines.items(), key=itemgetter(1)))
 
     def _judge(self, session: Session, offer: m.Contribution, merges: int) -> Verdict:

@@ -215,6 +215,9 @@ class Shard(Core):
 
     # Events from compute.
 
+    def set_pace(self, seconds_per_micro_batch: float) -> None:
+        self.desk.workload.pace = seconds_per_micro_batch
+
     def stepped(self) -> None:
         self.pipeline.weights_version += 1
         if self.pipeline.on_current_weights:

@@ -65,7 +65,7 @@ class Member:
         self.shard = Shard(
             begin.job, self.costs, begin.generation, start.record, block, begin.members
         )
-        self.shard.desk.workload.pace = lanes.seconds_per_micro_batch
+        self.shard.set_pace(lanes.seconds_per_micro_batch)
         self.poller = Poller(self._poll)
         self.at_cut: asyncio.Future[AtCut] | None = None
         self._client_size = len(start.client)
@@ -260,7 +260,7 @@ class Member:
 
     def _pass_finished(self, effect: Pass | s.HeldOutPass, done: Done) -> None:
         self._gradient = done.gradient
-        self.shard.desk.workload.pace = self.lanes.seconds_per_micro_batch
+        self.shard.set_pace(self.lanes.seconds_per_micro_batch)
         self.shard.pass_finished(effect, done.outcomes, time.monotonic())
         self.poller.now()  # an Accumulate refers to this gradient
 

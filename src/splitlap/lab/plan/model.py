@@ -129,7 +129,7 @@ class Server:
         self.delay = 0 if name == names[0] else self.machines.tier_delay
         addresses = {each: each for each in names}
         self.shard = Shard(model.job, self.machines.costs, 1, Record(), PAYLOAD, addresses)
-        self.shard.desk.workload.pace = self.machines.pace
+        self.shard.set_pace(self.machines.pace)
         self.poller = Poller(model, TURN_SECONDS, self._poll)
         self._ends: dict[int, float] = {}  # of the passes under way
 

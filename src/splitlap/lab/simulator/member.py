@@ -197,7 +197,7 @@ class Member:
 
     def _pass_finished(self, task: Task, outcomes: list[Outcome], gradient: list[Term]) -> None:
         self._gradient = gradient
-        self.shard.desk.workload.pace = 2 * self._pace() / self.scenario.costs.lanes
+        self.shard.set_pace(2 * self._pace() / self.scenario.costs.lanes)
         self.shard.pass_finished(task, outcomes, self.clock.now)
         self.poller.now()
 
