@@ -8,6 +8,7 @@ import pytest
 import torch
 
 from splitlap.server import lanes
+from splitlap.server.lane import Lane
 from splitlap.server.worker import Done, Item, Task
 
 
@@ -22,7 +23,7 @@ def one_core(monkeypatch, tmp_path):
 
 def test_a_backward_pass_that_drags_on_lets_the_loop_run_again(one_core, monkeypatch):
     loop_ran, done = threading.Event(), Done([])
-    monkeypatch.setattr(lanes.Lane, "run", lambda *_: loop_ran.wait(30) and done)
+    monkeypatch.setattr(Lane, "run", lambda *_: loop_ran.wait(30) and done)
 
     async def serve():
         running = one_core.run(Task("backward", [Item()]), torch.empty(0))
@@ -36,7 +37,7 @@ def test_a_backward_pass_that_drags_on_lets_the_loop_run_again(one_core, monkeyp
 
 def test_what_was_due_is_sent_before_the_loop_is_held(one_core, monkeypatch):
     order = []
-    monkeypatch.setattr(lanes.Lane, "run", lambda *_: order.append("pass") or Done([]))
+    monkeypatch.setattr(Lane, "run", lambda *_: order.append("pass") or Done([]))
 
     async def serve():
         loop = asyncio.get_running_loop()

@@ -7,95 +7,28 @@ for the interpreter, so such a model gets a process on each core.
 import asyncio
 import concurrent.futures
 import math
-import multiprocessing
 import os
-import signal
 import threading
 import time
 from contextlib import suppress
-from multiprocessing.connection import Connection
 from pathlib import Path
 from queue import LifoQueue
-from typing import Any
 
-import msgspec
 import psutil
-import torch
 from torch import Tensor
 
 from splitlap.job import Job
-from splitlap.learning.blocks import ServerBlock
 from splitlap.learning.model_files import weight_files
-from splitlap.learning.threads import executor, keep_freed_memory, use_cores
-from splitlap.server.worker import Done, Sizes, Task, Worker
+from splitlap.learning.threads import executor
+from splitlap.server.lane import NARROW_VALUES, ForkedLane, Lane
+from splitlap.server.worker import Done, Sizes, Task
 
-NARROW_VALUES = 2**17  # tokens times width, in one micro-batch
 SHARE_OF_MEMORY = 0.25  # for the lanes' copies of the model
 PACE_SECONDS = 2.0
 LONGEST_LULL_SECONDS = 0.15
 TURNS_TO_SEND = 3  # of the loop: the last pass's results, and then the credit that they free
 # So that a server which fills its pipeline, or scores, does not look slow.
 SHARE_OF_TRIP = {"forward": 0.25, "prepare": 0, "backward": 0.75, "held out": 0.25}
-
-
-class Lane:
-    """One model, in this process."""
-
-    def __init__(self, device: str = "cpu") -> None:
-        self._device = device
-        self._block: ServerBlock | None = None
-        self._worker: Worker | None = None
-        self._precision = ("", False)
-
-    def load(self, folder: Path, job: Job) -> None:
-        precision = (job.model.precision, job.wire.codec == "fp32")
-        if self._block is None or precision != self._precision:
-            self._block = self._worker = None  # their memory is needed
-            self._block, self._precision = ServerBlock(folder, job, self._device), precision
-        self._worker = Worker(self._block, job, self._device)
-        if self._worker.values <= NARROW_VALUES:
-            keep_freed_memory()
-
-    def run(self, task: Task, weights: Tensor) -> Done:
-        assert self._worker is not None
-        return self._worker.run(task, weights)
-
-
-class _Load(msgspec.Struct, tag=True):
-    folder: str
-    job: Job
-
-
-class _Run(msgspec.Struct, tag=True):
-    task: Task
-    weights: Any  # None if they are those of the last task
-
-
-class ForkedLane(Lane):
-    """One model, in a child process that ends when this one does."""
-
-    def __init__(self, siblings: "list[ForkedLane]") -> None:
-        self.pipe, theirs = multiprocessing.Pipe()
-        ours = [self.pipe, *(lane.pipe for lane in siblings)]
-        context = multiprocessing.get_context("fork")
-        self.process = context.Process(target=_serve, args=(theirs, ours), daemon=True)
-        self.process.start()
-        theirs.close()
-        self._weights: Tensor | None = None
-
-    def load(self, folder: Path, job: Job) -> None:
-        self._call(_Load(str(folder), job))
-
-    def run(self, task: Task, weights: Tensor) -> Done:
-        changed, self._weights = weights is not self._weights, weights
-        return self._call(_Run(task, weights if changed else None))
-
-    def _call(self, request: _Load | _Run) -> Done:
-        try:
-            self.pipe.send_bytes(_encode(request))
-            return msgspec.msgpack.decode(self.pipe.recv_bytes(), type=Done, ext_hook=_to_tensor)
-        except (EOFError, OSError) as error:
-            raise RuntimeError("a process that computes for this server has died") from error
 
 
 class Lanes:
@@ -213,32 +146,3 @@ def _yield_to_other_threads() -> None:
     """Else this thread takes the core each time that the loop lets go of the interpreter."""
     with suppress(OSError):  # a sandbox may forbid it
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
-
-
-def _serve(pipe: Connection, inherited: list[Connection]) -> None:
-    for other in inherited:
-        other.close()
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
-    use_cores(1)
-    lane, weights = Lane(), torch.empty(0)
-    decoder = msgspec.msgpack.Decoder(_Load | _Run, ext_hook=_to_tensor)
-    with suppress(EOFError, ConnectionError):
-        while True:
-            request = decoder.decode(pipe.recv_bytes())
-            if isinstance(request, _Load):
-                lane.load(Path(request.folder), request.job)
-                done = Done([])
-            else:
-                weights = weights if request.weights is None else request.weights
-                done = lane.run(request.task, weights)
-            pipe.send_bytes(_encode(done))
-
-
-def _encode(message: msgspec.Struct) -> bytes:
-    return msgspec.msgpack.encode(
-        message, enc_hook=lambda tensor: msgspec.msgpack.Ext(0, tensor.contiguous().numpy().data)
-    )
-
-
-def _to_tensor(_code: int, data: memoryview) -> Tensor:
-    return torch.frombuffer(bytearray(data), dtype=torch.float32)
