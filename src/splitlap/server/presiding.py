@@ -1,7 +1,4 @@
-"""The lease holder's side of a generation: gathers the servers, finds the checkpoint, and steers.
-
-The members are those that have dialled it in time and can reach each other.
-"""
+"""The leader's side of a generation: gathers the servers, finds the checkpoint, and steers."""
 
 import asyncio
 import time
@@ -19,11 +16,11 @@ from splitlap.server.collective import Rendezvous
 from splitlap.server.copies import Copies
 from splitlap.server.engine import Engine
 from splitlap.server.leadership import Leadership
-from splitlap.server.membership import COLLECTIVE_SECONDS, Membership
+from splitlap.server.lineup import Lineup
+from splitlap.server.membership import Membership
 from splitlap.server.notices import Notices
 from splitlap.server.peers import Begin, Join, Peer
 from splitlap.server.poller import first_of
-from splitlap.server.reach import left_out
 from splitlap.server.watch import LEASE_SECONDS, GenerationOver, Watch
 from splitlap.storage.contents import Saved
 from splitlap.storage.head import Head
@@ -34,7 +31,6 @@ from splitlap.wire.sockets import split_address
 WARM_GATHER_SECONDS = 1.0  # since the last arrival
 COLD_GATHER_SECONDS = 20.0
 REGISTRY_SILENCE_SECONDS = 12.0
-UNMET_BENCH_SECONDS = 30.0
 SLOW_BENCH_SECONDS = 120.0
 LONELY_SECONDS = 6.0
 TOO_SLOW = "it is so slow that every step waited for it"
@@ -57,8 +53,7 @@ class Presiding:
         self._leading = False
         self._warm_since: float | None = None
         self._bench = membership.bench
-        self._failed_meetings = 0
-        self._cut_off: dict[str, list[str]] = {}  # who sits out, and whom it cannot reach
+        self._lineup = Lineup(watch, links, self._bench)
 
     async def run(self) -> None:
         """One generation."""
@@ -112,7 +107,7 @@ class Presiding:
         if head.final is not None:
             return
         start = await self._find_start(head, job)
-        others = await self._able_to_meet()
+        others = await self._lineup.able_to_meet()
         members = {name: self.links[name] for name in others}
         addresses = {self.name: self.server.address} | others
         self.membership.invited_to = head.generation + 1
@@ -138,7 +133,7 @@ class Presiding:
                 losses = [peer.lost() for peer in members.values()]
                 await first_of(self._preside(begin, start, members), *losses)
             finally:
-                self._note_meeting(members, time.monotonic() - began)
+                self._lineup.note_meeting(members, time.monotonic() - began)
 
     async def _gather(self) -> None:
         began = time.monotonic()
@@ -230,7 +225,7 @@ class Presiding:
             elif time.monotonic() - accompanied_at > LONELY_SECONDS:
                 await self._stand_down("no server or office can reach this one")
             status = leadership.status()
-            status.notice = " ".join(filter(None, [*self._who_sits_out(), status.notice]))
+            status.notice = " ".join(filter(None, [*self._lineup.who_sits_out(), status.notice]))
             self.notices.publish(status)
             await asyncio.sleep(1)
 
@@ -238,39 +233,5 @@ class Presiding:
         """Regroups once that would make the tier larger."""
         while True:
             await asyncio.sleep(1)
-            if not any(map(self._may_join, self.links.keys() - begin.members.keys())):
-                self._cut_off = {}
-            elif 1 + len(await self._able_to_meet()) > len(begin.members):
+            if await self._lineup.could_grow(begin.members.keys()):
                 leadership.leader.request("regroup")
-
-    async def _able_to_meet(self) -> dict[str, str]:
-        """The other servers for a generation that began now, with their addresses."""
-        asked = {name: peer for name, peer in sorted(self.links.items()) if self._may_join(name)}
-        addresses = {name: self.watch.roster.servers[name] for name in asked}
-        knocks = [
-            peer.knock({other: addresses[other] for other in asked if other != name})
-            for name, peer in asked.items()
-        ]
-        answers = dict(zip(asked, await asyncio.gather(*knocks), strict=True))
-        self._cut_off = left_out({name: answer.unreached for name, answer in answers.items()})
-        return {
-            name: addresses[name]
-            for name, peer in asked.items()
-            if name not in self._cut_off and self.links.get(name) is peer
-        }
-
-    def _may_join(self, name: str) -> bool:
-        return name in self.watch.roster.servers and not self._bench.seconds_left(name)
-
-    def _who_sits_out(self) -> list[str]:
-        cut = {name: f"it is cut off from {', '.join(x)}" for name, x in self._cut_off.items()}
-        reasons = self._bench.reasons() | cut
-        return [f"{name} sits out: {why}." for name, why in reasons.items() if name in self.links]
-
-    def _note_meeting(self, members: dict[str, Peer], seconds: float) -> None:
-        """A firewall may pass a knock and stop the all-reduce. Then the culprit is a guess."""
-        missing = [name for name, peer in members.items() if not peer.ready.is_set()]
-        if missing and seconds >= COLLECTIVE_SECONDS:  # a server that died ends it sooner
-            self._failed_meetings += 1
-            suspect = missing[self._failed_meetings % len(missing)]
-            self._bench.add(suspect, "it could not meet the others", UNMET_BENCH_SECONDS)
