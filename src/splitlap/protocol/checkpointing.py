@@ -13,6 +13,11 @@ from splitlap.protocol.tier_messages import Collected
 USUAL_CHECKPOINT_SECONDS = 30
 
 
+def interval(settings: Checkpoint, took_seconds: float) -> float:
+    """Seconds between cuts, if a checkpoint takes this long."""
+    return settings.every_seconds or max(USUAL_CHECKPOINT_SECONDS, 10 * took_seconds)
+
+
 @dataclass(slots=True)
 class OpenCheckpoint:
     number: int
@@ -73,4 +78,4 @@ class Cadence:
 
     @property
     def _interval(self) -> float:
-        return self.settings.every_seconds or max(USUAL_CHECKPOINT_SECONDS, 10 * self.took_seconds)
+        return interval(self.settings, self.took_seconds)

@@ -19,8 +19,8 @@ from splitlap.lab.network.links import LinkSettings, draw_links
 from splitlap.lab.plan.model import Model, Office
 from splitlap.lab.plan.timing import Bench, Timing
 from splitlap.learning.model_files import resolve_model
-from splitlap.protocol.checkpointing import USUAL_CHECKPOINT_SECONDS
-from splitlap.protocol.evaluator import LEAST_EVALUATION_GAP_SECONDS
+from splitlap.protocol.checkpointing import interval
+from splitlap.protocol.evaluator import GAP_FOR_EACH_SECOND_TAKEN, LEAST_EVALUATION_GAP_SECONDS
 from splitlap.protocol.status import Stage
 
 MODELLED_TRIPS = 40_000  # a longer job is modelled in miniature
@@ -225,7 +225,7 @@ def _checkpoints(job: Job, timing: Timing, model: Model, scale: float) -> tuple[
     each = carrying + max(x.rtt_ms for x in links) / 1000 + copying + COMMIT_SECONDS
     settings = job.checkpoint
     by_versions = scale * model.leader.version / (settings.every_versions or math.inf)
-    by_time = training / (settings.every_seconds or max(USUAL_CHECKPOINT_SECONDS, 10 * each))
+    by_time = training / interval(settings, each)
     if settings.every_versions and not settings.every_seconds:
         by_time = 0
     count = math.floor(min(max(by_versions, by_time), scale * model.leader.version))
@@ -240,4 +240,5 @@ def _evaluation_gap(job: Job, timing: Timing, model: Model) -> float:
     machines = model.machines
     queue = machines.forward.each * len(model.offices) / (job.local.servers * machines.costs.lanes)
     each = max(each, queue)
-    return max(LEAST_EVALUATION_GAP_SECONDS, 30 * job.train.held_out_batches * each)
+    gap = GAP_FOR_EACH_SECOND_TAKEN * job.train.held_out_batches * each
+    return max(LEAST_EVALUATION_GAP_SECONDS, gap)

@@ -30,7 +30,7 @@ LARGEST_TIMED_PASS = 16
 HANDLING_SECONDS = 0.0002  # a server's TLS, checks, log and rules, for each tensor in and out
 HANDLING_SECONDS_A_BYTE = 3e-9
 OFFICE_HANDLING_SECONDS = 0.0013  # for each pass: the same, and caches that have gone cold
-TIER_TRIPS_A_STEP = 1.5  # three exchanges
+TIER_TRIPS_A_STEP = 1.5  # three exchanges, as in a step that is clipped
 
 
 @dataclass(frozen=True)
