@@ -9,14 +9,26 @@ The plan has one clock: the share of its work that the furthest-behind office ha
 `max_seconds` if that is less. An office gets no credit that would put it more than its window plus two
 micro-batches ahead of that clock (`Session.allowed_by_plan`).
 
-## The options
+## What it keeps
 
 `python -m benchmarks uneven --corpus CORPUS --out DIR --set local.server_cores=3`: pythia-14m, 16 offices, skew 1.2,
 one epoch of 0.5M tokens. Two offices hold prose (52%), four code (26%) and ten German (21%). Each run had an
 8-core AMD EPYC virtual machine to itself, so servers had 3 cores and not the scenario's 8. Links went through the packet shaper
-unless marked. The other leads were edits of that one line.
+unless marked.
 
-Pooled training gains 0.276 nats. Figures are shares of that, by kind of text as a mean of three seeds.
+Pooled training gains 0.276 nats. Figures are shares of that, by kind of text as a mean of three seeds. At fd0a0e5:
+
+| mode | seeds 1, 2, 3 | mean | prose | code | German | seconds |
+|---|---|---|---|---|---|---|
+| async | 96.1, 94.6, 96.5 | **95.7%** | 103 | 101 | 90 | 99, 171, 178 |
+| lockstep; seed 3 with no shaper | 96.7, 96.6, 98.7 | **97.3%** | 103 | 102 | 93 | 494, 793 |
+
+Both modes meet the targets of 95% overall and 80% for each kind, async narrowly: its second seed is under 95%. The worst kind in any
+of these runs kept 88%. Every run passed its audit, and none dropped a micro-batch as stale.
+
+## The options
+
+These runs are from before the servers' queues were limited and ordered (`backlog.md`), which left the shares as they were. The other leads were edits of one line.
 
 | mode | an office may lead by | seeds 1, 2, 3 | mean | prose | code | German | seconds |
 |---|---|---|---|---|---|---|---|
@@ -27,23 +39,20 @@ Pooled training gains 0.276 nats. Figures are shares of that, by kind of text as
 | lockstep, no shaper | its window + 2 | 96.9, 95.5, 98.5 | 97.0% | 103 | 101 | 92 | |
 | lockstep | **its window + 2** | 97.0, 96.3 | **96.7%** | 103 | 105 | 91 | 780, 1,218 |
 
-Lockstep's third seed was stopped at 25 minutes. With the client step of 86e68a5 async kept 95.4, 94.5 and 97.0%.
-
-The plan about doubles the gain and costs no time, since the largest office sets the end either way. Both modes meet
-the targets of 95% overall and 80% for each kind, async narrowly: its second seed is under 95%. The worst kind in any run with the plan kept 85%.
+Lockstep's third seed was stopped at 25 minutes. The plan about doubles the gain and costs no time, since the largest office sets the end either way.
 
 We suspected the codec for the German that is still lost. A bf16 wire gave back only 0.6 points in each mode.
 The cause is the lead: the smallest office has about 48 micro-batches, so eight let it finish a sixth early. A lead
 of 2 recovers nearly all, but it also caps the largest office's window and triples the time. A lead in
 proportion to an office's data should give both. It needs the largest office's size in the plan, and was not built.
 
-## The miss: large offices under a token limit
+## Large offices under a token limit
 
-`links` stops after a third of the data, so no office nears its end and the plan holds nobody back. Every office
-keeps six trips in flight. The target is that each gets half of the lesser of its data share and what its link allows.
-The largest holds 20% of the data, and gets about a sixteenth whenever waiting for processors outweighs the round trip.
+`links` stops after a third of the data, so no office nears its end and the plan holds nobody back. At first every office
+kept six trips in flight. The target is that each gets half of the lesser of its data share and what its link allows.
+The largest holds 20% of the data, and got about a sixteenth whenever waiting for processors outweighed the round trip.
 
-| worst office, on 8 cores | in order of arrival (kept) | furthest behind first |
+| worst office, on 8 cores | in order of arrival | furthest behind first |
 |---|---|---|
 | as `links`, 3 cores a server; the offices share 2 | 32, 31, 31% | 33% (seed 2) |
 | 1 core a server, seed 2 | 31% | 41% |
@@ -52,5 +61,4 @@ The largest holds 20% of the data, and gets about a sixteenth whenever waiting f
 
 All but the first cell are shortened runs, each on a different machine. "Furthest behind first" ordered both forward passes and seats by the plan, until a gradient's age
 reached 0.7 K. Ordering only the forward passes gave 34% in the second row. Order helps only where the server's queue
-is long, and it met the target in no case that had missed, so it was not kept. An office's six trips cap its rate. Giving it a fifth of the batch
-would take a larger window, which K limits, or slower neighbours.
+is long, and it met the target in no case that had missed, so it was not kept. `backlog.md` has the rule that replaced both.
