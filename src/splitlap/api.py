@@ -6,7 +6,7 @@ from collections.abc import Mapping
 from pathlib import Path
 
 from splitlap.errors import RunError, UserError
-from splitlap.job import Job, load_job, with_settings
+from splitlap.job import Job, complete_job, load_job
 from splitlap.lab.compare import HELD_OUT_TOKENS, compare_modes
 from splitlap.lab.compare_measures import Comparison
 from splitlap.lab.control import export_checkpoint
@@ -68,7 +68,7 @@ def export(
 
 def _job(job: Job | PathLike, settings: Settings | None) -> Job:
     if isinstance(job, Job):
-        return with_settings(job, _as_options(settings))
+        return complete_job(job, _as_options(settings))
     return load_job(Path(job), _as_options(settings))
 
 

@@ -147,6 +147,14 @@ def with_settings(job: Job, settings: Iterable[str]) -> Job:
     return _convert(msgspec.to_builtins(job), settings, "the job")
 
 
+def complete_job(job: Job, settings: Iterable[str]) -> Job:
+    """For a job made in Python, so that its default rate follows its adapter too."""
+    table = msgspec.to_builtins(job)
+    if job.train.learning_rate is Train().learning_rate:  # the default itself, not an equal choice
+        del table["train"]["learning_rate"]
+    return _convert(table, settings, "the job")
+
+
 def require_resumable(saved: Job, new: Job) -> None:
     """Refuses a change to what the saved weights and the ledger's indices depend on."""
     fixed = ["seed", "model.client_layers", "model.adapter", "model.lora_rank", "model.name"]

@@ -10,7 +10,7 @@ import pytest
 from toy_node import until
 
 from splitlap.errors import UserError
-from splitlap.job import load_job
+from splitlap.job import Job, Model, Train, complete_job, load_job
 from splitlap.lab.chores import check_model
 from splitlap.lab.control import read_status
 from splitlap.lab.notes import write_case_notes
@@ -104,3 +104,7 @@ def test_whole_layers_get_a_lower_rate_unless_the_job_sets_one(tmp_path):
     path.write_text('[model]\nname = "any"\n')
     cases = [[], ["model.adapter=full"], ["model.adapter=full", "train.learning_rate=5e-4"]]
     assert [load_job(path, each).train.learning_rate for each in cases] == [5e-4, 2e-5, 5e-4]
+    made = Job(model=Model(name="any", adapter="full"))
+    assert [complete_job(made, each).train.learning_rate for each in cases] == [2e-5, 2e-5, 5e-4]
+    chosen = Job(model=made.model, train=Train(learning_rate=5e-4))
+    assert complete_job(chosen, []).train.learning_rate == 5e-4
