@@ -270,3 +270,9 @@ def test_an_office_that_returns_changed_is_told_why_it_is_refused(changed, cause
 )
 def test_a_race_that_needs_its_exact_timing(seed):
     assert simulate(draw(seed)).status.ending == "complete"
+
+
+def test_a_server_that_holds_nothing_is_not_busy_at_a_cut():
+    """It said `Busy` in the moment between a cut and its asking for the contributions."""
+    job = make_job(train(mode="sync"), every_versions=5)
+    assert not events(simulate(Scenario(job, offices(40, 40), 1, ())), "refuse")

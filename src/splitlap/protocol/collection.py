@@ -41,7 +41,7 @@ class Collection:
     def needs_room(self) -> bool:
         return bool(self._due) and len(self._deadlines) < self._most_at_once
 
-    def start(self, checkpoint: int, sessions: Iterable[Session]) -> None:
+    def start(self, checkpoint: int, sessions: Iterable[Session], now: float) -> None:
         self._checkpoint, self._merged = checkpoint, {}
         self._missed = self._too_old = False
         self._server_sets = {session: session.server_set for session in sessions}
@@ -51,6 +51,7 @@ class Collection:
                 self._missed = True
             else:
                 self._due[session] = None
+        self._ask(checkpoint, now)
 
     def advance(self, now: float) -> None:
         """Nobody waits past a deadline."""

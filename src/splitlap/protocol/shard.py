@@ -195,7 +195,7 @@ class Shard(Core):
         if close.cut is not None:
             sessions = list(self.sessions.values())
             self.tallying.closed = {session.client: session.server_set for session in sessions}
-            self.collection.start(close.cut, sessions)
+            self.collection.start(close.cut, sessions, self.now)
         # Now, because the leader reads from the order of Closed and Release which side of the cut
         # a released ledger lies on.
         self._advance()
