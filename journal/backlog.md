@@ -12,7 +12,7 @@ Three misses had one cause: a server accepted whatever its byte budget allowed, 
 
 ## A limit in seconds
 
-Dropping a slow server's trips would free its offices at once, but the brief forbids dropping accepted work. So a
+Dropping a slow server's trips would free its offices at once, but the promise *accepted* forbids it. So a
 server now accepts less (`admission.Workload`). From its measured pace and its offices' round trips, it gives credit for
 what the links hold plus 3 s of work, and runs forward passes for what one round trip holds plus one version's seats.
 Neither limit binds on a server that has time to spare. `fleet` still has every window full: its queue is under 2 s.

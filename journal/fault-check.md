@@ -1,7 +1,7 @@
 # An independent check under faults
 
 The tests, the simulator and the audit were written with the code, and share its assumptions. This
-check was written from the brief and the manual, reading only `protocol/messages.py` and the
+check was written from the promises and the manual, reading only `protocol/messages.py` and the
 channel's method names. The checker is kept outside the repository.
 
 **The first runs broke no safety promise.** One fault missed the 20 s target, and one line of the manual

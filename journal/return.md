@@ -56,7 +56,7 @@ violation. In the second, a fresh machine with only the lost server's invite fet
 and was a member 10 s after it listened. The power loss took the log's line for one commit, so the
 audit could not check that checkpoint's 6,807 entries. A copy of the destroyed machine's log was kept for the audit.
 
-## Under the brief's load
+## With over 2,000 trips in flight
 
 The same machines at fb5f7f1, one run each. Both ended complete, with everything saved and a clean audit.
 
