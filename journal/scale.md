@@ -2,68 +2,155 @@
 
 ## Set-up
 
-`benchmarks/jobs/{fleet,slow-shard,churn}.toml` on separate virtual machines (AMD EPYC, AVX-512):
+`benchmarks/jobs/{fleet,slow-shard,churn}.toml` on two sets of separate virtual machines (AMD EPYC, AVX-512):
 
 - 16 machines of 2 cores, each with one `splitlap server` pinned to one core;
-- 8 machines of 8 cores, which forked the `splitlap client` commands and were mostly 20-40% busy;
+- 5 or 6 machines of 8 cores, which forked the `splitlap client` commands and were 10-65% busy;
 - one etcd member on another machine, over mutual TLS.
 
 Each office's link went through the **stream shaper** on its own machine: 20-50 Mbit/s, 80-300 ms and
 0-1% loss, which that shaper only imitates. Links between servers were the machines' own tunnels,
 about 2 ms, and not shaped. A script outside the repository started the nodes and the faults.
-The one-machine runs were not made.
 
 Throughput is saved tokens over the time from the first update to the last. *Steady* runs from the
 first commit to the last but one. Capacity is the loop of `benchmarks/capacity.py` on each server's
-core, at the best of three pass sizes, summed. It was 1.4x stock `transformers` on one core.
+core, at the best of three pass sizes, summed, and timed just after each run with the offices quiet.
 
-**These machines are noisy.** One core's capacity was anywhere from 70 to 197 micro-batches a second,
-and changed within minutes. Capacity was timed just after each run, with the offices quiet, so it
-probably overstates what the cores could do during it. Like runs differ by up to 15%.
+**These machines are noisy.** A core's speed changes by a factor of two within seconds, and the tier's
+capacity was anywhere from 205,000 to 241,000 tokens a second. So the share of capacity varies more than the
+throughput does.
 
 ## Results
 
+At fd0a0e5. The release (fec9534) and the first three new runs alternated on one set of machines.
+
 | `fleet`, 90 s | tokens/s | of capacity | target |
 |---|---|---|---|
-| Before this work, one run | 116,600 | 51% | |
-| 400 offices, four runs | 155,600 (146,400-168,100) | 67% (63-69%) | 85%: **missed** |
-| 1,000 offices, two runs | 157,200 and 160,000 | 68% and 66% | 85%: **missed** |
-| Pipelined sync, `batch` 400, one run | 40,100 | 17% | async is 3.9x: met |
-| One server, on eight machines | 9,300 (4,900-12,900) | | 16 give 16.7x: met |
+| The release | 125,300; 142,900; 139,000 | 61%, 68%, 66% | |
+| 400 offices | 157,500; 154,300; 160,200 | 68%, 73%, 68% | 85%: **missed** |
+| The same, on the other set | 162,600 | 77% | |
+| 1,000 offices, one run | 155,000 | 68% | 85%: **missed** |
+| Pipelined sync, one run at 2465f97 | 41,100 | 18% | async is 3.8x: met |
+| One server, one run at 2465f97 | 8,700 | 75% | 16 give 18.0x: met |
 
-Steady rates give 15.0x, which is the fairer figure, since one server takes long to fill its pipeline.
-Against the fastest single machine it is 11.0x. No run dropped a stale step. The first update came
-13-17 s after the commands started.
+That is 16% more throughput than the release. The 18.0x flatters: that server's core had four fifths of the
+mean capacity, and against an average core it would be about 15x. No run dropped a stale step. The release's
+loop for capacity does not keep freed memory and the new one does, which may be why it measured 208,000 on average and not 226,000.
 
 | `slow-shard`, 120 s, one run each | 128 tokens | 2 MiB tensors | target |
 |---|---|---|---|
-| Refused | 63,442 | 4,453 | above 0: met |
-| Most held, of the budget | 99.3% | 99.1% | met |
-| Worst growth of RSS, last third | 1.3% | 3.7% | met |
-| Audit | clean | clean | met |
-| Clean tokens/s, with the same budget | 102,700 | 143,100 | |
-| With a slow server and the reconnection | 72,200 (70%) | 43,400 (30%) | 85%: **missed** |
+| Refused | 70,749 | 3,124 | above 0: met |
+| Most held, of the budget | 99.97% | 98.2% | met |
+| Worst growth of RSS, last third | 0.8% | 3.4% | met |
+| Audit of the logs | clean | clean | met |
+| Clean tokens/s, with the same budget | 117,500 | 157,800 | |
+| With a slow server and the reconnection | 94,000 (80%) | 120,900 (77%) | 85%: **missed** |
 
-| `churn`, run for 12 minutes | | target |
+Clean runs at 2465f97 made 118,200 and 187,000, against which the 77% would be 65%.
+The release had 70% and 30%, but its slow server was stopped in turns of 20 ms and not 200, so those do not compare exactly.
+
+| `churn`, 6 minutes, one run | | target |
 |---|---|---|
-| Tokens/s | 150,600: 95% of a clean 90 s on the same machines | 80%: met |
-| Updates resume after a server's kill | 1.0-1.3 s (four kills, each restarted at once) | 10 s: met |
-| After the leader's kill | 4.7 s | 10 s: met |
-| After the leader's pause | 7.9 s; **22.7 s before the first checkpoint** | 20 s: **missed** then |
-| After a cut | not measured at this size | |
-| Step, median and slowest 1% | 1.8 s and 11.4 s (clean: 1.9 s and 3.1 s) | |
-| Largest server, each 3 minutes | 491, 496, 501, 506 MiB | |
-| Largest server's folder, each 3 minutes | 10, 15, 20, 26 MiB | |
+| Tokens/s | 153,300: 94% of a clean 90 s on the same machines | 80%: met |
+| Updates resume after a server's kill | 1.3 s and 1.2 s (each restarted at once) | 10 s: met |
+| From a server's accepting a step to applying it: median, slowest 1% | 1.6 s, 2.8 s (clean: 1.6 s, 2.5 s) | |
+| Worst growth of RSS, last third | 1.3% | |
+| Audit of the logs | clean: 1.5 million events, 3 generations | |
 
-The leader's faults are from shorter runs. The audit of the 12 minutes held: 2.8 million events in 416
-logs, 5 generations, 878,745 micro-batches saved. So did that of a `fleet` run.
+That row of times leaves out the wait of a step that was rolled back and then went to another server.
+The leader's faults are in [fault-check.md](fault-check.md).
 
-Sampled offices stayed at 399 MiB, with the pages that they share. The servers' memory is not proven
-flat: most gained 20-30 MiB, half of it by the first regrouping, and a few were still gaining 1-2 MiB a
-minute at the end. The folder's growth is the event log. Checkpoints were pruned, but no log got
-as far as its first rotation at 64 MiB.
+### On one machine
 
-## The steps
+`python -m benchmarks fleet` at 746184b, with the packet shaper, on 32 virtual cores. One run of each arm, all audits clean.
+
+| | tokens/s | | target |
+|---|---|---|---|
+| Capacity | 176,100 | 1.43x stock `transformers` | met |
+| 400 offices | 108,300 | 61% of capacity | 85%: **missed** |
+| 1,000 offices | 79,100 | 45% | 85%: **missed** |
+| One server | 8,500 | 16 give 12.7x | 13x: **missed** |
+| Pipelined sync | 20,900 | async is 5.2x | met |
+
+An office computes for about 10 ms a micro-batch, as long as a server does, since it always starts with a cold
+cache. With its loop and the shaper, that should nearly fill the other 16 cores. These cores also slow each other,
+and capacity is timed with half of them idle. Light programs of others ran beside these arms.
+A first run with 1,000 offices was thrown away: another program left one server about 5% of its core, its loop fell
+silent for 6 s, and the tier regrouped again and again without leaving it out.
+
+## From 65% to 70%
+
+The loop woke five times for each micro-batch, and its profile was flat: it is slow because each pass empties the cache.
+So the aim was fewer wake-ups, not quicker code. On two servers with 50 offices, one run each:
+
+| | the loop's time, over the passes' |
+|---|---|
+| The release | 17.6% |
+| One write for a turn's messages, and heartbeats that travel with them (a161c53) | 15.7% |
+| And the loop held during a backward pass (47c7855) | 9.7% |
+| And during every pass | 8.8% |
+
+**On sixteen servers that gained nothing.** All that it saved became idle time. A trace of every pass showed why:
+a version's seats were given out at its start, by each server's recent pace. Then cores changed speed, and the
+servers ended their backward passes after 177 ms (first), 299 ms (median) and 404 ms (last). All waited for the last.
+Now a server asks for a pass and a half at a time (6ca62e3), and those times are 226, 276 and 331 ms.
+
+Runs of 24-35 s. The share of time in backward passes does not depend on a core's speed, so it is the better guide.
+It does not compare with the release's, whose backward passes include the loop's interruptions.
+
+| | micro-batches/s | in backward passes |
+|---|---|---|
+| The release | 1,011 | |
+| The held loop, kept memory and even passes | 983; 1,013; 996 | 55% |
+| And at most 16 seats at a time | 1,122 | 59% |
+| That, with every pass held and no ask under 5 | 1,027 | 57% |
+| At most 12 seats, and no ask under 4 | 1,188 | 59% |
+| **At most 12 seats, and a step of two exchanges: kept** | 1,263; 1,116 | 61% |
+| That, with no ask under 4 | 1,204 | 61% |
+| The last, with 16 seats | 1,162 | 60% |
+| With 12 again, and the compute thread at nice 5 | 1,148 | 61% |
+| The kept one, with every pass held until another server speaks (f0773b7) | 1,161; 1,114 | 62% |
+
+Holding every pass delays the leader's seats by a pass. Waking for other servers cures that, but gains about 1% for
+a second way to watch sockets. The trials with a smallest ask and with nice were edits, not commits.
+
+**A slow server.** With 2 MiB tensors it took six more trips after the reconnection, at 13 s each, and the tier stood still for
+35 s and 37 s while it drained. Now it gets no credit (4f51ff2): 59,600 tokens/s became 122,600. Dropping what it had
+accepted would be quicker still, and would break a promise. With small tensors, leaving it out stopped all admission for
+13 s, because the regrouping waited for an evaluation. Now training goes on meanwhile (7a4c57c): 83,200 became 94,900.
+
+**BBR's pacing.** Under the packet shaper, BBR's estimate for some offices' 20-50 Mbit/s links sank to 0.15-0.7 Mbit/s, their own
+average. A channel now starts BBR afresh when it paces below half of what the link has shown (dfd1423). With 8 offices at
+180-300 ms, the median from tensor 1 to tensor 2 fell from 347 ms to 298, and throughput rose 6%, in one run each. With 16 it rose 3%
+and 14%. Without the test against the link's rate, `wire`'s slow links lost 7%. With it they lost 2%, as did runs in which it never acted.
+
+## Why the misses
+
+**85% of capacity.** `perf` on all sixteen servers' cores, during one run and then during the loop for capacity:
+
+| share of the core | run | capacity |
+|---|---|---|
+| The layers' kernels (`narrow.c`) | 41.4% | 55.9% |
+| The rest of the passes, with the codec's 2% | 44.5% | 43.8% |
+| The loop (about 15% on the leader) | 9.2% | |
+| Other threads: the step, the registry | 4.3% | 0.3% |
+| Idle | 0.5% | |
+
+Both do the same work in those kernels, so the tier ran at 74% of what its cores could do at that moment. Passes have
+86% of the core, and that is the ceiling even if they cost no more than capacity's. They cost 16% more: the codec, five
+or six micro-batches in a backward pass and not eight, and the loop's interruptions of forward passes. Filling and draining take
+another 2-3% of 90 s. A server this small needs its loop on another core, or in native code.
+
+**`slow-shard`.** The reconnection is a firewall that forgets, so offices wait out 10 s of silence: 8% of
+the run. With a quarter budget the rate follows the budget, and a sixteenth of that leaves with the
+slow server. That makes a ceiling of 86%. With small tensors the tier also ran at half speed for 6 s until that server was
+judged slow, then at 80-100% for 25 s until it sat out, and the regrouping cost 4 s. With 2 MiB tensors it was never
+left out, and the healthy servers' pace for a trip was 0.8-1.0 s, where it was 0.65-0.8 s in the quicker clean run.
+
+**A tight budget delays the first checkpoint.** It must hold the base model's score, and an evaluation gets a quarter of the
+budget. So the first commit came after 43-64 s and not 10, and the last evaluation took another 40-65 s.
+
+## Earlier steps, which led to the release
 
 Single runs of 35-40 s on two sets of machines, in thousands of steady tokens a second. Compare within
 a column, and distrust anything under 5%. All rows but the first and last have the step of two
@@ -102,35 +189,9 @@ the server look idle in every other report, so it was never slow twice in a row,
 ones, which spoils the 131, 117 and 125 above: their pace was all their forward passes over one
 backward pass. Each kind of pass now counts for its share of a trip.
 
-**Not kept.** Sending the gradient's norm with the new weights saves one exchange of three, but the
-step takes 30 ms of a 350 ms version and forward passes fill that time. It was never timed alone.
-Nice 10 about halved the dip when a server became slow, but any other program on the core would then
-starve the passes. The nap cut the loop from 13% to 11% of the core, and added as much idle time.
+**Not kept.** Nice 10 about halved the dip when a server became slow, but any other program on the core would
+then starve the passes. The nap cut the loop from 13% to 11% of the core, and added as much idle time.
+The step of two exchanges and the glibc setting were left out then, and came back with the work above.
 
 **`links` is unharmed** by the seats, placement and polling. With 16 offices and two machines of 8
 cores, four runs each: 17,100 tokens/s before (15,400-18,200) and 17,100 after (15,800-18,800).
-
-## Why the misses
-
-**85% of capacity.** On a server's one core, passes get 79%, the loop 13% (15-24% on the leader), other
-threads 3%, and 5% is idle. So the ceiling is 79% before the codec, which capacity leaves out. The
-loop's profile is flat. With 2 MiB tensors its share is 6-11%, and a clean run made 86% of capacity,
-though its passes often need no refresh.
-
-**`slow-shard`.** The reconnection is a firewall that forgets, so offices wait out 10 s of silence: 8% of
-the run. With a quarter budget the rate follows the budget, and a sixteenth of that leaves with the
-slow server. That makes a ceiling of 86%. The slow server was relieved in about 6 s, but the tier then
-made 640 micro-batches a second and not 760. It still waits for that server's slice of every step, and
-the leader's core was slow in this run. Which of the two mattered was not separated.
-
-**With 2 MiB tensors the slow server was not relieved.** An office moves only when its trips are done,
-and the 50 that the server had accepted needed 400 s. Twice its loop was also silent for 6 s, which
-ended the generation, and the first time nothing had been saved yet. Leaving such a server out of the
-next generation is the likely cure. It was not built.
-
-**A tight budget delays checkpoints.** An evaluation gets a quarter of it and the next cut waits, so the
-first commit came after 45-68 s and not 10, and the last evaluation took another 40-100 s.
-
-**A pause before the first checkpoint.** The servers regrouped in 7 s, but a job with no checkpoint
-gathers its offices again, presumably waiting for the paused server's. These runs predate f83d3ed, by
-which an office avoids a silent server.
