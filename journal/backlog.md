@@ -32,6 +32,14 @@ The order alone did little, since a gradient at half of K must go first whoever 
 Strict priority for the office furthest behind had been tried before (`data-plan.md`). It can starve the others, and
 the rule of wait times work left cannot.
 
+## Nobody waits for what a slow server has accepted
+
+Even eight trips at 10 s each stopped 400 offices for 45 s. We blamed the overdue checkpoint, which drained the tier
+before its cut. It now closes the version short instead. In the simulator (12 offices, one of 3 servers at a thirtieth
+of its speed) that took the job only from 306 s to 277, and the others still stood idle for most of a minute at a time. The
+larger cause was the data plan: the trapped offices were furthest behind, so they held its clock. With a slow
+server's offices left out of the clock, the job took 189 s.
+
 ## Who gets scarce credit
 
 The simulator: 100 offices at skew 0.7 on 4 servers, three seeds (`benchmarks/studies/credit_order.py` in 75bb433).

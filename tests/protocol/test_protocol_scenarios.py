@@ -1,7 +1,7 @@
 """One story for each fault that the simulator has found. `simulate` checks every promise."""
 
 from collections import Counter
-from itertools import accumulate
+from itertools import accumulate, pairwise
 
 import pytest
 
@@ -148,6 +148,15 @@ def test_offices_that_keep_moving_do_not_stop_the_data_plans_clock(monkeypatch):
     unmoved = virtual_seconds()
     monkeypatch.setattr(Placement, "moves", one_each_time)
     assert virtual_seconds() < 1.3 * unmoved
+
+
+def test_an_overdue_checkpoint_does_not_wait_for_a_slow_server():
+    job = make_job(train(batch=400), every_seconds=5)
+    slows = (Fault("slow_server", 6, 60, 1),)
+    result = simulate(Scenario(job, offices(*[40] * 12, held_out=0), 3, slows, server_compute=0.3))
+    times = [e["time"] for e in events(result, "apply") if e["side"] == "server" and e["time"] < 66]
+    assert max(later - earlier for earlier, later in pairwise(times)) < 5
+    assert events(result, "commit")[1]["time"] < 66
 
 
 def test_evening_out_the_servers_costs_a_synchronous_run_nothing():

@@ -262,10 +262,10 @@ class Leader(Core):
             return
         # Updates made across a cut are a merge old, so one missed cut is too many for K = 1.
         fragile = bound == 1 or self._needs_barrier
-        overdue = has_work and self.cadence.is_overdue(now)
+        overdue = started and can_cut and has_work and self.cadence.is_overdue(now)
         wants_barrier = started and can_cut and fragile
         wants_barrier = wants_barrier and self.cadence.is_due(self.version, has_work, now)
-        draining = wants_barrier or (started and can_cut and overdue)
+        draining = wants_barrier or (overdue and (fragile or not bound))
         in_barrier = bound and self.open is not None and self.open.barrier
         admitting = started and not (
             ending or draining or in_barrier or self.measures.reaches_limit()
@@ -284,6 +284,9 @@ class Leader(Core):
         elif seating.is_full(self.batch, slow):
             due = started and self.cadence.is_due(self.version + 1, has_work, now)
             self._close(cut=can_cut and due and not (bound and wants_barrier), barrier=not bound)
+        elif overdue and admitting:  # a drain would stop everyone for the slowest server's trips
+            if seating.is_full(0, slow):
+                self._close(cut=True)
         elif ending and idle and can_cut and not has_leftovers:
             self._wrap_up(ending)
         elif bound or (admitting and self.open is None):
@@ -308,7 +311,11 @@ class Leader(Core):
         gap, measures, now = PLAN_GAP_SECONDS * len(self.servers), self.measures, self.now
         if admitting == self.plan.admitting and now < self._plan_at + gap:
             return
-        lefts = [x.most_left for x in self.seating.tallies.values() if x.most_left is not None]
+        # A slow server takes on nothing more, and the data plan does not wait for its clients.
+        slow = self._slow_servers()
+        shut = slow if len(slow) < len(self.servers) else set()
+        tallies = [tally for server, tally in self.seating.tallies.items() if server not in shut]
+        lefts = [tally.most_left for tally in tallies if tally.most_left is not None]
         left = min(self.plan.left, max(lefts, default=1))
         if measures.limit_left_at_start:
             left = min(left, measures.limit_left(measures.tokens) / measures.limit_left_at_start)
@@ -316,9 +323,6 @@ class Leader(Core):
         plan = t.Plan(admitting, left, measures.progress, self.batch, active, self._most_credit())
         self._plan_at = now
         self._settled &= not admitting
-        # A slow server takes on nothing more: a drain would wait for it, and its clients can move.
-        slow = self._slow_servers()
-        shut = slow if len(slow) < len(self.servers) else set()
         renews = admitting and plan.most_credit  # each plan does
         if plan != self.plan or renews or shut != self._shut:
             self.plan, self._shut = plan, shut
