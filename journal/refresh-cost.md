@@ -128,3 +128,38 @@ nothing that stood out from the noise.
 Running again adds a third, and the two m(h) add far more. A graph holds 6 MiB for pythia-14m, 108 MiB for
 SmolLM2-135M and 267 MiB for phi-1_5, at 128 tokens. So a block offers both, and reports the size of each graph
 for the server's byte budget.
+
+## A graph ends with its version
+
+With refresh, a backward pass runs on the current weights, so a graph is of use only at age 0. We had projected that a busy phi-1_5 server
+would refresh every trip, and lose to lockstep. To check, we logged each pass of `python -m benchmarks full-size --set model.name=random --set local.server_cores=3`
+on 8-core AMD EPYC virtual machines. So servers had 3 cores and not the scenario's 8, and the four offices shared 2. Each row is one machine,
+whose speed drifted by up to a fifth between runs. Figures are tokens a second.
+
+| | overlap, forwarding ahead (b62a49c) | **overlap, staying in the version** (f8eceb7) | lockstep | pipelined sync |
+|---|---|---|---|---|
+| 2 servers, batch 4 | 129 | 155 | 154 | 156 |
+| | 151, 119 | 143 | 169 | 142 |
+| | 127 | 157, 163 | 138 | |
+| | 137 | 152, 121* | 146 | |
+| the same, at fd0a0e5 | | 158, 185 | 174 | |
+| | | 144 | 139 | 151 |
+| 1 server of 6 cores, batch 25 | 124 | 129 | 127 | 123 |
+| | 108, 119 | | 111 | 103 |
+
+The projection was wrong for a batch of 25, a server's share at Quillmark: 92 to 95% of trips finished at age 0. But with two seats a version, each server was always one forward pass
+ahead. That graph was lost at the close, so half of the trips had age 1, and their backward pass took 6.7 s against 3.5.
+
+Now a server that keeps graphs starts no forward pass beyond the open version's seats, as long as both its offices' round trip and its own wait are shorter than one trip's compute
+(`Trips.should_stay_in_version`). Every trip then had age 0 at the server, and about 1 at its office. Overlap is level with the synchronous modes, and cannot be much better:
+their servers are already about 86% busy, against its 92%, and 97% with the larger batch.
+
+In the starred run a healthy server was judged slow, and lost its offices for a minute. Its passes took 3 s and its pace remembered 2 s, so the pace swung from 4 to 16 s with the kind
+of the last pass. Replaying three runs, the two servers' paces differed by up to 3.7 times. With a memory of two trips (d7becf1) they differed by 2.0.
+
+The servers are the slowest stage: an office computes for 1.1 s a trip, and its link takes 0.2 to 0.3 s. The scenario's ceiling assumes a refresh, so overlap reached about 140% of it.
+Against passes from a kept graph, measured alone on the same machine, it reached 82 and 95% with two servers, and 93% with one.
+
+One target is in doubt. On two servers of 3 cores, `cpu-capacity` gave our refreshed trip 0.77 to 0.88 times the speed of stock `transformers` in bf16, in four runs of four.
+On one of 6 cores it gave 1.16 times. Each figure times a single trip, and ours go first. Timed again after stock's, ours had 0.92 times, and alternating in one process, 1.03.
+Both spend most of their time in the same bf16 products. Page faults are not the cause, and we did not find it.
