@@ -136,7 +136,7 @@ would refresh every trip, and lose to lockstep. To check, we logged each pass of
 on 8-core AMD EPYC virtual machines. So servers had 3 cores and not the scenario's 8, and the four offices shared 2. Each row is one machine,
 whose speed drifted by up to a fifth between runs. Figures are tokens a second.
 
-| | overlap, forwarding ahead (b62a49c) | **overlap, staying in the version** (f8eceb7) | lockstep | pipelined sync |
+| | overlap, forwarding ahead (b62a49c) | **overlap, staying in the version** (the same, with the rule of f8eceb7) | lockstep | pipelined sync |
 |---|---|---|---|---|
 | 2 servers, batch 4 | 129 | 155 | 154 | 156 |
 | | 151, 119 | 143 | 169 | 142 |
