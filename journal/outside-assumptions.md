@@ -19,10 +19,34 @@ the edges of what the package accepts. Times are from single runs on busy, share
 | etcd takes any commit record | It took 1.5 MB and refused 1.6 MB, which a leader retries for ever. A kept checkpoint adds 168 B, and an office 250 B at the end. | `checkpoint.keep` is at most 2,000. With 2,000 offices it fits. |
 | `ssl`'s defaults stay the same | Python 3.14 refused an etcd authority made with openssl's defaults, which 3.11 accepts. | The strict flag is off for etcd. |
 | `len()` takes any range | A contribution that claimed 2⁶⁴ − 1 micro-batches raised `OverflowError`. | Edges are bounded. |
+| `os.environ` may change at any time | One of 400 offices died in `getenv` at its first start. Tokenising set a variable while another thread loaded the model. Alone, that race crashed 3 times in 3. | It is set at import. A trace of a server and an office shows no other such call from Python. |
+| websockets frames whatever is queued | Two bad frames in one read: the close for the first flushed the queue, and the second had failed the connection. `close` raised `InvalidState`. | No flush unless it is open. |
+| Any user may choose reno | Restarting BBR goes through reno. Without root, a name that is not on the allowed list gives `EPERM`, before the tick's heartbeat. Shown with cubic, then with a mock. | The flow stays as it is. |
+| psutil lists cores by their numbers | It lists the lines of `/proc/stat`, which a container may renumber. With a mock of that, an office used one core of four. | A list no longer than our cores is all ours. |
+| A status has only today's words | One of two interrupted runs of 0.1.0 had the stage "data plan", and `status` showed nothing. | The word is still read. |
 
 Three more were found by reading: a group that formed after its generation had ended was never
 closed, a follower held the checkpoint's bytes for a whole generation, and each office that fetched
 the model had a copy of the checkpoint read for it.
+
+## What one office could do
+
+The simulator's vices stop or garble everything that an office sends. None kept training while it
+ignored one kind of request, and none lied about its loss. Both faults are now scenario tests.
+
+**It could stop all saving.** Its trips counted as progress, so an office that never answered
+`Evaluate` was never cut off. In one simulation the first commit came at 208 s. In another, a
+regrouping never came. One that ignored `Collect` kept a tight budget from all the others. A deadline
+for each request would have to know the link and the office's queue. But an office answers in order,
+so it cannot have used any credit that followed a request. It now gets one window of such credit, and
+then the usual patience applies. 400 seeds give the same events at the same times with and without
+that rule.
+
+**It could end the job, and drop saved checkpoints.** The median office decides whether the loss has
+risen. Since checkpoints stopped waiting for scores, a commit ends an evaluation's queue. Under a
+tight budget the first office in it was the whole median. Counting the missing offices as unchanged
+would hide real divergence under that budget, and waiting for every evaluation would undo the gain. So
+a rise seen by an overtaken evaluation is checked by the next, which cuts do wait for.
 
 ## Large checkpoints
 
@@ -41,20 +65,30 @@ No whole job was run at that size.
 
 ## What held
 
-- Python 3.14 with torch 2.11.0 passes the storage, wire, server, learning, office and recovery tests.
-  Python 3.11 with torch 2.14.1 passes the server, learning, codec and mathematics tests.
-- A built wheel and a git URL, each in a fresh environment, compile their kernels and finish a job.
-- Importing what the fork server preloads asks CUDA nothing, on a CUDA build.
-- `tests/office/test_office_fuzz.py` garbles offices' messages to a real server. Thirteen seeds found
-  nothing new. It fails without the bound on load reports.
-- By reading only: a swap that lands late loses or makes the next one lose, checkpoint numbers never
-  repeat a committed one, so pruning after a divergence spares new copies, and a contribution is judged
-  against the ledger at its cut, once.
+- Python 3.14 with torch 2.11.0 and numpy 2.6 passes 689 tests: wire, server, office, storage,
+  learning, recovery, mathematics and runs.
+- Python 3.11 with torch 2.14.1 and the oldest accepted numpy, accelerate, psutil, transformers and
+  websockets series passes 769: the same, and the data tests.
+- What 0.1.0 stored still resumes, audits and exports: a killed run on etcd, a finished run trained
+  further, and a half-finished comparison. A cluster upgraded by the deployment page completed its job
+  with the old credentials, an old snapshot and an unspent old invite. An old office is told to upgrade.
+- Ten new seeds of every fuzzer found nothing: frames, handshakes, invites, the codec, manifests, and
+  offices' messages to a real server. Each had 200 s and 8 GB of address space, and its test caps
+  what Python allocates.
+- `TCP_INFO`'s offsets match the kernel's header. BBR restarts without root, and on a socket that was
+  reset. glibc accepts all three `mallopt` values.
+- `no_init_weights` changes no buffer in 28 architectures.
+- For 0.1.0 only: a built wheel and a git URL, each in a fresh environment, compile their kernels and
+  finish a job. Importing what the fork server preloads asks CUDA nothing, on a CUDA build.
+- By reading only: a swap that lands late loses or makes the next one lose. Checkpoint numbers never
+  repeat a committed one, so pruning after a divergence spares new copies. The checkpoint being scored
+  is not pruned. A contribution is judged against the ledger at its cut, once.
 
 ## Left as it is
 
-- `server.memory_mib` covers trips and scoring. A contribution or a client block in transit, about one
-  each way for each office, is outside it. That matters with `adapter = "full"` and hundreds of offices.
-- A contribution with 110,000 ranges, near the most that fits, stops the loop for 0.5 s. An office can
-  send one at each cut.
+- An office that overstates its work holds the others back by the data plan, as a truly large one
+  would. One such claim made a simulated job take 129 s in place of 61. Saving went on.
+- By reading: when only one or two offices are connected, the median cannot outvote a false score.
+- By reading: musl has no `mallopt`. PyPI has no torch for musl either.
 - Past about 6,000 offices, the final status alone would pass etcd's limit.
+- Python 3.12 and 3.13 were not run.
