@@ -90,3 +90,11 @@ and it is the one that every crash exercises. It costs a pause, and no server up
 
 A job with three servers or fewer cannot commit while one is away. The others train on, and the
 returning server takes its copy of the waiting checkpoint before it is a member, so that work is kept.
+
+## A server that keeps falling silent
+
+Another program once left a server about 5% of its core. Its loop fell silent for 6 s, the tier rolled back, it
+rejoined, and so on without end. The slow-server rule never fired, since no generation lasted long enough.
+The leader now benches a follower at its second silence in three minutes. With one of four servers paused for 8 s
+in every 14, a job had 3 rollbacks in 8 pauses, and ended with a clean audit. With two servers nobody is benched, since
+neither can tell whose fault a silence is.

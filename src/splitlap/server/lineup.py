@@ -1,21 +1,25 @@
 """Which of the servers that have dialled the leader take part, and why the others sit out."""
 
 import asyncio
+import time
 from collections.abc import Collection
 
 from splitlap.server.bench import Bench
 from splitlap.server.membership import COLLECTIVE_SECONDS
-from splitlap.server.peers import Peer
+from splitlap.server.peers import SILENCE_SECONDS, Peer
 from splitlap.server.reach import left_out
 from splitlap.server.watch import Watch
 
 UNMET_BENCH_SECONDS = 30.0
+SILENT_BENCH_SECONDS = 60.0
+SILENCE_REMEMBERED_SECONDS = 180.0
 
 
 class Lineup:
     def __init__(self, watch: Watch, links: dict[str, Peer], bench: Bench) -> None:
         self.watch, self.links, self._bench = watch, links, bench
         self._failed_meetings = 0
+        self._silent_at: dict[str, float] = {}
         self._cut_off: dict[str, list[str]] = {}  # who sits out, and whom it cannot reach
 
     async def able_to_meet(self) -> dict[str, str]:
@@ -53,6 +57,21 @@ class Lineup:
             self._failed_meetings += 1
             suspect = missing[self._failed_meetings % len(missing)]
             self._bench.add(suspect, "it could not meet the others", UNMET_BENCH_SECONDS)
+
+    def note_silence(self, members: dict[str, Peer]) -> None:
+        """At a generation's end. A server that keeps falling silent would undo every checkpoint."""
+        now = time.monotonic()
+        silent = [
+            name
+            for name, peer in members.items()
+            if peer.ready.is_set() and now - peer.channel.last_progress > SILENCE_SECONDS / 2
+        ]
+        if 2 * len(silent) > len(members):  # then the fault is more likely this server's
+            return
+        for name in silent:
+            if now - self._silent_at.get(name, float("-inf")) < SILENCE_REMEMBERED_SECONDS:
+                self._bench.add(name, "it keeps falling silent", SILENT_BENCH_SECONDS)
+            self._silent_at[name] = now + self._bench.seconds_left(name)
 
     def _may_join(self, name: str) -> bool:
         return name in self.watch.roster.servers and not self._bench.seconds_left(name)

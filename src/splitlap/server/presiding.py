@@ -134,6 +134,7 @@ class Presiding:
                 await first_of(self._preside(begin, start, members), *losses)
             finally:
                 self._lineup.note_meeting(members, time.monotonic() - began)
+                self._lineup.note_silence(members)
 
     async def _gather(self) -> None:
         began = time.monotonic()
