@@ -75,7 +75,7 @@ def _client(leader: Leader, name: str, load: ClientLoad) -> ClientStatus:
     server = leader.directory.owners.get(name)
     total = account.per_epoch * leader.job.train.epochs
     status = ClientStatus(name, "training", server, len(account.client_set), total, load)
-    if name not in leader.measures.unfinished or (leader.finished and server):
+    if name not in leader.measures.unfinished or (server and leader.measures.ending()):
         status.state = "done"
     elif server is None:
         status.state = (
