@@ -8,12 +8,13 @@ from splitlap.job import Job
 from splitlap.lab.compare import HELD_OUT_TOKENS
 from splitlap.lab.compare_history import read_history
 from splitlap.lab.compare_scoring import Judge, held_out_sample
+from splitlap.lab.fault_plan import FaultPlan
 from splitlap.learning.model_files import resolve_model
 
 
-def train_and_score(job: Job, folder: Path) -> dict[str, Any]:
+def train_and_score(job: Job, folder: Path, faults: FaultPlan | None = None) -> dict[str, Any]:
     """The curve has tokens and gain for each kept checkpoint, and `gain` is its last."""
-    figures = train(job, folder)
+    figures = train(job, folder, faults)
     sample = held_out_sample(job, folder, HELD_OUT_TOKENS)
     judge = Judge(resolve_model(job.model.name), job, sample, folder)
     curve = [
