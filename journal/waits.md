@@ -71,7 +71,9 @@ Six more runs did not repeat it, and updates counted in quarter seconds around s
 
 Servers once gained 1 to 2 MiB a minute over 12 minutes, which looked like a leak. Over 30 minutes, with 681,000
 micro-batches and six server kills, two servers went from 476 MiB at minute 4 to 486 and 488 MiB. They grew in
-a few steps and were flat between them. Nothing was changed for it.
+a few steps and were nearly flat between them. At `a484a72` the suspect was a leak with each rollback: one
+server rose by 7 MiB twice. But with a kill every 9 s, from generation 6 to 27, two servers gained only 12 and 8 MiB,
+most of it in one step each. The cause of the steps was not found, and nothing was changed for them.
 
 Half an hour fills one part of a log, and the oldest is deleted only after 17. So that run had parts of 64 KiB,
 by a local patch. A server wrote over 1,000 and kept 16. The audit then found no violation, but said that each promise had
