@@ -1,6 +1,7 @@
 import contextlib
 import multiprocessing
 import os
+import resource
 import signal
 import sqlite3
 import time
@@ -114,3 +115,14 @@ def test_the_files_are_private(registry, path):
     registry.put("key", b"value")
     registry.hold("key", "me", 600)
     assert {each.stat().st_mode & 0o777 for each in path.parent.iterdir()} == {0o600}
+
+
+def test_a_node_that_started_with_a_full_disk_recovers_with_it(registry):
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (0, limits[1]))
+    try:
+        with pytest.raises(RegistryUnavailable):
+            registry.hold("lease", "server", 5)
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+    assert registry.hold("lease", "server", 5) == "server"

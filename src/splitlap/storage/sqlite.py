@@ -104,10 +104,11 @@ class _Database:
                 answer = keeper.ask(msgspec.json.encode([statement, values]))
             except OSError as error:
                 raise RegistryUnavailable(f"{self._path}: {error}") from error
+            rows: list[Row] | str = msgspec.json.decode(answer, type=list[row] | str)  # type: ignore[valid-type]
+            if isinstance(rows, str):
+                keeper.stop()  # the cause may be its own, such as a limit that it inherited
+                raise RegistryUnavailable(f"{self._path}: {rows}")
             self._keeper = keeper
-        rows: list[Row] | str = msgspec.json.decode(answer, type=list[row] | str)  # type: ignore[valid-type]
-        if isinstance(rows, str):
-            raise RegistryUnavailable(f"{self._path}: {rows}")
         return rows
 
 
@@ -128,7 +129,7 @@ class _Keeper:
                 start_new_session=True,
             )
         self._socket.settimeout(ANSWER_SECONDS)
-        self._stop = weakref.finalize(self, _stop, self.process, self._socket)
+        self.stop = weakref.finalize(self, _stop, self.process, self._socket)
 
     def ask(self, request: bytes) -> bytes:
         try:
@@ -138,7 +139,7 @@ class _Keeper:
             if not answer.endswith(b"\n"):
                 raise ConnectionError("the SQLite process ended")
         except BaseException:
-            self._stop()  # so that the statement cannot land after later ones
+            self.stop()  # so that the statement cannot land after later ones
             raise
         return answer
 
