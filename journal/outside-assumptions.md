@@ -5,6 +5,7 @@
 The simulator covers `protocol/`. The shells around it had met only small models, one Python, one
 torch and a machine that allows 20,000 open files. They were read against the libraries, and run at
 the edges of what the package accepts. Times are from single runs on busy, shared cores.
+The reading covers the source up to ac0952a.
 
 ## Faults, each reproduced
 
@@ -65,6 +66,9 @@ No whole job was run at that size.
 
 ## What held
 
+The version, fuzz and upgrade runs were made between b6f51d7 and 2fc3889. The old runs' folders were
+opened and resumed again at ac0952a.
+
 - Python 3.14 with torch 2.11.0 and numpy 2.6 passes 689 tests: wire, server, office, storage,
   learning, recovery, mathematics and runs.
 - Python 3.11 with torch 2.14.1 and the oldest accepted numpy, accelerate, psutil, transformers and
@@ -89,6 +93,8 @@ No whole job was run at that size.
 - An office that overstates its work holds the others back by the data plan, as a truly large one
   would. One such claim made a simulated job take 129 s in place of 61. Saving went on.
 - By reading: when only one or two offices are connected, the median cannot outvote a false score.
+- By reading: in a tier of two, a follower that keeps falling silent is not benched. The leader cannot
+  tell whose fault it is.
 - By reading: musl has no `mallopt`. PyPI has no torch for musl either.
 - Past about 6,000 offices, the final status alone would pass etcd's limit.
 - Python 3.12 and 3.13 were not run.
