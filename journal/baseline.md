@@ -33,10 +33,23 @@ each, `benchmarks/studies/plan_check.py CORPUS servers`). There was no waiting t
 each trip, which on a tiny model with a large vocabulary doubles its cost. A busy server should stop running ahead, so that
 most gradients return within their own version. It runs ahead whenever it has no backward pass ready, which is too often.
 
-## Which commit each headline figure is from
+That case was not taken again. A server that keeps graphs no longer runs ahead (`refresh-cost.md`), but a narrow model keeps none.
 
-Lockstep and the other baselines ran at 2bc42ee, and the overlapped `links` and `wire` runs at 035f122. Two fixes came after:
-a checkpoint keeps the rounded client block (window.md), and a lock around building a model. The figures were not taken again.
+## The headline fell from 11x to 8x
 
-In `links` the servers were only about 55% busy, and a gradient waited some 200 ms for its seat. A version is a chain:
-seats, one backward pass with its m(h), then the step, about 115 ms in all. That chain, not the links, is what to shorten next.
+The first release took 89, 95 and 99 s to quality, against lockstep's 982, 1,121 and 1,268. The next took 84, 88 and 97 s, against
+687, 722 and 847. Lockstep gained more, probably from restarting BBR when it paces a light flow too slowly (`scale.md`), since it
+waits for the slowest office. Against a lockstep with no packet loss the lead stayed at 5.6x. A baseline gets every optimisation, so 8x it is.
+
+On an idle machine without AVX-512, `links` cut to 400,000 tokens, three alternating runs:
+
+| | tokens/s | wall seconds | held-out loss, from 4.230 |
+|---|---|---|---|
+| The first release (fec9534) | 10,430, 9,963, 10,671 | 63, 65, 64 | 3.985, 3.986, 3.982 |
+| 3f0c142 | 13,406, 13,193, 13,057 | 47, 48, 49 | 3.982, 3.981, 3.982 |
+
+## Which commit each figure is from
+
+Lockstep in `links` and the runs of `wire` are from 2fc3889, and the overlapped `links` runs from 91613fc. The source changed once after that,
+in how a failed SQLite keeper is replaced (`registry.md`). The fleet's figures are in `scale.md`, and those of `delay` and `uneven` in `staleness.md`
+and `data-plan.md`, each with its commit.

@@ -64,6 +64,23 @@ would cost no gain either, but it forces a refresh on every pass, even at age 0 
 Tensor 4 trains only the client block, whose loss could hide behind the server's gain. With the server frozen
 (`--server-scale 0 --versions 375`, pythia), 2 bits kept 99.1% of what 4 bits gained, and were lower at all four seeds.
 
+## Why a step is longer than its upload
+
+`wire` with the built-in model, 80 s, one run each: an office's step over its slowest stage.
+
+| | median | worst | tokens/s |
+|---|---|---|---|
+| 4/4/4/4 | 1.18, 1.18 | 1.46, 1.38 | 6,486, 6,495 |
+| That, with a window of 11 | 1.14 | 1.41 | 6,545 |
+| That, with no packet loss | 1.09 | 1.12 | 7,186 |
+| 4/2/4/4 | 1.15 | 1.41 | 6,716 |
+| **4/4/4/2** | 1.16, 1.15 | 1.32, 1.40 | 6,756, 6,783 |
+| Plain TCP, flooding both ways at once | 1.07 | 1.26 | |
+
+We had blamed checkpoints, which are about 4% of the bytes. It is mostly loss: the stage is timed with the other direction idle,
+and with both full, a lost packet takes a queue's delay longer to repair. Even plain TCP then misses 1.15x on the worst link.
+So the download is not free up to the size of the upload, as we had assumed.
+
 ## Side information
 
 At width 128 the levels are 8,192 bytes. Scales, means and spreads in fp32 would add 1,536. One byte each,

@@ -86,6 +86,9 @@ That is 1.95 million micro-batches. Neither row is a measured run.
 | 16 such CPU servers | 7.6 s a trip, with 3.4 cores each | 10.7 |
 | the largest of 400 offices, on 20 Mbit/s | 5.8% of the text at skew 0.7, 1.05 MB up a trip, 19.3 Mbit/s of goodput | 0.57 |
 
+That assumed a refresh for every trip, on crowded cores. A busy server in fact finishes nearly all from their graphs, in
+2.6 s on 8 idle cores, which makes 3.7 days (`refresh-cost.md`).
+
 For the link to be the bound, each of 16 servers must do 2.5 micro-batches a second, 19 times what was measured here.
 
 ## What is ready for a GPU

@@ -59,3 +59,10 @@ the read-back would have been ours anyway.
 etcd stores its members' addresses with its data, and a local run gets new addresses at every start.
 So the members talk through Unix sockets in their folder, and only the servers' links to them are TCP.
 The price is that a local run cannot partition one member from another, only kill or pause it.
+
+## A keeper that fails is replaced
+
+The first run of `python -m benchmarks faults` stopped saving at seed 3, and said so. A server had restarted while a `full_disk`
+fault was on. That fault is a limit on file size, which the server's new SQLite keeper inherited and kept after the fault ended, so the
+server never reached the registry again. A real disk would not do that, but a keeper kept after an error can hold other bad state too.
+Now any error ends it, and the next call starts another (ac0952a).
