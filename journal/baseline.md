@@ -13,6 +13,8 @@ wrong gradients on this model (split.md), so it also learns less.
 |---|---|---|---|---|
 | `baseline-v1` | 5,760, 5,431, 4,256 | 78, 76, 94 | 1,178, 1,210, 1,424 | 4.005, 4.012, 4.008 |
 | adff961 | 10,108, 9,504, 10,786 | 48, 52, 48 | 457, 444, 448 | 3.992, 3.993, 3.994 |
+| `baseline-v1`, again | 5,035, 5,325, 5,698 | 82, 78, 78 | 1,290, 1,223, 1,163 | 4.011, 4.009, 4.010 |
+| ac0952a | 13,461, 13,660, 13,660 | 39, 39, 38 | 457, 449, 439 | 3.997, 3.996, 3.996 |
 
 The gain is lanes (lanes.md) and the kernels (refresh-cost.md). Servers are still the bottleneck on that processor.
 

@@ -66,3 +66,6 @@ The first run of `python -m benchmarks faults` stopped saving at seed 3, and sai
 fault was on. That fault is a limit on file size, which the server's new SQLite keeper inherited and kept after the fault ended, so the
 server never reached the registry again. A real disk would not do that, but a keeper kept after an error can hold other bad state too.
 Now any error ends it, and the next call starts another (ac0952a).
+
+Seeds 1 and 2 had kept 99.3 and 100.2% of a clean run's gain. With the fix and the same plans, the three seeds kept 99.6, 102.3 and 98.8%,
+after 9, 3 and 7 rollbacks, with everything saved and clean audits. Seed 2 ended before its twentieth fault.

@@ -71,4 +71,4 @@ rollback. The largest server stayed at 924-984 MiB.
 
 **In that run the tier stood still for about 45 s of 315.** The slow server held 8 accepted trips at 10 s each,
 and the first commit came 2 s after the last of them. Presumably an overdue checkpoint had drained the tier, and
-waited for them. That is open. An earlier run, whose slow server kept a third of its speed, had no such stop.
+waited for them. The larger cause turned out to be the data plan, and both are cured (`backlog.md`). An earlier run, whose slow server kept a third of its speed, had no such stop.
