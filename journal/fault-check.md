@@ -116,6 +116,9 @@ No result arrives before it is applied, so the record gives a lower bound on eac
 | The lead of each server's machine over each office machine, within 60 s, or else none | The async jobs held. The sync jobs failed 17 of 1,291 and 54 of 1,301 comparisons, each where their few offices gave no sample for a pair of machines. |
 | **That, with the async job's samples of the same machines** | All four held, with the third copy at least 33 ms before the news. An announcement moved 120 ms earlier was caught on each of the four machines. |
 
+A separate review reran the last row. It found the offsets independent of checkpoints, and the test more sensitive overall: an announcement
+120 ms early escapes 8 of about 1,040 comparisons, against 268 and 342 with the fixed allowance. But on the machine with the slow clock it allows up to 165 ms.
+
 On one machine there is no allowance. The separate machines' runs at a484a72 and 39c325d were checked only
 with the fixed 100 ms.
 
