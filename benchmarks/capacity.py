@@ -90,7 +90,7 @@ def _candidates(model: Path, job: Job) -> Iterator[tuple[str, Passes]]:
 
     def ours(activations: Tensor, gradients: Tensor, refresh: bool = True) -> object:
         outputs, graph = block.forward(weights, activations, keep=not refresh)
-        sent = block.expected(outputs) if refresh else None
+        sent = block.expected(outputs, draft=True) if refresh else None
         mask = torch.ones(activations.shape[:2], dtype=torch.bool, device=device)
         return block.backward(weights, activations, gradients, mask, sent, graph)
 

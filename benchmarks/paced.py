@@ -41,8 +41,8 @@ class NoiseBlock:
     def forward(self, weights: Tensor, input_ids: Tensor) -> tuple[Tensor, None]:
         return self._activation, None
 
-    def loss(self, output: Tensor, labels: Tensor) -> tuple[float, Tensor]:
-        return 0.0, self._output_gradient
+    def answer(self, output: Tensor, labels: Tensor, draft: bool) -> Tensor:
+        return self._output_gradient
 
     def backward(self, tape: None, gradient: Tensor) -> Tensor:
         return self._gradient.clone()

@@ -42,15 +42,15 @@ def trip_seconds(worker: Worker, weights: Tensor, items: list[Item]) -> dict[str
         seconds[name] = time.perf_counter() - began
         return done
 
-    def holding(done: Done) -> list[Item]:
-        return [replace(x, kept=y.kept) for x, y in zip(items, done.outcomes, strict=True)]
+    def answered(done: Done) -> list[Item]:
+        pairs = zip(items, done.outcomes, strict=True)
+        return [replace(item, output=out.payload, graph=out.graph) for item, out in pairs]
 
-    timed("forward", Task("forward", items))
-    prepared = holding(timed("prepare", Task("prepare", items)))
-    timed("refreshed backward", Task("backward", prepared, aged=True))
+    drafts = answered(timed("forward", Task("forward", items)))
+    timed("refreshed backward", Task("backward", drafts, draft=True))
     timed("plain backward", Task("backward", items))
     if worker.pass_size == 1:
-        kept = holding(timed("forward that keeps", Task("forward", items, AMPLE_BYTES)))
+        kept = answered(timed("forward that keeps", Task("forward", items, AMPLE_BYTES)))
         timed("backward from it", Task("backward", kept))
     return seconds
 
@@ -61,7 +61,7 @@ def report(worker: Worker, weights: Tensor, item: Item, sizes: tuple[int, ...]) 
         trials = [trip_seconds(worker, weights, [item] * size) for _ in range(REPEATS)]
         times = {name: [1000 * trial[name] for trial in trials] for name in trials[0]}
         median = {name: statistics.median(each) for name, each in times.items()}
-        trip = median["forward"] + median["prepare"] + median["refreshed backward"]
+        trip = median["forward"] + median["refreshed backward"]
         shown = (f"{name} {median[name]:.1f} ({min(times[name]):.1f})" for name in times)
         print(f"{size}: {', '.join(shown)}: {1000 * size / trip:.2f}", flush=True)
 

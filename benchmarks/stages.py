@@ -19,7 +19,8 @@ from splitlap.learning.blocks import ClientBlock
 from splitlap.learning.model import describe
 from splitlap.learning.model_files import resolve_model
 from splitlap.learning.threads import executor
-from splitlap.wire.codec import Codec
+from splitlap.server.worker import Sizes
+from splitlap.wire.codec import output_slot
 from splitlap.wire.sockets import open_socket, tune
 
 PORT = 7443
@@ -33,13 +34,14 @@ def client_names(job: Job) -> list[str]:
 def measure_stages(job: Job, _: Path) -> dict[str, Any]:
     """Seconds for one micro-batch. A link's stage is its coded tensors at its goodput."""
     model = resolve_model(job.model.name)
-    codec = Codec(job, describe(model, job).width)
+    sizes = Sizes(job, describe(model, job).width, job.local.device)
+    codec, draft = sizes.codec, sizes.drafts and sizes.pass_size > 1  # else graphs are kept
     cores = plan_cores(job.local, usable_cores()).client_threads(len(client_names(job)))
     with executor("client", cores) as thread:
-        compute = thread.submit(lambda: try_block(ClientBlock(model, job), job)).result().seconds
-    up, down = codec.size(1) + codec.size(3), codec.size(2) + codec.size(4)
+        trial = thread.submit(lambda: try_block(ClientBlock(model, job), job, draft)).result()
+    up, down = codec.size(1) + codec.size(3), codec.size(output_slot(draft)) + codec.size(4)
     return {
-        "compute": compute,
+        "compute": trial.seconds,
         "upload": {name: up / rate for name, rate in _goodputs(job, upward=True).items()},
         "download": {name: down / rate for name, rate in _goodputs(job, upward=False).items()},
         "upload_bytes": up,

@@ -25,7 +25,7 @@ from splitlap.learning.model import initial_weights
 from splitlap.learning.model_files import resolve_model
 from splitlap.learning.optimizer import Optimizer, client_keeps_momentum, client_rate
 from splitlap.learning.stack import Graph
-from splitlap.wire.codec import Codec
+from splitlap.wire.codec import Codec, output_slot
 
 LENGTH = 128
 
@@ -45,6 +45,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--delay", type=int, default=5)
     add("--correction", default="refresh")
     add("--bits", help="for tensors 1-4, such as 5333; or `default`; without it, fp32")
+    add("--no-drafts", action="store_true", help="the whole head on both sides of a refresh")
     add("--rate", type=float, default=5e-4)
     add("--server-scale", type=float, default=1.0, help="the server's rate over --rate")
     add("--client-scale", type=float, help="the clients' rate over --rate; default: client_rate")
@@ -129,10 +130,11 @@ class Study:
         activations, tapes = zip(*map(self.client.forward, self.weights, inputs), strict=True)
         received = self.over_wire(1, torch.cat(activations))
         outputs, graph = self.server.forward(self.server_weights, received, not self.options.delay)
-        sent = self.over_wire(2, outputs)
-        gradients = self.over_wire(3, self.client.loss(sent, rows[:, 1:])[1])
-        refreshing = self.options.delay and self.options.correction == "refresh"
-        expected = self.server.expected(sent) if refreshing else None
+        refreshing = bool(self.options.delay) and self.options.correction == "refresh"
+        draft = refreshing and not self.options.no_drafts
+        sent = self.over_wire(output_slot(draft), outputs)
+        gradients = self.over_wire(3, self.client.answer(sent, rows[:, 1:], draft))
+        expected = self.server.expected(sent, draft) if refreshing else None
         return Trip(list(tapes), received, gradients, expected, self.server_weights, graph)
 
     def land(self, trip: Trip) -> None:

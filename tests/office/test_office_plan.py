@@ -14,7 +14,7 @@ from splitlap.lab.plan.model import Machines, PassTime
 from splitlap.lab.plan.timing import Timing
 from splitlap.protocol.admission import Costs
 
-INSTANT = Machines((1,) * 4, Costs(1, 1, 1, 1, 1), (0, 0, 0), *[PassTime(0, 1e-6)] * 3)
+INSTANT = Machines((1,) * 4, Costs(1, 1, 1, 1, 1), (0, 0, 0), *[PassTime(0, 1e-6)] * 2)
 FAR = LinkSettings(1000, 200, 0)
 
 

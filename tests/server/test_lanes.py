@@ -26,7 +26,7 @@ def test_a_backward_pass_that_drags_on_lets_the_loop_run_again(one_core, monkeyp
     monkeypatch.setattr(Lane, "run", lambda *_: loop_ran.wait(30) and done)
 
     async def serve():
-        running = one_core.run(Task("backward", [Item()]), torch.empty(0))
+        running = one_core.run(Task("backward", [Item(b"")]), torch.empty(0))
         while not one_core._running_since:
             await asyncio.sleep(0)
         loop_ran.set()
@@ -43,7 +43,7 @@ def test_what_was_due_is_sent_before_the_loop_is_held(one_core, monkeypatch):
         loop = asyncio.get_running_loop()
         # A result is written, its room is freed, the shard is polled, and the credit is written.
         loop.call_soon(loop.call_soon, loop.call_soon, loop.call_soon, order.append, "credit")
-        await one_core.run(Task("backward", [Item()]), torch.empty(0))
+        await one_core.run(Task("backward", [Item(b"")]), torch.empty(0))
 
     asyncio.run(serve())
     assert order == ["credit", "pass"]

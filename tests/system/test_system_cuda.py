@@ -45,11 +45,10 @@ def test_passes_give_autograds_gradient_at_the_current_weights(
         items = [Item(payload) for payload in codec.encode(1, activations)]
         outputs = worker.run(Task("forward", items), old.cuda()).outcomes
         for item, output, row in zip(items, outputs, labels.split(1), strict=True):
-            _, stale = client.loss(codec.decode(2, [output.payload]), row)
+            stale = client.answer(codec.decode(2, [output.payload]), row, output.draft)
             item.output, item.gradient = output.payload, codec.encode(3, stale)[0]
             item.mask = np.packbits((row != NO_LOSS).numpy()).tobytes()
-        items[0].kept = worker.run(Task("prepare", items[:1]), old.cuda()).outcomes[0].kept
-        done = worker.run(Task("backward", items, aged=True), new.cuda())
+        done = worker.run(Task("backward", items, aged=True, draft=outputs[0].draft), new.cuda())
 
         _, *true = unsplit.loss_and_gradients(client_weights, new, input_ids, labels)
         returned = codec.decode(4, [outcome.payload for outcome in done.outcomes])

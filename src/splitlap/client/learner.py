@@ -25,7 +25,7 @@ from splitlap.protocol import client as c
 from splitlap.protocol import messages as m
 from splitlap.protocol.effects import Effect
 from splitlap.storage.files import write_file
-from splitlap.wire.codec import Codec, pack, unpack
+from splitlap.wire.codec import Codec, output_slot, pack, unpack
 
 MOMENTS_KEPT = 3
 
@@ -83,8 +83,8 @@ class Learner:
         match work:
             case c.Forward(seq):
                 return self._forward(seq)
-            case c.Loss(seq, payload):
-                return self._loss(seq, payload)
+            case c.Loss(seq, payload, draft):
+                return self._loss(seq, payload, draft)
             case c.Backward(seq, payload):
                 self._backward(seq, payload)
             case c.Update(delay, progress):
@@ -132,9 +132,11 @@ class Learner:
         self._held[seq] = Held(tape, labels, int((labels != NO_LOSS).sum()))
         return m.Activation(seq, self.codec.encode(1, activation)[0])
 
-    def _loss(self, seq: int, payload: bytes) -> m.Gradient:
+    def _loss(self, seq: int, payload: bytes, draft: bool) -> m.Gradient:
         labels = self._held[seq].labels
-        _, gradient = self.block.loss(self.codec.decode(2, [payload]), labels)
+        gradient = self.block.answer(
+            self.codec.decode(output_slot(draft), [payload]), labels, draft
+        )
         mask = np.packbits((labels != NO_LOSS).numpy()).tobytes()
         return m.Gradient(seq, mask, self.codec.encode(3, gradient)[0])
 

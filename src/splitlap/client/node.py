@@ -125,7 +125,7 @@ class Office:
         self._loop = asyncio.get_running_loop()
         self._tracer = Tracer()
         self._failure: BaseException | None = None
-        self._results = 0
+        self._results = self._output_bytes = 0
         self._job_progress = 0.0
         self._measured = (0, 0.0)
 
@@ -163,7 +163,8 @@ class Office:
     async def _listen(self, channel: Channel) -> Ending | None:
         while True:
             match message := await channel.receive(FROM_SERVER):
-                case m.Output(seq):
+                case m.Output(seq, payload):
+                    self._output_bytes = len(payload)
                     self._tracer.note(seq, "got2", time.time())
                 case m.Result(seq):
                     self._tracer.note(seq, "got4", time.time())
@@ -244,13 +245,14 @@ class Office:
 
     async def _keep_reporting(self, channel: Channel) -> None:
         codec = self.learner.codec
-        up, down = codec.size(1) + codec.size(3), codec.size(2) + codec.size(4)
+        up = codec.size(1) + codec.size(3)
         spare = SpareCores(self.dialler.options.cores)
         while self.dialler.options.hours.are_now():
             await asyncio.sleep(LOAD_SECONDS)
             self.compute.submit(use_cores, spare.count())
             results, busy = self._results, self.learner.busy_seconds
             if results > self._measured[0]:
+                down = self._output_bytes + codec.size(4)
                 load = ClientLoad(
                     (busy - self._measured[1]) / (results - self._measured[0]),
                     up / channel.upload_rate if channel.upload_rate else 0,

@@ -11,7 +11,7 @@ import torch
 from splitlap.job import Job
 from splitlap.learning.blocks import ClientBlock
 from splitlap.learning.optimizer import Optimizer
-from splitlap.wire.codec import Codec
+from splitlap.wire.codec import Codec, output_slot
 
 TIMING_SECONDS = 0.5
 MOST_TIMINGS = 25
@@ -46,18 +46,19 @@ def made_up_tokens(job: Job) -> torch.Tensor:
     return torch.randint(COMMON_TOKENS, shape, generator=torch.Generator().manual_seed(0))
 
 
-def try_block(block: ClientBlock, job: Job) -> Trial:
+def try_block(block: ClientBlock, job: Job, draft: bool = False) -> Trial:
     codec, optimizer = Codec(job, block.width), Optimizer(block.layout, job)
     tokens, weights = made_up_tokens(job), torch.full((block.layout.size,), 1e-3)
     window = [block.forward(weights, tokens) for _ in range(job.train.most_in_flight)]
     activation = window[0][0]
-    output, result = codec.encode(2, activation), codec.encode(4, activation)
+    slot = output_slot(draft)
+    output, result = codec.encode(slot, activation), codec.encode(4, activation)
 
     def forward() -> None:
         codec.encode(1, block.forward(weights, tokens)[0])
 
     def loss() -> None:
-        codec.encode(3, block.loss(codec.decode(2, output), tokens)[1])
+        codec.encode(3, block.answer(codec.decode(slot, output), tokens, draft))
 
     def forward_and_backward() -> None:
         activation, tape = block.forward(weights, tokens)

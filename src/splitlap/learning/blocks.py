@@ -9,6 +9,7 @@ from splitlap.job import Job
 from splitlap.learning.base import Base
 from splitlap.learning.head import Head, allows_16_bits
 from splitlap.learning.precision import layer_dtype
+from splitlap.learning.recorded import Recorded, waits_for_gpu
 from splitlap.learning.stack import Graph, Stack, Stem
 
 NO_LOSS = -100
@@ -27,6 +28,14 @@ def _load(base: Base, server: bool, device: torch.device) -> tuple[Stem, Stack, 
     return stem, stack, head
 
 
+@torch.no_grad()
+def _loss(head: Head, output: Tensor, labels: Tensor) -> tuple[float, Tensor]:
+    labels = torch.as_tensor(labels)
+    labelled = labels != NO_LOSS
+    losses, rows = head.loss(output[labelled], labels[labelled])
+    return float(losses.sum()), torch.zeros_like(output).index_put_((labelled,), rows)
+
+
 class ClientBlock:
     """The embedding, the bottom layers and the frozen head."""
 
@@ -34,7 +43,7 @@ class ClientBlock:
         base = Base(folder, job, depth)
         self.layout, self.width = base.layouts()[0], base.width
         self._stem, self._stack, self._head = _load(base, False, torch.device("cpu"))
-        self.dtype = self._stack.dtype
+        self.dtype, self._draft_head = self._stack.dtype, self._head.draft()
 
     def forward(self, weights: Tensor, input_ids: Tensor) -> tuple[Tensor, Graph]:
         tape = self._stack.trace(weights, self._stem.embed(torch.as_tensor(input_ids)))
@@ -46,13 +55,13 @@ class ClientBlock:
         assert flat is not None
         return flat
 
-    @torch.no_grad()
     def loss(self, output: Tensor, labels: Tensor) -> tuple[float, Tensor]:
         """The sum of the token losses, and its gradient g = m(h) - W[label]."""
-        labels = torch.as_tensor(labels)
-        labelled = labels != NO_LOSS
-        losses, rows = self._head.loss(output[labelled], labels[labelled])
-        return float(losses.sum()), torch.zeros_like(output).index_put_((labelled,), rows)
+        return _loss(self._head, output, labels)
+
+    def answer(self, output: Tensor, labels: Tensor, draft: bool) -> Tensor:
+        """Tensor 3. A refresh will take a draft's m(h) out again, so a cheap one does as well."""
+        return (_loss(self._draft_head, output, labels) if draft else self.loss(output, labels))[1]
 
 
 class ServerBlock:
@@ -66,19 +75,25 @@ class ServerBlock:
         self._device = torch.device(device)
         _, self._stack, self._head = _load(base, True, self._device)
         self.dtype, self.gradient_limit = self._stack.dtype, self._head.gradient_limit
+        self._draft_head = self._head.draft()
+        self._recorded_forward: Recorded | None = None
+        self._recorded_backward: dict[bool, Recorded] = {}  # by whether it refreshes
 
     def forward(
         self, weights: Tensor, activations: Tensor, keep: bool = False
     ) -> tuple[Tensor, Graph | None]:
-        if not keep:
-            return self._stack.run(weights, activations.to(self._device)), None
-        graph = self._trace(weights, activations)
-        return graph.outputs.detach(), graph
+        if keep:
+            graph = self._trace(weights, activations)
+            return graph.outputs.detach(), graph
+        if self._recorded_forward and self._recorded_forward.fits(activations):
+            return self._recorded_forward(weights, activations)[0][: len(activations)], None
+        return self._stack.run(weights, activations.to(self._device)), None
 
     @torch.no_grad()
-    def expected(self, outputs: Tensor) -> Tensor:
+    def expected(self, outputs: Tensor, draft: bool = False) -> Tensor:
         """m(h), less the head's mean row: a constant, which cancels in a refresh."""
-        return self._head.expected(outputs.to(self._device).flatten(0, -2))[0].view(outputs.shape)
+        head = self._draft_head if draft else self._head
+        return head.expected(outputs.to(self._device).flatten(0, -2))[0].view(outputs.shape)
 
     def backward(
         self,
@@ -95,15 +110,48 @@ class ServerBlock:
         With `expected_sent`, m of the outputs as the client decoded them, `gradients` is first
         refreshed to what the client would have returned for this pass's own outputs.
         """
+        given = (activations, gradients, mask, expected_sent)
+        batches = [each.to(self._device) for each in given if each is not None]
+        recorded = self._recorded_backward.get(expected_sent is not None)
+        if graph is None and recorded and recorded.fits(activations):
+            flat, returned = recorded(weights, *batches)
+            return flat if need_weights else None, returned[: len(activations)]
         graph = graph or self._trace(weights, activations)
-        mask = mask.to(self._device)
-        gradients = gradients.to(self._device) * mask.unsqueeze(-1)
+        found, returned_or_none = graph.backward(self._refreshed(graph, *batches[1:]), need_weights)
+        assert returned_or_none is not None
+        return found, returned_or_none
+
+    def record(self, sequences: list[int], length: int, refreshing: bool) -> None:
+        """On a GPU, prepares passes of these sizes. No other thread may use it meanwhile."""
+
+        def forward(weights: Tensor, activations: Tensor) -> tuple[Tensor, ...]:
+            return (self._stack.run(weights, activations),)
+
+        def backward(weights: Tensor, activations: Tensor, *rest: Tensor) -> tuple[Tensor, ...]:
+            graph = self._trace(weights, activations)
+            results = graph.backward(self._refreshed(graph, *rest), need_weights=True)
+            return tuple(each for each in results if each is not None)
+
+        self._recorded_forward, self._recorded_backward = None, {}
+        weights = torch.zeros(self.layout.size, device=self._device)
+        hidden = torch.zeros(max(sequences), length, self.width, device=self._device)
+        batches = [hidden, hidden.clone(), hidden[..., 0].bool()]
+        batches += [hidden.clone()] if refreshing else []
+        if not waits_for_gpu(backward, weights, *(batch[:1] for batch in batches)):
+            self._recorded_forward = Recorded(forward, weights, [hidden], sequences)
+            self._recorded_backward[refreshing] = Recorded(backward, weights, batches, sequences)
+
+    def _refreshed(
+        self, graph: Graph, gradients: Tensor, mask: Tensor, expected_sent: Tensor | None = None
+    ) -> Tensor:
+        outputs = graph.outputs.detach()
         if expected_sent is not None:
-            expected_now = self.expected(graph.outputs.detach()[mask])
-            gradients[mask] += expected_now - expected_sent.to(self._device)[mask]
-        flat, input_gradients = graph.backward(gradients, need_weights)
-        assert input_gradients is not None
-        return flat, input_gradients
+            if outputs.is_cuda or mask.all():  # picking rows would wait for the GPU
+                now = self.expected(outputs)
+            else:
+                now = torch.zeros_like(outputs).index_put_((mask,), self.expected(outputs[mask]))
+            gradients = now.sub_(expected_sent).add_(gradients)
+        return gradients * mask.unsqueeze(-1)
 
     def _trace(self, weights: Tensor, activations: Tensor) -> Graph:
         return self._stack.trace(weights, activations.detach().to(self._device).requires_grad_())

@@ -4,6 +4,8 @@ The mean row is taken off W. That changes no probability, loss or gradient, and 
 large offset that a model's logits share, which would otherwise use up most of 16 bits.
 """
 
+from copy import copy
+
 import torch
 from torch import Tensor
 
@@ -15,6 +17,7 @@ from splitlap.learning.projection import linear
 
 ROWS_A_BLOCK = 2048
 TOKENS_A_CORE, TOKENS_A_GPU = 128, 2048
+DRAFT_ROWS = 2048  # a tokenizer numbers its commonest tokens first
 IMPOSSIBLE = -1e30  # the bias of a row that only pads the vocabulary
 
 
@@ -36,6 +39,7 @@ class Head:
         if rounded and self._kernel:
             dtype = torch.int16
         padded = vocabulary + -vocabulary % CHUNK
+        self._rows = padded  # those in the softmax
         self._weight = torch.zeros(padded, width, dtype=dtype, device=device)
         self._units = torch.ones(padded // CHUNK, device=device)
         self._bias = torch.full((padded,), IMPOSSIBLE, device=device)
@@ -54,16 +58,24 @@ class Head:
         # g is a mean of rows less one row. The margin covers rounding.
         self.gradient_limit = 2.02 * longest
 
+    def draft(self) -> "Head":
+        """A view whose softmax has only the first rows, for gradients that will be refreshed."""
+        draft = copy(self)
+        draft._rows = min(self._rows, DRAFT_ROWS)
+        return draft
+
     def expected(self, hidden: Tensor) -> tuple[Tensor, Tensor]:
         """For [tokens, width]: m(h), and the log of the sum of exp(logits)."""
         if len(hidden) == 0:
             return hidden, hidden.sum(1)
+        weight, bias = self._weight[: self._rows], self._bias[: self._rows]
         if self._kernel:
-            return fused_head.sweep(self._kernel, self._weight, self._units, self._bias, hidden)
+            return fused_head.sweep(self._kernel, weight, self._units, bias, hidden)
         if hidden.is_cpu:
-            parts = map(self._in_blocks, hidden.split(TOKENS_A_CORE * torch.get_num_threads()))
+            tokens = TOKENS_A_CORE * torch.get_num_threads()
+            parts = [_in_blocks(weight, bias, each) for each in hidden.split(tokens)]
         else:
-            parts = map(self._on_gpu, hidden.split(TOKENS_A_GPU))
+            parts = [_on_gpu(weight, bias, each) for each in hidden.split(TOKENS_A_GPU)]
         means, log_totals = zip(*parts, strict=True)
         return torch.cat(means), torch.cat(log_totals)
 
@@ -74,22 +86,23 @@ class Head:
         logits = (hidden * rows).sum(1) + self._bias[labels]
         return log_total - logits, mean - rows
 
-    def _in_blocks(self, hidden: Tensor) -> tuple[Tensor, Tensor]:
-        """A running softmax over blocks of logits that stay in the cache."""
-        peak = torch.full((len(hidden), 1), -torch.inf)
-        total, weighted = torch.zeros_like(peak), torch.zeros_like(hidden)
-        blocks = zip(self._weight.split(ROWS_A_BLOCK), self._bias.split(ROWS_A_BLOCK), strict=True)
-        for rows, bias in blocks:
-            logits = linear(hidden, rows, bias)
-            top = torch.maximum(peak, logits.amax(1, keepdim=True))
-            # The floor keeps subnormal numbers, which are slow, out of the second product.
-            odds, shrink = logits.sub_(top).clamp_(min=-60).exp_(), (peak - top).exp_()
-            total = total.mul_(shrink).add_(odds.sum(1, keepdim=True))
-            weighted = weighted.mul_(shrink).add_(linear(odds, rows.T))
-            peak = top
-        return weighted / total, (peak + total.log()).squeeze(1)
 
-    def _on_gpu(self, hidden: Tensor) -> tuple[Tensor, Tensor]:
-        logits = linear(hidden.to(self._weight.dtype), self._weight).float().add_(self._bias)
-        mean = logits.softmax(1).to(self._weight.dtype) @ self._weight
-        return mean.float(), logits.logsumexp(1)
+def _in_blocks(weight: Tensor, bias: Tensor, hidden: Tensor) -> tuple[Tensor, Tensor]:
+    """A running softmax over blocks of logits that stay in the cache."""
+    peak = torch.full((len(hidden), 1), -torch.inf)
+    total, weighted = torch.zeros_like(peak), torch.zeros_like(hidden)
+    for rows, offsets in zip(weight.split(ROWS_A_BLOCK), bias.split(ROWS_A_BLOCK), strict=True):
+        logits = linear(hidden, rows, offsets)
+        top = torch.maximum(peak, logits.amax(1, keepdim=True))
+        # The floor keeps subnormal numbers, which are slow, out of the second product.
+        odds, shrink = logits.sub_(top).clamp_(min=-60).exp_(), (peak - top).exp_()
+        total = total.mul_(shrink).add_(odds.sum(1, keepdim=True))
+        weighted = weighted.mul_(shrink).add_(linear(odds, rows.T))
+        peak = top
+    return weighted / total, (peak + total.log()).squeeze(1)
+
+
+def _on_gpu(weight: Tensor, bias: Tensor, hidden: Tensor) -> tuple[Tensor, Tensor]:
+    logits = linear(hidden.to(weight.dtype), weight).float().add_(bias)
+    mean = logits.softmax(1).to(weight.dtype) @ weight
+    return mean.float(), logits.logsumexp(1)

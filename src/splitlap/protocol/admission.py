@@ -16,7 +16,6 @@ class Costs:
     gradient_bytes: int
     contribution_bytes: int
     pass_size: int  # micro-batches in the largest pass
-    prepared_bytes: int = 0  # of m(ĥ) for one micro-batch; 0 where nothing is refreshed
     lanes: int = 1  # passes that can run at once
 
 

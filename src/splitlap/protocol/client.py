@@ -26,6 +26,7 @@ class Loss(Effect):
 
     seq: int
     payload: bytes
+    draft: bool
 
 
 @dataclass(slots=True)
@@ -134,8 +135,8 @@ class Client(Core):
 
     def receive(self, message: m.Message) -> list[Effect]:
         match message:
-            case m.Output(seq, payload) if seq in self.flights:
-                self.emit(Loss(seq, payload))
+            case m.Output(seq, payload, draft) if seq in self.flights:
+                self.emit(Loss(seq, payload, draft))
             case m.Result(seq, payload) if seq in self.flights:
                 self._take_result(seq, payload)
             case m.Credit():

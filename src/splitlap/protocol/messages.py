@@ -124,6 +124,7 @@ class Busy(Message, frozen=True):
 class Output(Message, frozen=True):
     seq: int
     payload: bytes
+    draft: bool = False  # the server will refresh the Gradient, so both may be rough
 
 
 class Result(Message, frozen=True):

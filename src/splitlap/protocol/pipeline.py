@@ -4,7 +4,7 @@ from bisect import bisect_left, insort
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from heapq import nlargest
-from itertools import count, islice, takewhile
+from itertools import count, takewhile
 from math import ceil
 from operator import attrgetter
 from typing import Any, Literal
@@ -23,7 +23,7 @@ _TURN = attrgetter("turn")
 class Pass(Effect):
     """Answer with `pass_finished`. One runs on each lane, and they may end in any order."""
 
-    kind: Literal["forward", "prepare", "backward"]
+    kind: Literal["forward", "backward"]
     trips: list[Trip]
     version: int  # of the weights to use
     spare_bytes: int = 0
@@ -36,8 +36,9 @@ class Outcome:
 
     payload: bytes = b""
     sound: bool = True
-    kept: Any = None
-    kept_bytes: int = 0
+    draft: bool = False
+    graph: Any = None
+    graph_bytes: int = 0
 
 
 class Pipeline:
@@ -116,14 +117,12 @@ class Pipeline:
     def next_pass(
         self, most_forwarded: int, spare: int, running: Sequence[object], now: float
     ) -> Pass | None:
-        """Backward work first. Run ahead, or prepare a refresh, only with nothing else to do."""
+        """Backward work first. Run ahead only with nothing else to do."""
         # The version waits for its longest backward pass, so those also count on lanes that a
         # shorter kind is about to leave.
         long = sum(isinstance(each, Pass) and each.kind == "backward" for each in running)
-        task = (
-            self._backward(self.costs.lanes - long)
-            or self._forward(most_forwarded, spare, self.costs.lanes - len(running), now)
-            or self._prepare(spare)
+        task = self._backward(self.costs.lanes - long) or self._forward(
+            most_forwarded, spare, self.costs.lanes - len(running), now
         )
         for trip in task.trips if task else ():
             trip.in_pass = True
@@ -146,10 +145,11 @@ class Pipeline:
         if not ready:
             return None
         first = ready[0]
-        if first.kept_is_graph:
+        if first.graph is not None:
             trips = [first]
         else:
-            trips = [t for t in ready if t.replay == first.replay and not t.kept_is_graph]
+            kind = (first.replay, first.draft)
+            trips = [t for t in ready if (t.replay, t.draft) == kind and t.graph is None]
         version = self.version
         if not self.on_current_weights:
             version -= self.age(first)
@@ -171,16 +171,6 @@ class Pipeline:
             trip.computed_at, trip.turn = self.weights_version, next(self._turns)
             self.forwarded[trip] = None
         return Pass("forward", trips, self.weights_version, 0 if lag else spare)
-
-    def _prepare(self, spare: int) -> Pass | None:
-        size = self.costs.prepared_bytes
-        if not size or spare < size:
-            return None
-        # Small passes, since a backward pass that becomes ready has to wait for this one.
-        most = min(spare // size, max(1, self.costs.pass_size // 4) if self.costs.lanes == 1 else 1)
-        unprepared = (trip for trip in self.forwarded if trip.kept is None and not trip.in_pass)
-        trips = list(islice(unprepared, most))
-        return Pass("prepare", trips, self.weights_version, spare) if trips else None
 
 
 def _take_most_deserving(queue: list[Trip], most: int, now: float) -> list[Trip]:

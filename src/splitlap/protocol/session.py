@@ -123,16 +123,15 @@ class Trip:
     computed_at: int | None = None
     turn: int = 0  # its place in the order of forward passes
     output: bytes = b""
+    draft: bool = False
     output_at: float = 0
     gradient: bytes | None = None
     mask: bytes = b""
     tokens: int = 0
     expiring_since: float | None = None
     in_pass: bool = False
-    # Work that the shell may keep for the backward pass, while the budget has room to spare.
-    kept: Any = None
-    kept_bytes: int = 0
-    kept_is_graph: bool = False
+    graph: Any = None  # the shell may keep it, while the budget has room to spare
+    graph_bytes: int = 0
 
     @property
     def alive(self) -> bool:

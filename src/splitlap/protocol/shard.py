@@ -190,7 +190,7 @@ class Shard(Core):
     def _close_version(self, close: t.Close) -> None:
         self.emit(Step(close))
         self.pipeline.version += 1
-        self.trips.done = 0
+        self.trips.close_version(self.now)
         self.tallying.closed = {}
         if close.cut is not None:
             sessions = list(self.sessions.values())
@@ -314,9 +314,9 @@ class Shard(Core):
         if task := self.scoring.next_pass(costs.lanes - len(self.running)):
             return task
         for_trips = len(self.sessions) * (self._window + 1) * costs.trip_bytes
-        spare = self.budget.total - max(for_trips + self.trips.kept_bytes, self.budget.held)
-        most = self._most_forwarded()
-        return self.pipeline.next_pass(most, spare // costs.lanes, self.running, self.now)
+        spare = self.budget.total - max(for_trips + self.trips.graph_bytes, self.budget.held)
+        spare = spare // costs.lanes if self.trips.graphs_last() else 0
+        return self.pipeline.next_pass(self._most_forwarded(), spare, self.running, self.now)
 
     def _most_forwarded(self) -> int:
         """How far this server may run ahead of its backward passes."""

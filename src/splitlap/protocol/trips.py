@@ -25,10 +25,11 @@ class Trips:
         self.core, self.pipeline, self.budget = core, pipeline, budget
         self.costs, self.desk = costs, desk
         self.done = 0  # gradients in the open version
-        self.results = self.result_tokens = self.kept_bytes = 0
+        self.results = self.result_tokens = self.graph_bytes = 0
         self.drops: Counter[str] = Counter()
         self.ages: Counter[int] = Counter()
-        self._graph_used_at = float("-inf")
+        self._graph_used_at = self._closed_at = float("-inf")
+        self._version_seconds = float("inf")
 
     def accept(self, session: Session, seq: int, payload: bytes, now: float) -> None:
         session.used += 1
@@ -67,25 +68,21 @@ class Trips:
                 self.budget.release(self.costs.trip_bytes)
 
     def finish_forward(self, task: Pass, outcomes: list[Outcome], now: float) -> None:
-        """Also a pass that prepared a refresh, which sends nothing."""
-        pipeline, is_forward = self.pipeline, task.kind == "forward"
+        pipeline = self.pipeline
         outdated = pipeline.on_current_weights and task.version != pipeline.weights_version
         for trip, outcome in zip(task.trips, outcomes, strict=True):
             if not trip.alive:
                 continue
-            if outcome.kept is not None and self.budget.reserve(outcome.kept_bytes):
-                trip.kept, trip.kept_bytes = outcome.kept, outcome.kept_bytes
-                trip.kept_is_graph = is_forward
-                self.kept_bytes += trip.kept_bytes
-                if is_forward:
-                    self._graph_used_at = now
-                if is_forward and outdated:
+            if outcome.graph is not None and self.budget.reserve(outcome.graph_bytes):
+                trip.graph, trip.graph_bytes = outcome.graph, outcome.graph_bytes
+                self.graph_bytes += trip.graph_bytes
+                self._graph_used_at = now
+                if outdated:
                     self._let_go(trip)
-            if is_forward:
-                trip.output, trip.output_at = outcome.payload, now
-                trip.session.expect(now)
-                trip.session.awaited_gradients += 1
-                self.core.emit(ToClient(trip.session.link, m.Output(trip.seq, outcome.payload)))
+            trip.output, trip.draft, trip.output_at = outcome.payload, outcome.draft, now
+            trip.session.expect(now)
+            trip.session.awaited_gradients += 1
+            self.core.emit(ToClient(trip.session.link, m.Output(trip.seq, trip.output, trip.draft)))
 
     def finish_backward(self, trips: list[Trip], outcomes: list[Outcome], now: float) -> None:
         # The pass has one summed gradient, so all of it joins or none. The rest run again.
@@ -98,7 +95,7 @@ class Trips:
             self.done += len(trips)
         for trip, outcome in zip(trips, outcomes, strict=True):
             session = trip.session
-            if trip.kept_is_graph:
+            if trip.graph is not None:
                 self._graph_used_at = now
             if not trip.replay:
                 session.server_set = session.server_set.plus(trip.seq)
@@ -118,6 +115,16 @@ class Trips:
             session.stale_in_a_row, session.starting = 0, False
             session.unflushed += 1
             self.core.emit(ToClient(session.link, m.Result(trip.seq, outcome.payload), True))
+
+    def close_version(self, now: float) -> None:
+        self.done = 0
+        self._version_seconds, self._closed_at = now - self._closed_at, now
+
+    def graphs_last(self) -> bool:
+        """Whether a gradient is likely to return before its version's end takes its graph."""
+        pipeline, workload = self.pipeline, self.desk.workload
+        ages = pipeline.bound and pipeline.on_current_weights
+        return not ages or workload.turnaround < max(self._version_seconds, workload.pace)
 
     def should_stay_in_version(self, now: float) -> bool:
         """A graph ends with its version, and a short wait costs less than a second forward pass."""
@@ -143,8 +150,8 @@ class Trips:
             self._log("drop", trip, side="server", reason="rolled_back", age=0)
 
     def let_graphs_go(self) -> None:
-        for trip in self.pipeline.forwarded if self.kept_bytes else ():
-            if trip.kept_is_graph and not trip.in_pass:
+        for trip in self.pipeline.forwarded if self.graph_bytes else ():
+            if trip.graph is not None and not trip.in_pass:
                 self._let_go(trip)
 
     def _remove(self, trip: Trip) -> None:
@@ -154,9 +161,9 @@ class Trips:
         self.desk.review(trip.session)
 
     def _let_go(self, trip: Trip) -> None:
-        self.budget.release(trip.kept_bytes)
-        self.kept_bytes -= trip.kept_bytes
-        trip.kept, trip.kept_bytes, trip.kept_is_graph = None, 0, False
+        self.budget.release(trip.graph_bytes)
+        self.graph_bytes -= trip.graph_bytes
+        trip.graph, trip.graph_bytes = None, 0
 
     def _log(self, event: str, trip: Trip, **fields: object) -> None:
         session = trip.session

@@ -28,7 +28,7 @@ PACE_SECONDS = 2.0
 LONGEST_LULL_SECONDS = 0.15
 TURNS_TO_SEND = 3  # of the loop: the last pass's results, and then the credit that they free
 # So that a server which fills its pipeline, or scores, does not look slow.
-SHARE_OF_TRIP = {"forward": 0.25, "prepare": 0, "backward": 0.75, "held out": 0.25}
+SHARE_OF_TRIP = {"forward": 0.25, "backward": 0.75, "held out": 0.25}
 
 
 class Lanes:

@@ -293,7 +293,5 @@ def _task(work: Pass) -> Task:
     trips = work.trips
     if work.kind == "forward":
         return Task("forward", [Item(trip.activation) for trip in trips], work.spare_bytes)
-    if work.kind == "prepare":
-        return Task("prepare", [Item(output=trip.output) for trip in trips])
-    items = [Item(t.activation, t.output, t.gradient or b"", t.mask, t.kept) for t in trips]
-    return Task("backward", items, replay=trips[0].replay, aged=work.aged)
+    items = [Item(t.activation, t.output, t.gradient or b"", t.mask, t.graph) for t in trips]
+    return Task("backward", items, replay=trips[0].replay, aged=work.aged, draft=trips[0].draft)

@@ -11,33 +11,34 @@ from torch import Tensor
 
 from splitlap.job import Job
 from splitlap.learning.blocks import ServerBlock
-from splitlap.learning.stack import Graph
+from splitlap.learning.recorded import sizes_up_to
 from splitlap.protocol.admission import Costs
 from splitlap.protocol.pipeline import Outcome
-from splitlap.wire.codec import Codec, pack, unpack
+from splitlap.wire.codec import Codec, output_slot, pack, unpack
 
 FRAMING_BYTES = 1024
 PASS_VALUES = {"cpu": 2**18, "cuda": 2**23}  # tokens times width: past this, batching gains nothing
-LARGEST_CPU_PASS = 8  # micro-batches: the other servers wait for the end of a longer one
+LARGEST_PASS = {"cpu": 8, "cuda": 32}  # micro-batches: other servers wait for a longer one's end
 OUTLIER_FACTOR = 100
 
 
-class Item(Struct, array_like=True, eq=False):
+class Item(Struct, array_like=True):
     """As much of one micro-batch as a pass needs."""
 
-    activation: bytes = b""
+    activation: bytes
     output: bytes = b""
     gradient: bytes = b""
     mask: bytes = b""
-    kept: Any = None  # its graph, or m(ĥ)
+    graph: Any = None
 
 
 class Task(Struct, array_like=True):
-    kind: Literal["forward", "prepare", "backward", "held out"]
+    kind: Literal["forward", "backward", "held out"]
     items: list[Item]
     spare_bytes: int = 0
     replay: bool = False
     aged: bool = False  # the weights have changed since a forward pass
+    draft: bool = False
 
 
 class Done(Struct, array_like=True):
@@ -55,12 +56,9 @@ class Sizes:
         self.shape = (train.micro_batch, train.sequence_length, width)
         self.values = math.prod(self.shape)
         self.mask_bytes = math.ceil(train.micro_batch * train.sequence_length / 8)
-        self.pass_size = max(1, PASS_VALUES[torch.device(device).type] // self.values)
-        if torch.device(device).type == "cpu":
-            self.pass_size = min(self.pass_size, LARGEST_CPU_PASS)
-        self.refreshes = train.correction == "refresh" and (
-            train.bound > 0 or self.codec.cancels_output_error
-        )
+        kind = torch.device(device).type
+        self.pass_size = min(max(1, PASS_VALUES[kind] // self.values), LARGEST_PASS[kind])
+        self.drafts = train.correction == "refresh" and train.bound > 0  # unless it keeps the graph
 
     def costs(self, client_size: int, lanes: int) -> Costs:
         size = self.codec.size
@@ -70,7 +68,6 @@ class Sizes:
             gradient_bytes=size(3),
             contribution_bytes=len(self.codec.encode_change(torch.zeros(client_size))),
             pass_size=self.pass_size,
-            prepared_bytes=4 * self.values if self.refreshes else 0,
             lanes=lanes,
         )
 
@@ -83,13 +80,15 @@ class Worker(Sizes):
         self.block, self.job, self.device = block, job, device
         self._usual_norm = math.inf
         self._graph_bytes = 0
+        # Each recording holds a whole gradient, which is small only with LoRA.
+        if device != "cpu" and job.model.adapter == "lora":
+            rows, length, _ = self.shape
+            block.record([rows * n for n in sizes_up_to(self.pass_size)], length, self.drafts)
 
     def run(self, task: Task, weights: Tensor) -> Done:
         began, gradient = time.monotonic(), None
         if task.kind == "forward":
             outcomes = self._forward(task, weights)
-        elif task.kind == "prepare":
-            outcomes = [Outcome(kept=m, kept_bytes=m.nbytes) for m in self._expect(task.items)]
         elif task.kind == "backward":
             outcomes, gradient = self._backward(task, task.items, weights)
         else:
@@ -109,19 +108,22 @@ class Worker(Sizes):
         # A graph serves a whole pass at once, and the gradients of a pass return one by one.
         keep = self.pass_size == 1 and task.spare_bytes > self._graph_bytes
         outputs, graph = self.block.forward(weights, activations, keep)
-        payloads = self.codec.encode(2, outputs)
-        outcomes = [Outcome(payload, self.codec.check(2, payload)) for payload in payloads]
+        draft = self.drafts and not keep
+        slot = output_slot(draft)
+        payloads = self.codec.encode(slot, outputs)
+        outcomes = [Outcome(each, self.codec.check(slot, each), draft) for each in payloads]
         if graph is not None:
             self._graph_bytes = graph.nbytes
-            outcomes[0].kept, outcomes[0].kept_bytes = graph, graph.nbytes
+            outcomes[0].graph, outcomes[0].graph_bytes = graph, graph.nbytes
         return outcomes
 
-    def _expect(self, items: list[Item]) -> list[Tensor]:
-        """m(ĥ), from tensor 2 exactly as the client decoded it."""
-        if not items:
-            return []
-        sent = self.codec.decode(2, [item.output for item in items], self.device)
-        return [each.clone() for each in self._each(self.block.expected(sent))]
+    def _expected_sent(self, task: Task, items: list[Item]) -> Tensor | None:
+        """m(ĥ), from tensor 2 exactly as the client decoded it, if there is to be a refresh."""
+        if not (task.draft or (task.aged and self.drafts) or self.codec.cancels_output_error):
+            return None
+        outputs = [item.output for item in items]
+        sent = self.codec.decode(output_slot(task.draft), outputs, self.device)
+        return self.block.expected(sent, task.draft)
 
     def _backward(
         self, task: Task, items: list[Item], weights: Tensor
@@ -136,14 +138,13 @@ class Worker(Sizes):
             packed.reshape(len(items), -1), axis=1, count=math.prod(self.shape[:2])
         )
         mask = torch.from_numpy(bits).bool().view(-1, self.shape[1])
-        refresh = self.refreshes and (task.aged or self.codec.cancels_output_error)
         gradient, returned = self.block.backward(
             weights,
             self.codec.decode(1, [item.activation for item in items], self.device),
             gradients,
             mask,
-            self._expected_sent(items) if refresh else None,
-            items[0].kept if isinstance(items[0].kept, Graph) else None,
+            self._expected_sent(task, items),
+            items[0].graph,
             need_weights=not task.replay,
         )
         payloads = self.codec.encode(4, returned)
@@ -164,8 +165,3 @@ class Worker(Sizes):
         shrunk = gradient * (self._usual_norm / norm)
         self._usual_norm *= 1.1  # in case it is the model that has changed
         return outcomes, shrunk
-
-    def _expected_sent(self, items: list[Item]) -> Tensor:
-        missing = [item for item in items if not isinstance(item.kept, Tensor)]
-        computed = dict(zip(missing, self._expect(missing), strict=True))
-        return torch.cat([computed.get(item, item.kept).view(self.shape) for item in items])

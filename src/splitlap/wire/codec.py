@@ -12,6 +12,7 @@ from splitlap.wire.fused_quantiser import fastest_quantiser
 from splitlap.wire.quantiser import LARGEST, Quantiser
 
 _BITS = (4, 4, 4, 2)  # tensor 4 trains only the client block, whose gain falls under 1%
+_DRAFT, _DRAFT_BITS = 5, 2  # the slot of a tensor 2 whose error a refresh is sure to cancel
 _FINE_OUTPUT_BITS = 4  # from here up, tensor 2's error costs no gain even without a refresh
 _CHANGE_BITS = 4
 _CHANGE_WIDTH = 128
@@ -40,6 +41,8 @@ class Codec:
             slot: fastest_quantiser(self._rows, width, bits[slot - 1], centred=slot <= 2)
             for slot in (1, 2, 3, 4)
         }
+        draft_bits = bits[1] if job.wire.bits else _DRAFT_BITS
+        self._quantisers[_DRAFT] = fastest_quantiser(self._rows, width, draft_bits, centred=True)
         self.cancels_output_error = self._compact and refreshing and bits[1] < _FINE_OUTPUT_BITS
 
     def size(self, slot: int) -> int:
@@ -120,6 +123,10 @@ class Codec:
         if self._compact:
             return held + self.decode_change(payload, len(held))
         return self.decode_block(payload, len(held))
+
+
+def output_slot(draft: bool) -> int:
+    return _DRAFT if draft else 2
 
 
 def pack(tensor: Tensor) -> bytes:

@@ -19,7 +19,7 @@ from splitlap.wire.credentials import Credentials, Identity
 from splitlap.wire.sockets import allow_most_open_files, open_socket, split_address
 from splitlap.wire.tls import TlsStream
 
-PROTOCOL_VERSION = 2
+PROTOCOL_VERSION = 3
 HANDSHAKE_SECONDS = 30.0
 MAX_HANDSHAKE_BYTES = 32 * 1024  # then reading waits until there is a channel
 MAX_HANDSHAKES = 2048  # beyond this many at once, the oldest gives way

@@ -51,8 +51,7 @@ class Machines:
     costs: Costs
     client: tuple[float, ...]  # forward, loss, backward
     forward: PassTime
-    prepare: PassTime
-    backward: PassTime  # of prepared trips
+    backward: PassTime
     graph_bytes: int = 0  # 0 where none is kept
     graph_trip: tuple[float, float] = (0, 0)  # forward and backward, if it is
     step: float = 0  # to close a version
@@ -62,7 +61,7 @@ class Machines:
     @property
     def pace(self) -> float:
         """A server's seconds for a trip."""
-        return (self.forward.each + self.prepare.each + self.backward.each) / self.costs.lanes
+        return (self.forward.each + self.backward.each) / self.costs.lanes
 
 
 class Model(Process):
@@ -168,19 +167,15 @@ class Server:
 
     def _start(self, task: Pass) -> None:
         machines, count, outcome = self.machines, len(task.trips), Outcome(PAYLOAD)
-        if task.kind == "prepare":
-            seconds = machines.prepare.of(count)
-            outcome = Outcome(kept=PAYLOAD, kept_bytes=machines.costs.prepared_bytes)
-        elif task.kind == "forward" and 0 < machines.graph_bytes < task.spare_bytes:
+        if task.kind == "forward" and 0 < machines.graph_bytes < task.spare_bytes:
             seconds = machines.graph_trip[0]
-            outcome = Outcome(PAYLOAD, kept=PAYLOAD, kept_bytes=machines.graph_bytes)
+            outcome = Outcome(PAYLOAD, graph=PAYLOAD, graph_bytes=machines.graph_bytes)
         elif task.kind == "forward":
             seconds = machines.forward.of(count)
-        elif task.trips[0].kept_is_graph:
+        elif task.trips[0].graph is not None:
             seconds = machines.graph_trip[1]
         else:
-            unprepared = sum(trip.kept is None for trip in task.trips)
-            seconds = machines.backward.of(count) + machines.prepare.of(unprepared)
+            seconds = machines.backward.of(count)
         self.model.lane_seconds += seconds
         self._ends[id(task)] = self.model.clock.now + seconds
         self._finish(task, outcome)

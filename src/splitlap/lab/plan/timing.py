@@ -23,6 +23,7 @@ from splitlap.server.collective import Collective
 from splitlap.server.lanes import Lanes
 from splitlap.server.replica import Replica
 from splitlap.server.worker import Item, Sizes, Task
+from splitlap.wire.codec import output_slot
 
 TIMING_SECONDS = 3.0
 LEAST_TIMINGS = 2
@@ -56,8 +57,7 @@ class Bench:
         gradient = block.loss(activation, tokens)[1]
         timings = []
         for job in jobs:
-            use_cores(office_cores)
-            trial, sizes = try_block(block, job), Sizes(job, block.width, self._device)
+            sizes = Sizes(job, block.width, self._device)
             codec, mask = sizes.codec, np.packbits(np.ones(tokens.shape, bool)).tobytes()
             item = Item(codec.encode(1, activation)[0], b"", codec.encode(3, gradient)[0], mask)
             use_cores(1)
@@ -65,11 +65,14 @@ class Bench:
                 passes, graph_bytes, graph_trip = asyncio.run(
                     self._passes(model, job, sizes, item, weights.to(self._device))
                 )
+            use_cores(office_cores)
+            draft = sizes.drafts and not 0 < graph_bytes < job.server.memory_mib * 2**20
+            trial = try_block(block, job, draft)
             costs = sizes.costs(len(client_weights), self._lanes.count)
             step_work, step_wire = self._step(model, job, weights)
             office = (trial.forward_seconds, trial.loss_seconds, trial.backward_seconds)
             machines = Machines(
-                tuple(map(codec.size, (1, 2, 3, 4))),
+                tuple(map(codec.size, (1, output_slot(draft), 3, 4))),
                 costs,
                 tuple(each + OFFICE_HANDLING_SECONDS for each in office),
                 *passes,
@@ -92,11 +95,11 @@ class Bench:
 
     async def _passes(
         self, model: Path, job: Job, sizes: Sizes, item: Item, weights: Tensor
-    ) -> tuple[tuple[PassTime, PassTime, PassTime], int, tuple[float, float]]:
+    ) -> tuple[tuple[PassTime, PassTime], int, tuple[float, float]]:
         await self._lanes.load(model, job, sizes)
         count = min(sizes.pass_size, LARGEST_TIMED_PASS)
-        small, _ = await self._trip(sizes, [item], weights, 0)
-        large = (await self._trip(sizes, [item] * count, weights, 0))[0] if count > 1 else small
+        small, _ = await self._trip([item], weights, 0)
+        large = (await self._trip([item] * count, weights, 0))[0] if count > 1 else small
         # The server's own loop runs on the same cores as its lanes.
         share, size = self._lanes.count / len(self._cores), sizes.codec.size
         there, back = (
@@ -104,16 +107,16 @@ class Bench:
             for n in (1, 3)
         )
         passes = []
-        for one, many, handling in zip(small, large, (there, 0, back), strict=True):
+        for one, many, handling in zip(small, large, (there, back), strict=True):
             each = min(max(0, (many - one) / (count - 1)), many / count) if count > 1 else one
             passes.append(PassTime(max(0, one - each), each + handling))
         kept, graph_bytes = small, 0
         if sizes.pass_size == 1:
-            kept, graph_bytes = await self._trip(sizes, [item], weights, sys.maxsize)
-        return (passes[0], passes[1], passes[2]), graph_bytes, (kept[0] + there, kept[2] + back)
+            kept, graph_bytes = await self._trip([item], weights, sys.maxsize)
+        return (passes[0], passes[1]), graph_bytes, (kept[0] + there, kept[1] + back)
 
     async def _trip(
-        self, sizes: Sizes, items: list[Item], weights: Tensor, spare: int
+        self, items: list[Item], weights: Tensor, spare: int
     ) -> tuple[list[float], int]:
         """The seconds of each kind of pass while every lane is busy, and a kept graph's bytes."""
 
@@ -121,17 +124,12 @@ class Bench:
             newer, times = weights.clone(), [time.perf_counter()]
             done = await self._lanes.run(Task("forward", items, spare), newer)
             times.append(time.perf_counter())
-            graph_bytes = done.outcomes[0].kept_bytes
+            graph_bytes, draft = done.outcomes[0].graph_bytes, done.outcomes[0].draft
             back = [
-                Item(item.activation, outcome.payload, item.gradient, item.mask, outcome.kept)
+                Item(item.activation, outcome.payload, item.gradient, item.mask, outcome.graph)
                 for item, outcome in zip(items, done.outcomes, strict=True)
             ]
-            if sizes.refreshes and not graph_bytes:
-                done = await self._lanes.run(Task("prepare", back), newer)
-                for item, outcome in zip(back, done.outcomes, strict=True):
-                    item.kept = outcome.kept
-            times.append(time.perf_counter())
-            await self._lanes.run(Task("backward", back, aged=not graph_bytes), newer)
+            await self._lanes.run(Task("backward", back, draft=draft), newer)
             return np.diff([*times, time.perf_counter()]).tolist(), graph_bytes
 
         async def keep_busy() -> list[list[float]]:

@@ -180,13 +180,14 @@ class Member:
             given = read(trip.gradient if task.kind == "backward" else trip.activation)
             outcome = Outcome(Symbol.of(*given.terms), given.sound)
             if task.kind == "backward":
+                require(trip.draft == task.trips[0].draft, "fresh", "a pass mixes two heads")
                 terms.append(Term(given.terms[0].key, self._computed_at[trip]))
-            elif task.kind == "prepare":
-                outcome = Outcome(kept="m(h)", kept_bytes=costs.prepared_bytes)
             else:
                 self._computed_at[trip] = task.version
                 if costs.pass_size == 1 and task.spare_bytes >= 3 * costs.trip_bytes:
-                    outcome.kept, outcome.kept_bytes = "graph", 3 * costs.trip_bytes
+                    outcome.graph, outcome.graph_bytes = "graph", 3 * costs.trip_bytes
+                else:
+                    outcome.draft = self.scenario.drafts
             outcomes.append(outcome)
         self._compute(task, outcomes, terms)
 

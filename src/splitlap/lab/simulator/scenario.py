@@ -47,6 +47,7 @@ class Scenario:
     servers: int = 2
     faults: tuple[Fault, ...] = ()
     costs: Costs = Costs(TRIP_BYTES, 2 * TRIP_BYTES, TRIP_BYTES // 4, TRIP_BYTES, 4)  # noqa: RUF009
+    drafts: bool = False
     server_compute: float = 0.005  # seconds for one micro-batch in one pass
     tier_delay: float = 0.001
     seed: int = 0
@@ -122,9 +123,9 @@ def draw(seed: int, clients: int | None = None) -> Scenario:
             gradient_bytes=TRIP_BYTES // 4,
             contribution_bytes=pick([1, 8]) * TRIP_BYTES // 4,
             pass_size=pick([1, 4, 16]),
-            prepared_bytes=pick([0, TRIP_BYTES]) if train.correction == "refresh" else 0,
             lanes=[1, 1, 4][seed % 3],
         ),
+        drafts=train.correction == "refresh" and pick([False, True]),
         server_compute=pick([0.001, 0.005, 0.04]),
         tier_delay=pick([0.001, 0.001, 0.03]),
         seed=seed,
