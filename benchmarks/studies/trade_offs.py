@@ -19,6 +19,7 @@ from torch import Tensor
 from transformers import AutoTokenizer
 
 from splitlap.job import Job, Model, Train, Wire
+from splitlap.learning import head
 from splitlap.learning.blocks import ClientBlock, ServerBlock
 from splitlap.learning.merge import Merge
 from splitlap.learning.model import initial_weights
@@ -46,6 +47,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--correction", default="refresh")
     add("--bits", help="for tensors 1-4, such as 5333; or `default`; without it, fp32")
     add("--no-drafts", action="store_true", help="the whole head on both sides of a refresh")
+    add("--draft-rows", type=int, default=head.DRAFT_ROWS, help="a multiple of 256")
     add("--rate", type=float, default=5e-4)
     add("--server-scale", type=float, default=1.0, help="the server's rate over --rate")
     add("--client-scale", type=float, help="the clients' rate over --rate; default: client_rate")
@@ -192,5 +194,6 @@ class Study:
 if __name__ == "__main__":
     torch.set_flush_denormal(True)
     arguments, started = parse_arguments(), time.monotonic()
+    head.DRAFT_ROWS = arguments.draft_rows
     result = {"gains": Study(arguments).run(), "seconds": round(time.monotonic() - started)}
     print(json.dumps({k: v for k, v in vars(arguments).items() if k != "corpus"} | result))
