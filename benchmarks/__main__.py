@@ -15,13 +15,11 @@ DIR/seed-N/ARM.json and reused, so several commands with --only may fill one DIR
 a pattern such as 'sync*'. `--only none` lists the arms and reports those that DIR has."""
 
 
-def parse() -> argparse.Namespace:
-    parser = argparse.ArgumentParser("python -m benchmarks", description=__doc__, epilog=ABOUT_ARMS)
+def add_request_options(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
     add("scenario", choices=SCENARIOS)
     add("--corpus", type=Path, required=True, metavar="FILE", help="prose, such as a .jsonl.gz")
     add("--out", type=Path, required=True, metavar="DIR")
-    add("--seed", type=int, action="append", metavar="N", help="repeat it for a mean of seeds")
     add(
         "--set",
         action="append",
@@ -30,6 +28,13 @@ def parse() -> argparse.Namespace:
         help="change a key of the scenario's job file, for all arms or some",
     )
     add("--only", action="append", default=[], metavar="ARM", help="run only these arms")
+
+
+def parse() -> argparse.Namespace:
+    parser = argparse.ArgumentParser("python -m benchmarks", description=__doc__, epilog=ABOUT_ARMS)
+    add_request_options(parser)
+    add = parser.add_argument
+    add("--seed", type=int, action="append", metavar="N", help="repeat it for a mean of seeds")
     add("--again", action="store_true", help="replace the kept results of the arms that run")
     return parser.parse_args()
 

@@ -45,7 +45,11 @@ def measure_capacity(job: Job, _: Path) -> dict[str, Any]:
     with context.Manager() as manager, ProcessPoolExecutor(len(groups), context) as pool:
         together = manager.Barrier(len(groups), timeout=600)
         work = [pool.submit(_rates, model, job, width, cores, together) for cores in groups]
-        rates = [each.result() for each in work]
+        return add_up([each.result() for each in work])
+
+
+def add_up(rates: list[dict[str, float]]) -> dict[str, Any]:
+    """The capacity of cores or machines that ran the same trials."""
     trials = {trial: sum(each[trial] for each in rates) for trial in rates[0]}
     return {
         "tokens_per_second": _best(trials, "splitlap"),

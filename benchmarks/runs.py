@@ -14,6 +14,7 @@ from splitlap.lab.audit_folder import audit_folder
 from splitlap.lab.control import read_status
 from splitlap.lab.fault_plan import FaultPlan
 from splitlap.lab.run import run_job
+from splitlap.lab.summary import Summary
 from splitlap.storage.events import read_events
 
 # A client's step is timed without the pipeline's filling and draining.
@@ -21,10 +22,22 @@ STEADY = (0.1, 0.9)
 
 
 def train(job: Job, folder: Path, faults: FaultPlan | None = None) -> dict[str, Any]:
-    """The summary, and more. Every run is audited, since a fast run may be a wrong one."""
     summary = run_job(job, folder, faults=faults)
     if summary.ending == "stopped":
         raise KeyboardInterrupt
+    return run_figures(summary, folder)
+
+
+def endure(job: Job, folder: Path, faults: FaultPlan) -> dict[str, Any]:
+    return train(job, folder, faults) | fault_figures(folder)
+
+
+def fault_figures(folder: Path) -> dict[str, float]:
+    return _seconds_to_resume(folder) | {"rss_growth": _server_rss_growth(folder)}
+
+
+def run_figures(summary: Summary, folder: Path) -> dict[str, Any]:
+    """The summary, and more. Every run is audited, since a fast run may be a wrong one."""
     violations = audit_folder(folder).violations
     notes = [f"the audit found: {each.message}" for each in violations[:3]]
     if not summary.succeeded:
@@ -89,7 +102,7 @@ def _step_seconds(finished: dict[tuple[str, int, int], float]) -> dict[str, floa
     return {name: (max(at) - min(at)) / (len(at) - 1) for name, at in times.items() if len(at) > 1}
 
 
-def seconds_to_resume(folder: Path) -> dict[str, float]:
+def _seconds_to_resume(folder: Path) -> dict[str, float]:
     """For each kind of fault on a server, the longest wait for the next generation's updates."""
     began: dict[int, float] = {}
     for event in events(folder, "server-*"):
@@ -106,7 +119,7 @@ def seconds_to_resume(folder: Path) -> dict[str, float]:
     return longest
 
 
-def server_rss_growth(folder: Path) -> float:
+def _server_rss_growth(folder: Path) -> float:
     """The worst server's peak in the run's last third, over its peak in the third before."""
     growths = []
     for server in folder.glob("nodes/server-*"):

@@ -1,15 +1,11 @@
 """Throughput while clients and servers keep dying, and how soon updates resume."""
 
 from collections.abc import Iterator
-from functools import partial
-from pathlib import Path
-from typing import Any
 
 from benchmarks.bench import Bench
 from benchmarks.corpora import builtin_model, equal_data
 from benchmarks.results import Measure, ratio
-from benchmarks.runs import seconds_to_resume, train
-from splitlap.job import Job
+from benchmarks.runs import endure, train
 from splitlap.lab.fault_plan import Fault, FaultPlan
 
 SEEDS = (1,)
@@ -29,8 +25,9 @@ STALLS_SECONDS = 170
 def measure(bench: Bench) -> Iterator[Measure]:
     bench.use(builtin_model(bench), equal_data(bench))
     clean = bench.arm("clean", train)
-    run = bench.arm("churn", partial(_suffer, CHURN))
-    stalls = bench.arm("stalls", partial(_suffer, STALLS), f"train.max_seconds={STALLS_SECONDS}")
+    run = bench.arm("churn", endure, faults=FaultPlan(seed=bench.seed, fault=CHURN))
+    shorter = f"train.max_seconds={STALLS_SECONDS}"
+    stalls = bench.arm("stalls", endure, shorter, faults=FaultPlan(seed=bench.seed, fault=STALLS))
 
     kept = ratio(run["tokens_per_second"], clean["tokens_per_second"])
     yield Measure("of the clean throughput", kept, "%", 0.8)
@@ -44,7 +41,3 @@ def measure(bench: Bench) -> Iterator[Measure]:
             f"{name}: median step, first accepted to applied", each["trip_median_seconds"], "s"
         )
         yield Measure(f"{name}: the slowest 1% of steps take over", each["trip_p99_seconds"], "s")
-
-
-def _suffer(faults: tuple[Fault, ...], job: Job, folder: Path) -> dict[str, Any]:
-    return train(job, folder, FaultPlan(seed=job.seed, fault=faults)) | seconds_to_resume(folder)

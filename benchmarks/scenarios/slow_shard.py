@@ -1,13 +1,11 @@
 """Backpressure: one server at a tenth of its speed, then all the clients reconnecting at once."""
 
 from collections.abc import Iterator
-from pathlib import Path
-from typing import Any
 
 from benchmarks.bench import Bench
 from benchmarks.corpora import builtin_model, equal_data
 from benchmarks.results import Measure, ratio
-from benchmarks.runs import server_rss_growth, train
+from benchmarks.runs import endure, train
 from splitlap.job import Job
 from splitlap.lab.fault_plan import Fault, FaultPlan
 from splitlap.learning.model import describe
@@ -22,10 +20,11 @@ FLAT_RSS = 0.1
 def measure(bench: Bench) -> Iterator[Measure]:
     bench.use(builtin_model(bench), equal_data(bench))
     for size, shape in SIZES.items():
-        budget = _offered_bytes(bench.job_for(f"{size}-slow", *shape)) / 4
+        job = bench.job_for(f"{size}-slow", *shape)
+        budget = _offered_bytes(job) / 4
         settings = (*shape, f"server.memory_mib={budget / 2**20}")
         clean = bench.arm(f"{size}-clean", train, *settings)
-        run = bench.arm(f"{size}-slow", _slowed, *settings)
+        run = bench.arm(f"{size}-slow", endure, *settings, faults=_faults(job))
         kept = ratio(run["tokens_per_second"], clean["tokens_per_second"])
         yield Measure(f"{size}: refused", run["refused"], least=1)
         held = run["peak_held_bytes"] / budget
@@ -44,8 +43,7 @@ def _offered_bytes(job: Job) -> float:
     return in_flight * sum(map(codec.size, (1, 2, 3, 4)))
 
 
-def _slowed(job: Job, folder: Path) -> dict[str, Any]:
+def _faults(job: Job) -> FaultPlan:
     seconds = job.train.max_seconds or 0
     slow = Fault(kind="slow", target="server", at=seconds / 10, seconds=10 * seconds)
-    faults = FaultPlan(seed=job.seed, fault=(slow, Fault(kind="reconnect", at=seconds / 2)))
-    return train(job, folder, faults) | {"rss_growth": server_rss_growth(folder)}
+    return FaultPlan(seed=job.seed, fault=(slow, Fault(kind="reconnect", at=seconds / 2)))

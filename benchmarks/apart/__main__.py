@@ -1,0 +1,67 @@
+"""Runs `fleet`, `slow-shard` or `churn` on separate machines, in three steps.
+
+1. `prepare` a folder, and copy it to every machine. It holds the cluster's keys.
+2. `start` on every machine. Each runs its part of every arm, and packs its logs of each.
+3. Copy those files back, and `gather` them into the scenario's measures.
+
+Each server has a machine. Offices share the others, behind the stream shaper, and the first of
+those also runs etcd. Links between machines are not shaped, and cannot be cut.
+"""
+
+import argparse
+import sys
+from ipaddress import IPv4Address
+from pathlib import Path
+
+from benchmarks.__main__ import add_request_options
+from benchmarks.apart.gather import gather
+from benchmarks.apart.machine import take_part
+from benchmarks.apart.prepare import Order, prepare
+from splitlap.errors import RunError, UserError
+
+
+def parse() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        "python -m benchmarks.apart",
+        description=__doc__,
+        formatter_class=argparse.RawDescriptionHelpFormatter,
+    )
+    steps = parser.add_subparsers(dest="step", required=True)
+    step = steps.add_parser("prepare")
+    add_request_options(step)
+    step.add_argument("--seed", type=int, default=1, metavar="N")
+    for role in "--servers", "--offices":
+        step.add_argument(role, type=IPv4Address, nargs="+", required=True, metavar="ADDRESS")
+    step.add_argument("--port", type=int, default=7442, help="etcd's; servers take the next ones")
+    step = steps.add_parser("start")
+    step.add_argument("out", type=Path, metavar="DIR")
+    step.add_argument("--address", type=IPv4Address, required=True, help="this machine's")
+    step.add_argument("--work", type=Path, required=True, metavar="DIR", help="for nodes' disks")
+    step.add_argument("--logs", type=Path, required=True, metavar="DIR")
+    step.add_argument("--only", action="append", default=[], metavar="ARM", help="in this order")
+    step = steps.add_parser("gather")
+    step.add_argument("out", type=Path, metavar="DIR")
+    step.add_argument("logs", type=Path, nargs="+", metavar="LOGS", help="searched to any depth")
+    return parser.parse_args()
+
+
+def main() -> int:
+    given = parse()
+    out = given.out.resolve()
+    try:
+        if given.step == "prepare":
+            servers, offices = ([*map(str, each)] for each in (given.servers, given.offices))
+            order = Order(given.scenario, given.seed, given.set, servers, offices, given.port)
+            prepare(order, given.corpus.resolve(), out, given.only)
+        elif given.step == "start":
+            take_part(out, str(given.address), given.only, given.work.resolve(), given.logs)
+        else:
+            gather(out, given.logs)
+    except (UserError, RunError) as error:
+        print(f"benchmarks: {error}", file=sys.stderr)
+        return 2 if isinstance(error, UserError) else 1
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

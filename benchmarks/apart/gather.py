@@ -1,0 +1,88 @@
+"""Puts the machines' logs together as one run's folder, and measures it as any other."""
+
+import shutil
+import tarfile
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from benchmarks.apart.machine import FIGURES_FILE
+from benchmarks.apart.prepare import Order
+from benchmarks.bench import Bench, Request
+from benchmarks.capacity import add_up
+from benchmarks.results import report
+from benchmarks.runs import fault_figures, run_figures
+from splitlap.errors import RunError, UserError
+from splitlap.job import Job
+from splitlap.lab.control import read_status
+from splitlap.lab.operator import Cluster
+from splitlap.lab.run_folder import FAULTS
+from splitlap.lab.summary import summarise
+from splitlap.storage.head import HEAD_FILE, HEAD_KEY, Head
+
+
+def gather(out: Path, logs: list[Path]) -> None:
+    """Arms without logs keep the results that they have."""
+    order = Order.read(out)
+    files = {file.name: file for folder in logs for file in folder.rglob("*@*.tar.xz")}
+    arms = [name for name in order.arms if any(file.startswith(f"{name}@") for file in files)]
+    request = order.request(Path(), out, arms or ["none"])
+    bench = _Gathering(request, order, files)
+    report(request, {bench: order.measure(bench)})
+
+
+class _Gathering(Bench):
+    def __init__(self, request: Request, order: Order, files: dict[str, Path]) -> None:
+        super().__init__(request, order.seed)
+        self.order, self.files = order, files
+
+    def _run(
+        self, name: str, work: Callable[..., dict[str, Any]], job: Job, inputs: dict[str, Any]
+    ) -> None:
+        super()._run(name, partial(self._figures, name), job, inputs)
+
+    def _figures(self, name: str, job: Job, folder: Path, faults: object = None) -> dict[str, Any]:
+        order = self.order
+        if not order.arms[name].trains:
+            return add_up([self._unpack(name, host, folder)["trials"] for host in order.servers])
+        hosts, machines, lines = order.hosts(job), {}, []
+        for host in dict.fromkeys(hosts.values()):
+            machines[host] = self._unpack(name, host, folder)
+            if (folder / FAULTS).exists():  # each machine records the others' faults too
+                for line in (folder / FAULTS).read_bytes().splitlines(keepends=True):
+                    nodes = msgspec.json.decode(line)["nodes"]
+                    lines += [line] if not nodes or hosts[nodes[0]] == host else []
+                (folder / FAULTS).unlink()
+        (folder / FAULTS).write_bytes(b"".join(lines))
+        _restore_registry(self.request.out / "arms" / name, folder)
+        status = read_status(folder)
+        assert status is not None
+        started = min(each["started"] for each in machines.values())
+        ended = max(each["ended"] for each in machines.values())
+        figures = run_figures(summarise(status, folder / "nodes", [started], ended), folder)
+        busy = {host: each["busy_share"] for host, each in machines.items()}
+        busiest = max(busy.get(host, 0) for host in order.offices)
+        figures["notes"].append(f"the busiest machine of offices was {busiest:.0%} busy")
+        return figures | {"busy_shares": busy} | (fault_figures(folder) if faults else {})
+
+    def _unpack(self, name: str, host: str, folder: Path) -> Any:
+        file = f"{name}@{host}.tar.xz"
+        if file not in self.files:
+            raise UserError(f"{file} is not among the logs. Copy it from that machine.")
+        with tarfile.open(self.files[file]) as tar:
+            tar.extractall(folder, filter="data")
+            if f"./{FIGURES_FILE}" not in tar.getnames():
+                raise RunError(f"{host} did not finish {name}. Its nodes' output is in {folder}.")
+        return msgspec.json.decode((folder / FIGURES_FILE).read_bytes())
+
+
+def _restore_registry(prepared: Path, run: Path) -> None:
+    """etcd is gone, but its leaders left a copy of each commit."""
+    copies = run.glob(f"nodes/server-*/{HEAD_FILE}")
+    heads = [msgspec.json.decode(copy.read_bytes(), type=Head) for copy in copies]
+    newest = max(heads, key=lambda head: (head.generation, head.next_checkpoint))
+    operator = Cluster.open(shutil.copytree(prepared, run / "cluster"))
+    operator.registry.put(HEAD_KEY, msgspec.json.encode(newest))
