@@ -25,7 +25,7 @@ def indices(path):
 def test_an_event_is_one_private_line(path):
     log = EventLog(path)
     log.write("drop", 3, client='two\nlines"')
-    log.flush(sync=True)
+    log.sync()
     (event,) = read_events(path.parent)
     assert isinstance(event.pop("time"), float)
     assert event == {"event": "drop", "generation": 3, "client": 'two\nlines"'}

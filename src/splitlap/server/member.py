@@ -285,7 +285,7 @@ class Member:
         assert self.at_cut is not None
         digest = (await self.at_cut).digest
         partial_merge = await asyncio.wrap_future(self._merger.submit(merge.to_bytes))
-        self.log.flush(sync=True)  # so that the audit can account for whatever is committed
+        await asyncio.to_thread(self.log.sync)  # so that the audit can account for what commits
         self.to_leader(replace(collected, partial_merge=partial_merge, weights_digest=digest))
 
 

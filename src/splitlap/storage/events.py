@@ -62,17 +62,23 @@ class EventLog:
             if len(self._buffer) >= self._flush_at:
                 self.flush()
 
-    def flush(self, *, sync: bool = False) -> None:
-        """Hands the events to the kernel, or with `sync` to the disk. Never raises."""
+    def flush(self) -> None:
+        """Hands the events to the kernel. Never raises."""
         with self._lock:
-            if self._buffer or sync:
+            if self._buffer:
                 with contextlib.suppress(OSError):
-                    self._append(sync)
+                    self._append()
             self._flush_at = len(self._buffer) + FLUSH_BYTES
             if self._lost and not self._buffer:
                 lost, self._lost = self._lost, 0
                 self.write("lost", self._generation, events=lost)
-                self.flush(sync=sync)
+                self.flush()
+
+    def sync(self) -> None:
+        """Waits until the events so far are on the disk. Other threads write on meanwhile."""
+        self.flush()
+        with contextlib.suppress(OSError), self.path.open("rb") as file:
+            os.fsync(file.fileno())
 
     def close(self) -> None:
         self.flush()
@@ -89,15 +95,14 @@ class EventLog:
             if file is not None:
                 os.close(file)
 
-    def _append(self, sync: bool) -> None:
+    def _append(self) -> None:
         if self._file is None or not os.fstat(self._file).st_nlink:  # somebody made room
             self._let_go()
             self._file = self._open()
         # What a short write leaves stays in the buffer, so the next one completes the line.
         del self._buffer[: os.write(self._file, self._buffer)]
-        if sync:
-            os.fsync(self._file)
         if os.lseek(self._file, 0, os.SEEK_CUR) >= self._part_bytes and not self._buffer:
+            os.fsync(self._file)  # `sync` will not find this part again
             self._let_go()
             self._rotate()
 
