@@ -15,7 +15,6 @@ from splitlap.protocol.admission import Costs
 from splitlap.protocol.effects import Effect
 from splitlap.protocol.session import Session, Trip
 
-BRIEF_HOLD_SECONDS = 1.5
 _TURN = attrgetter("turn")
 
 
@@ -108,7 +107,7 @@ class Pipeline:
             age = self.age(trip)
             if age < self.bound:
                 break
-            if age == self.bound and (trip.gradient is not None or now < _hold_until(trip)):
+            if age == self.bound and (trip.gradient is not None or now < trip.held_until):
                 if trip.expiring_since is None:
                     trip.expiring_since = now
                 trips.append(trip)
@@ -181,10 +180,3 @@ def _take_most_deserving(queue: list[Trip], most: int, now: float) -> list[Trip]
     for trip in taken:
         queue.remove(trip)
     return taken
-
-
-def _hold_until(trip: Trip) -> float:
-    """A brief hold at first, and a longer one for a client that keeps being dropped."""
-    session = trip.session
-    longest: float = BRIEF_HOLD_SECONDS * 2 ** min(session.stale_in_a_row, 10)
-    return trip.output_at + max(longest, min(2 * session.turnaround, 4 * longest))

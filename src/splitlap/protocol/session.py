@@ -8,6 +8,7 @@ from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.status import ClientLoad
 
 LEAST_STALL_SECONDS = 1.5
+LEAST_HOLD_SECONDS = 0.75
 PLAN_SLACK = 2  # micro-batches beyond its window by which a client may lead the data plan
 
 
@@ -33,7 +34,9 @@ class Session:
     unflushed: int = 0
     told_busy: bool = False
     turnaround: float = 1.0  # seconds from an Output to its Gradient
-    stale_in_a_row: int = 0
+    fresh_turnaround: float = 1.0  # the same without the stale, so one outage does not raise it
+    stale_rounds: int = 0  # in a row; trips that were in flight together count once
+    dropped_at: float = float("-inf")
     resting_until: float = 0
     missed_cuts: int = 0
     owes_contribution: int = 0  # to the checkpoint of this number
@@ -78,6 +81,12 @@ class Session:
             or self.owes_held_out
             or not self.confirmed
         )
+
+    @property
+    def hold_seconds(self) -> float:
+        """From an Output. Every office waits during a hold, so it grows only if drops go on."""
+        least: float = LEAST_HOLD_SECONDS * 2 ** min(self.stale_rounds, 11)
+        return max(least, min(2 * self.fresh_turnaround, 8 * least))
 
     def owes_gradient_since(self, then: float) -> bool:
         awaited = (trip for trip in self.trips.values() if trip.output and trip.gradient is None)
@@ -125,6 +134,7 @@ class Trip:
     output: bytes = b""
     draft: bool = False
     output_at: float = 0
+    held_until: float = 0  # a version that would make it stale waits for its gradient until then
     gradient: bytes | None = None
     mask: bytes = b""
     tokens: int = 0

@@ -291,7 +291,7 @@ class Shard(Core):
 
     def _advance(self) -> None:
         pipeline, now = self.pipeline, self.now
-        self.trips.drop_stale()
+        self.trips.drop_stale(now)
         expiring = pipeline.expiring(now)
         # A server never sits on seats that another could fill.
         seats, self._free_seats = self._free_seats, 0

@@ -10,11 +10,12 @@ from splitlap.protocol import messages as m
 from splitlap.protocol.admission import Budget, Costs
 from splitlap.protocol.credit import CreditDesk
 from splitlap.protocol.effects import Core
-from splitlap.protocol.pipeline import BRIEF_HOLD_SECONDS, Outcome, Pass, Pipeline
+from splitlap.protocol.pipeline import Outcome, Pass, Pipeline
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.session import Session, Trip
 from splitlap.protocol.shard_effects import Accumulate, ToClient
 
+BRIEF_HOLD_SECONDS = 1.5
 REST_FOR_EACH_SECOND_HELD = 4
 
 
@@ -49,12 +50,15 @@ class Trips:
         self.pipeline.add_returned(trip)
         session.awaited_gradients -= 1
         session.heard_at = now
-        session.turnaround += 0.25 * (now - trip.output_at - session.turnaround)
-        workload = self.desk.workload
-        workload.turnaround += 0.05 * (now - trip.output_at - workload.turnaround)
+        took, workload = now - trip.output_at, self.desk.workload
+        session.turnaround += 0.25 * (took - session.turnaround)
+        workload.turnaround += 0.05 * (took - workload.turnaround)
+        if not self.pipeline.is_fresh(trip):
+            return
+        session.fresh_turnaround += 0.25 * (took - session.fresh_turnaround)
         # A client for which the tier had to wait long rests, so that it cannot set everyone's pace.
         held = 0 if trip.expiring_since is None else now - trip.expiring_since
-        if held > BRIEF_HOLD_SECONDS and self.pipeline.is_fresh(trip):
+        if held > BRIEF_HOLD_SECONDS:
             # Unless the job's end waits for it anyway: the others would only run dry early.
             if self.pipeline.ends_with_data and session.is_last_in_plan(self.desk.plan.left):
                 return
@@ -80,6 +84,7 @@ class Trips:
                 if outdated:
                     self._let_go(trip)
             trip.output, trip.draft, trip.output_at = outcome.payload, outcome.draft, now
+            trip.held_until = now + trip.session.hold_seconds
             trip.session.expect(now)
             trip.session.awaited_gradients += 1
             self.core.emit(ToClient(trip.session.link, m.Output(trip.seq, trip.output, trip.draft)))
@@ -112,7 +117,7 @@ class Trips:
             self.result_tokens += trip.tokens
             self._remove(trip)
             session.expect(now)
-            session.stale_in_a_row, session.starting = 0, False
+            session.stale_rounds, session.starting = 0, False
             session.unflushed += 1
             self.core.emit(ToClient(session.link, m.Result(trip.seq, outcome.payload), True))
 
@@ -132,10 +137,12 @@ class Trips:
         waited = max(workload.turnaround, now - self._graph_used_at)
         return self.pipeline.on_current_weights and waited < workload.pace
 
-    def drop_stale(self) -> None:
+    def drop_stale(self, now: float) -> None:
         for trip in self.pipeline.stale():
-            trip.session.stale_in_a_row += 1
-            self.core.emit(ToClient(trip.session.link, m.Drop(trip.seq, self.pipeline.age(trip))))
+            session = trip.session
+            if trip.output_at >= session.dropped_at:
+                session.stale_rounds, session.dropped_at = session.stale_rounds + 1, now
+            self.core.emit(ToClient(session.link, m.Drop(trip.seq, self.pipeline.age(trip))))
             self.drop(trip, "stale")
 
     def drop(self, trip: Trip, reason: str) -> None:
