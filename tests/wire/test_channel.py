@@ -3,9 +3,7 @@
 import asyncio
 import random
 import socket
-import struct
 import time
-from unittest.mock import Mock
 
 import pytest
 from wire_helpers import NOTE, Note, Proxy, on_both_loops, on_uvloop, pair, until
@@ -13,7 +11,7 @@ from wire_helpers import NOTE, Note, Proxy, on_both_loops, on_uvloop, pair, unti
 from splitlap.wire import channel as channel_module
 from splitlap.wire.channel import FRAGMENT_BYTES, INBOX_BYTES, ChannelClosed
 from splitlap.wire.meter import LinkMeter
-from splitlap.wire.sockets import TCP_NOTSENT_LOWAT, UNSENT_BYTES, bbr_available, revive_pacing
+from splitlap.wire.sockets import TCP_NOTSENT_LOWAT, UNSENT_BYTES, bbr_available
 from splitlap.wire.tls import READ_BYTES
 
 
@@ -77,32 +75,6 @@ async def test_both_sockets_are_tuned(monkeypatch):
             assert option(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT) == UNSENT_BYTES
             congestion = option(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16)
             assert congestion.startswith(b"bbr") == bbr_available()
-
-
-@pytest.mark.parametrize(
-    ("pace", "unsent", "rtt", "restarts"),
-    [
-        pytest.param(50_000, 0, 0.2, True, id="sunk"),
-        pytest.param(50_000, 9000, 0.2, False, id="backlog"),
-        pytest.param(50_000, 0, 0.001, False, id="near"),
-        pytest.param(1_500_000, 0, 0.05, False, id="the link's own rate"),
-        pytest.param(900_000, 0, 0.3, False, id="heavy"),
-    ],
-)
-def test_only_a_light_flow_whose_pace_has_sunk_starts_afresh(pace, unsent, rtt, restarts):
-    sock = Mock()
-    sock.getsockopt.return_value = struct.pack("104xQ32xII", pace, unsent, int(rtt * 1e6))
-    revive_pacing(sock, proven_rate=2_000_000)
-    chosen = [call.args[2] for call in sock.setsockopt.call_args_list]
-    assert chosen == ([b"reno", b"bbr"] if restarts else [])
-
-
-def test_a_flow_stays_as_it_is_where_only_bbr_is_allowed():
-    sock = Mock()
-    sock.getsockopt.return_value = struct.pack("104xQ32xII", 50_000, 0, 200_000)
-    sock.setsockopt.side_effect = PermissionError
-    revive_pacing(sock, proven_rate=2_000_000)
-    assert sock.setsockopt.call_count == 1
 
 
 def test_missing_bbr_is_named(monkeypatch, caplog):

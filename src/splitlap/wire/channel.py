@@ -19,7 +19,6 @@ from websockets.protocol import Protocol, State
 
 from splitlap.wire.credentials import Identity
 from splitlap.wire.meter import LinkMeter
-from splitlap.wire.sockets import bbr_available
 from splitlap.wire.tls import ChannelClosed, TlsStream
 
 __all__ = ["PIECE_BYTES", "Channel", "ChannelClosed", "Terms"]
@@ -326,8 +325,7 @@ class Channel:
             self._stream.close(ChannelClosed(reason))
             return
         self._ticker = self._next_tick(now)
-        if self._meter.best_upload_rate and not self._outbox and bbr_available():
-            self._stream.revive_pacing(self._meter.best_upload_rate)
+        self._stream.adjust_pace(now, self._meter.best_upload_rate, backlog=bool(self._outbox))
         # News waits a little for a message to travel with.
         patience = self._heartbeat - self._tick_seconds
         if self._meter.has_news:

@@ -6,7 +6,6 @@ import functools
 import logging
 import resource
 import socket
-import struct
 from urllib.parse import urlsplit
 from urllib.request import getproxies, proxy_bypass
 
@@ -19,9 +18,6 @@ from splitlap.errors import UserError
 # What the kernel may hold beyond the bytes in flight. The rest waits where it can be counted.
 UNSENT_BYTES = 128 * 1024
 TCP_NOTSENT_LOWAT = 25  # Linux's. A Python built on old headers, as conda's is, lacks the name
-_TCP_INFO = struct.Struct("104xQ32xII")  # tcpi_pacing_rate, tcpi_notsent_bytes, tcpi_min_rtt
-FAR_SECONDS = 0.01  # on a shorter round trip, pacing delays nothing that matters
-LIGHT_BYTES_A_ROUND_TRIP = 120_000
 MAX_PROXY_REPLY = 16 * 1024
 ENVIRONMENT_PROXY = "environment"  # in place of a URL: as https_proxy and no_proxy say
 
@@ -73,22 +69,6 @@ def tune(sock: socket.socket) -> None:
     sock.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, UNSENT_BYTES)
     if bbr_available():
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
-
-
-def revive_pacing(sock: socket.socket, proven_rate: float) -> None:
-    """Starts BBR afresh if it paces a light flow far below the bytes a second that the link has.
-
-    BBR comes to take such a flow's own average for the link's rate, and then spreads each tensor
-    over the whole gap to the next.
-    """
-    info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-    pace, unsent, least_rtt_microseconds = _TCP_INFO.unpack(info)
-    rtt = least_rtt_microseconds / 1e6
-    light = not unsent and pace * rtt < LIGHT_BYTES_A_ROUND_TRIP
-    if light and rtt > FAR_SECONDS and pace < proven_rate / 2:
-        with contextlib.suppress(PermissionError):  # the sysctl may allow BBR alone
-            for name in b"reno", b"bbr":  # only a change starts it afresh
-                sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, name)
 
 
 async def open_socket(target: WebSocketURI, proxy_url: str | None) -> socket.socket:

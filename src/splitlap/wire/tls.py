@@ -14,7 +14,8 @@ from typing import cast
 from cryptography import x509
 
 from splitlap.wire.credentials import Identity, identify
-from splitlap.wire.sockets import revive_pacing, tune
+from splitlap.wire.pacing import Pacer
+from splitlap.wire.sockets import bbr_available, tune
 
 READ_BYTES = 64 * 1024
 RECORD_BYTES = 16 * 1024
@@ -50,6 +51,7 @@ class TlsStream(asyncio.BufferedProtocol):
     """Its owner sets the three callbacks. `on_data` runs for every read, even of half a record."""
 
     transport: asyncio.Transport
+    _pacer: Pacer
 
     def __init__(self, context: ssl.SSLContext, host: str | None = None) -> None:
         """Dials `host`, or answers if there is none."""
@@ -71,9 +73,9 @@ class TlsStream(asyncio.BufferedProtocol):
             self._tls.write(data)
             self._flush()
 
-    def revive_pacing(self, proven_rate: float) -> None:
-        if not self.transport.is_closing():
-            revive_pacing(self.transport.get_extra_info("socket"), proven_rate)
+    def adjust_pace(self, now: float, proven_rate: float, *, backlog: bool) -> None:
+        if bbr_available() and not self.transport.is_closing():
+            self._pacer.adjust(now, self.bytes_sent, proven_rate, backlog=backlog)
 
     def close(self, closed: ChannelClosed) -> None:
         if self.closed is None:
@@ -87,7 +89,9 @@ class TlsStream(asyncio.BufferedProtocol):
             self.transport.abort()
             return
         self.transport.set_write_buffer_limits(0)
-        tune(transport.get_extra_info("socket"))
+        sock = transport.get_extra_info("socket")
+        tune(sock)
+        self._pacer = Pacer(sock, time.monotonic())
         self._advance()
 
     def get_buffer(self, sizehint: int) -> memoryview:

@@ -1,0 +1,196 @@
+"""What the transport alone makes of a link: real channels, the packet shaper, and no model.
+
+Offices and a server pass messages of a trip's sizes, and sleep where they would compute.
+Run as root: python -m benchmarks.studies.transport REGIME
+"""
+
+import argparse
+import asyncio
+import os
+import socket
+import statistics
+import time
+from collections import defaultdict
+from dataclasses import dataclass
+
+import msgspec
+import uvloop
+
+from splitlap.job import Job, Local, Model
+from splitlap.lab.network import draw_links, inside, open_network
+from splitlap.wire.connect import dial, listen
+from splitlap.wire.credentials import Authority, Identity, SelfIssuedCredentials
+
+ROOT = Authority.create()
+SERVER = SelfIssuedCredentials(ROOT.text, ROOT, Identity("server", "server", "1"))
+CLIENT = SelfIssuedCredentials(ROOT.text, ROOT, Identity("client", "client", "2"))
+SETTLE_SECONDS = 8
+COMPUTE_SECONDS = (0.015, 0.006, 0.06, 0.006)  # after each tensor, about as under `links`
+PAYLOAD_SHARE = 1448 / 1500
+
+
+@dataclass(frozen=True)
+class Regime:
+    mbps: tuple[float, float]
+    sizes: tuple[int, int, int, int]  # of the four tensors
+
+
+SMALL = (8600, 4504, 8348, 4236)
+LARGE = (530_000, 268_000, 525_000, 263_000)  # 2 MiB, coded
+REGIMES = {
+    "wire": Regime((20 / 64, 50 / 64), SMALL),
+    "links": Regime((20, 50), SMALL),
+    "full": Regime((20, 50), LARGE),
+    "full-slow": Regime((3, 8), LARGE),
+}
+
+
+class Tensor(msgspec.Struct, array_like=True):
+    trip: int
+    slot: int
+    payload: bytes
+
+
+DECODER = msgspec.msgpack.Decoder(Tensor)
+
+
+class End:
+    """Either end of an office's link. Each tensor brings the next, and the last a new trip."""
+
+    def __init__(self, given):
+        self.given = given
+        self.payloads = [os.urandom(size) for size in REGIMES[given.regime].sizes]
+        self.channels, self.seen = [], set()
+        self.trips = 0
+
+    def send(self, trip, slot):
+        for copy in range(self.given.copies):
+            channel = self.channels[(trip + copy) % len(self.channels)]
+            channel.send(Tensor(trip, slot, self.payloads[slot]))
+
+    async def answer(self, channel):
+        channel.limit, loop = 2**22, asyncio.get_running_loop()
+        self.channels.append(channel)
+        while True:
+            tensor = await channel.receive(DECODER)
+            trip, slot = tensor.trip, tensor.slot
+            if (trip, slot) not in self.seen:
+                self.seen.add((trip, slot))
+                following = (trip + self.given.window, 0) if slot == 3 else (trip, slot + 1)
+                loop.call_later(COMPUTE_SECONDS[slot], self.send, *following)
+                self.trips += slot == 3
+
+
+class Rival:
+    """The office's other traffic: an endless upload on the same link."""
+
+    def __init__(self, network, name, control):
+        with inside(network.namespace("server")):
+            self.listener = socket.create_server((network.host("server"), 0))
+        with inside(network.namespace(name)):
+            self.sender = socket.socket()
+        self.sender.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, control.encode())
+        self.received = 0
+
+    async def run(self):
+        loop = asyncio.get_running_loop()
+        self.listener.setblocking(False)
+        self.sender.setblocking(False)
+        await loop.sock_connect(self.sender, self.listener.getsockname())
+        receiver, _ = await loop.sock_accept(self.listener)
+        await asyncio.gather(self._flood(loop), self._drain(loop, receiver))
+
+    async def _flood(self, loop):
+        while True:
+            await loop.sock_sendall(self.sender, bytes(2**16))
+
+    async def _drain(self, loop, receiver):
+        while data := await loop.sock_recv(receiver, 2**18):
+            self.received += len(data)
+
+
+async def run_office(given, network, name, channels):
+    """Trips a second, and the rival's bytes a second."""
+    office = End(given)
+    rival = given.rival and Rival(network, name, given.rival)
+    tasks = [asyncio.create_task(office.answer(channel)) for channel in channels]
+    tasks += [asyncio.create_task(rival.run())] if rival else []
+    await asyncio.sleep(0)
+    for trip in range(given.window):
+        office.send(trip, 0)
+    marks = []
+    for seconds in SETTLE_SECONDS, given.seconds:
+        await asyncio.sleep(seconds)
+        marks.append((office.trips, rival.received if rival else 0, time.monotonic()))
+    for task in tasks:
+        task.cancel()
+    trips, received, seconds = (after - before for before, after in zip(*marks, strict=True))
+    return trips / seconds, received / seconds
+
+
+async def run(given, network, names):
+    host, ends = network.host("server"), defaultdict(lambda: End(given))
+    with inside(network.namespace("server")):
+        listener = await listen(host, 0, SERVER, lambda c: ends[c.path].answer(c), lambda _: 60)
+    address, offices = f"{host}:{listener.port}", []
+    for name in names:
+        with inside(network.namespace(name)):
+            channels = [
+                await dial(address, CLIENT, silence=60, path=f"/{name}")
+                for _ in range(max(given.connections, given.copies))
+            ]
+        offices.append(run_office(given, network, name, channels))
+    rates = await asyncio.gather(*offices)
+    listener.close()
+    return rates
+
+
+def payload_rate(link):
+    return link.mbps * 1e6 / 8 * PAYLOAD_SHARE
+
+
+def least_step(given, link):
+    """On a link with no loss, no queue and nothing to carry but the tensors."""
+    seconds = [size / payload_rate(link) for size in REGIMES[given.regime].sizes]
+    trip = link.rtt_ms / 500 + sum(seconds) + sum(COMPUTE_SECONDS)
+    return max(seconds[0] + seconds[2], trip / given.window)
+
+
+def parse():
+    parser = argparse.ArgumentParser(description=__doc__)
+    add = parser.add_argument
+    add("regime", choices=REGIMES)
+    for name, default in ("window", 6), ("seed", 1), ("offices", 16), ("seconds", 90):
+        add(f"--{name}", type=int, default=default)
+    add("--loss", type=float, default=1, help="the most, in percent")
+    add("--rival", choices=("cubic", "bbr"), help="share each link with an endless upload")
+    add("--connections", type=int, default=1, help="what if trips were spread over several")
+    add("--copies", type=int, default=1, help="what if each tensor went on several at once")
+    return parser.parse_args()
+
+
+def main():
+    given = parse()
+    mbps = REGIMES[given.regime].mbps
+    local = Local(shaper="packet", mbps=mbps, rtt_ms=(80, 300), loss_percent=(0, given.loss))
+    job = Job(seed=given.seed, model=Model(name="none"), local=local)
+    links = draw_links(job, [f"client-{number}" for number in range(given.offices)])
+    with open_network(job, ["server"], links) as network:
+        rates = uvloop.run(run(given, network, list(links)))
+    excess, shares = [], []
+    for (name, link), (trips, rival) in zip(links.items(), rates, strict=True):
+        excess.append(1 / trips / least_step(given, link))
+        shares.append(rival / payload_rate(link))
+        print(
+            f"{name:10} {link.mbps:5.2f} Mbit/s {link.rtt_ms:4.0f} ms {link.loss_percent:5.2f}%  "
+            f"{1000 / trips:5.0f} ms a step, {excess[-1]:.2f}x the least"
+        )
+    print(
+        f"{sum(trips for trips, _ in rates):.1f} trips/s. Over the least step: "
+        f"median {statistics.median(excess):.3f}, worst {max(excess):.3f}."
+        + (f" Rivals got {statistics.mean(shares):.1%} of their links." if given.rival else "")
+    )
+
+
+if __name__ == "__main__":
+    main()
