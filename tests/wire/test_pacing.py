@@ -62,8 +62,10 @@ def test_a_pace_that_has_sunk_starts_afresh_at_once():
     assert flow.restarts == 1
 
 
-@pytest.mark.parametrize("change", [{"recovering": 3}, {"window_packets": 4}])
-def test_a_restart_waits_until_the_window_is_whole(change):
+@pytest.mark.parametrize(
+    "change", [{"recovering": 3}, {"window_packets": 4}, {"rtt_microseconds": 600_000}]
+)
+def test_no_restart_leaves_the_window_too_small(change):
     flow = Flow()
     flow.run(8, CLEAR._replace(**change))
     assert flow.restarts == 0
@@ -120,7 +122,7 @@ def test_a_flow_goes_on_where_only_bbr_is_allowed():
 @pytest.mark.skipif(not bbr_available(), reason="needs BBR")
 def test_linux_reports_and_obeys_as_the_pacer_expects(monkeypatch):
     monkeypatch.setattr(pacing, "FAR_SECONDS", 0)
-    monkeypatch.setattr(pacing, "_excess_queue", lambda *_: 1)
+    monkeypatch.setattr(Pacer, "_share", lambda *_: 0.9)
     with socket.create_server(("127.0.0.1", 0)) as listener, socket.socket() as sock:
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1000)
         sock.connect(listener.getsockname())

@@ -65,15 +65,17 @@ class Pacer:
         if not (far and light):
             self._set_limit(math.inf)
             return
+        queue = _excess_queue(tcp, proven_rate or math.inf)
         if proven_rate:
             filling = news > seconds * proven_rate / 2
-            queue = _excess_queue(tcp, proven_rate) if filling else 0
-            self._set_limit(proven_rate * self._share(now, queue))
+            self._set_limit(proven_rate * self._share(now, queue if filling else 0))
         # BBR comes to take the flow's own average for the link's rate.
         sunk = tcp.pace < proven_rate / 2
         # A restart forgets the window that a recovery or a probe would have returned to.
         whole = not tcp.recovering and tcp.window_packets > _PROBING_WINDOW
-        if whole and (sunk or now - self._restarted_at > RESTART_SECONDS):
+        # It also sizes the window for an empty link, which would starve behind a long queue.
+        clear = queue < tcp.least_rtt_microseconds / 1e6
+        if whole and clear and (sunk or now - self._restarted_at > RESTART_SECONDS):
             self._restart(now)
 
     def _share(self, now: float, queue: float) -> float:
