@@ -18,7 +18,7 @@ RESTART_SECONDS = 5.0  # after 10 s, BBR would stop for a round trip and 200 ms 
 _PROBING_WINDOW = 4  # packets, during that stop
 
 # While a queue stands on the link:
-HARMLESS_QUEUE_PACKETS = 4  # sending and delayed acknowledgements account for three
+HARMLESS_QUEUE_PACKETS = 3  # sending and delayed acknowledgements take nearly as long
 DRAIN_SECONDS = 2.0
 LEAST_SHARE = 0.9  # of the best rate that the link has shown
 PATIENCE_SECONDS, RETRY_SECONDS = 5.0, 30.0
