@@ -1,62 +1,19 @@
 """A server on a GPU computes what one on a processor does. Skipped without a GPU."""
 
-import numpy as np
 import pytest
 import torch
 from peft import AutoPeftModelForCausalLM
 from test_system_mathematics import EXACT, assert_equals_unsplit_training
 from tiny_models import (
-    FAMILIES,
-    Unsplit,
     job_for,
-    moved_weights,
-    random_batch,
     relative_error,
-    write_model,
 )
 
 from splitlap.job import with_settings
 from splitlap.lab.control import load_checkpoint
-from splitlap.learning.blocks import NO_LOSS, ClientBlock, ServerBlock
-from splitlap.server.worker import Item, Task, Worker
 from splitlap.wire.codec import Codec
 
 pytestmark = pytest.mark.skipif(not torch.cuda.is_available(), reason="needs a GPU")
-
-
-@pytest.mark.parametrize(("precision", "tolerance"), [("fp32", 1e-4), ("bf16", 0.05)])
-@pytest.mark.parametrize("adapter", ["lora", "full"])
-@pytest.mark.parametrize("family", FAMILIES)
-def test_passes_give_autograds_gradient_at_the_current_weights(
-    tmp_path, family, adapter, precision, tolerance
-):
-    write_model(tmp_path, family)
-    job = with_settings(job_for(tmp_path, adapter=adapter), ["wire.codec=fp32"])
-    client, unsplit = ClientBlock(tmp_path, job), Unsplit(tmp_path, job)
-    job = with_settings(job, [f"model.precision={precision}"])
-    worker = Worker(ServerBlock(tmp_path, job, "cuda"), job, "cuda")
-    codec = worker.codec
-    client_weights, old = moved_weights(tmp_path, job)
-    gradients = []
-    for seed, rows in enumerate([3, 1, 3]):  # a pass size that comes again, on other weights
-        new = old + 0.02 * torch.randn_like(old)
-        input_ids, labels = random_batch(seed, rows)
-        activations, tape = client.forward(client_weights, input_ids)
-        items = [Item(payload) for payload in codec.encode(1, activations)]
-        outputs = worker.run(Task("forward", items), old.cuda()).outcomes
-        for item, output, row in zip(items, outputs, labels.split(1), strict=True):
-            stale = client.answer(codec.decode(2, [output.payload]), row, output.draft)
-            item.output, item.gradient = output.payload, codec.encode(3, stale)[0]
-            item.mask = np.packbits((row != NO_LOSS).numpy()).tobytes()
-        done = worker.run(Task("backward", items, aged=True, draft=outputs[0].draft), new.cuda())
-
-        _, *true = unsplit.loss_and_gradients(client_weights, new, input_ids, labels)
-        returned = codec.decode(4, [outcome.payload for outcome in done.outcomes])
-        assert relative_error(client.backward(tape, returned), true[0]) < tolerance
-        gradients.append((done.gradient, true[1]))
-        old = new
-    for got, true in gradients:  # only now: a later pass must not have written over one
-        assert relative_error(got.cpu(), true) < tolerance
 
 
 @pytest.mark.parametrize("bits", [2, 4, 7])

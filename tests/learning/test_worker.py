@@ -1,0 +1,107 @@
+"""Payloads through a server's passes, with the office's answers between them."""
+
+import numpy as np
+import pytest
+import torch
+from tiny_models import (
+    FAMILIES,
+    Unsplit,
+    job_for,
+    moved_weights,
+    random_batch,
+    relative_error,
+    write_model,
+)
+
+from splitlap.job import with_settings
+from splitlap.learning import head
+from splitlap.learning.blocks import NO_LOSS, ClientBlock, ServerBlock
+from splitlap.learning.recorded import GROWTH, sizes_up_to
+from splitlap.server.worker import Item, Task, Worker
+from splitlap.wire.codec import output_slot
+
+DEVICES = ["cpu", "cuda"] if torch.cuda.is_available() else ["cpu"]
+
+
+@pytest.fixture(autouse=True)
+def drafts_with_half_the_vocabulary(monkeypatch):
+    monkeypatch.setattr(head, "DRAFT_ROWS", 128)
+
+
+@pytest.mark.parametrize("device", DEVICES)
+@pytest.mark.parametrize(("precision", "tolerance"), [("fp32", 1e-4), ("bf16", 0.05)])
+@pytest.mark.parametrize("adapter", ["lora", "full"])
+@pytest.mark.parametrize("family", FAMILIES)
+def test_passes_give_autograds_gradient_at_the_current_weights(
+    tmp_path, family, adapter, precision, tolerance, device
+):
+    write_model(tmp_path, family)
+    job = with_settings(job_for(tmp_path, adapter=adapter), ["wire.codec=fp32"])
+    client, unsplit = ClientBlock(tmp_path, job), Unsplit(tmp_path, job)
+    job = with_settings(job, [f"model.precision={precision}"])
+    worker = Worker(ServerBlock(tmp_path, job, device), job, device)
+    codec = worker.codec
+    client_weights, old = moved_weights(tmp_path, job)
+    gradients = []
+    for seed, rows in enumerate([3, 1, 3]):  # a pass size that comes again, on other weights
+        new = old + 0.02 * torch.randn_like(old)
+        input_ids, labels = random_batch(seed, rows)
+        activations, tape = client.forward(client_weights, input_ids)
+        items = [Item(payload) for payload in codec.encode(1, activations)]
+        outputs = worker.run(Task("forward", items), old.to(device)).outcomes
+        assert all(output.draft for output in outputs)
+        for item, output, row in zip(items, outputs, labels.split(1), strict=True):
+            stale = client.answer(codec.decode(2, [output.payload]), row, output.draft)
+            item.output, item.gradient = output.payload, codec.encode(3, stale)[0]
+            item.mask = np.packbits((row != NO_LOSS).numpy()).tobytes()
+        done = worker.run(Task("backward", items, aged=True, draft=True), new.to(device))
+
+        _, *true = unsplit.loss_and_gradients(client_weights, new, input_ids, labels)
+        returned = codec.decode(4, [outcome.payload for outcome in done.outcomes])
+        assert relative_error(client.backward(tape, returned), true[0]) < tolerance
+        gradients.append((done.gradient, true[1]))
+        old = new
+    for got, true in gradients:  # only now: a later pass must not have written over one
+        assert relative_error(got.cpu(), true) < tolerance
+
+
+@pytest.mark.parametrize(
+    ("setting", "keeps", "aged", "drafts"),
+    [
+        ("train.correction=refresh", False, False, True),
+        ("train.correction=refresh", False, True, True),
+        ("train.correction=refresh", True, False, False),
+        ("train.correction=refresh", True, True, False),  # the graph went with its version
+        ("train.correction=precondition", False, False, False),
+        ("train.max_staleness=0", False, False, False),
+        ("train.mode=sync", False, False, False),
+    ],
+)
+def test_a_draft_is_asked_for_only_where_a_refresh_undoes_it(
+    tmp_path, setting, keeps, aged, drafts
+):
+    write_model(tmp_path, "llama")
+    job = with_settings(job_for(tmp_path), [setting, "wire.codec=fp32"])
+    client, worker = ClientBlock(tmp_path, job), Worker(ServerBlock(tmp_path, job), job, "cpu")
+    worker.pass_size, codec = 1, worker.codec
+    (client_weights, old), (input_ids, labels) = moved_weights(tmp_path, job), random_batch(0, 1)
+    item = Item(*codec.encode(1, client.forward(client_weights, input_ids)[0]))
+    (output,) = worker.run(Task("forward", [item], 2**30 if keeps else 0), old).outcomes
+    assert (output.draft, output.graph is not None) == (drafts, keeps)
+
+    received = codec.decode(output_slot(output.draft), [output.payload])
+    answer = client.answer(received, labels, output.draft)
+    assert (relative_error(answer, client.loss(received, labels)[1]) > 0.01) == drafts
+    item.output, (item.gradient,) = output.payload, codec.encode(3, answer)
+    item.mask = np.packbits((labels != NO_LOSS).numpy()).tobytes()
+    item.graph, new = (None, old + 0.02 * torch.randn_like(old)) if aged else (output.graph, old)
+    done = worker.run(Task("backward", [item], aged=aged, draft=output.draft), new)
+    true = Unsplit(tmp_path, job).loss_and_gradients(client_weights, new, input_ids, labels)[2]
+    assert relative_error(done.gradient, true) < 1e-4
+
+
+@pytest.mark.parametrize("most", [1, 2, 8, 32])
+def test_every_pass_has_a_recorded_size_with_little_padding(most):
+    sizes = sizes_up_to(most)
+    assert max(sizes) == most
+    assert all(any(n <= size <= GROWTH * n for size in sizes) for n in range(1, most + 1))
