@@ -13,7 +13,7 @@ from tiny_models import (
 )
 
 from splitlap.job import with_settings
-from splitlap.learning import narrow, projection
+from splitlap.learning import narrow, projection, wide
 from splitlap.learning.blocks import NO_LOSS, ClientBlock, ServerBlock
 from splitlap.learning.model import initial_weights
 from splitlap.learning.precision import allows_bf16
@@ -192,9 +192,24 @@ def test_a_graphs_size_counts_activations_and_not_weights(model_folder):
     assert eight == pytest.approx(8 * one, rel=0.05)
 
 
-def test_auto_uses_bf16_only_where_it_does_no_harm(tmp_path):
-    wide = {"hidden_size": 512, "num_hidden_layers": 2, "dtype": torch.float16}
-    folder = write_model(tmp_path, "gpt_neox", **wide)
+@pytest.mark.skipif(wide.library() is None, reason="needs AVX2 and a C compiler")
+@pytest.mark.parametrize("family", FAMILIES)
+def test_the_int16_layers_agree_too(tmp_path, family, monkeypatch):
+    monkeypatch.setattr("splitlap.learning.precision.NARROWEST_FOR_16_BITS", 0)
+    monkeypatch.setattr(torch.cpu, "_is_amx_tile_supported", lambda: False)
+    write_model(tmp_path, family, hidden_size=64, intermediate_size=96)
+    job = job_for(tmp_path, length=37, precision="auto")
+    blocks = ClientBlock(tmp_path, job), ServerBlock(tmp_path, job)
+    assert blocks[0].dtype == blocks[1].dtype == torch.int16
+    inputs = *moved_weights(tmp_path, job), *random_batch(0, length=37)
+    assert_same(trip(*blocks, *inputs), Unsplit(tmp_path, job).loss_and_gradients(*inputs), 2e-3)
+
+
+@pytest.mark.parametrize("amx", [False, True])
+def test_auto_uses_16_bits_only_where_they_do_no_harm(tmp_path, amx, monkeypatch):
+    monkeypatch.setattr(torch.cpu, "_is_amx_tile_supported", lambda: amx)
+    sizes = {"hidden_size": 512, "intermediate_size": 64, "num_hidden_layers": 2}
+    folder = write_model(tmp_path, "gpt_neox", dtype=torch.float16, **sizes)
     job = job_for(folder, precision="auto")
 
     def rewrite(change):
@@ -202,7 +217,9 @@ def test_auto_uses_bf16_only_where_it_does_no_harm(tmp_path):
         save_file({k: change(k, v) for k, v in tensors.items()}, folder / "model.safetensors")
 
     rewrite(lambda name, tensor: tensor * 0.3)
-    fast = torch.bfloat16 if allows_bf16(job, CPU) else torch.float32
+    bf16 = torch.bfloat16 if allows_bf16(job, CPU) else torch.float32
+    fast = torch.int16 if wide.library() and not amx else bf16
+    assert ServerBlock(folder, with_settings(job, ["model.adapter=full"])).dtype == bf16
     assert ServerBlock(folder, job).dtype == fast
     assert ServerBlock(folder, with_settings(job, ["wire.codec=fp32"])).dtype == torch.float32
 

@@ -5,7 +5,7 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 
-from splitlap.learning import narrow
+from splitlap.learning import narrow, wide
 
 # torch gives fp32 products to MKL, which runs at a third of oneDNN's speed on AMD processors.
 ONEDNN = torch.backends.mkldnn.is_available() and torch.backends.mkl.is_available()
@@ -50,6 +50,7 @@ class Projection(nn.Module):
     down: Tensor | None = None
     up: Tensor
     _narrow: tuple[Tensor, Tensor, Tensor | None] | None = None
+    _wide: wide.Frozen | None = None
 
     def __init__(self, transposed: bool, widen: bool) -> None:
         """`transposed`: the weight is [inputs, outputs], as in GPT-2. `widen`: return fp32."""
@@ -62,7 +63,15 @@ class Projection(nn.Module):
         if narrow.whole_lanes(*weight.shape):
             self._narrow = weight.contiguous(), weight.T.contiguous(), self.bias
 
+    def use_wide_kernel(self) -> None:
+        """For a frozen weight, which it replaces with one in int16."""
+        self._wide = wide.Frozen(self.weight.T if self._transposed else self.weight)
+        del self.weight
+
     def forward(self, inputs: Tensor) -> Tensor:
+        if self._wide:
+            pair = self._wide.no_pair() if self.down is None else (self.down, self.up)
+            return wide.project(inputs, *pair, self._wide, self.bias)
         if (
             self._narrow
             and self.down is not None

@@ -164,7 +164,8 @@ class Stack:
         self._bound = weights
 
     def _dtype_for(self, module: nn.Module) -> torch.dtype:
-        return self.dtype if isinstance(module, Projection) else torch.float32
+        in_bf16 = isinstance(module, Projection) and self.dtype == torch.bfloat16
+        return torch.bfloat16 if in_bf16 else torch.float32
 
     def _load(self, base: Base, weightless: nn.Module) -> nn.Module:
         """A copy of the module with its frozen weights, and slots for the trainable ones."""
@@ -185,10 +186,12 @@ class Stack:
                 self._slots[key] = (module, name)
                 if key not in self._layout.names:
                     frozen = base.stored(original, name).to(self._device, self._dtype_for(module))
-                    self._resident.add(_address(frozen))
                     _set(module, name, frozen)
             if isinstance(module, Projection) and self._narrow and base.job.model.adapter == "lora":
                 module.use_narrow_kernel()
+            if isinstance(module, Projection) and self.dtype == torch.int16:
+                module.use_wide_kernel()
+            self._resident |= {_address(x) for x in vars(module).values() if isinstance(x, Tensor)}
             if path:
                 root.set_submodule(path, module)
         base.forget_read_pages()

@@ -1,0 +1,108 @@
+"""Every build of wide.c and causal.c that this processor can run, against torch in fp64."""
+
+import pytest
+import torch
+from tiny_models import relative_error
+
+from splitlap.learning import causal, wide
+from splitlap.learning.fused_head import instruction_sets
+
+INT16 = 1e-3
+
+
+def each_build(module, builds):
+    @pytest.fixture(params=builds, ids=lambda flags: flags[-1])
+    def build(request, monkeypatch):
+        kernels = module.built(request.param)
+        if kernels is None:
+            pytest.skip("needs a C compiler")
+        monkeypatch.setattr(module, "library", lambda: kernels)
+
+    return build
+
+
+wide_build = each_build(wide, wide.builds())
+causal_build = each_build(causal, instruction_sets())
+
+
+def results(function, tensors, gradient):
+    leaves = [tensor.detach().requires_grad_() for tensor in tensors]
+    outputs = function(*leaves)
+    return outputs.detach(), *torch.autograd.grad(outputs, leaves, gradient)
+
+
+def layer(tokens, inputs, outputs, rank):
+    torch.manual_seed(0)
+    trained = torch.randn(tokens, inputs), torch.randn(rank, inputs), torch.randn(outputs, rank)
+    return trained, torch.randn(outputs, inputs), torch.randn(outputs), torch.randn(tokens, outputs)
+
+
+def projected(trained, weight, bias, gradient):
+    frozen = wide.Frozen(weight)
+    return results(lambda *leaves: wide.project(*leaves, frozen, bias), trained, gradient)
+
+
+def assert_projects(trained, weight, bias, gradient):
+    def reference(x, down, up):
+        return x @ weight.double().T + bias + x @ down.T @ up.T
+
+    true = results(reference, [each.double() for each in trained], gradient.double())
+    for got, expected in zip(projected(trained, weight, bias, gradient), true, strict=True):
+        assert relative_error(got, expected) < INT16
+
+
+@pytest.mark.usefixtures("wide_build", "threads")
+@pytest.mark.parametrize("threads", [1, 3], indirect=True)
+@pytest.mark.parametrize("sizes", [(1, 32, 32, 1), (13, 2080, 96, 4), (530, 160, 1056, 20)])
+def test_a_projection_and_its_gradients_are_torchs(sizes):
+    (x, down, up), *rest = layer(*sizes)
+    assert_projects((x, 0.05 * down, up), *rest)
+
+
+@pytest.mark.usefixtures("wide_build")
+@pytest.mark.parametrize("filled", [1, 8, 1024])
+def test_no_sum_overflows_where_a_token_lines_up_with_the_weight(filled):
+    (_, down, up), _, bias, _ = layer(8, 1024, 1024, 4)
+    weight = torch.zeros(1024, 1024)
+    weight[:filled, :filled] = -1
+    tokens = torch.cat([weight[:1], -weight[:1]])
+    assert_projects((tokens, 0.01 * down, up), weight, bias, tokens)
+
+
+@pytest.mark.usefixtures("wide_build")
+def test_a_token_is_rounded_apart_from_the_others():
+    (x, down, up), weight, bias, gradient = layer(6, 64, 64, 4)
+    before = projected((x, down, up), weight, bias, gradient)[0]
+    x[0], x[1], x[2, 5], x[3, 5] = 0, 1e30 * x[1], torch.nan, torch.inf
+    after = projected((x, 0 * down, up), weight, bias, gradient)[0]
+    assert torch.equal(after[0], bias) and after[1].isfinite().all()
+    assert after[2:4].isnan().all()
+    assert torch.equal(projected((x, down, up), weight, bias, gradient)[0][4:], before[4:])
+
+
+@pytest.mark.usefixtures("wide_build", "threads")
+@pytest.mark.parametrize("threads", [1], indirect=True)
+def test_a_projection_does_not_depend_on_the_number_of_threads():
+    inputs = layer(70, 1056, 224, 4)
+    alone = projected(*inputs)
+    torch.set_num_threads(3)
+    assert all(map(torch.equal, alone, projected(*inputs)))
+
+
+@pytest.mark.usefixtures("causal_build", "threads")
+@pytest.mark.parametrize("threads", [1, 3], indirect=True)
+@pytest.mark.parametrize("sizes", [(2, 16, 1), (32, 64, 4), (77, 48, 2), (130, 80, 4)])
+def test_attention_and_its_gradients_are_torchs(sizes):
+    length, width, key_heads = sizes
+    torch.manual_seed(0)
+    q, k, v = (torch.randn(2, length, n, width).transpose(1, 2) for n in (4, key_heads, key_heads))
+    tensors, gradient = (q.contiguous(), k, v), torch.randn(2, length, 4, width)
+
+    def reference(*leaves):
+        attend = torch.nn.functional.scaled_dot_product_attention
+        return attend(*leaves, is_causal=True, scale=0.3, enable_gqa=True).transpose(1, 2)
+
+    assert causal.suits(*tensors)
+    got = results(lambda *leaves: causal.attend(*leaves, 0.3), tensors, gradient)
+    true = results(reference, [each.double() for each in tensors], gradient.double())
+    assert max(map(relative_error, got, true)) < 1e-5
