@@ -16,6 +16,7 @@ from splitlap.job import Job, Model, Train
 from splitlap.learning.blocks import ServerBlock
 from splitlap.learning.model import initial_weights
 from splitlap.learning.model_files import resolve_model
+from splitlap.learning.threads import keep_freed_memory
 from splitlap.server.worker import Done, Item, Task, Worker
 
 SIZES = {"cpu": (1,), "cuda": (1, 2, 4, 8, 16)}
@@ -26,6 +27,7 @@ AMPLE_BYTES = 2**40
 def load(folder: Path, device: str) -> tuple[Worker, Tensor, Item]:
     job = Job(model=Model(name=str(folder)), train=Train(sequence_length=512))
     worker = Worker(ServerBlock(folder, job, device), job, device)
+    keep_freed_memory()
     noise, encode = torch.randn(worker.shape), worker.codec.encode
     payloads = *encode(1, noise), *encode(2, noise), *encode(3, noise * 1e-3)
     item = Item(*payloads, mask=b"\xff" * worker.mask_bytes)

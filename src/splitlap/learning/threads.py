@@ -22,5 +22,5 @@ def keep_freed_memory() -> None:
     """Else glibc hands a pass's memory back to the kernel, and the next pass faults it in again."""
     mallopt = ctypes.CDLL(None).mallopt
     mallopt(M_MMAP_THRESHOLD, 32 << 20)
-    mallopt(M_TRIM_THRESHOLD, 128 << 20)
+    mallopt(M_TRIM_THRESHOLD, 2**31 - 1)  # the most that it takes
     mallopt(M_TOP_PAD, 64 << 20)  # a thread's whole heap, which is then never unmapped

@@ -34,7 +34,7 @@ class Lane:
             self._block = self._worker = None  # their memory is needed
             self._block, self._precision = ServerBlock(folder, job, self._device), precision
         self._worker = Worker(self._block, job, self._device)
-        if self._worker.values <= NARROW_VALUES:
+        if self._device == "cpu" or self._worker.values <= NARROW_VALUES:
             keep_freed_memory()
 
     def run(self, task: Task, weights: Tensor) -> Done:
