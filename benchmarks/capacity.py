@@ -1,7 +1,8 @@
 """The tier's capacity: the server's passes on local tensors, with no network, codec or optimizer.
 
-A micro-batch takes a forward pass, m(ĥ), a second forward pass with its refresh, and a backward
-pass. The fastest pass size counts.
+A micro-batch takes a forward pass, a draft's m(ĥ), a second forward pass with its refresh, and a
+backward pass. One that fills a pass by itself takes only a forward pass and a backward pass from
+its graph. Stock transformers and peft get the same passes, and the fastest pass size counts.
 """
 
 import multiprocessing
@@ -9,6 +10,7 @@ import os
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from pathlib import Path
 from threading import Barrier
 from typing import Any
@@ -20,12 +22,14 @@ from splitlap.job import Job
 from splitlap.lab.cores import plan_cores, usable_cores
 from splitlap.learning.base import Base
 from splitlap.learning.blocks import ServerBlock
+from splitlap.learning.head import DRAFT_ROWS
 from splitlap.learning.model import describe, initial_weights
 from splitlap.learning.model_files import resolve_model
 from splitlap.learning.stock import load_unsplit
 from splitlap.learning.threads import keep_freed_memory
+from splitlap.server.worker import Sizes
 
-SECONDS = 2.0
+SECONDS, FEWEST_PASSES = 2.0, 5
 PASS_SIZES = (1, 2, 4, 8, 16)
 LARGEST_PASS_VALUES = {"cpu": 2**20, "cuda": 2**24}
 # A wider model has too many weights for a copy on each core, and gains from threads.
@@ -80,7 +84,7 @@ def _rates(
                 passes(activations, gradients)
             together.wait()
             began, count = time.perf_counter(), 0
-            while (seconds := time.perf_counter() - began) < SECONDS:
+            while (seconds := time.perf_counter() - began) < SECONDS or count < FEWEST_PASSES:
                 passes(activations, gradients)
                 torch.get_device_module(device).synchronize()
                 count += 1
@@ -91,32 +95,44 @@ def _rates(
 def _candidates(model: Path, job: Job) -> Iterator[tuple[str, Passes]]:
     device = job.local.device
     block, weights = ServerBlock(model, job, device), initial_weights(model, job)[1].to(device)
+    keeps = Sizes(job, block.width, device).pass_size == 1
 
-    def ours(activations: Tensor, gradients: Tensor, refresh: bool = True) -> object:
+    def trials(name: str, passes: Callable[..., object]) -> Iterator[tuple[str, Passes]]:
+        yield name, partial(passes, refresh=not keeps)
+        if keeps:  # for the trips that outlast a version
+            yield f"refreshed {name}", partial(passes, refresh=True)
+
+    def ours(activations: Tensor, gradients: Tensor, refresh: bool) -> object:
         outputs, graph = block.forward(weights, activations, keep=not refresh)
-        sent = block.expected(outputs, draft=True) if refresh else None
+        sent = block.expected(outputs, draft=not keeps) if refresh else None
         mask = torch.ones(activations.shape[:2], dtype=torch.bool, device=device)
         return block.backward(weights, activations, gradients, mask, sent, graph)
 
-    yield "splitlap", ours
-    yield "unrefreshed", lambda activations, gradients: ours(activations, gradients, refresh=False)
+    yield from trials("splitlap", ours)
+    yield "unrefreshed", partial(ours, refresh=False)
     stock = load_unsplit(Base(model, job)).to(device)
     body, head = server_layers(stock, job), stock.get_output_embeddings()
 
-    def theirs(activations: Tensor, gradients: Tensor) -> object:
+    def theirs(activations: Tensor, gradients: Tensor, refresh: bool) -> object:
         @torch.no_grad()
-        def expected(outputs: Tensor) -> Tensor:
-            return head(outputs).softmax(-1) @ head.weight
+        def expected(outputs: Tensor, rows: int | None = None) -> Tensor:
+            weight, bias = head.weight[:rows], None if head.bias is None else head.bias[:rows]
+            return torch.nn.functional.linear(outputs, weight, bias).softmax(-1) @ weight
 
-        inputs = activations.detach().to(head.weight.dtype)
+        def forward() -> Tensor:
+            return body(inputs_embeds=inputs, use_cache=False).last_hidden_state
+
+        inputs = activations.detach().to(head.weight.dtype).requires_grad_()
+        if not refresh:
+            return forward().backward(gradients)
         with torch.no_grad():
-            sent = expected(body(inputs_embeds=inputs, use_cache=False).last_hidden_state)
-        outputs = body(inputs_embeds=inputs.requires_grad_(), use_cache=False).last_hidden_state
+            sent = expected(forward(), None if keeps else DRAFT_ROWS)
+        outputs = forward()
         return outputs.backward(gradients + expected(outputs) - sent)
 
-    yield "stock fp32", theirs
+    yield from trials("stock fp32", theirs)
     stock.to(torch.bfloat16)
-    yield "stock bf16", theirs
+    yield from trials("stock bf16", theirs)
 
 
 def server_layers(stock: Any, job: Job) -> Any:
