@@ -283,3 +283,45 @@ def test_progress_is_told_now_and_then_and_the_end_once(caplog):
         "Saved 10 of this office's 40 steps (25%)",
         "All of this office's text is learnt and saved",
     ]
+
+
+@pytest.mark.parametrize("dead", [True, False])
+def test_a_silent_connection_is_replaced_only_if_a_new_one_overtakes_it(site, monkeypatch, dead):
+    monkeypatch.setattr(dialler, "DOUBT_SECONDS", 0.05)
+    monkeypatch.setattr(dialler, "DOUBT_GAP_SECONDS", 0)
+    far_ends, greeted = [], asyncio.Event()
+
+    async def script(channel, _):
+        far_ends.append(channel)
+        greeted.set()
+        await asyncio.Event().wait()
+
+    async def work():
+        office = await dialler.Dialler.open(site.options)
+        first, _ = await office.connect()
+        first.send(m.Fetch())
+        await greeted.wait()
+        greet, tried = office.greet, asyncio.Event()
+
+        async def greet_after_the_backlog(address):
+            far_ends[0].send(m.Busy())
+            await first.receive(dialler.FROM_SERVER)
+            tried.set()
+            return await greet(address)
+
+        if dead:
+            monkeypatch.setattr(far_ends[0]._stream, "write", lambda _: None)
+            await office.replace_if_dead(first)
+            monkeypatch.setattr(office, "greet", None)
+            second, _ = await office.connect()
+            assert first.closed and not second.closed
+        else:
+            monkeypatch.setattr(office, "greet", greet_after_the_backlog)
+            watcher = asyncio.create_task(office.replace_if_dead(first))
+            for _ in range(2):
+                await tried.wait()
+                tried.clear()
+            assert not first.closed
+            watcher.cancel()
+
+    with_servers(site, script, work)

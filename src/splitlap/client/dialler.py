@@ -14,12 +14,14 @@ from splitlap.client.enrol import enrol, remember_servers, renew_if_due
 from splitlap.client.hours import Hours
 from splitlap.errors import UserError
 from splitlap.protocol import messages as m
-from splitlap.wire.channel import Channel, ChannelClosed
+from splitlap.wire.channel import OFFICE_HEARTBEAT_SECONDS, Channel, ChannelClosed
 from splitlap.wire.connect import dial
 from splitlap.wire.credentials import Credentials
 
 FROM_SERVER: msgspec.msgpack.Decoder[m.Message] = msgspec.msgpack.Decoder(m.FromServer)
 SILENCE_SECONDS = 10.0
+DOUBT_SECONDS = 1.25 * OFFICE_HEARTBEAT_SECONDS  # of silence, and two round trips for a lost packet
+DOUBT_GAP_SECONDS = 10.0  # each handshake costs the server
 RENEWAL_SECONDS = 3600.0
 GREETING_SECONDS = 2.5  # at first, for about four round trips
 LONGEST_GREETING_SECONDS = 4 * SILENCE_SECONDS
@@ -50,6 +52,7 @@ class Dialler:
         self._untried = [self.home]
         self._failures = 0
         self._patience = GREETING_SECONDS
+        self._replacement: tuple[Channel, m.Settings] | None = None
 
     @classmethod
     async def open(cls, options: OfficeOptions) -> "Dialler":
@@ -73,6 +76,9 @@ class Dialler:
 
     async def connect(self) -> tuple[Channel, m.Settings]:
         """Tries for as long as it takes. Raises `UserError` only if the office is refused."""
+        replacement, self._replacement = self._replacement, None
+        if replacement and not replacement[0].closed:
+            return replacement
         attempts = 0
         while True:
             attempts += 1
@@ -85,6 +91,25 @@ class Dialler:
                         "`splitlap check`, or ask the operator whether the job has ended.",
                         topic="unreachable",
                     )
+
+    async def replace_if_dead(self, channel: Channel) -> None:
+        """Ends a silent connection as soon as a new one to the same server works.
+
+        A slow link or a busy server delays the new one too, so neither is taken for a dead one.
+        """
+        while not channel.closed:
+            if (wait := DOUBT_SECONDS + 2 * channel.rtt - channel.silent_seconds) > 0:
+                await asyncio.sleep(wait)
+                continue
+            heard = channel.bytes_received
+            with suppress(ChannelClosed, UserError):
+                new, settings = await self.greet(self.address)
+                if channel.bytes_received == heard:
+                    self._replacement = new, settings
+                    channel.close("it fell silent, and a new connection works")
+                    return
+                new.close("the first connection still works")
+            await asyncio.sleep(DOUBT_GAP_SECONDS)
 
     async def keep_renewed(self) -> None:
         """One connection may outlast the certificate, which then could not be renewed."""

@@ -144,6 +144,7 @@ class Office:
         channel.send(replace(self.core.hello(), home=self.dialler.home))
         reporter = asyncio.create_task(self._keep_reporting(channel))
         renewer = asyncio.create_task(self.dialler.keep_renewed())
+        watcher = asyncio.create_task(self.dialler.replace_if_dead(channel))
         try:
             return await self._listen(channel)
         except ChannelClosed as closed:
@@ -155,6 +156,7 @@ class Office:
         finally:
             reporter.cancel()
             renewer.cancel()
+            watcher.cancel()
             channel.close("the office has gone")
             self._carry_out(self.core.disconnected(), channel)
             if self._failure is not None:

@@ -36,6 +36,7 @@ _WRITES_A_TURN = 32  # then other connections get the loop
 _BURST_SECONDS = 0.05
 _LONGEST_TICK = 0.5
 _LONGEST_HEARTBEAT = 15.0  # well inside any firewall's idle timeout
+OFFICE_HEARTBEAT_SECONDS = 1.0  # an office that misses one tries a second connection
 
 T = TypeVar("T")
 _encode = msgspec.msgpack.Encoder().encode
@@ -58,7 +59,7 @@ class Channel:
         self.peer = terms.peer
         self.path = terms.path
         self.limit = DEFAULT_LIMIT
-        self.last_progress = time.monotonic()
+        self.last_progress = self._heard_at = time.monotonic()
         self.queued = 0
         self._stream = stream
         self._websocket = websocket
@@ -81,7 +82,8 @@ class Channel:
         self._arrival = asyncio.Event()
         self._ended = self._loop.create_future()
 
-        self._heartbeat = min(terms.peer_silence / 5, _LONGEST_HEARTBEAT)
+        longest = OFFICE_HEARTBEAT_SECONDS if self.peer.role == "client" else _LONGEST_HEARTBEAT
+        self._heartbeat = min(terms.peer_silence / 5, longest)
         self._tick_seconds = min(terms.silence / 5, self._heartbeat, _LONGEST_TICK)
         self._quiet_seconds = 0.0
         self._ticked_at = self._reported_at = time.monotonic()
@@ -97,6 +99,10 @@ class Channel:
     @property
     def closed(self) -> bool:
         return self._stream.closed is not None
+
+    @property
+    def silent_seconds(self) -> float:
+        return time.monotonic() - self._heard_at if self._reading else 0
 
     @property
     def bytes_sent(self) -> int:
@@ -248,7 +254,7 @@ class Channel:
 
     def _on_data(self, data: bytes) -> None:
         now = time.monotonic()
-        self._quiet_seconds = 0.0
+        self._quiet_seconds, self._heard_at = 0.0, now
         self._websocket.receive_data(data)
         frames = self._websocket.events_received()
         size, self._counted = self.bytes_received - self._counted, self.bytes_received
@@ -327,7 +333,7 @@ class Channel:
         self._ticker = self._next_tick(now)
         self._stream.adjust_pace(now, self._meter.best_upload_rate, backlog=bool(self._outbox))
         # News waits a little for a message to travel with.
-        patience = self._heartbeat - self._tick_seconds
+        patience = self._heartbeat - self._tick_seconds / 2  # ticks come a little early or late
         if self._meter.has_news:
             patience = min(patience, 2 * self._tick_seconds)
         due = now - self._reported_at > patience
