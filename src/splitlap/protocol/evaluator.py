@@ -1,6 +1,7 @@
 """The leader's part in held-out loss: has the servers score a checkpoint, and keeps the history."""
 
 from collections.abc import Sequence
+from math import ceil
 
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Core
@@ -10,6 +11,7 @@ from splitlap.protocol.ledger import Record
 
 LEAST_EVALUATION_GAP_SECONDS = 60
 GAP_FOR_EACH_SECOND_TAKEN = 30
+ENOUGH_OFFICES = 32  # for a median that a few false scores cannot move
 
 
 class Evaluator:
@@ -20,6 +22,7 @@ class Evaluator:
         self.scoring: Record | None = None
         self.overtaken = False  # by a commit, so perhaps only a few offices score
         self.in_doubt = False  # those few saw a rise, and the next evaluation is to hear them all
+        self._hurried = False
         self.due_at = self._began_at = now
         self._parts: dict[str, Scores] = {}
 
@@ -28,16 +31,24 @@ class Evaluator:
         """The checkpoints that a job which diverges may go back to."""
         return {self.history.best_checkpoint, *([self.scoring.number] if self.scoring else [])}
 
-    def score(self, newest: Record, now: float) -> bool:
+    def score(self, newest: Record, now: float, last: bool = False) -> bool:
         """Returns whether that checkpoint's score is still to come."""
         if self.history.latest_checkpoint >= newest.number:
             return False
         if self.scoring is None:
             self.scoring, self._began_at, self._parts = newest, now, {}
-            self.overtaken = False
+            self.overtaken = self._hurried = False
             for server in self.servers:
-                self.core.emit(ToShard(server, t.StartEvaluation()))
+                self.core.emit(ToShard(server, t.StartEvaluation(last)))
         return True
+
+    def hurry(self) -> None:
+        """A checkpoint waits, and in a tight budget the offices score only a few at a time."""
+        if self.scoring and not (self._hurried or self.in_doubt):
+            self._hurried = True
+            enough = ceil(ENOUGH_OFFICES / len(self.servers))
+            for server in self.servers:
+                self.core.emit(ToShard(server, t.HurryEvaluation(enough)))
 
     def take(self, server: str, part: Scores, now: float) -> None:
         self._parts[server] = part
@@ -48,7 +59,7 @@ class Evaluator:
         history = self.history.with_scores(
             record.number, record.saved, record.tokens_saved, record.seconds, scores
         )
-        self.in_doubt = self.overtaken and history.diverged
+        self.in_doubt = (self.overtaken or self._hurried) and history.diverged
         if self.in_doubt:
             return
         self.history, self.loss_rose = history, history.diverged

@@ -257,6 +257,10 @@ class Leader(Core):
         # The base model's score must be in the first checkpoint, or a rollback would lose it.
         waits = diverged or self.evaluator.in_doubt or ending or not self.measures.record.number
         can_cut = self.open is None and not (self.evaluator.scoring and waits)
+        if self.evaluator.scoring and has_work and not diverged:
+            due = waits and self.cadence.is_due(self.version + 1, has_work, now)
+            if due or ending or self._request:
+                self.evaluator.hurry()
         if diverged and can_cut:
             self._finish("diverged")
             return
@@ -362,7 +366,8 @@ class Leader(Core):
 
     def _wrap_up(self, ending: Ending | Literal["regroup"]) -> None:
         if ending == "regroup" or not (
-            self._awaits_offices() or self.evaluator.score(self.measures.record, self.now)
+            self._awaits_offices()
+            or self.evaluator.score(self.measures.record, self.now, last=True)
         ):
             self._finish(ending)
 

@@ -23,7 +23,7 @@ class Scoring:
         self.most_tokens = MOST_HELD_OUT_BATCHES * train.micro_batch * train.sequence_length
         self.due: dict[Session, None] = {}  # these wait for room in the budget
         self._under_way: set[Session] = set()
-        self._most_under_way = max(1, int(BUDGET_SHARE * budget.total) // costs.evaluation_bytes)
+        self._most_under_way = 1
         self._scores: Scores | None = None
         self._queue: list[tuple[Session, bytes]] = []
 
@@ -31,7 +31,9 @@ class Scoring:
     def needs_room(self) -> bool:
         return bool(self.due) and len(self._under_way) < self._most_under_way
 
-    def start(self, sessions: Iterable[Session]) -> None:
+    def start(self, sessions: Iterable[Session], last: bool) -> None:
+        room = self.budget.total if last else int(BUDGET_SHARE * self.budget.total)
+        self._most_under_way = max(1, room // self.costs.evaluation_bytes)
         self._scores = {}
         self.due = {session: None for session in sessions if session.held_out}
 
@@ -51,6 +53,10 @@ class Scoring:
     def skip_the_rest(self) -> None:
         """Clients that have not begun cannot score a checkpoint once a newer one replaces it."""
         self.due = {}
+
+    def settle_for(self, clients: int) -> None:
+        begun = len(self._scores or ()) + len(self._under_way)
+        self.due = dict.fromkeys(list(self.due)[: max(0, clients - begun)])
 
     def take_activation(self, session: Session, payload: bytes, now: float) -> None:
         session.owes_held_out, session.heard_at = False, now

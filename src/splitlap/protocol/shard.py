@@ -160,8 +160,10 @@ class Shard(Core):
                     self.desk.review(session)
             case t.Committed():
                 self._announce_saved(message)
-            case t.StartEvaluation():
-                self.scoring.start(self.sessions.values())
+            case t.StartEvaluation(last):
+                self.scoring.start(self.sessions.values(), last)
+            case t.HurryEvaluation(enough):
+                self.scoring.settle_for(enough)
 
     def _admit(self, admit: t.Admit) -> None:
         hello, account = self._claims.pop(admit.link, None), admit.account

@@ -134,8 +134,23 @@ class Committed(Message, frozen=True):
 
 
 class StartEvaluation(Message, frozen=True):
-    pass
+    last: bool = False  # training is over, so it may have the whole budget
+
+
+class HurryEvaluation(Message, frozen=True):
+    enough: int  # clients: any more that still wait for room in the budget are left out
 
 
 ToLeaderMessage = Claim | Confirm | Release | Tally | Closed | Collected | Scored | Report
-ToShardMessage = Admit | Deny | Evict | Move | Plan | Seats | Close | Committed | StartEvaluation
+ToShardMessage = (
+    Admit
+    | Deny
+    | Evict
+    | Move
+    | Plan
+    | Seats
+    | Close
+    | Committed
+    | StartEvaluation
+    | HurryEvaluation
+)
