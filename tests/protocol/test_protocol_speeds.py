@@ -4,7 +4,7 @@ from collections import Counter
 
 import pytest
 
-from splitlap.job import Job, Model
+from splitlap.job import Job, Model, Train
 from splitlap.protocol.admission import Costs
 from splitlap.protocol.leader import Leader
 from splitlap.protocol.leader_effects import ToShard
@@ -83,3 +83,19 @@ def test_a_slow_server_is_given_no_credit_until_it_has_cooled_off() -> None:
 
     assert credit_at(1) == {"a": None, "b": None, "c": 0}
     assert credit_at(COOL_OFF_SECONDS + 1) == {"a": None, "b": None, "c": None}
+
+
+def test_a_version_stops_waiting_for_a_server_after_one_slow_report() -> None:
+    paces = {"a": 0.01, "b": 0.01, "c": 0.1}
+    job = Job(model=Model(name="unused"), train=Train(batch=4))
+    leader = Leader(job, 1, Record(), 1, list(paces), "model", 0)
+    leader.from_shard("a", Tally(done=4), 0)
+    leader.from_shard("c", Tally(seated=1), 0)
+    leader.poll(0)
+    assert leader.version == 0
+    for server, pace in paces.items():
+        load = ServerLoad(busy_share=1, seconds_per_micro_batch=pace)
+        leader.from_shard(server, Report(load, {}), 0)
+    leader.poll(0)
+    assert leader.version == 1
+    assert not leader.placement.is_slow("c", 0)

@@ -51,7 +51,9 @@ class Workload:
     @property
     def most_open(self) -> int:
         """Trips with credit. Each makes two round trips."""
-        return 2 * self.lanes + self._trips_in(2 * HEADROOM * self.turnaround + BACKLOG_SECONDS)
+        on_links = 2 * self.turnaround
+        needed = 2 * self.lanes + self._trips_in(HEADROOM * on_links)
+        return max(needed, self._trips_in(on_links + BACKLOG_SECONDS))
 
     def most_forwarded(self, seats: int) -> int:
         """Enough to keep the link full, with one version's `seats` in hand."""

@@ -2,6 +2,7 @@
 
 from collections.abc import Collection
 from heapq import nsmallest
+from statistics import median
 
 from splitlap.protocol import messages as m
 from splitlap.protocol.admission import Budget, Costs, Workload
@@ -30,6 +31,15 @@ class CreditDesk:
 
     def review(self, session: Session) -> None:
         self._changed.add(session)
+
+    def anchor(self, session: Session) -> None:
+        """Gives a client that has come with work its place in the data plan, and in the line."""
+        left = self.plan.left
+        # Without its lead, each client that moved would be the last, and stop the clock.
+        session.anchor = (left * (1 - session.lead), session.remaining)
+        # A limit runs the clock down faster than any client, so a newcomer would seem far ahead.
+        places = [x.place_in_line(0) for x in self.sessions if x is not session and x.remaining]
+        session.boost = max(1, median(places) / left) if places and left else 1
 
     def follow(self, plan: Plan) -> None:
         if plan.left != self.plan.left:
@@ -70,9 +80,9 @@ class CreditDesk:
             most = min(most, self._allowance)
             self._allowance -= most
         # Only a client whose first turn is among the best can have any turn that is.
-        firsts = [(-each.left_to_grant(0), each.link, each) for each in self._room]
+        firsts = [(-each.place_in_line(0), each.link, each) for each in self._room]
         turns = [
-            (-session.left_to_grant(turn), link, session)
+            (-session.place_in_line(turn), link, session)
             for _, link, session in nsmallest(most, firsts)
             for turn in range(self._room[session])
         ]

@@ -5,7 +5,6 @@ from math import ceil
 
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Core
-from splitlap.protocol.evaluation import Scores
 from splitlap.protocol.leader_effects import ToShard
 from splitlap.protocol.ledger import Record
 
@@ -21,10 +20,9 @@ class Evaluator:
         self.loss_rose = self.history.diverged  # kept, since it takes a median over the offices
         self.scoring: Record | None = None
         self.overtaken = False  # by a commit, so perhaps only a few offices score
-        self.in_doubt = False  # those few saw a rise, and the next evaluation is to hear them all
-        self._hurried = False
+        self.in_doubt = False  # a few saw a rise, and the next evaluation is to hear them all
         self.due_at = self._began_at = now
-        self._parts: dict[str, Scores] = {}
+        self._parts: dict[str, t.Scored] = {}
 
     @property
     def fallbacks(self) -> set[int]:
@@ -37,29 +35,25 @@ class Evaluator:
             return False
         if self.scoring is None:
             self.scoring, self._began_at, self._parts = newest, now, {}
-            self.overtaken = self._hurried = False
+            self.overtaken = False
+            # In a tight budget they score a few at a time, and training pays for each.
+            enough = None if last or self.in_doubt else ceil(ENOUGH_OFFICES / len(self.servers))
             for server in self.servers:
-                self.core.emit(ToShard(server, t.StartEvaluation(last)))
+                self.core.emit(ToShard(server, t.StartEvaluation(enough, last)))
         return True
 
-    def hurry(self) -> None:
-        """A checkpoint waits, and in a tight budget the offices score only a few at a time."""
-        if self.scoring and not (self._hurried or self.in_doubt):
-            self._hurried = True
-            enough = ceil(ENOUGH_OFFICES / len(self.servers))
-            for server in self.servers:
-                self.core.emit(ToShard(server, t.HurryEvaluation(enough)))
-
-    def take(self, server: str, part: Scores, now: float) -> None:
+    def take(self, server: str, part: t.Scored, now: float) -> None:
         self._parts[server] = part
         if self.scoring is None or len(self._parts) < len(self.servers):
             return
         record, self.scoring = self.scoring, None
-        scores = {client: sums for part in self._parts.values() for client, sums in part.items()}
+        parts = self._parts.values()
+        scores = {client: sums for part in parts for client, sums in part.scores.items()}
         history = self.history.with_scores(
             record.number, record.saved, record.tokens_saved, record.seconds, scores
         )
-        self.in_doubt = (self.overtaken or self._hurried) and history.diverged
+        few = self.overtaken or any(part.sampled for part in parts)
+        self.in_doubt = few and history.diverged
         if self.in_doubt:
             return
         self.history, self.loss_rose = history, history.diverged

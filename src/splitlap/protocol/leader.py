@@ -133,8 +133,8 @@ class Leader(Core):
                     record = self.open.assemble(self.generation, self.measures, self.history)
                     in_order = [parts[each] for each in self.servers]
                     self.emit(Persist(record, in_order, self.evaluator.fallbacks))
-            case t.Scored(scores):
-                self.evaluator.take(server, scores, now)
+            case t.Scored():
+                self.evaluator.take(server, message, now)
             case t.Report():
                 self.placement.take_report(server, message, now)
 
@@ -175,7 +175,8 @@ class Leader(Core):
         self.measures.count_work()
         self._move_clients()
         self.evaluator.overtaken = True
-        if (now >= self.evaluator.due_at or self.evaluator.in_doubt) and not self._request:
+        due = now >= self.evaluator.due_at or self.evaluator.in_doubt
+        if due and not (self._request or self.measures.ending()):
             self.evaluator.score(record, now)
         self.log(
             "commit",
@@ -257,10 +258,6 @@ class Leader(Core):
         # The base model's score must be in the first checkpoint, or a rollback would lose it.
         waits = diverged or self.evaluator.in_doubt or ending or not self.measures.record.number
         can_cut = self.open is None and not (self.evaluator.scoring and waits)
-        if self.evaluator.scoring and has_work and not diverged:
-            due = waits and self.cadence.is_due(self.version + 1, has_work, now)
-            if due or ending or self._request:
-                self.evaluator.hurry()
         if diverged and can_cut:
             self._finish("diverged")
             return
@@ -277,7 +274,7 @@ class Leader(Core):
         self._send_plan(admitting)
         if seating.closing:
             return
-        slow = self._slow_servers()
+        slow = self._slow_servers() | (self.placement.suspects if bound else set())
         idle = seating.is_idle(admitting) and not (admitting and self.placement.is_moving(now))
         # A job that is ending makes one barrier checkpoint for its offices' last updates, no more.
         has_leftovers = self.directory.has_unsaved_work and not (ending and self._settled)
@@ -365,9 +362,9 @@ class Leader(Core):
             self.directory.has_unsaved_work = False
 
     def _wrap_up(self, ending: Ending | Literal["regroup"]) -> None:
+        record = self.measures.record
         if ending == "regroup" or not (
-            self._awaits_offices()
-            or self.evaluator.score(self.measures.record, self.now, last=True)
+            self._awaits_offices() or self.evaluator.score(record, self.now, last=True)
         ):
             self._finish(ending)
 

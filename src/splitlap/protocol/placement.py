@@ -26,6 +26,11 @@ class Placement:
         self._moved: dict[str, tuple[float, str]] = {}
         self._expected_by: dict[str, float] = {}
 
+    @property
+    def suspects(self) -> set[str]:
+        """Slow in their last report. Not waiting for one costs little, even if that was chance."""
+        return {server for server, count in self._slow_reports.items() if count}
+
     def is_moving(self, now: float) -> bool:
         """Whether a client with work left is on its way between two servers."""
         return any(now < deadline for deadline in self._expected_by.values())

@@ -1,7 +1,9 @@
 """A server's part in scoring the newest checkpoint on its clients' held-out text."""
 
 from collections.abc import Iterable
+from heapq import nsmallest
 from math import ceil
+from zlib import crc32
 
 from splitlap.job import Train
 from splitlap.protocol import messages as m
@@ -23,7 +25,7 @@ class Scoring:
         self.most_tokens = MOST_HELD_OUT_BATCHES * train.micro_batch * train.sequence_length
         self.due: dict[Session, None] = {}  # these wait for room in the budget
         self._under_way: set[Session] = set()
-        self._most_under_way = 1
+        self._most_under_way, self._sampled = 1, False
         self._scores: Scores | None = None
         self._queue: list[tuple[Session, bytes]] = []
 
@@ -31,11 +33,15 @@ class Scoring:
     def needs_room(self) -> bool:
         return bool(self.due) and len(self._under_way) < self._most_under_way
 
-    def start(self, sessions: Iterable[Session], last: bool) -> None:
-        room = self.budget.total if last else int(BUDGET_SHARE * self.budget.total)
+    def start(self, sessions: Iterable[Session], order: t.StartEvaluation) -> None:
+        room = self.budget.total if order.last else int(BUDGET_SHARE * self.budget.total)
         self._most_under_way = max(1, room // self.costs.evaluation_bytes)
-        self._scores = {}
-        self.due = {session: None for session in sessions if session.held_out}
+        able = [session for session in sessions if session.held_out]
+        most = max(order.enough or len(able), self._most_under_way)
+        self._sampled = most < len(able)
+        if self._sampled:  # the same clients each time, since only their own scores compare
+            able = nsmallest(most, able, key=lambda session: crc32(session.client.encode()))
+        self._scores, self.due = {}, dict.fromkeys(able)
 
     def advance(self, now: float) -> None:
         if self._scores is None:
@@ -47,16 +53,12 @@ class Scoring:
             session.evaluated = 0
             self._ask(session, m.Evaluate(), now)
         if not self.due and not self._under_way:
-            self.core.emit(Send(t.Scored(self._scores)))
+            self.core.emit(Send(t.Scored(self._scores, self._sampled)))
             self._scores = None
 
     def skip_the_rest(self) -> None:
         """Clients that have not begun cannot score a checkpoint once a newer one replaces it."""
         self.due = {}
-
-    def settle_for(self, clients: int) -> None:
-        begun = len(self._scores or ()) + len(self._under_way)
-        self.due = dict.fromkeys(list(self.due)[: max(0, clients - begun)])
 
     def take_activation(self, session: Session, payload: bytes, now: float) -> None:
         session.owes_held_out, session.heard_at = False, now

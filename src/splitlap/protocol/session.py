@@ -47,6 +47,7 @@ class Session:
     moving_to: str | None = None
     load: ClientLoad = field(default_factory=ClientLoad)
     anchor: tuple[float, int] = (1, 0)  # the plan's clock and the work left, when it joined
+    boost: float = 1  # how far the other clients were behind that clock
 
     @property
     def open_trips(self) -> int:
@@ -104,6 +105,10 @@ class Session:
         """Where the plan's clock would stand if it followed this client's credit, and `more`."""
         clock, work = self.anchor
         return clock * (self.wanted - self.granted - more) / work if work else 0
+
+    def place_in_line(self, more: int) -> float:
+        """The highest gets scarce credit first."""
+        return self.boost * self.left_to_grant(more)
 
     def lead_over(self, left: float) -> float:
         if not (self.anchor[1] and left):

@@ -128,8 +128,7 @@ class Shard(Core):
             self.emit(Send(t.Confirm(session.client, session.incarnation)))
         session.wanted = max(session.wanted, total)
         if session.remaining > session.anchor[1]:
-            # Without its lead, each client that moved would be the last, and stop the clock.
-            session.anchor = (self.desk.plan.left * (1 - session.lead), session.remaining)
+            self.desk.anchor(session)
         self.desk.review(session)
 
     # Events from the leader.
@@ -160,10 +159,8 @@ class Shard(Core):
                     self.desk.review(session)
             case t.Committed():
                 self._announce_saved(message)
-            case t.StartEvaluation(last):
-                self.scoring.start(self.sessions.values(), last)
-            case t.HurryEvaluation(enough):
-                self.scoring.settle_for(enough)
+            case t.StartEvaluation():
+                self.scoring.start(self.sessions.values(), message)
 
     def _admit(self, admit: t.Admit) -> None:
         hello, account = self._claims.pop(admit.link, None), admit.account

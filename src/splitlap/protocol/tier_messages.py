@@ -72,6 +72,7 @@ class Collected(Message, frozen=True):
 
 class Scored(Message, frozen=True):
     scores: Scores
+    sampled: bool = False
 
 
 class Report(Message, frozen=True):
@@ -134,23 +135,9 @@ class Committed(Message, frozen=True):
 
 
 class StartEvaluation(Message, frozen=True):
+    enough: int | None = None  # clients, if the budget cannot hold all at once; None: every one
     last: bool = False  # training is over, so it may have the whole budget
 
 
-class HurryEvaluation(Message, frozen=True):
-    enough: int  # clients: any more that still wait for room in the budget are left out
-
-
 ToLeaderMessage = Claim | Confirm | Release | Tally | Closed | Collected | Scored | Report
-ToShardMessage = (
-    Admit
-    | Deny
-    | Evict
-    | Move
-    | Plan
-    | Seats
-    | Close
-    | Committed
-    | StartEvaluation
-    | HurryEvaluation
-)
+ToShardMessage = Admit | Deny | Evict | Move | Plan | Seats | Close | Committed | StartEvaluation

@@ -20,11 +20,13 @@ from torch import Tensor
 from splitlap.job import Job
 from splitlap.learning.model_files import weight_files
 from splitlap.learning.threads import executor
+from splitlap.protocol.placement import SLOW_FACTOR
 from splitlap.server.lane import NARROW_VALUES, ForkedLane, Lane
 from splitlap.server.worker import Done, Sizes, Task
 
 SHARE_OF_MEMORY = 0.25  # for the lanes' copies of the model
 PACE_SECONDS = 2.0
+SUDDEN_PACE_SECONDS = 0.5  # after a very slow pass: every version waits until the leader knows
 LONGEST_LULL_SECONDS = 0.15
 TURNS_TO_SEND = 3  # of the loop: the last pass's results, and then the credit that they free
 # So that a server which fills its pipeline, or scores, does not look slow.
@@ -134,7 +136,9 @@ class Lanes:
 
     def _note_pace(self, seconds: float, trips: float) -> None:
         # Over two trips at least, or the pace would swing with the kind of the last pass.
-        fade = math.exp(-seconds / max(PACE_SECONDS, 2 * self.seconds_per_micro_batch))
+        pace = self.seconds_per_micro_batch
+        memory = SUDDEN_PACE_SECONDS if seconds > SLOW_FACTOR * pace * trips else PACE_SECONDS
+        fade = math.exp(-seconds / max(memory, 2 * pace))
         with self._counting:
             self._recent_seconds = fade * self._recent_seconds + seconds
             self._recent_trips = fade * self._recent_trips + trips

@@ -1,0 +1,61 @@
+"""A budget that is far too small for the offices' windows: who gets credit, and who scores."""
+
+from collections import Counter
+
+import pytest
+from test_protocol_scenarios import events, offices, train
+
+from splitlap.lab.simulator.learner import Learner
+from splitlap.lab.simulator.referee import Referee
+from splitlap.lab.simulator.scenario import TOKENS, Fault, Scenario, make_job
+from splitlap.lab.simulator.world import simulate
+from splitlap.protocol import evaluator
+from splitlap.protocol.messages import Score
+
+
+@pytest.mark.parametrize("kind", ["lose_connection", "crash"])
+def test_an_office_that_returns_gets_its_share_under_a_limit(kind):
+    """It took its place at the limit's clock, far ahead of the others, and got no more credit."""
+    job = make_job(train(max_seconds=40), budget_trips=4)
+    faults = (Fault(kind, 15, 1, target=0),)
+    result = simulate(Scenario(job, offices(*[5000] * 6, held_out=0), 1, faults))
+    late = Counter(each["client"] for each in events(result, "accept") if each["time"] > 25)
+    assert 0.8 < late["client-0"] / (late.total() / 6) < 1.25
+
+
+@pytest.fixture
+def scores(monkeypatch):
+    """Who scored, in order. Those in `liars` give a false score from 10 s on."""
+    carry_out, names, liars = Learner.carry_out, [], set()
+
+    def noted(learner, work):
+        answer = carry_out(learner, work)
+        if isinstance(answer, Score):
+            names.append(learner.spec.name)
+            if learner.spec.name in liars and learner.referee.clock.now > 10:
+                return Score(1e6, TOKENS)
+        return answer
+
+    monkeypatch.setattr(Learner, "carry_out", noted)
+    monkeypatch.setattr(evaluator, "ENOUGH_OFFICES", 4)
+    return names, liars
+
+
+def test_the_first_checkpoint_waits_only_for_a_sample_and_the_last_hears_all(scores):
+    job = make_job(train(), budget_trips=8, every_seconds=5)
+    result = simulate(Scenario(job, offices(*[10] * 24, held_out=8), 2))
+    assert events(result, "commit")[0]["time"] < 8
+    assert len(scores[0]) == 4 + 24
+    assert result.status.loss_after is not None
+
+
+def test_a_rise_in_a_sample_is_put_to_all_offices(scores, monkeypatch):
+    monkeypatch.setattr(Referee, "ends", lambda *_: None)  # it knows only of bad tensors
+    monkeypatch.setattr(evaluator, "GAP_FOR_EACH_SECOND_TAKEN", 0)
+    monkeypatch.setattr(evaluator, "LEAST_EVALUATION_GAP_SECONDS", 12)
+    names, liars = scores
+    liars.update(f"client-{n}" for n in range(8))
+    job = make_job(train(), budget_trips=8, every_seconds=10)
+    result = simulate(Scenario(job, offices(*[400] * 8, rtt=0.05), 1))
+    assert result.status.ending == "diverged"
+    assert Counter(Counter(names).values()) == {3: 4, 1: 4}
