@@ -20,7 +20,7 @@ from splitlap.learning.blocks import ClientBlock, ServerBlock
 from splitlap.learning.model import initial_weights
 from splitlap.learning.model_files import resolve_model
 from splitlap.learning.optimizer import Optimizer, client_rate
-from splitlap.wire.codec import Codec
+from splitlap.wire.codec import Codec, output_slot
 
 MODELS = ["EleutherAI/pythia-14m", "HuggingFaceTB/SmolLM2-135M"]
 UNSHARED_STEPS = 25
@@ -30,21 +30,22 @@ ROUNDS = 8
 class Trips:
     """Takes an office's micro-batches through the product's blocks and codec."""
 
-    def __init__(self, folder: Path, job: Job) -> None:
+    def __init__(self, folder: Path, job: Job, draft: bool) -> None:
         self.client, self.server = ClientBlock(folder, job), ServerBlock(folder, job)
         self.shared_block, self._server_weights = initial_weights(folder, job)
         self._own_block = self.shared_block
         self._codec = Codec(job, self.client.width, seed=job.seed)
-        self._job = job
+        self._job, self.draft = job, draft
 
     def train(self, snapshot: Snapshot, steps: int) -> None:
         optimizer = Optimizer(self.client.layout, self._job)
         for index in range(steps):
             ids, labels = map(torch.from_numpy, snapshot.batch(0, index))
-            (first, _, third), tape = self.send(ids, labels)
+            (first, second, third), tape = self.send(ids, labels)
             mask = labels != IGNORED_LABEL
+            expected = self.server.expected(second, self.draft)
             _, fourth = self.server.backward(
-                self._server_weights, first, third, mask, None, need_weights=False
+                self._server_weights, first, third, mask, expected, need_weights=False
             )
             gradient = self.client.backward(tape, self._over_the_wire(4, fourth)) / mask.sum()
             change = optimizer.change(gradient, client_rate(self._job.train, 0.0, 1.0))
@@ -54,8 +55,9 @@ class Trips:
         """Tensors 1, 2 and 3 as they are decoded, and the client's tape."""
         activation, tape = self.client.forward(self._own_block, ids)
         first = self._over_the_wire(1, activation)
-        second = self._over_the_wire(2, self.server.forward(self._server_weights, first)[0])
-        third = self._over_the_wire(3, self.client.loss(second, labels)[1])
+        output, _ = self.server.forward(self._server_weights, first)
+        second = self._over_the_wire(output_slot(self.draft), output)
+        third = self._over_the_wire(3, self.client.answer(second, labels, self.draft))
         return (first, second, third), tape
 
     def _over_the_wire(self, slot: int, tensor: Tensor) -> Tensor:
@@ -101,16 +103,26 @@ def whitening(noise: Tensor, width: int) -> Tensor:
 
 def from_tensors_2_and_3(trips: Trips, second: Tensor, third: Tensor, head: Tensor) -> Tensor:
     """Tensor 3 is m(h) - W[label], and a server knows m(h). What is left is a row of the head."""
-    rows = trips.server.expected(second) - third
+    rows = trips.server.expected(second, trips.draft) - third
     return nearest(rows, head - head.mean(0))
 
 
-def measure(corpus: Path, job: Job, batches: int) -> str:
+def from_tensor_3(third: Tensor, head: Tensor) -> Tensor:
+    """As if m(h) were the same everywhere, and so the mean of the label's rows."""
+    rows = head - head.mean(0)
+    guess = nearest(-third, rows)
+    for _ in range(ROUNDS):
+        guess = nearest((third + rows[guess]).mean((0, 1)) - third, rows)
+    return guess
+
+
+def measure(corpus: Path, job: Job, batches: int, draft: bool) -> str:
     folder = resolve_model(job.model.name)
     with tempfile.TemporaryDirectory() as node:
         snapshot = open_snapshot(corpus, Path(node), folder, job, torch.get_num_threads())
     head = AutoModelForCausalLM.from_pretrained(folder).get_output_embeddings().weight
-    trips = Trips(folder, job)
+    head = head.detach().float()
+    trips = Trips(folder, job, draft)
     trips.train(snapshot, UNSHARED_STEPS)
     sample = [snapshot.batch(0, UNSHARED_STEPS + index) for index in range(batches)]
     sample = [tuple(map(torch.from_numpy, batch)) for batch in sample]
@@ -118,10 +130,12 @@ def measure(corpus: Path, job: Job, batches: int) -> str:
     sent = [trips.send(*batch)[0] for batch in sample]
     first, second, third = map(torch.cat, zip(*sent, strict=True))
     by_first = from_tensor_1(trips, first, len(head)) == ids
-    by_others = from_tensors_2_and_3(trips, second, third, head.detach().float()) == labels
+    by_others = from_tensors_2_and_3(trips, second, third, head) == labels
+    by_third = from_tensor_3(third, head) == labels
     return (
         f"| {job.model.name} | {job.model.client_layers} | {ids.numel():,} "
-        f"| {by_first.float().mean():.1%} | {by_others[labels >= 0].float().mean():.1%} |"
+        f"| {by_first.float().mean():.1%} | {by_others[labels >= 0].float().mean():.1%} "
+        f"| {by_third[labels >= 0].float().mean():.1%} |"
     )
 
 
@@ -131,13 +145,17 @@ def main() -> None:
     parser.add_argument("--models", nargs="+", default=MODELS)
     parser.add_argument("--batches", type=int, default=32, help="micro-batches to rebuild")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
+    parser.add_argument("--no-drafts", action="store_true", help="as when graphs are kept")
     arguments = parser.parse_args()
-    print("| model | client layers | tokens | from tensor 1 | from tensors 2 and 3 |")
-    print("|---|---|---|---|---|")
+    print(
+        "| model | client layers | tokens | from tensor 1 | from tensors 2 and 3 | from 3 alone |"
+    )
+    print("|---|---|---|---|---|---|")
     for name in arguments.models:
         job = with_settings(Job(model=Model(name=name)), arguments.set)
         torch.manual_seed(job.seed)
-        print(measure(arguments.corpus, job, arguments.batches), flush=True)
+        row = measure(arguments.corpus, job, arguments.batches, not arguments.no_drafts)
+        print(row, flush=True)
 
 
 if __name__ == "__main__":
