@@ -59,6 +59,11 @@ class Train(Section, frozen=True):
         return 0 if self.mode == "sync" else self.max_staleness
 
     @property
+    def has_limit(self) -> bool:
+        """Whether tokens or seconds may end the job before its data does."""
+        return bool(self.max_tokens or self.max_seconds)
+
+    @property
     def most_in_flight(self) -> int:
         window = self.window or (1 if self.mode == "sync" else 6)
         # A client updates after each trip, so its oldest gradient is window - 1 versions old.

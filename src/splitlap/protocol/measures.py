@@ -74,7 +74,7 @@ class Measures:
     def share_of(self, client: str) -> float:
         """The data plan ties a client's rate to its data, unless a limit ends the job sooner."""
         train, account = self.job.train, self.accounts[client]
-        if train.max_tokens or train.max_seconds:
+        if train.has_limit:
             return 1
         return account.per_epoch * train.epochs - len(account.client_set)
 

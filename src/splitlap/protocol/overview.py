@@ -116,6 +116,6 @@ def _bottleneck(leader: Leader, loads: dict[str, ClientLoad]) -> Stage | None:
     if median(report.load.busy_share for report in reports) > BUSY_SERVERS:
         return "servers"
     offices = list(stages)
-    if not (train.max_tokens or train.max_seconds):  # the job ends with the one that needs longest
+    if not train.has_limit:  # the job ends with the one that needs longest
         offices = [max(stages, key=lambda c: leader.measures.share_of(c) * max(stages[c].values()))]
     return max(stages[offices[0]], key=lambda stage: median(stages[c][stage] for c in offices))

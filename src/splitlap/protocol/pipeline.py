@@ -44,7 +44,7 @@ class Pipeline:
     def __init__(self, train: Train, costs: Costs, version: int) -> None:
         self.bound, self.costs = train.bound, costs
         self.on_current_weights = train.correction == "refresh"
-        self.ends_with_data = not (train.max_tokens or train.max_seconds)
+        self.ends_with_data = not train.has_limit
         self.version = version  # the open one, which gradients join
         self.weights_version = version  # behind it while the tier steps
         self.arrived: list[Trip] = []

@@ -80,7 +80,7 @@ class Model(Process):
         loads, homes = dict.fromkeys(names, 0), {}
         for number, (work, _) in sorted(enumerate(offices), key=lambda each: -each[1][0]):
             homes[number] = min(loads, key=loads.__getitem__)
-            loads[homes[number]] += 1 if job.train.max_tokens or job.train.max_seconds else work
+            loads[homes[number]] += 1 if job.train.has_limit else work
         self.offices = [
             Office(self, number, work, link, self.servers[homes[number]])
             for number, (work, link) in enumerate(offices)

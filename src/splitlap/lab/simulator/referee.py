@@ -32,7 +32,7 @@ class Referee:
         self.gone: dict[str, str] = {}  # the offices that will not be back, and why
         self.longest_stall = 0.0
         self._calm = not scenario.faults
-        self._unlimited = not (self.train.max_tokens or self.train.max_seconds)
+        self._unlimited = not self.train.has_limit
         self._trained: Counter[str] = Counter()
         self._progress_at = max((f.at + f.seconds for f in scenario.faults), default=0)
         self._empty_checkpoints = 0
