@@ -22,6 +22,8 @@ from splitlap.storage.files import write_file
 JOBS = Path(__file__).parent / "jobs"
 
 LOCKSTEP = ("train.mode=sync", "train.window=1")
+# Lockstep's best where links are the limit: a refresh then cancels the error of a coarse tensor 2.
+DRAFTS = "wire.bits=[4,2,4,2]"
 TEXTBOOK = (*LOCKSTEP, "wire.codec=bf16")
 PIPELINED = ("train.mode=sync", "train.window=6")
 

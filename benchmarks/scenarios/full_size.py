@@ -15,7 +15,7 @@ import torch
 from transformers import AutoModelForCausalLM, PhiConfig
 
 from benchmarks import paced
-from benchmarks.bench import LOCKSTEP, TEXTBOOK, Bench, Figures, path_setting
+from benchmarks.bench import DRAFTS, LOCKSTEP, TEXTBOOK, Bench, Figures, path_setting
 from benchmarks.capacity import measure_capacity
 from benchmarks.corpora import equal_data, made
 from benchmarks.results import Measure, ratio
@@ -57,7 +57,7 @@ def _on_a_gpu(bench: Bench) -> Iterator[Measure]:
     stages = bench.arm("gpu-stages", _paced_stages, *settings, optional=True)
     capacity = bench.arm("gpu-capacity", measure_capacity, *settings, optional=True)
     run = bench.arm("gpu-async", _train_paced, *settings, optional=True)
-    for arm, mode, least in ("sync", LOCKSTEP, 4), ("textbook", TEXTBOOK, 10):
+    for arm, mode, least in ("sync", (*LOCKSTEP, DRAFTS), 4), ("textbook", TEXTBOOK, 10):
         rival = bench.arm(f"gpu-{arm}", _train_paced, *settings, *mode, optional=True)
         speed_up = ratio(run["tokens_per_second"], rival["tokens_per_second"])
         yield Measure(f"GPU: over {arm}", speed_up, "x", least)

@@ -10,7 +10,7 @@ from collections.abc import Iterator
 
 from msgspec.structs import replace
 
-from benchmarks.bench import LOCKSTEP, PIPELINED, TEXTBOOK, Bench
+from benchmarks.bench import DRAFTS, LOCKSTEP, PIPELINED, TEXTBOOK, Bench
 from benchmarks.capacity import measure_capacity
 from benchmarks.corpora import equal_data
 from benchmarks.peer.launch import PYTHON, run_hivemind
@@ -20,7 +20,7 @@ from benchmarks.stages import measure_stages, slowest_stages
 
 SEEDS = (1,)
 EPOCH_CHARACTERS = 60_000  # for each client: about 100 micro-batches
-MODES = {"async": (), "sync": LOCKSTEP, "textbook": TEXTBOOK}
+MODES = {"async": (), "sync": (*LOCKSTEP, DRAFTS), "textbook": TEXTBOOK}
 # hivemind's codec, and its concurrent calls a client. The first is fastest; the rest run if named.
 HIVEMIND = (
     ("UNIFORM_8BIT", 6),
@@ -34,8 +34,8 @@ def measure(bench: Bench) -> Iterator[Measure]:
     # A window does nothing for sync unless a version has room for it.
     full_windows = f"train.batch={6 * (bench.job.local.clients or 1)}"
     modes = MODES | {
-        "pipelined": PIPELINED,
-        "pipelined-large": (*PIPELINED, full_windows),
+        "pipelined": (*PIPELINED, DRAFTS),
+        "pipelined-large": (*PIPELINED, DRAFTS, full_windows),
         "async-bf16": ("wire.codec=bf16",),
     }
     runs = {name: bench.arm(name, train, *settings) for name, settings in modes.items()}

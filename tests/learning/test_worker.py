@@ -17,7 +17,7 @@ from splitlap.job import with_settings
 from splitlap.learning import head
 from splitlap.learning.blocks import NO_LOSS, ClientBlock, ServerBlock
 from splitlap.learning.recorded import GROWTH, sizes_up_to
-from splitlap.server.worker import Item, Task, Worker
+from splitlap.server.worker import Item, Sizes, Task, Worker
 from splitlap.wire.codec import output_slot
 
 DEVICES = ["cpu", "cuda"] if torch.cuda.is_available() else ["cpu"]
@@ -98,6 +98,12 @@ def test_a_draft_is_asked_for_only_where_a_refresh_undoes_it(
     done = worker.run(Task("backward", [item], aged=aged, draft=output.draft), new)
     true = Unsplit(tmp_path, job).loss_and_gradients(client_weights, new, input_ids, labels)[2]
     assert relative_error(done.gradient, true) < 1e-4
+
+
+@pytest.mark.parametrize(("correction", "drafts"), [("refresh", True), ("none", False)])
+def test_lockstep_drafts_if_its_output_is_too_coarse_to_use_as_it_is(correction, drafts):
+    settings = ["train.mode=sync", "wire.bits=[4,2,4,2]", f"train.correction={correction}"]
+    assert Sizes(with_settings(job_for("unused"), settings), 32, "cpu").drafts == drafts
 
 
 @pytest.mark.parametrize("most", [1, 2, 8, 32])

@@ -184,7 +184,8 @@ def test_fp32_is_lossless():
 
 def test_only_a_coarse_output_in_a_refreshing_job_needs_cancelling():
     assert make(bits=2).cancels_output_error
-    others = [make(), make(bits=2, mode="sync"), make(bits=2, correction="none")]
+    assert make(bits=2, mode="sync").cancels_output_error
+    others = [make(), make(bits=2, correction="none")]
     assert not any(codec.cancels_output_error for codec in [*others, make("bf16", bits=2)])
 
 

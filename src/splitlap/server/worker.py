@@ -58,7 +58,8 @@ class Sizes:
         self.mask_bytes = math.ceil(train.micro_batch * train.sequence_length / 8)
         kind = torch.device(device).type
         self.pass_size = min(max(1, PASS_VALUES[kind] // self.values), LARGEST_PASS[kind])
-        self.drafts = train.correction == "refresh" and train.bound > 0  # unless it keeps the graph
+        may_age = train.correction == "refresh" and train.bound > 0
+        self.drafts = may_age or self.codec.cancels_output_error  # unless it keeps the graph
 
     def costs(self, client_size: int, lanes: int) -> Costs:
         size = self.codec.size

@@ -28,7 +28,6 @@ class Codec:
 
     def __init__(self, job: Job, width: int, seed: int | None = None) -> None:
         train = job.train
-        refreshing = train.mode == "async" and train.correction == "refresh"
         bits = job.wire.bits or _BITS
         self._compact = job.wire.codec == "compact"
         self._shape = (train.micro_batch, train.sequence_length, width)
@@ -43,7 +42,8 @@ class Codec:
         }
         draft_bits = bits[1] if job.wire.bits else _DRAFT_BITS
         self._quantisers[_DRAFT] = fastest_quantiser(self._rows, width, draft_bits, centred=True)
-        self.cancels_output_error = self._compact and refreshing and bits[1] < _FINE_OUTPUT_BITS
+        coarse = self._compact and bits[1] < _FINE_OUTPUT_BITS
+        self.cancels_output_error = coarse and train.correction == "refresh"
 
     def size(self, slot: int) -> int:
         if self._compact:
