@@ -29,12 +29,12 @@ class Flow:
         self.limit = NO_LIMIT
         self.pacer = Pacer(self, self.now)
 
-    def run(self, seconds, tcp, sending=RATE, proven=RATE, backlog=False):
+    def run(self, seconds, tcp, sending=RATE, proven=RATE):
         """The limit after each tick."""
         self.tcp, limits = tcp, []
         for _ in range(round(seconds / TICK)):
             self.now, self.sent = self.now + TICK, self.sent + int(sending * TICK)
-            self.pacer.adjust(self.now, self.sent, proven, backlog=backlog)
+            self.pacer.adjust(self.now, self.sent, proven)
             limits.append(self.limit)
         return limits
 
@@ -74,15 +74,22 @@ def test_no_restart_leaves_the_window_too_small(change):
 
 
 @pytest.mark.parametrize(
-    ("change", "backlog"),
-    [({"least_rtt_microseconds": 1000}, False), ({"window_packets": 400}, False), ({}, True)],
-    ids=["near", "wide window", "backlog"],
+    "change", [{"least_rtt_microseconds": 1000}, {"window_packets": 400}], ids=["near", "wide"]
 )
-def test_other_flows_are_left_to_bbr(change, backlog):
+def test_other_flows_are_left_to_bbr(change):
     flow = Flow()
     assert flow.run(TICK, QUEUED) < [RATE]
-    assert set(flow.run(20, QUEUED._replace(pace=1, **change), backlog=backlog)) == {NO_LIMIT}
+    assert set(flow.run(20, QUEUED._replace(pace=1, **change))) == {NO_LIMIT}
     assert flow.restarts == 0
+
+
+def test_a_flow_that_filled_its_socket_is_left_to_bbr_for_a_while():
+    flow = Flow()
+    flow.pacer.socket_full(flow.now)
+    assert set(flow.run(10, QUEUED) + flow.run(19, CLEAR)) == {NO_LIMIT}
+    assert flow.restarts == 0
+    flow.run(2, CLEAR)
+    assert flow.restarts == 1
 
 
 def test_an_idle_flow_costs_no_system_call():
@@ -128,12 +135,13 @@ def test_linux_reports_and_obeys_as_the_pacer_expects(monkeypatch):
         sock.connect(listener.getsockname())
         tune(sock)
         pacer = Pacer(sock, 0)
-        pacer.adjust(6, 6 * RATE, RATE, backlog=False)
+        pacer.adjust(6, 6 * RATE, RATE)
         tcp = TcpState.of(sock)
         assert tcp.pace == 0.9 * RATE
         assert tcp.packet_bytes == sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG)
         assert (tcp.recovering, tcp.window_packets) == (0, 10)
         assert 0 < tcp.least_rtt_microseconds <= tcp.rtt_microseconds
         assert sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16).startswith(b"bbr")
-        pacer.adjust(7, 7 * RATE, RATE, backlog=True)
+        pacer.socket_full(7)
+        pacer.adjust(7, 7 * RATE, RATE)
         assert sock.getsockopt(socket.SOL_SOCKET, SO_MAX_PACING_RATE) == -1

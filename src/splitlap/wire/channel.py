@@ -331,7 +331,7 @@ class Channel:
             self._stream.close(ChannelClosed(reason))
             return
         self._ticker = self._next_tick(now)
-        self._stream.adjust_pace(now, self._meter.best_upload_rate, backlog=bool(self._outbox))
+        self._stream.adjust_pace(now, self._meter.best_upload_rate)
         # News waits a little for a message to travel with.
         patience = self._heartbeat - self._tick_seconds / 2  # ticks come a little early or late
         if self._meter.has_news:

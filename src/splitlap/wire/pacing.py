@@ -14,6 +14,7 @@ SO_MAX_PACING_RATE = 47  # Linux's. Python lacks the name
 NO_LIMIT = 2**32 - 1
 FAR_SECONDS = 0.01  # on a shorter round trip, pacing delays nothing that matters
 LIGHT_WINDOW_BYTES = 256 * 1024
+HEAVY_SECONDS = 30.0  # after the socket was last full: large tensors come with gaps
 RESTART_SECONDS = 5.0  # after 10 s, BBR would stop for a round trip and 200 ms to time the link
 _PROBING_WINDOW = 4  # packets, during that stop
 
@@ -49,11 +50,15 @@ class Pacer:
         self._sock = sock
         self._sent = 0
         self._adjusted_at = self._restarted_at = now
+        self._full_at = -math.inf
         self._crowded = False
         self._changed_at = -math.inf  # when `_crowded` last did
         self._limit = NO_LIMIT
 
-    def adjust(self, now: float, sent: int, proven_rate: float, *, backlog: bool) -> None:
+    def socket_full(self, now: float) -> None:
+        self._full_at = now
+
+    def adjust(self, now: float, sent: int, proven_rate: float) -> None:
         """Call about twice a second, with all bytes sent and the best rate at which any arrived."""
         news, seconds = sent - self._sent, now - self._adjusted_at
         self._sent, self._adjusted_at = sent, now
@@ -61,8 +66,8 @@ class Pacer:
             return
         tcp = TcpState.of(self._sock)
         far = tcp.least_rtt_microseconds > FAR_SECONDS * 1e6
-        light = not backlog and tcp.window_packets * tcp.packet_bytes < LIGHT_WINDOW_BYTES
-        if not (far and light):
+        wide = tcp.window_packets * tcp.packet_bytes > LIGHT_WINDOW_BYTES
+        if not far or wide or now - self._full_at < HEAVY_SECONDS:
             self._set_limit(math.inf)
             return
         queue = _excess_queue(tcp, proven_rate or math.inf)

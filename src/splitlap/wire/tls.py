@@ -73,9 +73,9 @@ class TlsStream(asyncio.BufferedProtocol):
             self._tls.write(data)
             self._flush()
 
-    def adjust_pace(self, now: float, proven_rate: float, *, backlog: bool) -> None:
+    def adjust_pace(self, now: float, proven_rate: float) -> None:
         if bbr_available() and not self.transport.is_closing():
-            self._pacer.adjust(now, self.bytes_sent, proven_rate, backlog=backlog)
+            self._pacer.adjust(now, self.bytes_sent, proven_rate)
 
     def close(self, closed: ChannelClosed) -> None:
         if self.closed is None:
@@ -105,6 +105,7 @@ class TlsStream(asyncio.BufferedProtocol):
 
     def pause_writing(self) -> None:
         self.writable = False
+        self._pacer.socket_full(time.monotonic())
 
     def resume_writing(self) -> None:
         self.writable = True
