@@ -44,30 +44,12 @@ class _Linear(torch.autograd.Function):
         )
 
 
-class _Packed(torch.autograd.Function):
-    """A frozen bf16 weight that oneDNN has laid out once for each direction."""
-
-    @staticmethod
-    def forward(
-        ctx: Any, rows: Tensor, packed: tuple[Tensor, Tensor], bias: Tensor | None
-    ) -> Tensor:
-        forward, ctx.backward_weight = packed
-        outputs: Tensor = torch.ops.mkldnn._linear_pointwise(rows, forward, bias, "none", [], "")
-        return outputs
-
-    @staticmethod
-    def backward(ctx: Any, gradient: Tensor) -> tuple[Tensor | None, ...]:
-        product = torch.ops.mkldnn._linear_pointwise
-        return product(gradient, ctx.backward_weight, None, "none", [], ""), None, None
-
-
 class Projection(nn.Module):
     weight: Tensor
     bias: Tensor | None = None
     down: Tensor | None = None
     up: Tensor
     _narrow: tuple[Tensor, Tensor, Tensor | None] | None = None
-    _packed: tuple[Tensor, Tensor] | None = None
     _wide: wide.Frozen | None = None
 
     def __init__(self, transposed: bool, widen: bool) -> None:
@@ -86,12 +68,6 @@ class Projection(nn.Module):
         self._wide = wide.Frozen(self.weight.T if self._transposed else self.weight)
         del self.weight
 
-    def pack(self, tokens: int) -> None:
-        weight = self.weight.T if self._transposed else self.weight
-        reorder = torch.ops.mkldnn._reorder_linear_weight
-        self._packed = reorder(weight.contiguous(), tokens), reorder(weight.T.contiguous(), tokens)
-        self.weight = weight.new_empty(0, 0)
-
     def forward(self, inputs: Tensor) -> Tensor:
         if self._wide:
             pair = self._wide.no_pair() if self.down is None else (self.down, self.up)
@@ -106,11 +82,7 @@ class Projection(nn.Module):
         rows = inputs.flatten(0, -2).to(self.weight.dtype)
         weight = self.weight.T if self._transposed else self.weight
         product = _Linear.apply if _suits_onednn(rows, weight) else nn.functional.linear
-        outputs: Tensor = (
-            _Packed.apply(rows, self._packed, self.bias)  # type: ignore[no-untyped-call]
-            if self._packed
-            else product(rows, weight, self.bias)
-        )
+        outputs: Tensor = product(rows, weight, self.bias)
         if self.down is not None:
             outputs.addmm_(nn.functional.linear(rows, self.down), self.up.T)
         if self._widen:

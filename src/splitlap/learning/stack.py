@@ -191,9 +191,6 @@ class Stack:
                 module.use_narrow_kernel()
             if isinstance(module, Projection) and self.dtype == torch.int16:
                 module.use_wide_kernel()
-            packs = self._device.type == "cpu" and base.job.model.adapter == "lora"
-            if isinstance(module, Projection) and packs and self.dtype == torch.bfloat16:
-                module.pack(base.job.train.sequence_length)
             self._resident |= {_address(x) for x in vars(module).values() if isinstance(x, Tensor)}
             if path:
                 root.set_submodule(path, module)
