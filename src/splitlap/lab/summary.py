@@ -83,6 +83,7 @@ class _Tally:
             run = max(0, bisect_right(self.starts, at) - 1)
             if self.starts[0] <= at <= self.ended:  # or its clock is skewed
                 self._note_time(run, at, is_update=event["event"] == "apply")
+            self.peak_held = max(self.peak_held, event.get("peak_held_bytes", 0))
             match event["event"]:
                 case "apply":
                     self.max_age = max(self.max_age, event["applied_at"] - event["computed_at"])
@@ -97,7 +98,6 @@ class _Tally:
                     self.wire_bytes += count if restarted else count - wire_so_far[1]
                     wire_so_far = (run, count)
                     self.peak_rss = max(self.peak_rss, event["rss_bytes"])
-                    self.peak_held = max(self.peak_held, event["peak_held_bytes"])
 
     def _note_time(self, run: int, at: float, *, is_update: bool) -> None:
         self.last_event[run] = max(self.last_event[run], at)

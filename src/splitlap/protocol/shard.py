@@ -253,7 +253,7 @@ class Shard(Core):
         """The generation is over. Accepted work is reported before it is forgotten."""
         for session in self.sessions.values():
             self.trips.report_rolled_back(session)
-        self.log("shut_down")
+        self.log("shut_down", peak_held_bytes=self.budget.peak)
         return self.take_effects()
 
     def report(self, measured: ServerLoad) -> t.Report:
