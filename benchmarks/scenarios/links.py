@@ -7,7 +7,7 @@ from typing import Any
 
 import msgspec
 
-from benchmarks.bench import LOCKSTEP, PIPELINED, TEXTBOOK, Bench, Figures
+from benchmarks.bench import DRAFTS, LOCKSTEP, PIPELINED, TEXTBOOK, Bench, Figures
 from benchmarks.gains import train_and_score
 from benchmarks.results import Measure, ratio
 from benchmarks.runs import train
@@ -26,20 +26,21 @@ LOCKSTEP_RATE = 5e-4  # the `rate-*` arms try the others
 def measure(bench: Bench) -> Iterator[Measure]:
     bench.use(f"checkpoint.keep={KEEP_ALL}")
     own_rate = f"train.learning_rate={LOCKSTEP_RATE}"
+    at_its_best = (*LOCKSTEP, own_rate, DRAFTS)
     overlapped = bench.arm("async", _train_and_count)
-    lockstep = bench.arm("sync", train, *LOCKSTEP, own_rate)
+    lockstep = bench.arm("sync", train, *at_its_best)
     quality = Figures()
     bench.arms["quality"] = None
     if overlapped and lockstep:
         quality = bench.arm(
             "quality",
             _compare,
-            set_sync=[*LOCKSTEP, own_rate, *bench.settings_for("sync")],
+            set_sync=[*at_its_best, *bench.settings_for("sync")],
             set_async=bench.settings_for("async"),
             starts=[overlapped["started"], lockstep["started"]],
         )
     stages = bench.arm("stages", measure_stages)
-    pipelined = bench.arm("pipelined", train, *PIPELINED, own_rate, optional=True)
+    pipelined = bench.arm("pipelined", train, *PIPELINED, own_rate, DRAFTS, optional=True)
     textbook = bench.arm("textbook", train, *TEXTBOOK, own_rate, optional=True)
 
     speed = overlapped["tokens_per_second"]
