@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from math import ceil
 
-BACKLOG_SECONDS = 3  # of accepted work, beyond what is on the links
+BACKLOG_SECONDS = 1.5  # of accepted work, beyond what is on the links
 HEADROOM = 1.5  # for uneven round trips
 
 
