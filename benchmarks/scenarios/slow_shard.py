@@ -1,5 +1,7 @@
 """Backpressure: one server at a tenth of its speed, then all the clients reconnecting at once."""
 
+import math
+import statistics
 from collections.abc import Iterator
 
 from benchmarks.bench import Bench
@@ -32,6 +34,10 @@ def measure(bench: Bench) -> Iterator[Measure]:
         yield Measure(f"{size}: growth of RSS", run["rss_growth"], "%", most=FLAT_RSS)
         yield Measure(f"{size}: promises broken, by the audit", run["violations"], most=0)
         yield Measure(f"{size}: of the clean throughput", kept, "%", 0.85)
+        # Throughput alone would reward a tier that served only its nearest offices.
+        saved = [*run.get("client_saved", {}).values()] or [math.nan]
+        least = ratio(min(saved), statistics.median(saved))
+        yield Measure(f"{size}: least saved by an office, of the median", least, "%")
         yield Measure(f"{size}: clean throughput", clean["tokens_per_second"], "tokens/s")
         yield Measure(f"{size}: largest server", run["peak_server_rss_mib"], "MiB")
 
