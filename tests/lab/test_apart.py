@@ -12,7 +12,8 @@ from splitlap.lab.network.base import loopback_hosts
 from splitlap.lab.notes import write_case_notes
 
 ROOT = Path(__file__).parents[2]
-SMALL = ("local.servers=2", "local.clients=8", "train.max_seconds=4", "local.rtt_ms=10")
+SMALL = ("local.servers=2", "local.clients=8", "local.rtt_ms=200", "train.held_out_batches=1")
+ONE_EPOCH = ("train.epochs=1", "train.max_seconds=100000")
 
 
 def apart(*words):
@@ -21,20 +22,34 @@ def apart(*words):
 
 @pytest.mark.skipif(not shutil.which("etcd"), reason="needs etcd")
 def test_three_steps_give_a_scenarios_measures(tmp_path):
-    write_case_notes(tmp_path / "notes", 1, 400, seed=1)
+    write_case_notes(tmp_path / "notes", 1, 40, seed=1)
     texts = (file.read_text() for file in (tmp_path / "notes").rglob("*.*"))
     corpus, out, logs = tmp_path / "corpus.jsonl", tmp_path / "out", tmp_path / "logs"
     corpus.write_text("".join(json.dumps({"text": text}) + "\n" for text in texts))
     hosts = list(loopback_hosts("abcd").values())
-    words = ["slow-shard", "--corpus", corpus, "--out", out, "--only", "small-slow"]
+    words = [
+        "slow-shard",
+        "--corpus",
+        corpus,
+        "--out",
+        out,
+        "--only",
+        "small-slow",
+        "--set",
+        NO_LIMIT,
+    ]
     words += [
-        *(f"--set={each}" for each in SMALL),
+        *(f"--set={each}" for each in SMALL + ONE_EPOCH),
         "--servers",
         *hosts[:2],
         "--offices",
         *hosts[2:],
     ]
     assert apart("prepare", *words).wait() == 0
+    order = json.loads((out / "order.json").read_text())
+    for fault in order["arms"]["small-slow"]["faults"]["fault"]:
+        fault["at"] = 0  # at the first update, with many round trips still to go
+    (out / "order.json").write_text(json.dumps(order))
 
     copy = shutil.copytree(out, tmp_path / "elsewhere")
     machines = [
@@ -49,8 +64,9 @@ def test_three_steps_give_a_scenarios_measures(tmp_path):
     assert apart("gather", out, logs).wait() == 0
 
     figures = json.loads((out / "seed-1" / "small-slow.json").read_text())["figures"]
-    assert (figures["ending"], figures["violations"]) == ("limit", 0)
-    assert len(figures["client_saved"]) == 8 and figures["accepted"]
+    assert (figures["ending"], figures["violations"]) == ("complete", 0)
+    assert all(figures["client_saved"].values())
+    assert figures["saved"] == figures["micro_batches"]
     faults = (out / "seed-1" / "small-slow" / "faults.jsonl").read_text().splitlines()
     begun = [fault["kind"] for fault in map(json.loads, faults) if fault["event"] == "begin"]
-    assert begun.count("slow") == 1 and begun.count("reconnect") <= 1  # the job may end before it
+    assert sorted(begun) == ["reconnect", "slow"]
