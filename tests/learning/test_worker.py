@@ -16,7 +16,6 @@ from tiny_models import (
 from splitlap.job import with_settings
 from splitlap.learning import head
 from splitlap.learning.blocks import NO_LOSS, ClientBlock, ServerBlock
-from splitlap.learning.recorded import GROWTH, sizes_up_to
 from splitlap.server.worker import Item, Sizes, Task, Worker
 from splitlap.wire.codec import output_slot
 
@@ -104,10 +103,3 @@ def test_a_draft_is_asked_for_only_where_a_refresh_undoes_it(
 def test_lockstep_drafts_if_its_output_is_too_coarse_to_use_as_it_is(correction, drafts):
     settings = ["train.mode=sync", "wire.bits=[4,2,4,2]", f"train.correction={correction}"]
     assert Sizes(with_settings(job_for("unused"), settings), 32, "cpu").drafts == drafts
-
-
-@pytest.mark.parametrize("most", [1, 2, 8, 32])
-def test_every_pass_has_a_recorded_size_with_little_padding(most):
-    sizes = sizes_up_to(most)
-    assert max(sizes) == most
-    assert all(any(n <= size <= GROWTH * n for size in sizes) for n in range(1, most + 1))

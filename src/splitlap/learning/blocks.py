@@ -9,7 +9,6 @@ from splitlap.job import Job
 from splitlap.learning.base import Base
 from splitlap.learning.head import Head, allows_16_bits
 from splitlap.learning.precision import layer_dtype
-from splitlap.learning.recorded import Recorded, waits_for_gpu
 from splitlap.learning.stack import Graph, Stack, Stem
 
 NO_LOSS = -100
@@ -76,8 +75,6 @@ class ServerBlock:
         _, self._stack, self._head = _load(base, True, self._device)
         self.dtype, self.gradient_limit = self._stack.dtype, self._head.gradient_limit
         self._draft_head = self._head.draft()
-        self._recorded_forward: Recorded | None = None
-        self._recorded_backward: dict[bool, Recorded] = {}  # by whether it refreshes
 
     def forward(
         self, weights: Tensor, activations: Tensor, keep: bool = False
@@ -85,8 +82,6 @@ class ServerBlock:
         if keep:
             graph = self._trace(weights, activations)
             return graph.outputs.detach(), graph
-        if self._recorded_forward and self._recorded_forward.fits(activations):
-            return self._recorded_forward(weights, activations)[0][: len(activations)], None
         return self._stack.run(weights, activations.to(self._device)), None
 
     @torch.no_grad()
@@ -110,48 +105,18 @@ class ServerBlock:
         With `expected_sent`, m of the outputs as the client decoded them, `gradients` is first
         refreshed to what the client would have returned for this pass's own outputs.
         """
-        given = (activations, gradients, mask, expected_sent)
-        batches = [each.to(self._device) for each in given if each is not None]
-        recorded = self._recorded_backward.get(expected_sent is not None)
-        if graph is None and recorded and recorded.fits(activations):
-            flat, returned = recorded(weights, *batches)
-            return flat if need_weights else None, returned[: len(activations)]
         graph = graph or self._trace(weights, activations)
-        found, returned_or_none = graph.backward(self._refreshed(graph, *batches[1:]), need_weights)
-        assert returned_or_none is not None
-        return found, returned_or_none
-
-    def record(self, sequences: list[int], length: int, refreshing: bool) -> None:
-        """On a GPU, prepares passes of these sizes. No other thread may use it meanwhile."""
-
-        def forward(weights: Tensor, activations: Tensor) -> tuple[Tensor, ...]:
-            return (self._stack.run(weights, activations),)
-
-        def backward(weights: Tensor, activations: Tensor, *rest: Tensor) -> tuple[Tensor, ...]:
-            graph = self._trace(weights, activations)
-            results = graph.backward(self._refreshed(graph, *rest), need_weights=True)
-            return tuple(each for each in results if each is not None)
-
-        self._recorded_forward, self._recorded_backward = None, {}
-        weights = torch.zeros(self.layout.size, device=self._device)
-        hidden = torch.zeros(max(sequences), length, self.width, device=self._device)
-        batches = [hidden, hidden.clone(), hidden[..., 0].bool()]
-        batches += [hidden.clone()] if refreshing else []
-        if not waits_for_gpu(backward, weights, *(batch[:1] for batch in batches)):
-            self._recorded_forward = Recorded(forward, weights, [hidden], sequences)
-            self._recorded_backward[refreshing] = Recorded(backward, weights, batches, sequences)
-
-    def _refreshed(
-        self, graph: Graph, gradients: Tensor, mask: Tensor, expected_sent: Tensor | None = None
-    ) -> Tensor:
-        outputs = graph.outputs.detach()
+        outputs, mask = graph.outputs.detach(), mask.to(self._device)
+        gradients = gradients.to(self._device)
         if expected_sent is not None:
             if outputs.is_cuda or mask.all():  # picking rows would wait for the GPU
                 now = self.expected(outputs)
             else:
                 now = torch.zeros_like(outputs).index_put_((mask,), self.expected(outputs[mask]))
-            gradients = now.sub_(expected_sent).add_(gradients)
-        return gradients * mask.unsqueeze(-1)
+            gradients = now.sub_(expected_sent.to(self._device)).add_(gradients)
+        flat, returned = graph.backward(gradients * mask.unsqueeze(-1), need_weights)
+        assert returned is not None
+        return flat, returned
 
     def _trace(self, weights: Tensor, activations: Tensor) -> Graph:
         return self._stack.trace(weights, activations.detach().to(self._device).requires_grad_())

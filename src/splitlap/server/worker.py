@@ -11,7 +11,6 @@ from torch import Tensor
 
 from splitlap.job import Job
 from splitlap.learning.blocks import ServerBlock
-from splitlap.learning.recorded import sizes_up_to
 from splitlap.protocol.admission import Costs
 from splitlap.protocol.pipeline import Outcome
 from splitlap.wire.codec import Codec, output_slot, pack, unpack
@@ -81,10 +80,6 @@ class Worker(Sizes):
         self.block, self.job, self.device = block, job, device
         self._usual_norm = math.inf
         self._graph_bytes = 0
-        # Each recording holds a whole gradient, which is small only with LoRA.
-        if device != "cpu" and job.model.adapter == "lora":
-            rows, length, _ = self.shape
-            block.record([rows * n for n in sizes_up_to(self.pass_size)], length, self.drafts)
 
     def run(self, task: Task, weights: Tensor) -> Done:
         began, gradient = time.monotonic(), None
