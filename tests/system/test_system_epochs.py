@@ -8,6 +8,7 @@ import sys
 import pytest
 
 from splitlap.cli.main import main
+from splitlap.lab.audit_folder import audit_folder
 from splitlap.lab.control import kept_checkpoints
 
 SHAPED = ["local.shaper=stream", "local.rtt_ms=[5, 60]", "local.loss_percent=0"]
@@ -64,6 +65,14 @@ def test_the_audit_command_exits_1_and_names_what_is_wrong(lab, capsys):
         shutil.rmtree(store)
     assert main(["audit", str(lab.out)]) == 1
     assert f"{kept_checkpoints(lab.out)[-1]}, the newest, has no good" in capsys.readouterr().out
+
+
+def test_the_audit_reads_later_epochs_with_no_checkpoint_left(lab, monkeypatch):
+    """As when a job diverges and goes back to its start."""
+    lab.write_notes(offices=2, notes=4)
+    lab.complete(lab.job("train.epochs=2"))
+    monkeypatch.setattr("splitlap.lab.control.kept_checkpoints", lambda _: [])
+    assert "saved" not in audit_folder(lab.out).broken
 
 
 def test_the_audit_of_a_folder_with_no_logs_exits_2(tmp_path):

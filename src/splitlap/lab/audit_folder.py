@@ -41,13 +41,18 @@ def audit_folder(folder: Path) -> Report:
             unreadable.append(number)
     lost_newest = bool(numbers) and numbers[-1] in unreadable
     status = control.read_status(folder)
+    clients, epochs = status.clients if status else [], job.train.epochs
     report = audit_events(
         {name: read_events(node) for name, node in nodes.items()},
         job,
         records,
         ending=status.ending if status and not lost_newest else None,
-        roster=[client.name for client in status.clients] if status else (),
+        roster=[client.name for client in clients],
         partial={name for name, node in nodes.items() if not is_complete(node)} | _filled(folder),
+        # A job that diverged may have gone back to its start, and have no checkpoint.
+        per_epoch={
+            each.name: each.micro_batches // epochs for each in clients if each.micro_batches
+        },
     )
     for number in unreadable:
         if number == numbers[-1]:

@@ -22,17 +22,19 @@ def audit_events(
     ending: Ending | None = None,
     roster: Iterable[str] = (),
     partial: Collection[str] = (),
+    per_epoch: Mapping[str, int] | None = None,
 ) -> Report:
     """Reads each node's events once, in their order.
 
     `records` are committed checkpoints, the newest among them. `roster` names the clients that
-    stayed, and `partial` the nodes whose logs are known to lack events.
+    stayed, and `partial` the nodes whose logs are known to lack events. `per_epoch` is the
+    number of micro-batches of clients that no record has.
     """
     report = Report()
     kept = sorted(records, key=lambda record: record.number)
     kept = [record for record in kept if record.number]
-    per_epoch = {name: a.per_epoch for record in kept for name, a in record.accounts.items()}
-    evidence = Evidence(per_epoch, set(partial))
+    recorded = {name: a.per_epoch for record in kept for name, a in record.accounts.items()}
+    evidence = Evidence({**(per_epoch or {}), **recorded}, set(partial))
     for node, events in logs.items():
         try:
             LogReader(node, evidence, report).read(events)
