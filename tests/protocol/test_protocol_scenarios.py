@@ -285,3 +285,12 @@ def test_a_server_that_holds_nothing_is_not_busy_at_a_cut():
     """It said `Busy` in the moment between a cut and its asking for the contributions."""
     job = make_job(train(mode="sync"), every_versions=5)
     assert not events(simulate(Scenario(job, offices(40, 40), 1, ())), "refuse")
+
+
+def test_an_idle_tier_scores_its_checkpoint_while_one_office_sends_bad_tensors():
+    """The others had finished on ruined weights, and the job waited for that office for ever."""
+    faults = (Fault("poison", 1, 40, 0),)
+    result = simulate(Scenario(make_job(train()), offices(60, 60, 60), 2, faults))
+    waiting = [each["checkpoint"] for each in events(result, "commit") if each["time"] < 30]
+    scored = [each["checkpoint"] for each in events(result, "evaluate") if each["time"] < 30]
+    assert scored[-1] == waiting[-1] > 0

@@ -276,6 +276,9 @@ class Leader(Core):
             return
         slow = self._slow_servers() | (self.placement.suspects if bound else set())
         idle = seating.is_idle(admitting) and not (admitting and self.placement.is_moving(now))
+        if idle and can_cut and not has_work and self.directory.unsound:
+            # Perhaps the model is ruined, and no later checkpoint will come to show it.
+            self.evaluator.score(self.measures.record, now)
         # A job that is ending makes one barrier checkpoint for its offices' last updates, no more.
         has_leftovers = self.directory.has_unsaved_work and not (ending and self._settled)
         if idle and can_cut and (has_work or (has_leftovers and now >= self._retry_at)):
