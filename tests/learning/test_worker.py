@@ -1,5 +1,7 @@
 """Payloads through a server's passes, with the office's answers between them."""
 
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 import torch
@@ -13,9 +15,11 @@ from tiny_models import (
     write_model,
 )
 
+from splitlap.client.learner import Learner
 from splitlap.job import with_settings
 from splitlap.learning import head
 from splitlap.learning.blocks import NO_LOSS, ClientBlock, ServerBlock
+from splitlap.protocol.client import Forward, Loss
 from splitlap.server.worker import Item, Sizes, Task, Worker
 from splitlap.wire.codec import output_slot
 
@@ -103,3 +107,23 @@ def test_a_draft_is_asked_for_only_where_a_refresh_undoes_it(
 def test_lockstep_drafts_if_its_output_is_too_coarse_to_use_as_it_is(correction, drafts):
     settings = ["train.mode=sync", "wire.bits=[4,2,4,2]", f"train.correction={correction}"]
     assert Sizes(with_settings(job_for("unused"), settings), 32, "cpu").drafts == drafts
+
+
+def test_an_office_and_a_server_agree_on_a_drafts_head_and_bits(tmp_path):
+    write_model(tmp_path, "llama")
+    job = with_settings(job_for(tmp_path), ["wire.bits=[8,2,8,8]"])
+    input_ids, labels = random_batch(0, 1)
+    text = SimpleNamespace(per_epoch=1, batch=lambda *_: (input_ids.numpy(), labels.numpy()))
+    office = Learner(job, ClientBlock(tmp_path, job), text, tmp_path)
+    worker = Worker(ServerBlock(tmp_path, job), job, "cpu")
+    office.weights, weights = moved_weights(tmp_path, job)
+    item = Item(office.carry_out(Forward(0)).payload)
+    (output,) = worker.run(Task("forward", [item]), weights).outcomes
+    assert len(output.payload) < len(item.activation)
+
+    answer = office.carry_out(Loss(0, output.payload, output.draft))
+    received = worker.codec.decode(output_slot(True), [output.payload])
+    exact = office.block.loss(received, labels)[1]
+    whole_head = worker.block.expected(received) - worker.block.expected(received, draft=True)
+    undone = worker.codec.decode(3, [answer.payload]) + whole_head * (labels >= 0).unsqueeze(-1)
+    assert relative_error(undone, exact) < 0.02  # the codec's noise
