@@ -27,24 +27,9 @@ def test_three_steps_give_a_scenarios_measures(tmp_path):
     corpus, out, logs = tmp_path / "corpus.jsonl", tmp_path / "out", tmp_path / "logs"
     corpus.write_text("".join(json.dumps({"text": text}) + "\n" for text in texts))
     hosts = list(loopback_hosts("abcd").values())
-    words = [
-        "slow-shard",
-        "--corpus",
-        corpus,
-        "--out",
-        out,
-        "--only",
-        "small-slow",
-        "--set",
-        NO_LIMIT,
-    ]
-    words += [
-        *(f"--set={each}" for each in SMALL + ONE_EPOCH),
-        "--servers",
-        *hosts[:2],
-        "--offices",
-        *hosts[2:],
-    ]
+    words = ["slow-shard", "--corpus", corpus, "--out", out, "--only", "small-slow"]
+    words += [f"--set={each}" for each in SMALL + ONE_EPOCH]
+    words += ["--servers", *hosts[:2], "--offices", *hosts[2:]]
     assert apart("prepare", *words).wait() == 0
     order = json.loads((out / "order.json").read_text())
     for fault in order["arms"]["small-slow"]["faults"]["fault"]:
