@@ -325,3 +325,18 @@ def test_a_silent_connection_is_replaced_only_if_a_new_one_overtakes_it(site, mo
             watcher.cancel()
 
     with_servers(site, script, work)
+
+
+def test_an_office_does_not_wait_out_the_silence_of_a_dead_connection(site, monkeypatch):
+    monkeypatch.setattr(dialler, "DOUBT_SECONDS", 0.05)
+    monkeypatch.setattr(dialler, "SILENCE_SECONDS", 1000)
+    channels = []
+
+    async def script(channel, _):
+        channels.append(channel)
+        if len(channels) == 1:
+            monkeypatch.setattr(channel._stream, "write", lambda _: None)
+            await asyncio.Event().wait()
+        channel.send(m.Ended("limit"))
+
+    assert with_servers(site, script, lambda: node.run_client(site.options)) == "limit"
