@@ -91,7 +91,7 @@ class Presiding:
         while True:
             await asyncio.sleep(LEASE_SECONDS / 4)
             with suppress(RegistryUnavailable):
-                if await self.watch.campaign() != self.name:
+                if self._leading and await self.watch.campaign() != self.name:
                     raise GenerationOver("another server has become the leader")
             # Perhaps only this server has lost the registry, and another could save.
             if (

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import suppress
 from pathlib import Path
 
@@ -31,6 +31,7 @@ class Watch:
         self.obstacle = ""
         self.own_head, self._own_revision = Head(), 0  # as this server last read it to change it
         self._threads = ThreadPoolExecutor(3, "registry")
+        self._hold: Future[str] | None = None
         self._look()
 
     async def look(self) -> None:
@@ -38,12 +39,14 @@ class Watch:
 
     async def campaign(self) -> str:
         """Takes or renews the leader's lease if it is to be had, and returns who has it."""
-        hold = self._threads.submit(
+        self._hold = self._threads.submit(
             self.registry.hold, keys.LEADER_LEASE, self.server.name, LEASE_SECONDS
         )
-        return await asyncio.wrap_future(hold)
+        return await asyncio.wrap_future(self._hold)
 
     async def resign(self) -> None:
+        if self._hold:  # or a renewal that is under way would take the lease again
+            await asyncio.to_thread(wait, [self._hold])
         with suppress(RegistryUnavailable):
             await asyncio.to_thread(self.registry.release, keys.LEADER_LEASE, self.server.name)
 
