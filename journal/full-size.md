@@ -110,4 +110,20 @@ each step sleeps for the rest of its share of 0.3 s. The traces of a trial on cr
 
 Look first at the server's event loop. With the passes replaced by sleeps, it used 53% of a crowded core at about 50
 micro-batches a second, and 25 clients can offer up to 83. A GPU's kernels are launched from Python, and must share
-the interpreter with that loop. Recording the passes as CUDA graphs is the first cure to try.
+the interpreter with that loop. Recording the passes as CUDA graphs is the first cure to try, and 259b715 has an untested version.
+
+## Everything but the GPU
+
+Nine more requests for a GPU, over three hours, were refused. So we ran the `gpu-*` arms with an edited server, whose passes slept for 12 ms and 9 ms more for each
+micro-batch, and whose step slept too. That is a guess at a GPU, and no figure for one. It shows what the rest of the system allows. One run each:
+
+| | micro-batches/s |
+|---|---|
+| The ceiling that the offices' 0.3 s and their uploads set | 76 |
+| Overlapped, over all 60 s | 62 (82%) |
+| once the pipeline was full | 67 (88%) |
+| Lockstep, with shorter sleeps and the codec on the processor | 9 |
+
+The server's loop took a third of a core. With the codec on the processor, the passes' thread was full at 37 a second.
+
+The processor's timings above predate `cpu-passes.md`.

@@ -60,7 +60,7 @@ were allowed more tokens. Their median ages were 2 or 3 at the servers. Pipeline
 | **refresh** | 6,120 | 98.5% | 1.57M | 278, 284, 250 |
 | precondition | 10,820 | 95.1% | 1.95M | 194, 204, 178 |
 
-Here preconditioning gets there 1.4 times sooner, on a quarter more text. Refresh stays the default. A job of fixed epochs has no more text, preconditioning
+Here preconditioning got there 1.4 times sooner, on a quarter more text. With drafts it is 1.09 times (`drafts.md`). Refresh stays the default. A job of fixed epochs has no more text, preconditioning
 misses the 98%, and it kept only 78% at ages of 16. This model's head is also unusually large for its layers.
 A busy phi-1_5 server finishes its trips at age 0 and refreshes nothing (`refresh-cost.md`).
 
