@@ -16,6 +16,7 @@ from splitlap.lab.network.links import LinkSettings
 
 # Small, so that bytes wait at the sender, as they do behind a real slow link.
 BUFFER_BYTES = 32 * 1024
+FORGOTTEN_SECONDS = 120  # both ends have given up long before
 CONNECT = re.compile(rb"CONNECT ([\d.]+):(\d{1,5}) HTTP/1\.[01]\r\n")
 
 
@@ -104,6 +105,8 @@ class Proxy:
             self._out.open.set()
         if action == "forget":
             self._remembered.clear()
+            # Else the garbage collector would close those connections, at any time and noisily.
+            asyncio.get_running_loop().call_later(FORGOTTEN_SECONDS, self._remembered.set)
             self._remembered = asyncio.Event()
             self._remembered.set()
 
