@@ -15,11 +15,12 @@ from tiny_models import (
     write_model,
 )
 
-from splitlap.client.learner import Learner
+from splitlap.client.learner import WORST_LOSS, Learner
 from splitlap.job import with_settings
 from splitlap.learning import head
 from splitlap.learning.blocks import NO_LOSS, ClientBlock, ServerBlock
 from splitlap.protocol.client import Forward, Loss
+from splitlap.protocol.messages import Evaluate, HeldOutActivation, Score
 from splitlap.server.worker import Item, Sizes, Task, Worker
 from splitlap.wire.codec import output_slot
 
@@ -127,3 +128,13 @@ def test_an_office_and_a_server_agree_on_a_drafts_head_and_bits(tmp_path):
     whole_head = worker.block.expected(received) - worker.block.expected(received, draft=True)
     undone = worker.codec.decode(3, [answer.payload]) + whole_head * (labels >= 0).unsqueeze(-1)
     assert relative_error(undone, exact) < 0.02  # the codec's noise
+
+
+def test_an_office_scores_a_ruined_block_as_the_worst_and_sends_no_tensor(tmp_path):
+    write_model(tmp_path, "llama")
+    job, batch = job_for(tmp_path), [each.numpy() for each in random_batch(0, 1)]
+    text = SimpleNamespace(held_out=1, held_out_batch=lambda _: batch)
+    office = Learner(job, ClientBlock(tmp_path, job), text, tmp_path)
+    assert isinstance(office.carry_out(Evaluate()), HeldOutActivation)
+    office.shared = torch.full_like(office.shared, 1e20)
+    assert office.carry_out(Evaluate()) == Score(WORST_LOSS, 1)

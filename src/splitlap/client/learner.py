@@ -26,8 +26,10 @@ from splitlap.protocol import messages as m
 from splitlap.protocol.effects import Effect
 from splitlap.storage.files import write_file
 from splitlap.wire.codec import Codec, output_slot, pack, unpack
+from splitlap.wire.quantiser import LARGEST
 
 MOMENTS_KEPT = 3
+WORST_LOSS = 1e15
 
 
 @dataclass(slots=True)
@@ -163,12 +165,17 @@ class Learner:
 
     def _score_next(self) -> m.HeldOutActivation | m.Score:
         scoring = self._scoring
-        if scoring.index >= min(self.snapshot.held_out, self.job.train.held_out_batches):
-            self._scoring = Scoring(torch.empty(0))
-            return m.Score(min(1e15, scoring.loss), scoring.tokens)  # a NaN counts as the worst
-        input_ids, scoring.labels = map(torch.tensor, self.snapshot.held_out_batch(scoring.index))
-        scoring.index += 1
-        return m.HeldOutActivation(pack(self.block.forward(scoring.shared, input_ids)[0]))
+        if scoring.index < min(self.snapshot.held_out, self.job.train.held_out_batches):
+            batch = self.snapshot.held_out_batch(scoring.index)
+            input_ids, scoring.labels = map(torch.tensor, batch)
+            scoring.index += 1
+            activation = self.block.forward(scoring.shared, input_ids)[0]
+            if activation.abs().max() <= LARGEST:
+                return m.HeldOutActivation(pack(activation))
+            # The shared block is ruined. A server would expel us for this tensor, and hear nothing.
+            scoring.loss, scoring.tokens = WORST_LOSS, max(1, scoring.tokens)
+        self._scoring = Scoring(torch.empty(0))
+        return m.Score(min(WORST_LOSS, scoring.loss), scoring.tokens)  # in this order, for a NaN
 
     def _keep_moments(self, steps_saved: int) -> None:
         """Under the number of saved steps that they go with. Losing them costs only a warm-up."""
