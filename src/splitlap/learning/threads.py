@@ -24,3 +24,8 @@ def keep_freed_memory() -> None:
     mallopt(M_MMAP_THRESHOLD, 32 << 20)
     mallopt(M_TRIM_THRESHOLD, 2**31 - 1)  # the most that it takes
     mallopt(M_TOP_PAD, 64 << 20)  # a thread's whole heap, which is then never unmapped
+
+
+def return_freed_memory() -> None:
+    """Else what is kept adds up, as new threads take other heaps than those that have ended."""
+    ctypes.CDLL(None).malloc_trim(0)
