@@ -15,8 +15,10 @@ wrong gradients on this model (split.md), so it also learns less.
 | adff961 | 10,108, 9,504, 10,786 | 48, 52, 48 | 457, 444, 448 | 3.992, 3.993, 3.994 |
 | `baseline-v1`, again | 5,035, 5,325, 5,698 | 82, 78, 78 | 1,290, 1,223, 1,163 | 4.011, 4.009, 4.010 |
 | ac0952a | 13,461, 13,660, 13,660 | 39, 39, 38 | 457, 449, 439 | 3.997, 3.996, 3.996 |
+| `baseline-v1`, a third time | 4,258, 4,465, 4,498 | 97, 89, 91 | 1,491, 1,462, 1,467 | 4.008, 4.008, 4.008 |
+| 47701df | 13,573, 13,887, 13,551 | 39, 40, 40 | 364, 352, 354 | 4.001, 3.999, 3.997 |
 
-The gain is lanes (lanes.md) and the kernels (refresh-cost.md). Servers are still the bottleneck on that processor.
+Each pair had its own machine. The gain is lanes (lanes.md) and the kernels (refresh-cost.md). Servers are still the bottleneck on that processor.
 
 ## Why lockstep is slower than on paper
 
@@ -50,8 +52,12 @@ On an idle machine without AVX-512, `links` cut to 400,000 tokens, three alterna
 | The first release (fec9534) | 10,430, 9,963, 10,671 | 63, 65, 64 | 3.985, 3.986, 3.982 |
 | 3f0c142 | 13,406, 13,193, 13,057 | 47, 48, 49 | 3.982, 3.981, 3.982 |
 
+## And rose to 10x
+
+With drafts, shorter holds and the paced transport, the overlapped runs take 60, 69 and 66 s. Lockstep got the drafts and the transport too, and takes 617, 592 and 712 s.
+The machine's speed drifted by two fifths within the hour. Seeds 1 and 2 made 26,700 and 26,900 tokens/s while it was quick, and 24,800 and 24,500 in the published runs.
+
 ## Which commit each figure is from
 
-Lockstep in `links` and the runs of `wire` are from 2fc3889, and the overlapped `links` runs from 91613fc. The source changed once after that,
-in how a failed SQLite keeper is replaced (`registry.md`). The fleet's figures are in `scale.md`, and those of `delay` and `uneven` in `staleness.md`
-and `data-plan.md`, each with its commit.
+`links`, `wire` beside hivemind, `fleet` on one machine and `full-size` are from 19f6fd3. The other seeds of `wire` are in `transport.md`, and the runs on separate machines in `scale.md`.
+`delay`, `uneven` and `faults` ran just after lockstep was given drafts, with the int16 layers. The plan's accuracy is from c2a5b1c, which left out the two cases with SmolLM2. Those were within 20% before the int16 layers.

@@ -114,7 +114,7 @@ the interpreter with that loop. Recording the passes as CUDA graphs is the first
 
 ## Everything but the GPU
 
-Eight more tries to get a GPU, over two hours, failed. So we ran the `gpu-*` arms with an edited server, whose passes slept for 12 ms and 9 ms more for each
+Nine more tries to get a GPU, over two hours, failed. So we ran the `gpu-*` arms with an edited server, whose passes slept for 12 ms and 9 ms more for each
 micro-batch, and whose step slept too. That is a guess at a GPU, and no figure for one. It shows what the rest of the system allows. One run each:
 
 | | micro-batches/s |
