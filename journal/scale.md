@@ -1,5 +1,47 @@
 # Four hundred offices on sixteen servers
 
+## Today's figures
+
+`python -m benchmarks.apart` runs a scenario on separate machines, so these can be repeated. The machines and links are as under
+[Set-up](#set-up), with six for offices, which were at most 56% busy. They are a new set, on which the release itself is twice as quick as
+it was on the old ones. So compare only within this section. Every audit was clean, and no step was dropped as stale.
+
+| `fleet`, 90 s, at c2a5b1c | tokens/s | capacity just after | share | target |
+|---|---|---|---|---|
+| 400 offices | 292,800; 284,800; 288,100 | 386,400; 398,200; 401,000 | 76%, 72%, 72% | 85%: **missed** |
+| The release (eeb21a4), in turn with those | 287,000; 281,300; 284,300 | 400,000, timed once | 70-72% | |
+| 1,000 offices, one run | 279,000 | 387,800 | 72% | 85%: **missed** |
+| One server, one run | 17,400 | 29,300 | 59% | 16 give 16.6x: met |
+| Pipelined sync, one run | 45,200 | | | async is 6.4x: met |
+
+That is 1.5% over the release, which is within the noise. Capacity is 1.5 times that of stock `transformers`. An hour and a half earlier the same machines were a tenth
+quicker: 314,200 of 432,100 at 8bf4007. The 16.6x flatters, since one server carries all 400 offices' connections and contributions. We did not
+profile that run. Servers spend 92% of their time inside passes, counting the loop's interruptions, and a trip takes 6.0-6.5 ms there against capacity's 5.2.
+
+| `slow-shard`, 120 s | 128 tokens | 2 MiB tensors | target |
+|---|---|---|---|
+| Of the clean throughput, in three pairs up to b3899f3 | 87%, 89%, **83%** | 92%, 89%, 90% | 85% |
+| The same, with the leader chosen as the slow server, at 1a67355 | 83%, 84% | not run | **missed** |
+| Clean and slowed tokens/s, at b3899f3 | 177,100; 147,200 | 333,300; 298,800 | |
+| Refused | 148,547 | 5,732 | above 0: met |
+| Most held, of the budget | 99.98% | 95.8% | met |
+| Worst growth of RSS, last third | 1.0% | 6.3% | met |
+| Least saved by an office, of the median | 94% | 83% | |
+
+In the run with 83%, the slow server happened to be the leader. See [slow-server.md](slow-server.md).
+
+| `churn`, 6 minutes, one run each at b3899f3 | clean | churn | target |
+|---|---|---|---|
+| Tokens/s | 308,500 | 282,500: 92% | 80%: met |
+| Updates resume after a server's kill, the worse of two | | 1.1 s | 10 s: met |
+| A step, from first accepted to applied at its office: median | 0.87 s | 0.91 s | |
+| The slowest 1% of steps take over | 1.35 s | 13.8 s | |
+
+The slowest steps are those that a rollback undid: both kills fell just before a commit. From its last acceptance to the server's applying it,
+99% of steps took under 1.2 s. This runner cannot cut a server off, so the leader's pause and cut were not retaken.
+
+The rest of this page is the work that led to the release, on the old machines.
+
 ## Set-up
 
 `benchmarks/jobs/{fleet,slow-shard,churn}.toml` on two sets of separate virtual machines (AMD EPYC, AVX-512):
@@ -20,7 +62,7 @@ core, at the best of three pass sizes, summed, and timed just after each run wit
 capacity was anywhere from 205,000 to 241,000 tokens a second. So the share of capacity varies more than the
 throughput does.
 
-## Results
+## Results then
 
 At fd0a0e5. The release (fec9534) and the first three new runs alternated on one set of machines.
 

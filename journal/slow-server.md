@@ -83,9 +83,23 @@ An office cannot move until its accepted trips have ended, and the design forbid
 | 3 s, with the headroom inside it (8d11ed8) | 63 s, ended by the reconnection | 354,500 | 325,500 |
 | **1.5 s** (bcdf0d8) | 37 s | 365,000 | 331,800 |
 
-A clean run has 19 s, since 400 offices share 45 trips a second. The wait still grows with the slowdown.
+A clean run has 19 s, since 400 offices share 45 trips a second. A second run had 32 s. The wait still grows with the slowdown.
+
+## When the slow server is the leader
+
+A third pair kept only 83% with small tensors. The seed always slows the same server, and this time it had won the lease.
+
+The handover took 6 s. A leader that stood down released its lease while a renewal was under way, which took it again for 3 s. Since
+1a67355 it waits for that renewal, and starts no other. With 4 servers on one machine, ten runs each in turn, the handover took 4.8-5.2 s
+four times before, and 1.6-1.8 s every time after.
+
+**That did not reach the target.** With the leader chosen as the slow server, the full scenario kept 83% and 84%, against one clean run between them. Until it has stood down, a slow leader
+delays every seat and every version, so the tier runs at about 40% of its speed for 7-10 s. It stands down only once its offices have left. Standing down
+at once might save a few seconds, and was not tried.
 
 ## Left
 
 The regrouping still drains the tier, commits, and has every office connect again. With 2 MiB tensors a version takes 9 s, so the slow
 server is never left out. It is tried again after a minute, and then after twice as long.
+
+The runner's own test was once loosened after it failed on busy cores (bb978e4), against our rule. 19f6fd3 restored it, and took the time limit out of its job.
