@@ -112,9 +112,24 @@ Look first at the server's event loop. With the passes replaced by sleeps, it us
 micro-batches a second, and 25 clients can offer up to 83. A GPU's kernels are launched from Python, and must share
 the interpreter with that loop. Recording the passes as CUDA graphs is the first cure to try, and 259b715 has an untested version.
 
+## The whole scenario on processors
+
+At 19f6fd3, with the real weights, two servers of 8 cores and four offices of 4. One run each, in tokens a second:
+
+| | measured | capacity | share |
+|---|---|---|---|
+| The default: kept graphs, four trips a version | 528 | 979 | 54% |
+| Lockstep | 527 | 979 | |
+| No graphs: every trip a draft, refreshed | 548 | 594 | 92% |
+| Kept graphs, 50 trips a version | 782 | 979 | 80% |
+
+The target of 85% is missed. A graph ends with its version, so each version of 3.9 s waits once for an office's answer and once for 54 MB of gradients to be
+summed, and has only 2.1 s of passes. Drafts hide both waits but cost 1.65 times as much a trip, so at this batch the two designs are level. Turning graphs off would
+meet the target by lowering the ceiling, and would lose 30% at Quillmark's batch. So the default stays.
+
 ## Everything but the GPU
 
-Nine more tries to get a GPU, over two hours, failed. So we ran the `gpu-*` arms with an edited server, whose passes slept for 12 ms and 9 ms more for each
+Ten more tries to get a GPU, over two hours, failed. So we ran the `gpu-*` arms with an edited server, whose passes slept for 12 ms and 9 ms more for each
 micro-batch, and whose step slept too. That is a guess at a GPU, and no figure for one. It shows what the rest of the system allows. One run each:
 
 | | micro-batches/s |
