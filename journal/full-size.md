@@ -129,7 +129,7 @@ meet the target by lowering the ceiling, and would lose 30% at Quillmark's batch
 
 ## Everything but the GPU
 
-Ten more tries to get a GPU, over two hours, failed. So we ran the `gpu-*` arms with an edited server, whose passes slept for 12 ms and 9 ms more for each
+Eleven more tries to get a GPU, over two and a half hours, failed. So we ran the `gpu-*` arms with an edited server, whose passes slept for 12 ms and 9 ms more for each
 micro-batch, and whose step slept too. That is a guess at a GPU, and no figure for one. It shows what the rest of the system allows. One run each:
 
 | | micro-batches/s |
