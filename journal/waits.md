@@ -79,3 +79,16 @@ Half an hour fills one part of a log, and the oldest is deleted only after 17. S
 by a local patch. A server wrote over 1,000 and kept 16. The audit then found no violation, but said that each promise had
 held, printed a sum of endings that did not add up, and gave 78 logs a line each. It now says what it saw.
 The summary had a fault of the same kind: it divided all the tokens by the time span of the events that were left.
+
+### Again, with twice the trips
+
+On quicker machines, and after a server was made to keep all its freed memory (1bdf252). The worst server's growth, one run for each figure:
+
+| | faults at offices | and a server's kills |
+|---|---|---|
+| At 19f6fd3 | 3.7% | **6.3%** |
+| Returning freed memory at each generation (800da91): kept | 3.8% | 3.7%, **5.3%** |
+| That, keeping at most 128 MiB as before, on a machine that made 40% fewer trips | | 3.6% |
+
+We guessed that each generation's new threads left heaps behind. Returning them costs 5 ms, but two runs do not show that it cured anything, and one still misses 5%.
+A server also grows by 16 MiB with no new generation, so there is another cause, which we have not found.
