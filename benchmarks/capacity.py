@@ -95,7 +95,7 @@ def _rates(
 def _candidates(model: Path, job: Job) -> Iterator[tuple[str, Passes]]:
     device = job.local.device
     block, weights = ServerBlock(model, job, device), initial_weights(model, job)[1].to(device)
-    keeps = Sizes(job, block.width, device).pass_size == 1
+    keeps = Sizes(job, block.width, device).keeps_graphs
 
     def trials(name: str, passes: Callable[..., object]) -> Iterator[tuple[str, Passes]]:
         yield name, partial(passes, refresh=not keeps)

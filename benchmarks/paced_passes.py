@@ -51,7 +51,7 @@ def trip_seconds(worker: Worker, weights: Tensor, items: list[Item]) -> dict[str
     drafts = answered(timed("forward", Task("forward", items)))
     timed("refreshed backward", Task("backward", drafts, draft=True))
     timed("plain backward", Task("backward", items))
-    if worker.pass_size == 1:
+    if worker.keeps_graphs:
         kept = answered(timed("forward that keeps", Task("forward", items, AMPLE_BYTES)))
         timed("backward from it", Task("backward", kept))
     return seconds

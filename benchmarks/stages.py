@@ -35,7 +35,7 @@ def measure_stages(job: Job, _: Path) -> dict[str, Any]:
     """Seconds for one micro-batch. A link's stage is its coded tensors at its goodput."""
     model = resolve_model(job.model.name)
     sizes = Sizes(job, describe(model, job).width, job.local.device)
-    codec, draft = sizes.codec, sizes.drafts and sizes.pass_size > 1  # else graphs are kept
+    codec, draft = sizes.codec, sizes.sends_drafts()
     cores = plan_cores(job.local, usable_cores()).client_threads(len(client_names(job)))
     with executor("client", cores) as thread:
         trial = thread.submit(lambda: try_block(ClientBlock(model, job), job, draft)).result()

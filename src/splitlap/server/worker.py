@@ -58,7 +58,15 @@ class Sizes:
         kind = torch.device(device).type
         self.pass_size = min(max(1, PASS_VALUES[kind] // self.values), LARGEST_PASS[kind])
         may_age = train.correction == "refresh" and train.bound > 0
-        self.drafts = may_age or self.codec.cancels_output_error  # unless it keeps the graph
+        self.refreshes = may_age or self.codec.cancels_output_error
+
+    @property
+    def keeps_graphs(self) -> bool:
+        """A graph serves a whole pass at once, and the gradients of a pass return one by one."""
+        return self.pass_size == 1
+
+    def sends_drafts(self, has_room_for_graph: bool = True) -> bool:
+        return self.refreshes and not (self.keeps_graphs and has_room_for_graph)
 
     def costs(self, client_size: int, lanes: int) -> Costs:
         size = self.codec.size
@@ -101,10 +109,9 @@ class Worker(Sizes):
 
     def _forward(self, task: Task, weights: Tensor) -> list[Outcome]:
         activations = self.codec.decode(1, [item.activation for item in task.items], self.device)
-        # A graph serves a whole pass at once, and the gradients of a pass return one by one.
-        keep = self.pass_size == 1 and task.spare_bytes > self._graph_bytes
-        outputs, graph = self.block.forward(weights, activations, keep)
-        draft = self.drafts and not keep
+        has_room = task.spare_bytes > self._graph_bytes
+        outputs, graph = self.block.forward(weights, activations, self.keeps_graphs and has_room)
+        draft = self.sends_drafts(has_room)
         slot = output_slot(draft)
         payloads = self.codec.encode(slot, outputs)
         outcomes = [Outcome(each, self.codec.check(slot, each), draft) for each in payloads]
@@ -115,7 +122,7 @@ class Worker(Sizes):
 
     def _expected_sent(self, task: Task, items: list[Item]) -> Tensor | None:
         """m(ĥ), from tensor 2 exactly as the client decoded it, if there is to be a refresh."""
-        if not (task.draft or (task.aged and self.drafts) or self.codec.cancels_output_error):
+        if not (task.draft or (task.aged and self.refreshes) or self.codec.cancels_output_error):
             return None
         outputs = [item.output for item in items]
         sent = self.codec.decode(output_slot(task.draft), outputs, self.device)
