@@ -9,7 +9,7 @@ import psutil
 import pytest
 import torch
 
-from splitlap.job import Job, Model, Train
+from splitlap.job import Job, Model, Train, Wire
 from splitlap.learning.layout import Layout
 from splitlap.learning.optimizer import Optimizer
 from splitlap.server.collective import Collective, CollectiveError, Rendezvous
@@ -81,6 +81,32 @@ def test_a_wrong_guess_that_nothing_is_clipped_leaves_no_trace():
     for weights, state in train(3, job, versions):
         torch.testing.assert_close(weights, expected)
         torch.testing.assert_close(state, optimizer.state())
+
+
+@pytest.mark.parametrize("size", [2, 7])
+@pytest.mark.parametrize("scale", [1e-3, 1])  # unclipped and clipped
+def test_a_large_block_steps_in_16_bits_on_identical_replicas(size, scale, monkeypatch):
+    job, versions = make_job(), GRADIENTS * scale
+    exact = train(size, job, versions)[0][0] - 1
+    monkeypatch.setattr("splitlap.server.replica.LARGE_BLOCK", LAYOUT.size)
+    results = [weights for weights, _ in train(size, job, versions)]
+    assert 0 < (results[0] - 1 - exact).norm() < 0.01 * exact.norm()
+    assert all(torch.equal(weights, results[0]) for weights in results)
+    in_fp32 = Job(model=job.model, train=job.train, wire=Wire(codec="fp32"))
+    assert torch.equal(train(size, in_fp32, versions)[0][0] - 1, exact)
+
+
+def test_counts_of_tokens_are_not_rounded_with_the_gradients(monkeypatch):
+    monkeypatch.setattr("splitlap.server.replica.LARGE_BLOCK", LAYOUT.size)
+
+    def work(collective):
+        start = torch.zeros(LAYOUT.size)
+        replica = Replica(LAYOUT, make_job(optimizer="sgd"), collective, start, None)
+        replica.accumulate(torch.full_like(start, 10.0), tokens=1, count=257)
+        return replica.step(batch=2 * 257, progress=0)
+
+    for weights in on_tier(2, work):
+        assert (weights == -1).all()
 
 
 def test_state_reloads_on_another_number_of_servers():

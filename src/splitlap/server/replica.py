@@ -1,7 +1,7 @@
 """One server's copy of the server block, stepped together with all the others.
 
-Each server sums and steps only its own span, and then everyone copies the new spans. No number is
-computed twice, so replicas stay bit-identical even on different processors.
+Each server sums and steps only its own span, and then everyone adds all the spans' changes. Only
+that addition is done twice, so replicas stay bit-identical even on different processors.
 """
 
 import math
@@ -9,11 +9,21 @@ from copy import copy
 
 import torch
 from torch import Tensor
+from torch.nn.functional import hardshrink
 
 from splitlap.job import Job
 from splitlap.learning.layout import Layout
 from splitlap.learning.optimizer import Optimizer, clip_factor, server_rate, spans, squared_norm
 from splitlap.server.collective import Collective
+
+LARGE_BLOCK = 2**20  # weights: from here the tier waits for a step's bytes, and not for its hops
+SMALLEST_CHANGE = 1e-30  # processors differ in what they make of subnormal numbers
+
+
+def exchanged_dtype(job: Job, layout: Layout, servers: int) -> torch.dtype:
+    """For the gradients and changes between servers. Sums and weights are always fp32."""
+    rounds = job.wire.codec != "fp32" and layout.size >= LARGE_BLOCK and servers > 1
+    return torch.bfloat16 if rounds else torch.float32
 
 
 class Replica:
@@ -30,8 +40,8 @@ class Replica:
         self._train, self._collective = job.train, collective
         self._spans = spans(layout, job.train, collective.size)
         self._sizes = [span.stop - span.start for span in self._spans]
-        self._own = self._spans[collective.rank]
-        self._optimizer = Optimizer(layout, job, self._own, collective.device)
+        self._dtype = exchanged_dtype(job, layout, collective.size)
+        self._optimizer = Optimizer(layout, job, self._spans[collective.rank], collective.device)
         if optimizer_state:
             self._optimizer.load(optimizer_state)
         self.weights = weights.to(collective.device)
@@ -54,41 +64,51 @@ class Replica:
         rate = server_rate(self._train, progress, min(1.0, count / batch))
         # Clipping needs the whole norm, but is rare: a guess that it is not needed saves a hop.
         guesser = None if self._clipped else copy(self._optimizer)
-        guess = gradient[:0] if guesser is None else self._stepped(guesser, gradient, rate, 0)
-        own = torch.cat([guess, gradient.new_tensor([squared_norm(gradient)])])
-        sizes = [1 + (size if guesser else 0) for size in self._sizes]
-        parts = self._collective.exchange([own] * len(sizes), sizes)
-        norm = math.sqrt(math.fsum(torch.cat([part[-1:] for part in parts]).tolist()))
+        guess = None if guesser is None else guesser.change(gradient, rate, 0)
+        changes, squares = self._share(guess, squared_norm(gradient))
+        norm = math.sqrt(math.fsum(squares))
         self._clipped = not (math.isfinite(norm) and clip_factor(norm) == 1)
         if guesser and not self._clipped:
-            self._optimizer, self.weights = guesser, torch.cat([part[:-1] for part in parts])
+            self._optimizer = guesser
         else:
-            own = self._stepped(self._optimizer, gradient, rate, norm)
-            self.weights = self._gather(own, self._sizes)
+            changes, _ = self._share(self._optimizer.change(gradient, rate, norm), 0)
+        self.weights = self.weights + changes
         return self.weights
 
     def optimizer_state(self) -> dict[str, Tensor]:
         """The whole block's state, on every server. All of them must call it together."""
+        exchange, sizes = self._collective.exchange, self._sizes
         return {
-            name: self._gather(part, self._sizes).cpu() if part.dim() else part
+            name: torch.cat(exchange([part] * len(sizes), sizes)).cpu() if part.dim() else part
             for name, part in self._optimizer.state().items()
         }
 
-    def _stepped(self, optimizer: Optimizer, gradient: Tensor, rate: float, norm: float) -> Tensor:
-        return optimizer.change(gradient, rate, norm).add_(self.weights[self._own])
-
     def _reduce(self) -> tuple[Tensor, float, float]:
         """The tier's sum over this server's span, with its tokens and micro-batches."""
-        counts = self._gradient.new_tensor([self._tokens, self._count])
-        outgoing = [torch.cat([self._gradient[span], counts]) for span in self._spans]
+        counts, gradient = self._note(self._tokens, self._count), self._gradient.to(self._dtype)
+        outgoing = [torch.cat([gradient[span], counts]) for span in self._spans]
         length = len(outgoing[self._collective.rank])
-        total, *others = self._collective.exchange(outgoing, [length] * len(outgoing))
-        for part in others:
-            total += part
+        parts = torch.stack(self._collective.exchange(outgoing, [length] * len(outgoing)))
         self._gradient.zero_()
         self._tokens = self._count = 0
-        tokens, count = total[-2:].tolist()
-        return total[:-2], tokens, count
+        sums, notes = parts.tensor_split([-len(counts)], dim=1)
+        tokens, count = _read(list(notes)).view(-1, 2).sum(0).tolist()
+        return sums.sum(0, dtype=torch.float32), tokens, count
 
-    def _gather(self, own: Tensor, sizes: list[int]) -> Tensor:
-        return torch.cat(self._collective.exchange([own] * len(sizes), sizes))
+    def _share(self, change: Tensor | None, number: float) -> tuple[Tensor, list[float]]:
+        """Every span's change, or none, and a number from each server."""
+        own = note = self._note(number)
+        if change is not None:
+            own = torch.cat([hardshrink(change, SMALLEST_CHANGE).to(self._dtype), note])
+        sizes = [len(note) + (0 if change is None else size) for size in self._sizes]
+        parts = self._collective.exchange([own] * len(sizes), sizes)
+        changes, notes = zip(*(part.tensor_split([-len(note)]) for part in parts), strict=True)
+        return torch.cat(changes), _read(list(notes)).tolist()
+
+    def _note(self, *numbers: float) -> Tensor:
+        """The bytes of fp32 numbers, to travel unrounded at the end of a message."""
+        return self._gradient.new_tensor(numbers).view(self._dtype)
+
+
+def _read(notes: list[Tensor]) -> Tensor:
+    return torch.cat(notes).view(torch.float32)

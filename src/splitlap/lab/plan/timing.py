@@ -21,7 +21,7 @@ from splitlap.learning.model import describe, initial_weights
 from splitlap.learning.threads import use_cores
 from splitlap.server.collective import Collective
 from splitlap.server.lanes import Lanes
-from splitlap.server.replica import Replica
+from splitlap.server.replica import Replica, exchanged_dtype
 from splitlap.server.worker import Item, Sizes, Task
 from splitlap.wire.codec import output_slot
 
@@ -66,7 +66,7 @@ class Bench:
                     self._passes(model, job, sizes, item, weights.to(self._device))
                 )
             use_cores(office_cores)
-            draft = sizes.drafts and not 0 < graph_bytes < job.server.memory_mib * 2**20
+            draft = sizes.sends_drafts(graph_bytes < job.server.memory_mib * 2**20)
             trial = try_block(block, job, draft)
             costs = sizes.costs(len(client_weights), self._lanes.count)
             step_work, step_wire = self._step(model, job, weights)
@@ -111,7 +111,7 @@ class Bench:
             each = min(max(0, (many - one) / (count - 1)), many / count) if count > 1 else one
             passes.append(PassTime(max(0, one - each), each + handling))
         kept, graph_bytes = small, 0
-        if sizes.pass_size == 1:
+        if sizes.keeps_graphs:
             kept, graph_bytes = await self._trip([item], weights, sys.maxsize)
         return (passes[0], passes[1]), graph_bytes, (kept[0] + there, kept[1] + back)
 
@@ -146,7 +146,8 @@ class Bench:
     def _step(self, model: Path, job: Job, weights: Tensor) -> tuple[float, float]:
         """The seconds in which each server updates its slice, and exchanges the others twice."""
         alone = Collective(0, 1, "", "", 0, self._device, 0)
-        replica = Replica(describe(model, job).server, job, alone, weights, None)
+        layout = describe(model, job).server
+        replica = Replica(layout, job, alone, weights, None)
         gradient = torch.full_like(replica.weights, 1e-3)
 
         def step() -> None:
@@ -156,7 +157,8 @@ class Bench:
         local, seconds = job.local, usual_seconds(step)
         if local.servers == 1:
             return seconds, 0
-        exchanged = 2 * weights.nbytes * (1 - 1 / local.servers)
+        block_bytes = layout.size * exchanged_dtype(job, layout, local.servers).itemsize
+        exchanged = 2 * block_bytes * (1 - 1 / local.servers)
         wire = 8 * exchanged / (local.tier_mbps * 1e6) + TIER_TRIPS_A_STEP * local.tier_rtt_ms / 1e3
         return seconds / local.servers, wire
 
