@@ -13,7 +13,10 @@ from splitlap.wire.quantiser import SEED_BYTES, Quantiser, sign_bits
 
 _SOURCE = Path(__file__).with_name("quantiser.c")
 _FLAGS = ("-fopenmp-simd", "-fno-math-errno", "-lm")
-_INSTRUCTIONS = {"AVX512": ("-march=skylake-avx512",), "AVX2": ("-march=haswell",)}
+_INSTRUCTIONS = {
+    "AVX512": ("-march=skylake-avx512", "-mprefer-vector-width=512"),
+    "AVX2": ("-march=haswell",),
+}
 _CPU = torch.device("cpu")
 
 

@@ -1,5 +1,4 @@
 // One payload of quantiser.py, which defines the format, without torch's cost for each operation.
-// Sixteen rows are rotated at once, one in each lane of a vector, so any width is vectorised.
 
 #include <math.h>
 #include <stdint.h>
@@ -7,6 +6,7 @@
 #include <string.h>
 
 #define LANES 16
+#define ROWS 8  // rotated at once
 #define TINY 1e-30f
 #define SCALE_RANGE 0x1p-20f
 #define CELLS 8192
@@ -14,7 +14,6 @@
 #define EACH(index, count) for (long index = 0; index < (count); index++)
 
 typedef float lanes __attribute__((vector_size(4 * LANES), aligned(4)));
-typedef int32_t int_lanes __attribute__((vector_size(4 * LANES), aligned(4)));
 
 typedef struct {
     long rows, width, bits, centred, outer;
@@ -25,23 +24,23 @@ typedef struct {
 // Pointers into one zeroed allocation, which starts at `block`.
 typedef struct {
     void *block;
-    lanes *tile, *spare;
-    float *mean, *factor, *scales, *lengths;
+    float *tile, *spare, *mean, *factor, *scales, *lengths;
     uint8_t *codes;
 } Scratch;
 
 static long word_count(const Plan *plan) { return (plan->rows * plan->width + 7) / 8; }
 static long range_count(const Plan *plan) { return plan->centred ? 5 : 2; }
+static long fewer(long a, long b) { return a < b ? a : b; }
 static float larger(float a, float b) { return a > b ? a : b; }
 static float smaller(float a, float b) { return a < b ? a : b; }
 static float sign_at(const uint8_t *bits, long i) { return (bits[i / 8] >> (7 - i % 8) & 1) * 2 - 1; }
 
 static int allocate(const Plan *plan, Scratch *s) {
-    long width = plan->width, floats = (2 * LANES + 2) * width + 2 * plan->rows;
+    long width = plan->width, floats = (2 * ROWS + 2) * width + 2 * plan->rows;
     if (!(s->block = calloc(4 * floats + 8 * word_count(plan) + 64, 1))) return 0;
-    s->tile = (lanes *)(((uintptr_t)s->block + 63) / 64 * 64);
-    s->spare = s->tile + width;
-    s->mean = (float *)(s->spare + width);
+    s->tile = (float *)(((uintptr_t)s->block + 63) / 64 * 64);
+    s->spare = s->tile + ROWS * width;
+    s->mean = s->spare + ROWS * width;
     s->factor = s->mean + width;
     s->scales = s->factor + width;
     s->lengths = s->scales + plan->rows;
@@ -49,25 +48,35 @@ static int allocate(const Plan *plan, Scratch *s) {
     return 1;
 }
 
-// Multiplies `size` vectors, `stride` apart, by a symmetric matrix.
-static void mix(const float *matrix, long size, long stride, const lanes *in, lanes *out) {
-    long k = 0;
-    for (; k + 8 <= size; k += 8) {
-        lanes sums[8] = {0};
-        EACH(j, size) EACH(n, 8) sums[n] += in[j * stride] * matrix[j * size + k + n];
-        EACH(n, 8) out[(k + n) * stride] = sums[n];
+// c [m, n] = a [m, depth] b [depth, n]. A last block that would stick out overlaps the one before.
+static void multiply(float *restrict c, const float *a, const float *b, long m, long depth, long n) {
+    if (m < ROWS || n < LANES) {
+        memset(c, 0, m * n * sizeof(float));
+        EACH(i, m) EACH(k, depth) EACH(j, n) c[i * n + j] += a[i * depth + k] * b[k * n + j];
+        return;
     }
-    for (; k < size; k++) {
-        lanes sum = {0};
-        EACH(j, size) sum += in[j * stride] * matrix[j * size + k];
-        out[k * stride] = sum;
-    }
+    for (long down = 0; down < m; down += ROWS)
+        for (long across = 0; across < n; across += LANES) {
+            long i = fewer(down, m - ROWS), j = fewer(across, n - LANES);
+            lanes sums[ROWS] = {0};
+            EACH(k, depth) EACH(r, ROWS) sums[r] += a[(i + r) * depth + k] * *(lanes *)(b + k * n + j);
+            EACH(r, ROWS) *(lanes *)(c + (i + r) * n + j) = sums[r];
+        }
 }
 
-static void rotate(const Plan *plan, const Scratch *s) {
-    long outer = plan->outer, inner = plan->width / outer;
-    EACH(i, outer) mix(plan->inner_matrix, inner, 1, s->tile + i * inner, s->spare + i * inner);
-    EACH(i, inner) mix(plan->outer_matrix, outer, inner, s->spare + i, s->tile + i);
+// Each row is a matrix of [outer, inner], and is multiplied from both sides.
+static void rotate(const Plan *plan, const Scratch *s, long count) {
+    long width = plan->width, outer = plan->outer, inner = width / outer;
+    multiply(s->spare, s->tile, plan->inner_matrix, count * outer, inner, inner);
+    EACH(r, count)
+        multiply(s->tile + r * width, plan->outer_matrix, s->spare + r * width, outer, outer, inner);
+}
+
+static float dot(const float *a, const float *b, long count) {
+    float sum = 0;
+#pragma omp simd reduction(+ : sum)
+    EACH(i, count) sum += a[i] * b[i];
+    return sum;
 }
 
 // A value is live where `live` is not zero.
@@ -128,25 +137,21 @@ static void centre(const Plan *plan, const Scratch *s, const float *matrix, floa
     from_log_bytes(ranges + 2, spread_codes, width, s->factor);
 }
 
-// Finds the codes and scales of the rotated tile, which holds `count` rows from `first`.
-static void quantise(const Plan *plan, const Scratch *s, long first, long count) {
+// Finds the codes of one rotated row, and returns its scale. `spare` has room for two rows.
+static float quantise(const Plan *plan, const float *row, float *spare, uint8_t *restrict codes) {
     long width = plan->width;
-    lanes power = {0}, per_cell;
-    EACH(c, width) power += s->tile[c] * s->tile[c];
-    EACH(n, LANES) per_cell[n] = CELLS / (2 * REACH) * sqrtf(width) / larger(sqrtf(power[n]), TINY);
-    int_lanes *cells = (int_lanes *)s->spare;
+    const uint8_t *code_of_cell = plan->code_of_cell;
+    const float *levels = plan->levels;
+    int32_t *restrict cells = (int32_t *)(spare + width);
+    float power = dot(row, row, width);
+    float per_cell = CELLS / (2 * REACH) * sqrtf(width) / larger(sqrtf(power), TINY);
     EACH(c, width) {
-        int_lanes cell = __builtin_convertvector(s->tile[c] * per_cell + CELLS / 2, int_lanes);
-        cell &= ~(cell >> 31);
-        cells[c] = (cell | (CELLS - 1 - cell) >> 31) & (CELLS - 1);
+        int32_t cell = row[c] * per_cell + CELLS / 2;
+        cells[c] = cell < 0 ? 0 : cell < CELLS ? cell : CELLS - 1;
     }
-    float along[LANES] = {0};
-    uint8_t *restrict codes = s->codes + first * width;
-    EACH(c, width) EACH(n, count) {
-        uint8_t code = codes[n * width + c] = plan->code_of_cell[cells[c][n]];
-        along[n] += plan->levels[code] * s->tile[c][n];
-    }
-    EACH(n, count) s->scales[first + n] = power[n] / larger(along[n], TINY);
+#pragma GCC unroll 8
+    EACH(c, width) spare[c] = levels[codes[c] = code_of_cell[cells[c]]];
+    return power / larger(dot(spare, row, width), TINY);
 }
 
 // The low `group` codes of every `2 * group` bytes.
@@ -180,26 +185,22 @@ int encode(const Plan *plan, const uint8_t *signs, const float *matrix, uint8_t 
     long rows = plan->rows, width = plan->width;
     uint8_t *scale_codes = body + 4 * range_count(plan);
     float ranges[5] = {NAN}, total = 0;
-    EACH(r, rows) {
-        float sum = 0;
-#pragma omp simd reduction(+ : sum)
-        EACH(c, width) sum += matrix[r * width + c] * matrix[r * width + c];
-        total += s.lengths[r] = sqrtf(sum);
-    }
+    EACH(r, rows) total += s.lengths[r] = sqrtf(dot(matrix + r * width, matrix + r * width, width));
     if (isfinite(total)) {
         if (plan->centred) centre(plan, &s, matrix, ranges, scale_codes + rows);
         EACH(c, width) s.factor[c] = sign_at(signs, c) / (plan->centred ? s.factor[c] : 1);
-        for (long first = 0; first < rows; first += LANES) {
-            long count = rows - first < LANES ? rows - first : LANES;
-            float *restrict row = (float *)s.spare, *restrict tile = (float *)s.tile;
+        float *tile = s.tile;
+        for (long first = 0; first < rows; first += ROWS) {
+            long count = fewer(ROWS, rows - first);
             EACH(n, count) {
                 long at = (first + n) * width;
-                EACH(c, width)
-                    row[c] = (matrix[at + c] - s.mean[c]) * s.factor[c] * plan->row_signs[at + c];
-                EACH(c, width) tile[c * LANES + n] = row[c];
+#pragma omp simd
+                EACH(c, width) tile[n * width + c] =
+                    (matrix[at + c] - s.mean[c]) * s.factor[c] * plan->row_signs[at + c];
             }
-            rotate(plan, &s);
-            quantise(plan, &s, first, count);
+            rotate(plan, &s, count);
+            EACH(n, count) s.scales[first + n] =
+                quantise(plan, s.tile + n * width, s.spare, s.codes + (first + n) * width);
         }
         to_log_bytes(s.scales, s.lengths, rows, ranges, scale_codes);
         uint8_t *planes = scale_codes + rows + 2 * width * plan->centred;
@@ -215,7 +216,8 @@ int decode(const Plan *plan, const uint8_t *signs, const uint8_t *body, float *r
     if (!allocate(plan, &s)) return 0;
     long rows = plan->rows, width = plan->width;
     const uint8_t *scale_codes = body + 4 * range_count(plan), *sides = scale_codes + rows;
-    float ranges[5], *tile = (float *)s.tile;
+    float ranges[5], *tile = s.tile;
+    const float *levels = plan->levels;
     memcpy(ranges, body, 4 * range_count(plan));
     from_log_bytes(ranges, scale_codes, rows, s.scales);
     if (plan->centred) {
@@ -224,16 +226,17 @@ int decode(const Plan *plan, const uint8_t *signs, const uint8_t *body, float *r
     }
     EACH(c, width) s.factor[c] = sign_at(signs, c) * (plan->centred ? s.factor[c] : 1);
     unpack(sides + 2 * width * plan->centred, word_count(plan), plan->bits, (uint64_t *)s.codes);
-    for (long first = 0; first < rows; first += LANES) {
-        long count = rows - first < LANES ? rows - first : LANES;
-        EACH(n, count) EACH(c, width)
-            tile[c * LANES + n] = plan->levels[s.codes[(first + n) * width + c]];
-        rotate(plan, &s);
+    for (long first = 0; first < rows; first += ROWS) {
+        long count = fewer(ROWS, rows - first);
+#pragma GCC unroll 8
+        EACH(i, count * width) tile[i] = levels[s.codes[first * width + i]];
+        rotate(plan, &s, count);
         EACH(n, count) {
             long at = (first + n) * width;
             float live = scale_codes[first + n] != 0, scale = s.scales[first + n] * live;
+#pragma omp simd
             EACH(c, width) matrix[at + c] =
-                tile[c * LANES + n] * plan->row_signs[at + c] * scale * s.factor[c] + live * s.mean[c];
+                tile[n * width + c] * plan->row_signs[at + c] * scale * s.factor[c] + live * s.mean[c];
         }
     }
     free(s.block);
