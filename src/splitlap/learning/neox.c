@@ -215,14 +215,15 @@ AVX512 static void layer_backward(const Model *m, const Layer *layer, float *wei
     standardise_back(m, s.second, t, g);
 }
 
-// x and y are [sequences, length, width]. Unless `keeps`, `tapes` is room for one sequence's.
-AVX512 void forward(const Model *m, float *weights, const float *x, float *y, float *tapes,
-                    float *scratch, long sequences, long keeps) {
+// x and y are [sequences, length, width], and each sequence has its own tape. Without `keeps`,
+// all use the first.
+AVX512 void forward(const Model *m, float *weights, const float *x, float *y, float *scratch,
+                    float **tapes, long sequences, long keeps) {
     long plane = m->length * m->width;
     Scratch s = scratch_at(m, scratch);
     EACH(n, sequences) {
         float *hidden = memcpy(y + n * plane, x + n * plane, plane * sizeof(float));
-        Tape t = tape_at(m, tapes + keeps * n * tape_floats(m));
+        Tape t = tape_at(m, tapes[keeps ? n : 0]);
         EACH(l, m->depth) {
             if (!keeps) t.slope = NULL;
             layer_forward(m, m->layers + l, weights, t, s, hidden);
@@ -235,12 +236,12 @@ AVX512 void forward(const Model *m, float *weights, const float *x, float *y, fl
 }
 
 // Adds to d_weights. d_x is the inputs' gradient if `to_inputs`, and else only scratch.
-AVX512 void backward(const Model *m, float *weights, const float *d_y, float *d_x, float *tapes,
-                     float *scratch, float *d_weights, long sequences, long to_inputs) {
+AVX512 void backward(const Model *m, float *weights, const float *d_y, float *d_x, float *scratch,
+                     float *d_weights, float **tapes, long sequences, long to_inputs) {
     long plane = m->length * m->width;
     Scratch s = scratch_at(m, scratch);
     for (long n = sequences; n--;) {  // the last tape is the likeliest to be in the cache
-        float *g = d_x + n * plane, *tape = tapes + n * tape_floats(m);
+        float *g = d_x + n * plane, *tape = tapes[n];
         if (m->last.weight) {
             scale(m, d_y + n * plane, m->last.weight, NULL, s.first);
             memset(g, 0, plane * sizeof(float));

@@ -110,18 +110,20 @@ class Layers:
         assert gradient.shape == tape.outputs.shape
         d_y = _plain(gradient)
         d_x, d_weights = torch.empty(d_y.shape), torch.zeros(self._size)
-        buffers = tape.weights, d_y, d_x, tape.kept, self._scratch, d_weights
-        addresses = (each.data_ptr() for each in buffers)
-        library().backward(self._model, *addresses, len(d_y), tape.to_inputs)
+        buffers = _addresses(tape.weights, d_y, d_x, self._scratch, d_weights)
+        library().backward(self._model, *buffers, _addresses(*tape.kept), len(d_y), tape.to_inputs)
         return d_weights, d_x
 
     def _forward(self, weights: Tensor, inputs: Tensor, keeps: bool) -> "Tape":
         assert weights.shape == (self._size,)
         weights, x = _plain(weights), _plain(inputs)
-        y, kept = torch.empty(x.shape), torch.empty(len(x) if keeps else 1, self._tape_floats)
-        addresses = (each.data_ptr() for each in (weights, x, y, kept, self._scratch))
-        library().forward(self._model, *addresses, len(x), keeps)
-        return Tape(self, weights, kept, inputs.requires_grad, y, kept.nbytes + y.nbytes)
+        # Apart, since malloc maps a large allocation afresh each time, and every page would fault.
+        kept = [torch.empty(self._tape_floats) for _ in range(len(x) if keeps else 1)]
+        y = torch.empty(x.shape)
+        buffers = _addresses(weights, x, y, self._scratch)
+        library().forward(self._model, *buffers, _addresses(*kept), len(x), keeps)
+        nbytes = y.nbytes + sum(each.nbytes for each in kept)
+        return Tape(self, weights, kept, inputs.requires_grad, y, nbytes)
 
     def _describe(self, name: str, layer: nn.Module) -> _Layer:
         projections = []
@@ -149,7 +151,7 @@ class Tape:
 
     layers: Layers
     weights: Tensor
-    kept: Tensor
+    kept: list[Tensor]
     to_inputs: bool
     outputs: Tensor
     nbytes: int
@@ -157,6 +159,10 @@ class Tape:
     def backward(self, gradient: Tensor, need_weights: bool) -> tuple[Tensor | None, Tensor | None]:
         d_weights, d_inputs = self.layers.backward(self, gradient)
         return d_weights if need_weights else None, d_inputs if self.to_inputs else None
+
+
+def _addresses(*tensors: Tensor) -> "ctypes.Array[c_void_p]":
+    return (c_void_p * len(tensors))(*map(Tensor.data_ptr, tensors))
 
 
 def _plain(tensor: Tensor) -> Tensor:
