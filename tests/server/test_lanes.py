@@ -7,6 +7,7 @@ import threading
 import pytest
 import torch
 
+from splitlap.protocol.pipeline import Outcome
 from splitlap.server import lanes
 from splitlap.server.lane import Lane
 from splitlap.server.worker import Done, Item, Task
@@ -47,3 +48,14 @@ def test_what_was_due_is_sent_before_the_loop_is_held(one_core, monkeypatch):
 
     asyncio.run(serve())
     assert order == ["credit", "pass"]
+
+
+def test_a_pass_that_faults_in_new_memory_does_not_set_the_pace(one_core, monkeypatch):
+    """A healthy server was judged slow by its first graphs, and lost its offices for a minute."""
+    peaks = iter([0, lanes.WARM_UP_KIB, lanes.WARM_UP_KIB, lanes.WARM_UP_KIB])
+    monkeypatch.setattr(lanes, "_peak_kib", lambda: next(peaks))
+    for seconds, pace in (2, 0), (0.5, 1):
+        done = Done([Outcome(graph="graph")], seconds=seconds)
+        monkeypatch.setattr(Lane, "run", lambda *_, done=done: done)
+        one_core._run(Task("forward", [Item(b"")]), torch.empty(0))
+        assert one_core.seconds_per_micro_batch == pace

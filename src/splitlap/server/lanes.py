@@ -8,9 +8,11 @@ import asyncio
 import concurrent.futures
 import math
 import os
+import resource
 import threading
 import time
 from contextlib import suppress
+from itertools import chain
 from pathlib import Path
 from queue import LifoQueue
 
@@ -31,6 +33,8 @@ LONGEST_LULL_SECONDS = 0.15
 TURNS_TO_SEND = 3  # of the loop: the last pass's results, and then the credit that they free
 # So that a server which fills its pipeline, or scores, does not look slow.
 SHARE_OF_TRIP = {"forward": 0.25, "backward": 0.75, "held out": 0.25}
+SHARE_WITH_GRAPH = 0.5  # of either pass
+WARM_UP_KIB = 2**18
 
 
 class Lanes:
@@ -121,7 +125,7 @@ class Lanes:
                     self._free.put(lane)
 
     def _run(self, task: Task, weights: Tensor) -> Done:
-        lane = self._free.get()
+        lane, peak = self._free.get(), _peak_kib()
         with self._counting:
             self._running_since[lane] = time.monotonic()
         try:
@@ -131,7 +135,11 @@ class Lanes:
                 ran = time.monotonic() - self._running_since.pop(lane)
                 self._finished_seconds += ran / self.count
             self._free.put(lane)
-        self._note_pace(done.seconds / self.count, len(task.items) * SHARE_OF_TRIP[task.kind])
+        # New memory faults in once, and can make a healthy server's first passes four times slower.
+        if _peak_kib() - peak < WARM_UP_KIB:
+            has_graph = any(each.graph for each in chain(task.items, done.outcomes))
+            share = SHARE_WITH_GRAPH if has_graph else SHARE_OF_TRIP[task.kind]
+            self._note_pace(done.seconds / self.count, len(task.items) * share)
         return done
 
     def _note_pace(self, seconds: float, trips: float) -> None:
@@ -144,6 +152,10 @@ class Lanes:
             self._recent_trips = fade * self._recent_trips + trips
             if trips:
                 self.seconds_per_micro_batch = self._recent_seconds / self._recent_trips
+
+
+def _peak_kib() -> int:
+    return resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
 
 
 def _yield_to_other_threads() -> None:
