@@ -114,15 +114,16 @@ class Pipeline:
         return trips
 
     def next_pass(
-        self, most_forwarded: int, spare: int, running: Sequence[object], now: float
+        self, most_forwarded: int, spare: int, running: Sequence[object], now: float, early: bool
     ) -> Pass | None:
-        """Backward work first. Run ahead only with nothing else to do."""
+        """Backward work first, unless `early`. Run ahead only with nothing else to do."""
         # The version waits for its longest backward pass, so those also count on lanes that a
         # shorter kind is about to leave.
         long = sum(isinstance(each, Pass) and each.kind == "backward" for each in running)
-        task = self._backward(self.costs.lanes - long) or self._forward(
-            most_forwarded, spare, self.costs.lanes - len(running), now
-        )
+        task = self._backward(self.costs.lanes - long)
+        if early or not task:
+            free_lanes = self.costs.lanes - len(running)
+            task = self._forward(most_forwarded, spare, free_lanes, now) or task
         for trip in task.trips if task else ():
             trip.in_pass = True
         return task

@@ -223,7 +223,7 @@ class Shard(Core):
             self.trips.let_graphs_go()
 
     def pass_finished(self, task: Pass | HeldOutPass, outcomes: list[Outcome], now: float) -> None:
-        self.now = now
+        self.now = self.trips.worked_at = now
         self.running = [each for each in self.running if each is not task]
         if isinstance(task, HeldOutPass):
             self.scoring.pass_finished(task, outcomes, now)
@@ -315,19 +315,24 @@ class Shard(Core):
         for_trips = len(self.sessions) * (self._window + 1) * costs.trip_bytes
         spare = self.budget.total - max(for_trips + self.trips.graph_bytes, self.budget.held)
         spare = spare // costs.lanes if self.trips.graphs_last() else 0
-        return self.pipeline.next_pass(self._most_forwarded(), spare, self.running, self.now)
-
-    def _most_forwarded(self) -> int:
-        """How far this server may run ahead of its backward passes."""
-        pipeline, plan = self.pipeline, self.desk.plan
-        share = self.tallying.last.active_clients / max(1, plan.active_clients)
-        seats = plan.batch * min(1, share)  # in each version
-        still_fresh = max(1, ceil(pipeline.bound * seats))
-        most = min(still_fresh, self.desk.workload.most_forwarded(ceil(seats)))
-        if not self.trips.should_stay_in_version(self.now):
-            return most
+        (most, seats), pipeline, trips = self._most_forwarded(), self.pipeline, self.trips
         stepping = pipeline.version != pipeline.weights_version
-        return 0 if stepping else min(most, ceil(seats) - self.trips.done)
+        if stepping:
+            trips.worked_at = self.now
+        early = False
+        if trips.should_stay_in_version(spare, self.now):
+            # These are due in this version anyway, and the sooner they leave the less we wait.
+            early = not stepping and spare > trips.bytes_a_graph
+            most = min(most, seats - trips.done) if early else 0
+        return pipeline.next_pass(most, spare, self.running, self.now, early)
+
+    def _most_forwarded(self) -> tuple[int, int]:
+        """How far this server may run ahead of its backward passes, and its seats in a version."""
+        plan = self.desk.plan
+        share = self.tallying.last.active_clients / max(1, plan.active_clients)
+        seats = plan.batch * min(1, share)
+        still_fresh = max(1, ceil(self.pipeline.bound * seats))
+        return min(still_fresh, self.desk.workload.most_forwarded(ceil(seats))), ceil(seats)
 
     # Endings.
 

@@ -26,10 +26,10 @@ class Trips:
         self.core, self.pipeline, self.budget = core, pipeline, budget
         self.costs, self.desk = costs, desk
         self.done = 0  # gradients in the open version
-        self.results = self.result_tokens = self.graph_bytes = 0
+        self.results = self.result_tokens = self.graph_bytes = self.bytes_a_graph = 0
         self.drops: Counter[str] = Counter()
         self.ages: Counter[int] = Counter()
-        self._graph_used_at = self._closed_at = float("-inf")
+        self.worked_at = self._closed_at = float("-inf")
         self._version_seconds = float("inf")
 
     def accept(self, session: Session, seq: int, payload: bytes, now: float) -> None:
@@ -78,9 +78,9 @@ class Trips:
             if not trip.alive:
                 continue
             if outcome.graph is not None and self.budget.reserve(outcome.graph_bytes):
-                trip.graph, trip.graph_bytes = outcome.graph, outcome.graph_bytes
+                trip.graph = outcome.graph
+                trip.graph_bytes = self.bytes_a_graph = outcome.graph_bytes
                 self.graph_bytes += trip.graph_bytes
-                self._graph_used_at = now
                 if outdated:
                     self._let_go(trip)
             trip.output, trip.draft, trip.output_at = outcome.payload, outcome.draft, now
@@ -100,8 +100,6 @@ class Trips:
             self.done += len(trips)
         for trip, outcome in zip(trips, outcomes, strict=True):
             session = trip.session
-            if trip.graph is not None:
-                self._graph_used_at = now
             if not trip.replay:
                 session.server_set = session.server_set.plus(trip.seq)
                 self.ages[self.pipeline.age(trip)] += 1
@@ -131,11 +129,12 @@ class Trips:
         ages = pipeline.bound and pipeline.on_current_weights
         return not ages or workload.turnaround < max(self._version_seconds, workload.pace)
 
-    def should_stay_in_version(self, now: float) -> bool:
+    def should_stay_in_version(self, spare: int, now: float) -> bool:
         """A graph ends with its version, and a short wait costs less than a second forward pass."""
+        keeps_graphs = 0 < self.bytes_a_graph < spare + self.graph_bytes
         workload = self.desk.workload
-        waited = max(workload.turnaround, now - self._graph_used_at)
-        return self.pipeline.on_current_weights and waited < workload.pace
+        waited = max(workload.turnaround, now - self.worked_at)
+        return self.pipeline.on_current_weights and keeps_graphs and waited < workload.pace
 
     def drop_stale(self, now: float) -> None:
         for trip in self.pipeline.stale():
