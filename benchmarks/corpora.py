@@ -11,6 +11,7 @@ import msgspec
 from benchmarks.bench import Bench, path_setting
 from splitlap.client.records import read_documents
 from splitlap.client.report import Report
+from splitlap.job import with_settings
 from splitlap.storage.files import write_file
 
 PIECE_CHARACTERS = 1000
@@ -60,3 +61,24 @@ def builtin_model(bench: Bench) -> str:
         write_builtin_model(draft, layers=4, width=128)
 
     return path_setting("model.name", made(bench.request.out / "builtin-model", write))
+
+
+def use_random_weights_if_asked(bench: Bench) -> None:
+    """`--set model.name=random` stands for phi-1_5's shape, where only speed matters."""
+    if bench.job.model.name == "random":
+        model = made(bench.request.out / "random-model", write_random_phi)
+        bench.job = with_settings(bench.job, [path_setting("model.name", model)])
+
+
+def write_random_phi(out: Path) -> None:
+    import torch  # seconds of imports
+    from transformers import AutoModelForCausalLM, PhiConfig
+
+    from splitlap.learning.builtin import byte_tokenizer
+
+    torch.manual_seed(0)  # so that each machine can write its own copy
+    tokenizer = byte_tokenizer()
+    end = tokenizer.eos_token_id
+    config = PhiConfig(bos_token_id=end, eos_token_id=end)  # its defaults are phi-1.5's shape
+    AutoModelForCausalLM.from_config(config, dtype=torch.bfloat16).save_pretrained(out)
+    tokenizer.save_pretrained(out)

@@ -11,18 +11,15 @@ from pathlib import Path
 from typing import Any
 
 import psutil
-import torch
-from transformers import AutoModelForCausalLM, PhiConfig
 
 from benchmarks import paced
-from benchmarks.bench import DRAFTS, LOCKSTEP, TEXTBOOK, Bench, Figures, path_setting
+from benchmarks.bench import DRAFTS, LOCKSTEP, TEXTBOOK, Bench, Figures
 from benchmarks.capacity import measure_capacity
-from benchmarks.corpora import equal_data, made
+from benchmarks.corpora import equal_data, use_random_weights_if_asked
 from benchmarks.results import Measure, ratio
 from benchmarks.runs import train
 from benchmarks.stages import batch_tokens, measure_stages, slowest_stages
-from splitlap.job import Job, with_settings
-from splitlap.learning.builtin import byte_tokenizer
+from splitlap.job import Job
 
 SEEDS = (1,)
 GPU = ("local.device=cuda", "local.servers=1", "local.server_cores=4", "local.clients=25")
@@ -33,9 +30,7 @@ DAY = 24 * 3600
 
 def measure(bench: Bench) -> Iterator[Measure]:
     bench.use(equal_data(bench))
-    if bench.job.model.name == "random":
-        model = made(bench.request.out / "random-model", _write_random_model)
-        bench.job = with_settings(bench.job, [path_setting("model.name", model)])
+    use_random_weights_if_asked(bench)
     yield from _on_cpus(bench)
     yield from _on_a_gpu(bench)
 
@@ -107,11 +102,3 @@ def _train_watching_memory(job: Job, folder: Path) -> dict[str, Any]:
         return train(job, folder) | {"peak_client_rss_mib": max(sizes) / 2**20}
     finally:
         ended.set()
-
-
-def _write_random_model(out: Path) -> None:
-    tokenizer = byte_tokenizer()
-    end = tokenizer.eos_token_id
-    config = PhiConfig(bos_token_id=end, eos_token_id=end)  # its defaults are phi-1.5's shape
-    AutoModelForCausalLM.from_config(config, dtype=torch.bfloat16).save_pretrained(out)
-    tokenizer.save_pretrained(out)
