@@ -12,7 +12,6 @@ import resource
 import threading
 import time
 from contextlib import suppress
-from itertools import chain
 from pathlib import Path
 from queue import LifoQueue
 
@@ -137,7 +136,7 @@ class Lanes:
             self._free.put(lane)
         # New memory faults in once, and can make a healthy server's first passes four times slower.
         if _peak_kib() - peak < WARM_UP_KIB:
-            has_graph = any(each.graph for each in chain(task.items, done.outcomes))
+            has_graph = task.items[0].graph or any(each.graph for each in done.outcomes)
             share = SHARE_WITH_GRAPH if has_graph else SHARE_OF_TRIP[task.kind]
             self._note_pace(done.seconds / self.count, len(task.items) * share)
         return done
