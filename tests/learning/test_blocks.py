@@ -13,7 +13,7 @@ from tiny_models import (
 )
 
 from splitlap.job import with_settings
-from splitlap.learning import narrow, neox, projection, wide
+from splitlap.learning import narrow, projection, wide
 from splitlap.learning.blocks import NO_LOSS, ClientBlock, ServerBlock
 from splitlap.learning.model import initial_weights
 from splitlap.learning.precision import allows_bf16
@@ -79,40 +79,13 @@ def test_the_narrow_kernels_agree_too(tmp_path, family, threads):
         inputs = *weights, *random_batch(0, rows, length)
         assert_same(trip(client, server, *inputs), unsplit.loss_and_gradients(*inputs))
 
-    _, tape = client.forward(weights[0], random_batch(0, length=48)[0])
+    _, tape = client.forward(weights[0], inputs[2])
     steps, waiting = set(), [tape.outputs.grad_fn]
     while waiting:
         if (step := waiting.pop()) and step not in steps:
             steps.add(step)
             waiting += [earlier for earlier, _ in step.next_functions]
     assert {"ProjectBackward", "AttendBackward"} <= {step.name() for step in steps}
-
-
-@pytest.mark.skipif(narrow.library() is None, reason="needs AVX-512 and a C compiler")
-@pytest.mark.parametrize("threads", [1], indirect=True)
-@pytest.mark.parametrize(
-    ("settings", "fused"),
-    [
-        ({"intermediate_size": 256}, True),
-        ({"attention_bias": False, "rotary_pct": 1.0, "layer_norm_eps": 0.01}, True),
-        ({"num_attention_heads": 4, "rotary_pct": 0.4}, True),
-        ({"use_parallel_residual": False}, False),
-        ({"hidden_act": "relu"}, False),
-        ({"intermediate_size": 40}, False),
-    ],
-)
-def test_whole_neox_layers_in_one_call_agree_too(tmp_path, settings, fused, threads):
-    write_model(tmp_path, "gpt_neox", **{"hidden_size": 64, "num_attention_heads": 1} | settings)
-    for layers, rank, rows in [(1, 16, 1), (2, 32, 3)]:
-        job = job_for(tmp_path, length=48, lora_rank=rank, client_layers=layers)
-        client, server = ClientBlock(tmp_path, job), ServerBlock(tmp_path, job)
-        inputs = *moved_weights(tmp_path, job), *random_batch(0, rows, 48)
-        true = Unsplit(tmp_path, job).loss_and_gradients(*inputs)
-        for keep in (False, True):
-            assert_same(trip(client, server, *inputs, keep), true)
-
-        _, tape = client.forward(inputs[0], inputs[2])
-        assert isinstance(tape, neox.Tape) == fused
 
 
 @pytest.mark.parametrize("family", FAMILIES)

@@ -4,14 +4,12 @@ import ctypes
 import hashlib
 import logging
 import os
-import re
 import subprocess
 from functools import cache
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
 COMPILE = ("cc", "-O3", "-shared", "-fPIC", "-fno-strict-aliasing")
-_INCLUDE = re.compile(r'#include "(.+)"')
 
 log = logging.getLogger(__name__)
 
@@ -19,9 +17,7 @@ log = logging.getLogger(__name__)
 @cache
 def compiled(source: Path, *flags: str) -> ctypes.CDLL | None:
     """The loaded library, or None on a machine that cannot build it."""
-    text = source.read_text()
-    included = [source.with_name(name).read_text() for name in _INCLUDE.findall(text)]
-    version = hashlib.sha256(str((text, included, COMPILE + flags)).encode()).hexdigest()[:16]
+    version = hashlib.sha256(source.read_bytes() + str(COMPILE + flags).encode()).hexdigest()[:16]
     caches = Path(os.environ.get("XDG_CACHE_HOME") or "~/.cache").expanduser()
     built = caches / "splitlap" / f"{source.stem}-{version}.so"
     try:

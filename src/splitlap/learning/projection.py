@@ -49,7 +49,7 @@ class Projection(nn.Module):
     bias: Tensor | None = None
     down: Tensor | None = None
     up: Tensor
-    narrow_weights: tuple[Tensor, Tensor, Tensor | None] | None = None
+    _narrow: tuple[Tensor, Tensor, Tensor | None] | None = None
     _wide: wide.Frozen | None = None
 
     def __init__(self, transposed: bool, widen: bool) -> None:
@@ -61,7 +61,7 @@ class Projection(nn.Module):
         """For a frozen weight, which the kernel wants both ways round."""
         weight = self.weight.T if self._transposed else self.weight
         if narrow.whole_lanes(*weight.shape):
-            self.narrow_weights = weight.contiguous(), weight.T.contiguous(), self.bias
+            self._narrow = weight.contiguous(), weight.T.contiguous(), self.bias
 
     def use_wide_kernel(self) -> None:
         """For a frozen weight, which it replaces with one in int16."""
@@ -73,12 +73,12 @@ class Projection(nn.Module):
             pair = self._wide.no_pair() if self.down is None else (self.down, self.up)
             return wide.project(inputs, *pair, self._wide, self.bias)
         if (
-            self.narrow_weights
+            self._narrow
             and self.down is not None
             and narrow.whole_lanes(inputs.shape[:-1].numel(), len(self.down))
             and torch.get_num_threads() == 1
         ):
-            return narrow.project(inputs, self.down, self.up, self.narrow_weights)
+            return narrow.project(inputs, self.down, self.up, self._narrow)
         rows = inputs.flatten(0, -2).to(self.weight.dtype)
         weight = self.weight.T if self._transposed else self.weight
         product = _Linear.apply if _suits_onednn(rows, weight) else nn.functional.linear

@@ -3,14 +3,14 @@
 from contextlib import nullcontext
 from copy import deepcopy
 from dataclasses import dataclass
-from typing import Any, Protocol
+from typing import Any
 
 import torch
 from torch import Tensor, nn
 from transformers.activations import FastGELUActivation, NewGELUActivation
 from transformers.pytorch_utils import Conv1D
 
-from splitlap.learning import attention, narrow, neox
+from splitlap.learning import attention, narrow
 from splitlap.learning.base import Base, projections
 from splitlap.learning.layout import Layout
 from splitlap.learning.projection import Projection
@@ -43,17 +43,9 @@ class Stem:
                 _set(module, name, stored if isinstance(module, nn.Embedding) else stored.float())
             if isinstance(module, nn.Embedding):
                 module.register_forward_hook(lambda _module, _ids, rows: rows.float())
-        table, probe = self._backbone.get_input_embeddings().weight, torch.arange(2).view(1, -1)
-        # Most models only look a row up, which takes a tenth as long as their whole preamble.
-        self._table = table if torch.equal(table[probe].float(), self._run(probe)) else None
-
-    def embed(self, input_ids: Tensor) -> Tensor:
-        if self._table is None:
-            return self._run(input_ids)
-        return torch.embedding(self._table, input_ids).float()
 
     @torch.no_grad()
-    def _run(self, input_ids: Tensor) -> Tensor:
+    def embed(self, input_ids: Tensor) -> Tensor:
         hidden: Tensor = self._backbone(input_ids=input_ids, use_cache=False).last_hidden_state
         return hidden
 
@@ -65,29 +57,22 @@ class Stem:
                 return tuple(map(moved, value))
             return value.to(device) if isinstance(value, Tensor) else value
 
-        self._run(torch.ones(1, length, dtype=torch.long))
+        self.embed(torch.ones(1, length, dtype=torch.long))
         calls = [recorder.call for recorder in self._recorders]
         return [(moved(args), {k: moved(v) for k, v in kwargs.items()}) for args, kwargs in calls]
 
 
-class Graph(Protocol):
+@dataclass(slots=True)
+class Graph:
     """One forward pass, ready to be back-propagated once through the weights that it used."""
 
-    outputs: Tensor
-    nbytes: int
-
-    def backward(self, gradient: Tensor, need_weights: bool) -> tuple[Tensor | None, Tensor | None]:
-        """The flat gradient of the weights, and the gradient of the inputs if they want one."""
-
-
-@dataclass(slots=True)
-class _Autograd:
     inputs: Tensor
     outputs: Tensor
     leaves: list[Tensor]
     nbytes: int
 
     def backward(self, gradient: Tensor, need_weights: bool) -> tuple[Tensor | None, Tensor | None]:
+        """The flat gradient of the weights, and the gradient of the inputs if they want one."""
         leaves = self.leaves if need_weights else []
         inputs = [self.inputs] if self.inputs.requires_grad else []
         found = torch.autograd.grad(self.outputs, leaves + inputs, gradient)
@@ -124,33 +109,20 @@ class Stack:
         self._leaves: list[Tensor] = []
         self._calls: dict[int, list[Call]] = {}
         self._graph_bytes: dict[torch.Size, int] = {}
-        self._fused: neox.Layers | None = None
-        if self._narrow and layout.size and neox.suits(base):
-            call = stem.calls(base.job.train.sequence_length, device)[0]
-            names = [base.names[base.layers[index]] for index in span]
-            layers = dict(zip(names, self._layers, strict=True))
-            self._fused = neox.Layers(base, layers, self._norm, layout, call[1])
 
+    @torch.no_grad()
     def run(self, weights: Tensor, inputs: Tensor) -> Tensor:
-        if self._fused and self._fused.takes(inputs):
-            return self._fused.run(weights, inputs)
-        with torch.no_grad():
-            self._bind(weights)
-            return self._forward(inputs)
-
-    def trace(self, weights: Tensor, inputs: Tensor) -> Graph:
-        if self._fused and self._fused.takes(inputs):
-            return self._fused.trace(weights, inputs)
-        return self._trace_in_torch(weights, inputs)
+        self._bind(weights)
+        return self._forward(inputs)
 
     @torch.enable_grad()
-    def _trace_in_torch(self, weights: Tensor, inputs: Tensor) -> Graph:
+    def trace(self, weights: Tensor, inputs: Tensor) -> Graph:
         self._bind(weights)
         if inputs.shape in self._graph_bytes:
             outputs = self._forward(inputs)
         else:
             outputs = self._forward_and_weigh(inputs)
-        return _Autograd(inputs, outputs, self._leaves, self._graph_bytes[inputs.shape])
+        return Graph(inputs, outputs, self._leaves, self._graph_bytes[inputs.shape])
 
     def _forward(self, hidden: Tensor) -> Tensor:
         length = hidden.shape[1]
