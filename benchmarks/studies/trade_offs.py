@@ -25,6 +25,7 @@ from splitlap.learning.merge import Merge
 from splitlap.learning.model import initial_weights
 from splitlap.learning.model_files import resolve_model
 from splitlap.learning.optimizer import Optimizer, client_keeps_momentum, client_rate
+from splitlap.learning.score import Scorer
 from splitlap.learning.stack import Graph
 from splitlap.wire.codec import Codec, output_slot
 
@@ -109,6 +110,7 @@ class Study:
         self.held_out, self.shares = read_sequences(options, folder)
         compute = replace(job, wire=Wire())  # the same kernels, whatever the codec
         self.client, self.server = ClientBlock(folder, compute), ServerBlock(folder, compute)
+        self.scorer = Scorer(folder, job)
         self.codec = Codec(job, self.client.width, options.seed)
         self.shared, self.server_weights = initial_weights(folder, job)
         self.server_optimizer = Optimizer(self.server.layout, job)
@@ -168,12 +170,9 @@ class Study:
         self.hand_out()
 
     def held_out_loss(self) -> float:
-        total = 0.0
-        for rows in self.held_out.split(8):
-            activations, _ = self.client.forward(self.shared, rows[:, :-1])
-            outputs, _ = self.server.forward(self.server_weights, activations)
-            total += self.client.loss(outputs, rows[:, 1:])[0]
-        return total / (len(self.held_out) * LENGTH)
+        """By stock layers in fp32, as an export is used, so that no kernel marks its own work."""
+        self.scorer.use(self.shared, self.server_weights)
+        return float(self.scorer.sums(self.held_out[:, :-1], self.held_out[:, 1:]).mean()) / LENGTH
 
     def run(self) -> dict[int, float]:
         """The gain at the merge nearest to half way, and at the end."""
