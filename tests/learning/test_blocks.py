@@ -196,6 +196,7 @@ def test_a_graphs_size_counts_activations_and_not_weights(model_folder):
 @pytest.mark.parametrize("family", FAMILIES)
 def test_the_int16_layers_agree_too(tmp_path, family, monkeypatch):
     monkeypatch.setattr("splitlap.learning.precision.NARROWEST_FOR_16_BITS", 0)
+    monkeypatch.setattr("splitlap.learning.blocks.allows_16_bits", lambda *_: False)  # the head
     monkeypatch.setattr(torch.cpu, "_is_amx_tile_supported", lambda: False)
     write_model(tmp_path, family, hidden_size=64, intermediate_size=96)
     job = job_for(tmp_path, length=37, precision="auto")

@@ -8,6 +8,7 @@ from splitlap.learning import fused_head
 from splitlap.learning.head import Head, allows_16_bits
 
 CPU = torch.device("cpu")
+BYTES = 0.012  # the error of a gradient whose weighted sum is of bytes
 BUILDS = {flags[-1]: [flags] for flags in fused_head.instruction_sets()} | {"torch": []}
 
 
@@ -32,7 +33,7 @@ def compare(tokens, vocabulary, width, rounded, sharpness=3.0):
     true = torch.nn.functional.cross_entropy(logits, labels, reduction="none")
     true.sum().backward()
     assert gradient.norm(dim=1).max() <= head.gradient_limit
-    return max(relative_error(losses, true.detach()), relative_error(gradient, exact.grad))
+    return relative_error(losses, true.detach()), relative_error(gradient, exact.grad)
 
 
 @pytest.mark.parametrize("threads", [1, 3], indirect=True)
@@ -41,12 +42,30 @@ def compare(tokens, vocabulary, width, rounded, sharpness=3.0):
     "sizes", [(1, 7, 16), (64, 128, 32), (65, 129, 48), (450, 5000, 128), (9, 4097, 20)]
 )
 def test_loss_and_gradient_are_those_of_cross_entropy(sizes, rounded, threads, every_build):
-    assert compare(*sizes, rounded) < (1e-3 if rounded else 1e-5)
+    loss, gradient = compare(*sizes, rounded)
+    assert loss < (1e-3 if rounded else 1e-5) and gradient < (BYTES if rounded else 1e-5)
 
 
 @pytest.mark.parametrize("rounded", [False, True])
 def test_logits_in_the_hundreds_do_not_overflow(rounded, every_build):
-    assert compare(200, 5000, 32, rounded, sharpness=100) < (5e-3 if rounded else 1e-4)
+    loss, gradient = compare(200, 5000, 32, rounded, sharpness=100)
+    assert loss < (5e-3 if rounded else 1e-4) and gradient < (BYTES if rounded else 1e-4)
+
+
+def test_a_token_that_is_certain_has_no_gradient(every_build):
+    torch.manual_seed(0)
+    weight, labels = torch.randn(300, 64), torch.arange(300)
+    _, gradient = Head(weight, None, CPU, rounded=True).loss(3 * weight, labels)
+    assert gradient.norm() < 1e-4 * weight.norm()
+
+
+def test_every_build_rounds_alike_so_that_unlike_machines_drafts_cancel(monkeypatch):
+    torch.manual_seed(0)
+    weight, hidden, means = torch.randn(300, 64), 0.3 * torch.randn(100, 64), []
+    for build in filter(None, BUILDS.values()):
+        monkeypatch.setattr(fused_head, "instruction_sets", build.copy)
+        means.append(Head(weight, None, CPU, rounded=True).expected(hidden)[0])
+    assert all(relative_error(mean, means[0]) < 5e-4 for mean in means)
 
 
 @pytest.mark.parametrize("rounded", [False, True])
@@ -88,4 +107,4 @@ def test_without_a_compiler_the_head_is_computed_in_fp32(monkeypatch, tmp_path):
     monkeypatch.setenv("PATH", str(tmp_path))
     monkeypatch.setattr(fused_head, "library", fused_head.library.__wrapped__)
     monkeypatch.setattr(fused_head, "compiled", fused_head.compiled.__wrapped__)
-    assert compare(10, 300, 32, rounded=True) < 1e-5
+    assert max(compare(10, 300, 32, rounded=True)) < 1e-5

@@ -10,8 +10,8 @@ from splitlap.learning.fused_head import instruction_sets
 INT16 = 1e-3
 
 
-def each_build(module, builds):
-    @pytest.fixture(params=builds, ids=lambda flags: flags[-1])
+def each_build(module):
+    @pytest.fixture(params=instruction_sets(), ids=lambda flags: flags[-1])
     def build(request, monkeypatch):
         kernels = module.built(request.param)
         if kernels is None:
@@ -21,8 +21,8 @@ def each_build(module, builds):
     return build
 
 
-wide_build = each_build(wide, wide.builds())
-causal_build = each_build(causal, instruction_sets())
+wide_build = each_build(wide)
+causal_build = each_build(causal)
 
 
 def results(function, tensors, gradient):

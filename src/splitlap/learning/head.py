@@ -22,7 +22,7 @@ IMPOSSIBLE = -1e30  # the bias of a row that only pads the vocabulary
 
 
 def allows_16_bits(job: Job, device: torch.device) -> bool:
-    """Whether the head may round its products: to int16 on a processor, to bf16 on a GPU."""
+    """Whether the head may round its products: to integers on a processor, to bf16 on a GPU."""
     if device.type == "cpu" and job.model.precision == "auto":
         return job.wire.codec != "fp32"
     return allows_bf16(job, device)
@@ -41,7 +41,7 @@ class Head:
         padded = vocabulary + -vocabulary % CHUNK
         self._rows = padded  # those in the softmax
         self._weight = torch.zeros(padded, width, dtype=dtype, device=device)
-        self._units = torch.ones(padded // CHUNK, device=device)
+        self._counting = fused_head.Counting(padded // CHUNK, width)
         self._bias = torch.full((padded,), IMPOSSIBLE, device=device)
         self._bias[:vocabulary] = 0 if bias is None else bias.to(device)
 
@@ -53,8 +53,7 @@ class Head:
         for index, (piece, target) in enumerate(zip(pieces, targets, strict=True)):
             centred = piece - centre
             longest = max(longest, float(centred.norm(dim=1).max()))
-            counts, units = fused_head.in_units(centred.unsqueeze(0), dtype)
-            target[:], self._units[index] = counts[0], units[0]
+            target[:] = self._counting.count(index, centred) if dtype == torch.int16 else centred
         # g is a mean of rows less one row. The margin covers rounding.
         self.gradient_limit = 2.02 * longest
 
@@ -70,7 +69,7 @@ class Head:
             return hidden, hidden.sum(1)
         weight, bias = self._weight[: self._rows], self._bias[: self._rows]
         if self._kernel:
-            return fused_head.sweep(self._kernel, weight, self._units, bias, hidden)
+            return fused_head.sweep(self._kernel, weight, self._counting, bias, hidden)
         if hidden.is_cpu:
             tokens = TOKENS_A_CORE * torch.get_num_threads()
             parts = [_in_blocks(weight, bias, each) for each in hidden.split(tokens)]
@@ -82,9 +81,10 @@ class Head:
     def loss(self, hidden: Tensor, labels: Tensor) -> tuple[Tensor, Tensor]:
         """Each token's cross-entropy and its gradient."""
         mean, log_total = self.expected(hidden)
-        rows = self._weight[labels] * self._units[labels // CHUNK].unsqueeze(1)
+        # The label's row is rounded as in m(h), so that a token that is certain has no gradient.
+        rows, coarse_rows = self._counting.rows(self._weight, labels)
         logits = (hidden * rows).sum(1) + self._bias[labels]
-        return log_total - logits, mean - rows
+        return log_total - logits, mean - coarse_rows
 
 
 def _in_blocks(weight: Tensor, bias: Tensor, hidden: Tensor) -> tuple[Tensor, Tensor]:

@@ -11,20 +11,11 @@ from typing import Any, NamedTuple
 import torch
 from torch import Tensor
 
-from splitlap.learning.fused_head import VNNI, instruction_sets
+from splitlap.learning.fused_head import instruction_sets
 from splitlap.learning.native import compiled
 
 SOURCE = Path(__file__).with_name("wide.c")
 LANES, SIDE, BAND, CHUNK, LONGEST, LARGEST = 16, 32, 8, 1024, 46000, 16383  # as in wide.c
-WINOGRAD = (*VNNI, "-DWINOGRAD")
-
-
-def builds() -> list[tuple[str, ...]]:
-    """Those that this processor can run, fastest last."""
-    found = instruction_sets()
-    # Only AMD's processors have SSE4a, and adders to spare while they multiply.
-    spare_adders = VNNI in found and torch.cpu.get_capabilities().get("sse4a")
-    return [*found, WINOGRAD] if spare_adders else found
 
 
 def built(flags: tuple[str, ...]) -> ctypes.CDLL | None:
@@ -36,7 +27,8 @@ def built(flags: tuple[str, ...]) -> ctypes.CDLL | None:
 @cache
 def library() -> Any:
     """The kernels, or None where they cannot run."""
-    return built(builds()[-1]) if builds() else None
+    builds = instruction_sets()
+    return built(builds[-1]) if builds else None
 
 
 def suits(shapes: Iterable[tuple[int, int]]) -> bool:
