@@ -59,6 +59,15 @@ def test_a_token_that_is_certain_has_no_gradient(every_build):
     assert gradient.norm() < 1e-4 * weight.norm()
 
 
+def test_rows_too_unlikely_for_a_byte_still_count_on_average(every_build):
+    torch.manual_seed(0)
+    weight, bias = torch.randn(128, 16), torch.full((128,), -8.0)
+    weight[0, 0], weight[1:, 0], bias[0] = 9, -1, 0
+    hidden = 0.03 * torch.randn(2000, 16)
+    means = [Head(weight, bias, CPU, each).expected(hidden)[0][:, 0] for each in (True, False)]
+    assert (means[0] - means[1]).mean().abs() < 0.002
+
+
 def test_every_build_rounds_alike_so_that_unlike_machines_drafts_cancel(monkeypatch):
     torch.manual_seed(0)
     weight, hidden, means = torch.randn(300, 64), 0.3 * torch.randn(100, 64), []

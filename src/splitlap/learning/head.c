@@ -60,9 +60,20 @@ static inline cells multiply_add(cells sum, cells row, cells tokens, int coarse)
 static inline floats widen(const cell *at) {
     return WIDE(cvtepi32_ps)(WIDE(cvtepi16_epi32)((half_bits)*(const halves *)at));
 }
-static inline cells coarsen(const floats x[COARSE], floats gain) {
+static inline cells coarse_rows(const floats x[COARSE], floats gain) {
     words bytes = {0};
     UNROLLED(i, COARSE) bytes |= ((words)(x[i] * gain + ROUNDER) & 0xFF) << 8 * i;
+    return (cells)bytes;
+}
+// Rounds the running total and takes the differences. Rounding each by itself would lose the many
+// small odds, and bias the gradient.
+static inline cells coarse_odds(const floats odds[COARSE], floats *running) {
+    words bytes = {0}, before = (words)(*running + ROUNDER);
+    UNROLLED(i, COARSE) {
+        *running += odds[i] * (float)BYTE;
+        words after = (words)(*running + ROUNDER);
+        bytes |= (after - before) << 8 * i, before = after;
+    }
     return (cells)bytes;
 }
 // Returns what 1 stands for, which is not finite if any value is not.
@@ -90,7 +101,8 @@ typedef floats cells;
 static inline cells spread(cell one) { return WIDE(set1_ps)(one); }
 static inline cells multiply_add(cells sum, cells a, cells b, int coarse) { return sum + a * b; }
 static inline floats widen(const cell *at) { return *(const floats *)at; }
-static inline cells coarsen(const floats x[COARSE], floats gain) { return *x * gain; }
+static inline cells coarse_rows(const floats *x, floats gain) { return *x; }
+static inline cells coarse_odds(const floats *odds, floats *running) { return *odds * (float)BYTE; }
 static inline float count_token(cell *to, const float *token, long width) {
     memcpy(to, token, width * sizeof(float));
     return 1;
@@ -208,11 +220,13 @@ static void absorb(const Sweep *s, Tile tile, long chunk, const cell *columns, l
         }
     }
 
+    floats running[VECTORS];  // from a fraction that is as good as random
+    UNROLLED(v, VECTORS) running[v] = 16 * top[v] - (16 * top[v] + ROUNDER - ROUNDER);
     // Odds are relative to the chunk's own likeliest row, or most chunks would round to nothing.
     for (int j = 0; j < CHUNK; j += COARSE) UNROLLED(v, VECTORS) {
         floats each[COARSE];
         UNROLLED(i, COARSE) added[v] += each[i] = power_of_two(logits[j + i][v] - top[v]);
-        odds[j / COARSE][v] = coarsen(each, WIDE(set1_ps)(BYTE));
+        odds[j / COARSE][v] = coarse_odds(each, running + v);
     }
     UNROLLED(v, VECTORS) {
         floats highest = WIDE(max_ps)(tile.peak[v], top[v]), share = power_of_two(top[v] - highest);
@@ -239,7 +253,7 @@ static void turn(cells *columns, const cell *rows, const floats *steps, long wid
         floats gain = 1 / steps[d / LANES], each[COARSE];
         for (int j = 0; j < CHUNK; j += COARSE) {
             UNROLLED(i, COARSE) each[i] = widen(rows + ((j + i) * width + d) / PACKED);
-            *columns++ = coarsen(each, gain);
+            *columns++ = coarse_rows(each, gain);
         }
     }
 }
