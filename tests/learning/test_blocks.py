@@ -13,7 +13,7 @@ from tiny_models import (
 )
 
 from splitlap.job import with_settings
-from splitlap.learning import narrow, projection, wide
+from splitlap.learning import causal, narrow, projection, wide
 from splitlap.learning.blocks import NO_LOSS, ClientBlock, ServerBlock
 from splitlap.learning.model import initial_weights
 from splitlap.learning.precision import allows_bf16
@@ -165,16 +165,18 @@ def test_a_micro_batch_with_no_label_has_no_gradient(model_folder, precision):
     assert not any(result.any() for result in results)
 
 
-@pytest.mark.parametrize("length", [16, 17])  # with and without the narrow kernel
-def test_gradients_survive_huge_attention_scores(tmp_path, length):
+@pytest.mark.parametrize("kernel", [False, True])
+def test_gradients_survive_huge_attention_scores(tmp_path, kernel, monkeypatch):
     """Small Pythias have them. The reference is computed in fp64."""
+    if not kernel:
+        monkeypatch.setattr(causal, "library", lambda: None)
     write_model(tmp_path, "gpt2", hidden_size=64, num_attention_heads=2)  # 1/√32 is inexact
     tensors = {k: v.clone() for k, v in load_file(tmp_path / "model.safetensors").items()}
     tensors["transformer.h.1.attn.c_attn.bias"][:64] *= 30
     tensors["transformer.h.1.attn.c_attn.bias"][64:128] *= 3000
     save_file(tensors, tmp_path / "model.safetensors")
-    job = job_for(tmp_path, length=length)
-    weights, batch = moved_weights(tmp_path, job), random_batch(0, length=length)
+    job = job_for(tmp_path, length=17)
+    weights, batch = moved_weights(tmp_path, job), random_batch(0, length=17)
     unsplit = Unsplit(tmp_path, job)
     unsplit.model.double()
     true = unsplit.loss_and_gradients(*(flat.double() for flat in weights), *batch)

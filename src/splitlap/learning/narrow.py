@@ -1,8 +1,7 @@
 """Calls narrow.c from autograd. It is optional: it needs AVX-512 and a C compiler."""
 
-import ctypes
 from collections.abc import Callable
-from ctypes import c_float, c_long, c_void_p
+from ctypes import c_long, c_void_p
 from functools import cache
 from pathlib import Path
 from typing import Any
@@ -15,7 +14,6 @@ from splitlap.learning.native import compiled
 SOURCE = Path(__file__).with_name("narrow.c")
 LANES = 16  # as in narrow.c
 WIDEST = 256  # the kernel does not block for the cache, so wider layers go to oneDNN
-LONGEST = 256  # past this, keeping the attention weights takes too much memory
 
 
 @cache
@@ -25,8 +23,6 @@ def library() -> Any:
         return None
     kernels.project.argtypes = [c_void_p] * 7 + [c_long] * 4
     kernels.project_back.argtypes = [c_void_p] * 10 + [c_long] * 4
-    kernels.attend.argtypes = [c_void_p] * 6 + [c_long] * 4 + [c_float]
-    kernels.attend_back.argtypes = [c_void_p] * 10 + [c_long] * 4 + [c_float]
     return kernels
 
 
@@ -68,30 +64,4 @@ class Project(torch.autograd.Function):
         return d_x, d_down, d_up, None
 
 
-class Attend(torch.autograd.Function):
-    """Causal attention from [batch, heads, length, width] to [batch, length, heads, width]."""
-
-    @staticmethod
-    def forward(ctx: Any, q: Tensor, k: Tensor, v: Tensor, scale: float) -> Tensor:
-        batch, heads, length, width = q.shape
-        steps = (ctypes.c_long * 9)(*q.stride()[:3], *k.stride()[:3], *v.stride()[:3])
-        odds, y = (
-            torch.empty(batch, heads, length, length),
-            torch.empty(batch, length, heads, width),
-        )
-        library().attend(*_addresses(q, k, v), steps, *_addresses(odds, y), *q.shape, scale)
-        ctx.steps, ctx.scale = steps, scale
-        ctx.save_for_backward(q, k, v, odds)
-        return y
-
-    @staticmethod
-    def backward(ctx: Any, d_y: Tensor) -> tuple[Tensor | None, ...]:
-        (q, k, v, odds), d_y = ctx.saved_tensors, d_y.contiguous()
-        scratch, gradients = torch.empty(odds.shape[2:]), [torch.empty(d_y.shape) for _ in range(3)]
-        buffers = _addresses(odds, d_y, scratch, *gradients)
-        library().attend_back(*_addresses(q, k, v), ctx.steps, *buffers, *q.shape, ctx.scale)
-        return *(gradient.transpose(1, 2) for gradient in gradients), None
-
-
 project: Callable[..., Tensor] = Project.apply
-attend: Callable[..., Tensor] = Attend.apply

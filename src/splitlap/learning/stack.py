@@ -100,9 +100,7 @@ class Stack:
         self._narrow = narrow.suits(base.width, dtype, device)
         self._config = deepcopy(base.config)
         if self._config._attn_implementation == "sdpa":
-            self._config._attn_implementation = (
-                attention.NARROW if self._narrow else attention.GENERAL
-            )
+            self._config._attn_implementation = attention.NAME
         self._layers = [self._load(base, base.layers[index]) for index in span]
         self._norm = self._load(base, base.norm) if final_norm else nn.Identity()
         self._bound: Tensor | None = None
