@@ -22,6 +22,7 @@ def overview(leader: Leader, tokens_per_second: float, progress_per_second: floa
     reports, owners = leader.placement.reports, leader.directory.owners
     loads = {client: load for report in reports.values() for client, load in report.clients.items()}
     before, after = leader.history.before_and_after()
+    ended = leader.measures.ending() is not None
     servers = [
         ServerStatus(
             server,
@@ -52,7 +53,7 @@ def overview(leader: Leader, tokens_per_second: float, progress_per_second: floa
         loss_after=after,
         losses=list(leader.history.points),
         clients=[
-            _client(leader, name, loads.get(name, ClientLoad()))
+            _client(leader, name, loads.get(name, ClientLoad()), ended)
             for name in sorted(leader.measures.roster)
         ],
         servers=servers,
@@ -70,12 +71,12 @@ def _go_back_to_best(status: Status, history: History) -> None:
     status.loss_after = losses.get(history.best_checkpoint)
 
 
-def _client(leader: Leader, name: str, load: ClientLoad) -> ClientStatus:
+def _client(leader: Leader, name: str, load: ClientLoad, ended: bool) -> ClientStatus:
     account = leader.directory.accounts.get(name, Account("", 0))
     server = leader.directory.owners.get(name)
     total = account.per_epoch * leader.job.train.epochs
     status = ClientStatus(name, "training", server, len(account.client_set), total, load)
-    if name not in leader.measures.unfinished or (server and leader.measures.ending()):
+    if name not in leader.measures.unfinished or (server and ended):
         status.state = "done"
     elif server is None:
         status.state = (
