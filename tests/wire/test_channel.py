@@ -1,9 +1,11 @@
 """Messages, buffers, silence and caps, over real TLS sockets."""
 
 import asyncio
+import gc
 import random
 import socket
 import time
+import weakref
 
 import pytest
 from wire_helpers import NOTE, Note, Proxy, on_both_loops, on_uvloop, pair, until
@@ -236,3 +238,15 @@ def test_the_meter_needs_no_common_clock_and_ignores_idle_time():
     far.received += 1
     with pytest.raises(ValueError, match="impossible"):
         near.hear(far.report(ahead + 32), 32.1)
+
+
+@on_uvloop
+async def test_a_closed_connection_is_freed_without_the_collector():
+    gc.disable()
+    try:
+        async with pair() as (near, far):
+            parts = [weakref.ref(end._websocket) for end in (near, far)]
+        del near, far
+        await until(lambda: not any(part() for part in parts))
+    finally:
+        gc.enable()

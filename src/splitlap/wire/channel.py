@@ -348,6 +348,8 @@ class Channel:
 
     def _on_closed(self, closed: ChannelClosed) -> None:
         self._ticker.cancel()
+        # The parser is a cycle, with buffers, and a server seldom runs a full collection.
+        self._websocket.parser.close()
         if self._next_pump:
             self._next_pump.cancel()
         self._outbox.clear()
