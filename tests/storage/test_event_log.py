@@ -1,3 +1,5 @@
+import random
+import tracemalloc
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -101,3 +103,16 @@ def test_a_log_that_is_deleted_begins_again(path):
     path.unlink()
     log_each(log, [1])
     assert indices(path) == [1]
+
+
+def test_a_part_is_compressed_without_being_held_in_memory(path):
+    log, noise = EventLog(path, part_bytes=8 << 20), random.Random(0)
+    tracemalloc.start()
+    try:
+        for _ in range(500):
+            log.write("apply", 1, noise=noise.randbytes(10_000).hex())
+        log.close()
+        _, peak = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert peak < (path.parent / "events.1.jsonl.gz").stat().st_size / 4

@@ -9,6 +9,7 @@ import gzip
 import mmap
 import os
 import re
+import shutil
 import threading
 import time
 import zlib
@@ -19,11 +20,12 @@ from typing import Any
 import msgspec
 
 from splitlap.errors import UserError
-from splitlap.storage.files import make_folder, write_file
+from splitlap.storage.files import make_folder, replacing
 
 LOG_NAME = "events.jsonl"
 PART_BYTES = 64 << 20
 KEPT_PARTS = 16
+COMPRESSION = 6  # gzip's own default; Python's is several times slower
 FLUSH_BYTES = 64 << 10
 BACKLOG_BYTES = 16 << 20  # held in memory while the disk is full
 
@@ -162,11 +164,13 @@ def _archive(log: Path) -> None:
             part.unlink(missing_ok=True)
             Path(f"{part}.gz").unlink(missing_ok=True)
         for part in filter(Path.exists, parts):
-            with part.open("rb") as file:
-                # In pieces, so that a node's memory does not jump by a whole part.
-                packer = zlib.compressobj(wbits=16 + zlib.MAX_WBITS)
-                pieces = [packer.compress(piece) for piece in iter(lambda: file.read(1 << 20), b"")]
-            write_file(Path(f"{part}.gz"), b"".join([*pieces, packer.flush()]))
+            # Straight to the disk, since a server never gives back the memory that it has used.
+            with (
+                part.open("rb") as file,
+                replacing(Path(f"{part}.gz")) as archive,
+                gzip.GzipFile("", "wb", COMPRESSION, archive) as packed,
+            ):
+                shutil.copyfileobj(file, packed)
             part.unlink()
 
 
