@@ -1,6 +1,6 @@
-"""Tokenises the offices' text while a run waits for torch, which takes seconds to import.
+"""Tokenises the offices' text and enrols them while a run waits seconds for torch to import.
 
-It is cut short when the nodes start. An office with no snapshot by then makes its own, and reports
+It is cut short when the nodes start. Each office then does what is left of its own, and reports
 whatever is wrong.
 """
 
@@ -11,6 +11,7 @@ from pathlib import Path
 import msgspec
 
 from splitlap.job import Job
+from splitlap.lab.early_enrolment import Enrolment, enrol_offices
 from splitlap.lab.forkserver import Launch
 from splitlap.lab.launcher import Launcher
 
@@ -22,8 +23,9 @@ class HeadStart:
     """Ending `cleanup` ends the work."""
 
     def __init__(self, cleanup: ExitStack) -> None:
+        self._cleanup = cleanup
         self._launcher = cleanup.enter_context(Launcher())
-        self._launcher.preload(MODULES)
+        self._launcher.preload([__name__, *MODULES])
 
     def tokenise(self, job: Job, offices: dict[str, Path], nodes: Path, cores: int) -> None:
         processes = min(max(1, cores // 2), MOST_PROCESSES, len(offices))
@@ -32,6 +34,12 @@ class HeadStart:
             words = [msgspec.json.encode(job).decode()]
             words += [path for pair in pairs[first::processes] for path in pair]
             self._launcher.start(Launch(f"{__name__}:{_tokenise.__name__}", words, os.devnull))
+
+    def enrol(self, enrolment: Enrolment) -> None:
+        entry = f"{enrol_offices.__module__}:{enrol_offices.__name__}"
+        words = [msgspec.json.encode(enrolment).decode()]
+        process = self._launcher.start(Launch(entry, words, os.devnull))
+        self._cleanup.callback(process.kill)  # which waits, so that the servers' ports are free
 
 
 def _tokenise(words: list[str]) -> int:

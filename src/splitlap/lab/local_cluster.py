@@ -1,8 +1,9 @@
 """A job's nodes on this machine: their names, registry, invites and command lines."""
 
 import re
+import socket
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import msgspec
@@ -12,6 +13,7 @@ from splitlap.errors import UserError
 from splitlap.job import Job
 from splitlap.lab import forkserver
 from splitlap.lab.cores import CorePlan
+from splitlap.lab.early_enrolment import Enrolment, Invited
 from splitlap.lab.etcd import LocalEtcd
 from splitlap.lab.forkserver import Launch
 from splitlap.lab.launcher import Launcher
@@ -21,9 +23,11 @@ from splitlap.lab.operator import CLUSTER_FILE, Cluster, init_cluster
 from splitlap.storage.files import write_file
 from splitlap.storage.registry import RegistrySettings, RegistryUnavailable
 from splitlap.wire.invite import check_name
+from splitlap.wire.sockets import split_address
 
 FIRST_PORT = 7443
 ETCD_MEMBERS = 3
+LISTEN_SECONDS = 2
 RESERVED_NAME = re.compile(r"(server|etcd)(-\d+)?|client|leader")
 
 
@@ -86,10 +90,30 @@ class LocalCluster:
         self._operator.invite_clients(offices)
         self._invited.update(offices)
 
+    def enrolment(self, nodes: Path) -> Enrolment:
+        """Of those that `invite_all` invited. The offices' folders are to be in `nodes`."""
+        enrolment = Enrolment([], {})
+        for name in sorted(self._invited):
+            invite, namespace = str(self._invite_file(name)), self.network.namespace(name)
+            if name in self._offices:
+                proxy = self.network.proxy(name)
+                enrolment.offices[str(nodes / name)] = Invited(invite, namespace, proxy)
+            else:
+                enrolment.servers.append(Invited(invite, namespace))
+        return enrolment
+
     def use_model(self, folder: str) -> None:
         for node in self.supervisor.nodes.values():
             if node.role != "etcd":
                 node.launch.arguments += ["--model", folder]
+
+    def start_servers(self) -> None:
+        """Ahead of the offices, since one that finds its own server shut goes to another."""
+        self.supervisor.tend(time.monotonic(), "server")
+        deadline = time.monotonic() + LISTEN_SECONDS
+        for name in self._invited.intersection(self._servers):
+            while time.monotonic() < deadline and not _listens(self._address(name)):
+                time.sleep(0.01)
 
     def _launch(self, name: str, folder: Path) -> Launch:
         if name in self._offices:
@@ -160,6 +184,12 @@ class LocalCluster:
         except RegistryUnavailable:
             return True
         return member is None or member.state == "active"
+
+
+def _listens(address: str) -> bool:
+    with suppress(OSError), socket.create_connection(split_address(address), LISTEN_SECONDS):
+        return True
+    return False
 
 
 def _open_operator(folder: Path, job: Job, registry: RegistrySettings) -> Cluster:

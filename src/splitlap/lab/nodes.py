@@ -88,10 +88,10 @@ class Supervisor:
     def add(self, node: Node) -> None:
         self.nodes[node.name] = node
 
-    def tend(self, now: float) -> None:
+    def tend(self, now: float, only: Role | None = None) -> None:
         """Starts each node that is due. Raises if one cannot be kept alive."""
         for node in self.nodes.values():
-            if node.held or node.running:
+            if node.held or node.running or only not in (None, node.role):
                 continue
             if node.process:
                 self._plan_restart(node, node.process.exit_code.result(), now)

@@ -69,17 +69,19 @@ def _run(
     checked_model = start_chore(cleanup, launcher, check_model, job)
     launcher.preload(NODE_MODULES)
     until_checked = cleanup.enter_context(ExitStack())
-    head_start = None if folder.record else HeadStart(until_checked)
+    head_start = HeadStart(until_checked)
 
     offices = prepare_offices(job, out)
     names = name_nodes(job, offices)
     folder.require_same_nodes(names)
-    if head_start:
-        head_start.tokenise(job, offices, out / DRAFT_NODES, len(usable_cores()))
+    nodes = out / ("nodes" if folder.record else DRAFT_NODES)
+    if not folder.record:
+        head_start.tokenise(job, offices, nodes, len(usable_cores()))
     cluster = LocalCluster(cleanup, job, out, offices, cores, launcher)
     supervisor = cluster.supervisor
     injector = Injector(faults, supervisor.nodes, cluster.network, out / FAULTS)
     cluster.invite_all()
+    head_start.enrol(cluster.enrolment(nodes))
     reminder = threading.Timer(SLOW_CHECK_SECONDS, display.say, ["Getting and checking the model."])
     until_checked.callback(reminder.cancel)
     reminder.start()
@@ -92,6 +94,7 @@ def _run(
     display.say(f"{verb} {job.train.mode}: servers {job.local.servers}, clients {len(offices)}.")
     record = folder.begin(job, names, started)
     control.resume(out, job)
+    cluster.start_servers()
     with injector:
         status = _watch(out, supervisor, injector, display)
         ended = time.time()
