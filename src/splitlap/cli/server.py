@@ -3,6 +3,7 @@
 import argparse
 
 from splitlap.cli.node import add_node_arguments, node_cores, node_folder, run_node
+from splitlap.learning.threads import share_one_heap
 from splitlap.server.lanes import Lanes
 from splitlap.server.node import ServerOptions, run_server
 
@@ -14,6 +15,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(arguments: argparse.Namespace) -> int:
+    share_one_heap()
     options = ServerOptions(
         arguments.invite,
         node_folder(arguments),

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import torch
 
-M_TRIM_THRESHOLD, M_TOP_PAD, M_MMAP_THRESHOLD = -1, -2, -3  # as in glibc's malloc.h
+M_TRIM_THRESHOLD, M_TOP_PAD, M_MMAP_THRESHOLD, M_ARENA_MAX = -1, -2, -3, -8  # glibc's malloc.h
 
 
 def use_cores(cores: int) -> None:
@@ -26,6 +26,9 @@ def keep_freed_memory() -> None:
     mallopt(M_TOP_PAD, 64 << 20)  # a thread's whole heap, which is then never unmapped
 
 
-def return_freed_memory() -> None:
-    """Else what is kept adds up, as new threads take other heaps than those that have ended."""
-    ctypes.CDLL(None).malloc_trim(0)
+def share_one_heap() -> None:
+    """Call it before any thread starts.
+
+    Else each generation's new threads take other heaps, and every heap keeps its own peak.
+    """
+    ctypes.CDLL(None).mallopt(M_ARENA_MAX, 1)

@@ -9,7 +9,6 @@ import torch
 from splitlap.errors import UserError
 from splitlap.job import Job, require_resumable
 from splitlap.learning.model import describe, initial_weights
-from splitlap.learning.threads import return_freed_memory
 from splitlap.protocol.ledger import Record
 from splitlap.server.collective import Collective
 from splitlap.server.lanes import Lanes
@@ -38,7 +37,6 @@ class Engine:
     async def starting_point(self, job: Job, files: dict[str, bytes] | None) -> Saved:
         require_resumable(self._loaded_for, job)
         gc.collect()  # the last generation is a cycle, and the collector cannot see its size
-        return_freed_memory()
         layouts = (self.shape.client, self.shape.server)
         if files is not None:
             saved = await asyncio.to_thread(Saved.from_files, files)
