@@ -85,4 +85,4 @@ def test_graphs_are_kept_only_if_gradients_return_within_a_version():
         for _ in range(versions):
             office.now += seconds
             office.tell(t.Close(8, 0, None))
-        assert office.shard.trips.graphs_last() == lasts
+        assert office.shard.trips.graphs.last() == lasts

@@ -52,13 +52,23 @@ class Pipeline:
         # Those of them whose gradient is back, oldest first: without a seat, and ready to run.
         self._standing: list[Trip] = []
         self._ready: list[Trip] = []
+        self._booked: list[Trip] = []  # seated before their gradient is back
+        self.most_booked = 0
         self._parked = 0
         self._turns = count()
 
     def add_returned(self, trip: Trip) -> None:
+        if trip in self._booked:
+            self._booked.remove(trip)
         insort(self._queue_of(trip), trip, key=_TURN)
 
+    def unbook(self, trip: Trip) -> None:
+        if trip in self._booked:
+            self._booked.remove(trip)
+            trip.seated = False
+
     def remove(self, trip: Trip) -> None:
+        self.unbook(trip)
         if trip.computed_at is None:
             self.arrived.remove(trip)
         else:
@@ -78,19 +88,20 @@ class Pipeline:
         return [t for t in self._expired() if t.gradient is not None and not t.in_pass]
 
     def seat(self, seats: int, expiring: list[Trip], now: float) -> int:
-        """Gives out seats, and returns how many gradients are left standing."""
+        """Gives out seats, and returns how many more it could use."""
         # An expiring gradient takes a seat even in a full batch.
         forced = sum(t.gradient is not None and not (t.seated or t.replay) for t in expiring)
         standing, seats = self._standing, forced + seats
         aging = list(takewhile(lambda t: 2 * self.age(t) >= self.bound, standing[:seats]))
         del standing[: len(aging)]
-        for trip in aging + _take_most_deserving(standing, seats - len(aging), now):
+        taken = aging + _take_most_deserving(standing, seats - len(aging), now)
+        for trip in taken:
             trip.seated = True
             insort(self._ready, trip, key=_TURN)
-        return len(standing)
+        return len(standing) + self._book(seats - len(taken), now)
 
     def seated(self) -> int:
-        return sum(not trip.replay for trip in self._ready)
+        return len(self._booked) + sum(not trip.replay for trip in self._ready)
 
     def park(self, silent: Iterable[Session]) -> None:
         """Trips that wait for a silent client must not keep the others from their forward pass."""
@@ -114,19 +125,40 @@ class Pipeline:
         return trips
 
     def next_pass(
-        self, most_forwarded: int, spare: int, running: Sequence[object], now: float, early: bool
+        self, most_forwarded: int, spare: int, running: Sequence[object], now: float
     ) -> Pass | None:
-        """Backward work first, unless `early`. Run ahead only with nothing else to do."""
-        # The version waits for its longest backward pass, so those also count on lanes that a
-        # shorter kind is about to leave.
-        long = sum(isinstance(each, Pass) and each.kind == "backward" for each in running)
-        task = self._backward(self.costs.lanes - long)
-        if early or not task:
-            free_lanes = self.costs.lanes - len(running)
-            task = self._forward(most_forwarded, spare, free_lanes, now) or task
+        """Backward work first. Run ahead only with nothing else to do."""
+        return self._start(
+            self._backward(running) or self._run_ahead(most_forwarded, spare, running, now)
+        )
+
+    def next_pass_with_graphs(
+        self, spare: int, running: Sequence[object], now: float
+    ) -> Pass | None:
+        """Seated trips leave as soon as there are `spare` bytes, so that we wait less for them."""
+        due = [trip for trip in self.arrived if trip.seated or trip.replay]
+        if not (due and spare and self.weights_version == self.version):
+            return self._start(self._backward(running))
+        (trip,) = _take_most_deserving(due, 1, now)
+        self.arrived.remove(trip)
+        return self._start(self._forward([trip], spare))
+
+    def _start(self, task: Pass | None) -> Pass | None:
         for trip in task.trips if task else ():
             trip.in_pass = True
         return task
+
+    def _book(self, seats: int, now: float) -> int:
+        if not self.most_booked:
+            while self._booked:
+                self.unbook(self._booked[-1])
+            return 0
+        waiting = [trip for trip in self.arrived if not (trip.seated or trip.replay)]
+        room = max(0, min(len(waiting), self.most_booked - self.seated() - len(self._standing)))
+        for trip in _take_most_deserving(waiting, min(room, seats), now):
+            trip.seated = True
+            self._booked.append(trip)
+        return max(0, room - seats)
 
     def _queue_of(self, trip: Trip) -> list[Trip]:
         return self._ready if trip.seated or trip.replay else self._standing
@@ -138,7 +170,7 @@ class Pipeline:
         """Evenly: a last pass of one micro-batch would cost twice as much for it."""
         return ceil(available / max(free_lanes, ceil(available / self.costs.pass_size)))
 
-    def _backward(self, free_lanes: int) -> Pass | None:
+    def _backward(self, running: Sequence[object]) -> Pass | None:
         if self.weights_version != self.version:
             return None
         ready = [trip for trip in self._ready if not trip.in_pass]
@@ -148,29 +180,35 @@ class Pipeline:
         if first.graph is not None:
             trips = [first]
         else:
-            kind = (first.replay, first.draft)
+            kind = (first.replay, first.draft)  # a pass has one head
             trips = [t for t in ready if (t.replay, t.draft) == kind and t.graph is None]
         version = self.version
         if not self.on_current_weights:
             version -= self.age(first)
             trips = [trip for trip in trips if trip.computed_at == version]
-        trips = trips[: self._share(len(ready), free_lanes)]
+        # The version waits for its longest backward pass, so those also count on lanes that a
+        # shorter kind is about to leave.
+        long = sum(isinstance(each, Pass) and each.kind == "backward" for each in running)
+        trips = trips[: self._share(len(ready), self.costs.lanes - long)]
         return Pass("backward", trips, version, aged=any(t.computed_at != version for t in trips))
 
-    def _forward(self, most_forwarded: int, spare: int, free_lanes: int, now: float) -> Pass | None:
-        lag = self.version - self.weights_version
+    def _run_ahead(
+        self, most_forwarded: int, spare: int, running: Sequence[object], now: float
+    ) -> Pass | None:
+        lag, free_lanes = self.version - self.weights_version, self.costs.lanes - len(running)
         if not self.arrived or (lag and lag >= self.bound):
             return None
         # Little's law: what is forwarded beyond K versions' worth of seats would come back stale.
         live = len(self.forwarded) - len(self._expired()) - self._parked
         room = min(most_forwarded - live, len(self.arrived)) if self.bound else len(self.arrived)
         trips = _take_most_deserving(self.arrived, self._share(max(0, room), free_lanes), now)
-        if not trips:
-            return None
+        return self._forward(trips, 0 if lag else spare) if trips else None
+
+    def _forward(self, trips: list[Trip], spare: int) -> Pass:
         for trip in trips:
             trip.computed_at, trip.turn = self.weights_version, next(self._turns)
             self.forwarded[trip] = None
-        return Pass("forward", trips, self.weights_version, 0 if lag else spare)
+        return Pass("forward", trips, self.weights_version, spare)
 
 
 def _take_most_deserving(queue: list[Trip], most: int, now: float) -> list[Trip]:

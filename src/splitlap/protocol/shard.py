@@ -220,10 +220,10 @@ class Shard(Core):
     def stepped(self) -> None:
         self.pipeline.weights_version += 1
         if self.pipeline.on_current_weights:
-            self.trips.let_graphs_go()
+            self.trips.graphs.let_all_go()
 
     def pass_finished(self, task: Pass | HeldOutPass, outcomes: list[Outcome], now: float) -> None:
-        self.now = self.trips.worked_at = now
+        self.now = now
         self.running = [each for each in self.running if each is not task]
         if isinstance(task, HeldOutPass):
             self.scoring.pass_finished(task, outcomes, now)
@@ -298,9 +298,13 @@ class Shard(Core):
         seats_wanted, waiting = self.desk.grant(
             None if pipeline.bound else seats, paused, pipeline.version, now
         )
+        graphs = self.trips.graphs.most_at_once(self._spare_bytes(), self._seats_a_version())
+        if graphs:
+            self.trips.graphs.give_up_late(now)
         if pipeline.bound:
+            pipeline.most_booked = graphs and graphs + 1  # the next one's seat is then in hand
             seats_wanted = pipeline.seat(seats, expiring, now)
-        while len(self.running) < self.costs.lanes and (task := self._next_pass()):
+        while len(self.running) < self.costs.lanes and (task := self._next_pass(bool(graphs))):
             self.running.append(task)
             self.emit(task)
         tally_at = self.tallying.next_at(len(expiring), bool(self.running))
@@ -308,31 +312,33 @@ class Shard(Core):
         if self.wake_at is None:
             self.tallying.send(seats_wanted, len(expiring), waiting, now)
 
-    def _next_pass(self) -> Pass | HeldOutPass | None:
-        costs = self.costs
-        if task := self.scoring.next_pass(costs.lanes - len(self.running)):
+    def _next_pass(self, relies_on_graphs: bool) -> Pass | HeldOutPass | None:
+        pipeline, graphs, running = self.pipeline, self.trips.graphs, self.running
+        if task := self.scoring.next_pass(self.costs.lanes - len(running)):
             return task
-        for_trips = len(self.sessions) * (self._window + 1) * costs.trip_bytes
-        spare = self.budget.total - max(for_trips + self.trips.graph_bytes, self.budget.held)
-        spare = spare // costs.lanes if self.trips.graphs_last() else 0
-        (most, seats), pipeline, trips = self._most_forwarded(), self.pipeline, self.trips
-        stepping = pipeline.version != pipeline.weights_version
-        if stepping:
-            trips.worked_at = self.now
-        early = False
-        if trips.should_stay_in_version(spare, self.now):
-            # These are due in this version anyway, and the sooner they leave the less we wait.
-            early = not stepping and spare > trips.bytes_a_graph
-            most = min(most, seats - trips.done) if early else 0
-        return pipeline.next_pass(most, spare, self.running, self.now, early)
+        if relies_on_graphs:
+            building = sum(isinstance(each, Pass) and each.kind == "forward" for each in running)
+            spare = self._spare_bytes() - building * graphs.bytes_each
+            return pipeline.next_pass_with_graphs(
+                spare if spare > graphs.bytes_each else 0, running, self.now
+            )
+        spare = self._spare_bytes() // self.costs.lanes if graphs.last() else 0
+        return pipeline.next_pass(self._most_forwarded(), spare, running, self.now)
 
-    def _most_forwarded(self) -> tuple[int, int]:
-        """How far this server may run ahead of its backward passes, and its seats in a version."""
+    def _spare_bytes(self) -> int:
+        """For more graphs."""
+        for_trips = len(self.sessions) * (self._window + 1) * self.costs.trip_bytes
+        return self.budget.total - max(for_trips + self.trips.graphs.held_bytes, self.budget.held)
+
+    def _seats_a_version(self) -> float:
         plan = self.desk.plan
-        share = self.tallying.last.active_clients / max(1, plan.active_clients)
-        seats = plan.batch * min(1, share)
+        return plan.batch * min(1, self.tallying.last.active_clients / max(1, plan.active_clients))
+
+    def _most_forwarded(self) -> int:
+        """How far this server may run ahead of its backward passes."""
+        seats = self._seats_a_version()
         still_fresh = max(1, ceil(self.pipeline.bound * seats))
-        return min(still_fresh, self.desk.workload.most_forwarded(ceil(seats))), ceil(seats)
+        return min(still_fresh, self.desk.workload.most_forwarded(ceil(seats)))
 
     # Endings.
 

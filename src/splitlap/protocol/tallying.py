@@ -74,4 +74,5 @@ class Tallying:
         """Enough to last until more seats come. With more, all would wait if this server slowed."""
         costs, pace = self.trips.costs, self.trips.desk.workload.pace
         in_passes = PASSES_SEATED * costs.pass_size * costs.lanes
-        return ceil(max(in_passes, SECONDS_SEATED / pace if pace else 0))
+        booked = self.trips.pipeline.most_booked
+        return ceil(max(in_passes, booked, SECONDS_SEATED / pace if pace else 0))

@@ -10,6 +10,7 @@ from splitlap.protocol import messages as m
 from splitlap.protocol.admission import Budget, Costs
 from splitlap.protocol.credit import CreditDesk
 from splitlap.protocol.effects import Core
+from splitlap.protocol.graphs import Graphs
 from splitlap.protocol.pipeline import Outcome, Pass, Pipeline
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.session import Session, Trip
@@ -26,11 +27,10 @@ class Trips:
         self.core, self.pipeline, self.budget = core, pipeline, budget
         self.costs, self.desk = costs, desk
         self.done = 0  # gradients in the open version
-        self.results = self.result_tokens = self.graph_bytes = self.bytes_a_graph = 0
+        self.results = self.result_tokens = 0
         self.drops: Counter[str] = Counter()
         self.ages: Counter[int] = Counter()
-        self.worked_at = self._closed_at = float("-inf")
-        self._version_seconds = float("inf")
+        self.graphs = Graphs(pipeline, budget, desk.workload)
 
     def accept(self, session: Session, seq: int, payload: bytes, now: float) -> None:
         session.used += 1
@@ -77,12 +77,8 @@ class Trips:
         for trip, outcome in zip(task.trips, outcomes, strict=True):
             if not trip.alive:
                 continue
-            if outcome.graph is not None and self.budget.reserve(outcome.graph_bytes):
-                trip.graph = outcome.graph
-                trip.graph_bytes = self.bytes_a_graph = outcome.graph_bytes
-                self.graph_bytes += trip.graph_bytes
-                if outdated:
-                    self._let_go(trip)
+            if not outdated:
+                self.graphs.keep(trip, outcome)
             trip.output, trip.draft, trip.output_at = outcome.payload, outcome.draft, now
             trip.held_until = now + trip.session.hold_seconds
             trip.session.expect(now)
@@ -93,7 +89,7 @@ class Trips:
         # The pass has one summed gradient, so all of it joins or none. The rest run again.
         if not all(trip.alive and self.pipeline.is_fresh(trip) for trip in trips):
             for trip in trips:
-                self._let_go(trip)
+                self.graphs.let_go(trip)
             return
         if not trips[0].replay:
             self.core.emit(Accumulate(sum(trip.tokens for trip in trips), len(trips)))
@@ -121,20 +117,7 @@ class Trips:
 
     def close_version(self, now: float) -> None:
         self.done = 0
-        self._version_seconds, self._closed_at = now - self._closed_at, now
-
-    def graphs_last(self) -> bool:
-        """Whether a gradient is likely to return before its version's end takes its graph."""
-        pipeline, workload = self.pipeline, self.desk.workload
-        ages = pipeline.bound and pipeline.on_current_weights
-        return not ages or workload.turnaround < max(self._version_seconds, workload.pace)
-
-    def should_stay_in_version(self, spare: int, now: float) -> bool:
-        """A graph ends with its version, and a short wait costs less than a second forward pass."""
-        keeps_graphs = 0 < self.bytes_a_graph < spare + self.graph_bytes
-        workload = self.desk.workload
-        waited = max(workload.turnaround, now - self.worked_at)
-        return self.pipeline.on_current_weights and keeps_graphs and waited < workload.pace
+        self.graphs.close_version(now)
 
     def drop_stale(self, now: float) -> None:
         for trip in self.pipeline.stale():
@@ -155,21 +138,11 @@ class Trips:
         for trip in session.trips.values():
             self._log("drop", trip, side="server", reason="rolled_back", age=0)
 
-    def let_graphs_go(self) -> None:
-        for trip in self.pipeline.forwarded if self.graph_bytes else ():
-            if trip.graph is not None and not trip.in_pass:
-                self._let_go(trip)
-
     def _remove(self, trip: Trip) -> None:
-        self._let_go(trip)
+        self.graphs.let_go(trip)
         self.pipeline.remove(trip)
         del trip.session.trips[trip.seq]
         self.desk.review(trip.session)
-
-    def _let_go(self, trip: Trip) -> None:
-        self.budget.release(trip.graph_bytes)
-        self.graph_bytes -= trip.graph_bytes
-        trip.graph, trip.graph_bytes = None, 0
 
     def _log(self, event: str, trip: Trip, **fields: object) -> None:
         session = trip.session

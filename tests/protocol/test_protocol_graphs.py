@@ -1,0 +1,75 @@
+"""Servers whose passes are slow enough that they book seats for the graphs that they keep."""
+
+from dataclasses import replace
+from itertools import pairwise
+
+import pytest
+
+from splitlap.job import Train
+from splitlap.lab.simulator.scenario import (
+    TOKENS,
+    TRIP_BYTES,
+    Fault,
+    OfficeSpec,
+    Scenario,
+    draw,
+    make_job,
+)
+from splitlap.lab.simulator.world import simulate
+from splitlap.protocol.admission import Costs
+from splitlap.protocol.pipeline import Pipeline
+
+COSTS = Costs(TRIP_BYTES, TRIP_BYTES, TRIP_BYTES // 4, TRIP_BYTES // 4, pass_size=1)
+OFFICES, GRAPH_TRIPS = 12, 3
+
+
+@pytest.fixture
+def backward_passes(monkeypatch):
+    """For each, whether it had its graph."""
+    kept, start = [], Pipeline._start
+
+    def noting(self, task):
+        if task and task.kind == "backward":
+            kept.append(task.trips[0].graph is not None)
+        return start(self, task)
+
+    monkeypatch.setattr(Pipeline, "_start", noting)
+    return kept
+
+
+def scenario(rtt, faults=()):
+    """One server, with room for three graphs and a second's work in each trip."""
+    room = OFFICES * 7 + 3 * GRAPH_TRIPS + 1
+    job = make_job(Train(sequence_length=TOKENS), room)
+    offices = tuple(OfficeSpec(f"client-{n}", 20, 0, rtt) for n in range(OFFICES))
+    return Scenario(job, offices, 1, faults, COSTS, drafts=True, server_compute=0.5)
+
+
+def test_no_forward_pass_runs_twice_while_three_graphs_cover_the_wait(backward_passes):
+    """An office that took longer than one trip's compute had a third of its trips drafted."""
+    simulate(scenario(rtt=1.4))
+    assert sum(backward_passes) > 0.95 * len(backward_passes)
+
+
+def test_a_server_drafts_if_its_graphs_cannot_cover_the_wait(backward_passes):
+    simulate(scenario(rtt=4))
+    assert sum(backward_passes) < 0.7 * len(backward_passes)
+
+
+def test_an_office_that_falls_silent_loses_its_seats_and_graphs():
+    result = simulate(scenario(0.3, (Fault("pause", 40, 25, 0),)))
+    times = [e["time"] for e in result.events["server-0"] if e["event"] == "apply"]
+    assert max(b - a for a, b in pairwise(times)) < 5
+
+
+@pytest.mark.parametrize("seeds", [range(start, start + 40) for start in (0, 40, 80)])
+def test_every_promise_holds_under_random_faults(seeds, monkeypatch):
+    booked, book = [], Pipeline._book
+    monkeypatch.setattr(
+        Pipeline, "_book", lambda self, *rest: booked.extend(self._booked) or book(self, *rest)
+    )
+    for seed in seeds:
+        drawn = draw(seed)
+        costs = replace(drawn.costs, pass_size=1, lanes=1)
+        simulate(replace(drawn, costs=costs, server_compute=0.2))
+    assert len(set(booked)) > 100
