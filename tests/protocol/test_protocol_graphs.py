@@ -73,3 +73,9 @@ def test_every_promise_holds_under_random_faults(seeds, monkeypatch):
         costs = replace(drawn.costs, pass_size=1, lanes=1)
         simulate(replace(drawn, costs=costs, server_compute=0.2))
     assert len(set(booked)) > 100
+
+
+def test_an_office_that_hangs_on_unused_credit_does_not_hold_up_a_checkpoint():
+    """An office on its way between servers waited 29 s for that checkpoint."""
+    drawn = draw(1821)
+    simulate(replace(drawn, costs=replace(drawn.costs, pass_size=1, lanes=1), server_compute=0.5))

@@ -69,8 +69,10 @@ class Collection:
             self.core.emit(Deliver(Collected(self._merged, self._missed, self._too_old)))
 
     def hurry(self, stalled: Session, now: float) -> None:
-        """An upload can look like a stall, but not while an earlier gradient is still to come."""
-        if stalled in self._deadlines and stalled.owes_gradient_since(self._asked_at[stalled]):
+        """An upload can look like a stall, but not while an earlier tensor is still to come."""
+        if stalled in self._deadlines and stalled.owes_tensor_since_collect(
+            self._asked_at[stalled]
+        ):
             brief = self._asked_at[stalled] + _allowance(stalled, self._size, now)
             self._deadlines[stalled] = min(brief, self._deadlines[stalled])
             self._sort_deadlines()

@@ -89,9 +89,9 @@ class Session:
         least: float = LEAST_HOLD_SECONDS * 2 ** min(self.stale_rounds, 11)
         return max(least, min(2 * self.fresh_turnaround, 8 * least))
 
-    def owes_gradient_since(self, then: float) -> bool:
+    def owes_tensor_since_collect(self, asked_at: float) -> bool:
         awaited = (trip for trip in self.trips.values() if trip.output and trip.gradient is None)
-        return any(trip.output_at < then for trip in awaited)
+        return self.used < self.granted_at_collect or any(t.output_at < asked_at for t in awaited)
 
     def expect(self, now: float) -> None:
         """Call before asking it for something: its silence counts only from then."""
