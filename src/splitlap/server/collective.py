@@ -7,7 +7,7 @@ A GPU's tensors go through host memory, so that this holds for every kind of ser
 
 import atexit
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from datetime import timedelta
 from functools import partial
@@ -72,17 +72,17 @@ class Collective:
             join = partial(self._join, host, leader_host, port, timeout)
             self._call(join, timeout + _LATE_SECONDS)
 
-    def exchange(self, outgoing: list[Tensor], sizes: list[int]) -> list[Tensor]:
-        """Sends `outgoing[r]` to rank r, and returns the `sizes[r]` numbers that rank r sent."""
+    def exchange(self, outgoing: Sequence[Tensor], sizes: list[int]) -> Tensor:
+        """Sends `outgoing[r]` to rank r. Returns the `sizes[r]` numbers of each rank, in turn."""
         if self._closed:
             raise CollectiveError("the group is closed")
-        received = list(outgoing)
-        for peer in self._peers:
-            received[peer] = torch.empty(sizes[peer], dtype=outgoing[peer].dtype)
-        if self._peers:
-            sent = {peer: outgoing[peer].cpu() for peer in self._peers}
-            self._call(partial(self._transfer, sent, received))
-        return [part.to(self.device) for part in received]
+        if not self._peers:
+            return outgoing[0].to(self.device)
+        received = torch.empty(sum(sizes), dtype=outgoing[0].dtype)
+        parts = received.split_with_sizes(sizes)
+        parts[self.rank].copy_(outgoing[self.rank])
+        self._call(partial(self._transfer, outgoing, parts))
+        return received.to(self.device)
 
     def close(self) -> None:
         """Fails the exchange under way, and cuts the other members off. For any thread."""
@@ -124,7 +124,8 @@ class Collective:
         options._threads = 1
         self._group = dist.ProcessGroupGloo(store, self.rank, self.size, options)
 
-    def _transfer(self, sent: dict[int, Tensor], received: list[Tensor]) -> None:
+    def _transfer(self, outgoing: Sequence[Tensor], received: Sequence[Tensor]) -> None:
+        sent = [part if part.is_cpu else part.cpu() for part in outgoing]
         # Receives first: gloo's own all-to-all queues its "ready" behind its data, and the two
         # directions of a link then take turns.
         pending = [self._group.recv([received[peer]], peer, _DATA) for peer in self._peers]

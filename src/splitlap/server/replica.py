@@ -38,10 +38,10 @@ class Replica:
         optimizer_state: dict[str, Tensor] | None,
     ) -> None:
         self._train, self._collective = job.train, collective
-        self._spans = spans(layout, job.train, collective.size)
-        self._sizes = [span.stop - span.start for span in self._spans]
+        shares = spans(layout, job.train, collective.size)
+        self._sizes = [span.stop - span.start for span in shares]
         self._dtype = exchanged_dtype(job, layout, collective.size)
-        self._optimizer = Optimizer(layout, job, self._spans[collective.rank], collective.device)
+        self._optimizer = Optimizer(layout, job, shares[collective.rank], collective.device)
         if optimizer_state:
             self._optimizer.load(optimizer_state)
         self.weights = weights.to(collective.device)
@@ -79,20 +79,21 @@ class Replica:
         """The whole block's state, on every server. All of them must call it together."""
         exchange, sizes = self._collective.exchange, self._sizes
         return {
-            name: torch.cat(exchange([part] * len(sizes), sizes)).cpu() if part.dim() else part
+            name: exchange([part] * len(sizes), sizes).cpu() if part.dim() else part
             for name, part in self._optimizer.state().items()
         }
 
     def _reduce(self) -> tuple[Tensor, float, float]:
         """The tier's sum over this server's span, with its tokens and micro-batches."""
         counts, gradient = self._note(self._tokens, self._count), self._gradient.to(self._dtype)
-        outgoing = [torch.cat([gradient[span], counts]) for span in self._spans]
-        length = len(outgoing[self._collective.rank])
-        parts = torch.stack(self._collective.exchange(outgoing, [length] * len(outgoing)))
+        pieces, sizes = gradient.split(self._sizes), [size + len(counts) for size in self._sizes]
+        outgoing = torch.cat([part for piece in pieces for part in (piece, counts)]).split(sizes)
+        length = sizes[self._collective.rank]
+        parts = self._collective.exchange(outgoing, [length] * len(sizes)).view(-1, length)
         self._gradient.zero_()
         self._tokens = self._count = 0
         sums, notes = parts.tensor_split([-len(counts)], dim=1)
-        tokens, count = _read(list(notes)).view(-1, 2).sum(0).tolist()
+        tokens, count = _read((notes.flatten(),)).view(-1, 2).sum(0).tolist()
         return sums.sum(0, dtype=torch.float32), tokens, count
 
     def _share(self, change: Tensor | None, number: float) -> tuple[Tensor, list[float]]:
@@ -100,15 +101,15 @@ class Replica:
         own = note = self._note(number)
         if change is not None:
             own = torch.cat([hardshrink(change, SMALLEST_CHANGE).to(self._dtype), note])
-        sizes = [len(note) + (0 if change is None else size) for size in self._sizes]
-        parts = self._collective.exchange([own] * len(sizes), sizes)
-        changes, notes = zip(*(part.tensor_split([-len(note)]) for part in parts), strict=True)
-        return torch.cat(changes), _read(list(notes)).tolist()
+        pairs = [(0 if change is None else size, len(note)) for size in self._sizes]
+        received = self._collective.exchange([own] * len(pairs), [sum(pair) for pair in pairs])
+        parts = received.split([size for pair in pairs for size in pair])
+        return torch.cat(parts[::2]), _read(parts[1::2]).tolist()
 
     def _note(self, *numbers: float) -> Tensor:
         """The bytes of fp32 numbers, to travel unrounded at the end of a message."""
         return self._gradient.new_tensor(numbers).view(self._dtype)
 
 
-def _read(notes: list[Tensor]) -> Tensor:
+def _read(notes: tuple[Tensor, ...]) -> Tensor:
     return torch.cat(notes).view(torch.float32)
