@@ -135,6 +135,21 @@ def test_a_refreshed_gradient_is_autograds_at_the_current_weights(model_folder, 
     assert torch.equal(replayed, returned)
 
 
+@pytest.mark.parametrize("precision", ["fp32", "auto"])
+def test_a_micro_batch_with_every_label_takes_a_short_cut(model_folder, precision):
+    folder = model_folder("llama")
+    job = job_for(folder, precision=precision)
+    client, server = ClientBlock(folder, job), ServerBlock(folder, job)
+    input_ids, labels = random_batch(0)
+    inputs = *moved_weights(folder, job), input_ids, labels.clamp(min=0)
+    true = Unsplit(folder, job).loss_and_gradients(*inputs)
+    assert_same(trip(client, server, *inputs), true, EXACT if precision == "fp32" else 0.03)
+
+    output = torch.randn(*labels.shape, client.width)
+    for each in (labels, inputs[3]):
+        assert torch.equal(client.answer(output, each, False), client.loss(output, each)[1])
+
+
 def test_micro_batches_of_5_and_500_tokens_sum_to_one_batch(model_folder):
     folder = model_folder("llama")
     job = job_for(folder, length=512)

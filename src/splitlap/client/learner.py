@@ -36,6 +36,7 @@ WORST_LOSS = 1e15
 class Held:
     tape: Graph
     labels: Tensor
+    mask: bytes
     tokens: int
 
 
@@ -127,20 +128,17 @@ class Learner:
         return None
 
     def _forward(self, seq: int) -> m.Activation:
-        input_ids, labels = map(
-            torch.tensor, self.snapshot.batch(*divmod(seq, self.snapshot.per_epoch))
-        )
-        activation, tape = self.block.forward(self.weights, input_ids)
-        self._held[seq] = Held(tape, labels, int((labels != NO_LOSS).sum()))
+        input_ids, labels = self.snapshot.batch(*divmod(seq, self.snapshot.per_epoch))
+        activation, tape = self.block.forward(self.weights, torch.from_numpy(input_ids))
+        mask = np.packbits(labels != NO_LOSS).tobytes()
+        tokens = int.from_bytes(mask).bit_count()
+        self._held[seq] = Held(tape, torch.from_numpy(labels), mask, tokens)
         return m.Activation(seq, self.codec.encode(1, activation)[0])
 
     def _loss(self, seq: int, payload: bytes, draft: bool) -> m.Gradient:
-        labels = self._held[seq].labels
-        gradient = self.block.answer(
-            self.codec.decode(output_slot(draft), [payload]), labels, draft
-        )
-        mask = np.packbits((labels != NO_LOSS).numpy()).tobytes()
-        return m.Gradient(seq, mask, self.codec.encode(3, gradient)[0])
+        held, output = self._held[seq], self.codec.decode(output_slot(draft), [payload])
+        gradient = self.block.answer(output, held.labels, draft)
+        return m.Gradient(seq, held.mask, self.codec.encode(3, gradient)[0])
 
     def _backward(self, seq: int, payload: bytes) -> None:
         held = self._held.pop(seq)
@@ -155,12 +153,12 @@ class Learner:
         gradient, self._gradient = self._gradient, None
         if gradient is not None and gradient.tokens:
             change = self._optimizer.change(
-                gradient.delta / gradient.tokens,
+                gradient.delta.div_(gradient.tokens),
                 client_rate(self.job.train, progress, delay),
                 momentum=client_keeps_momentum(self.job.train, delay),
             )
-            self.weights = self.weights + change
             self._unmerged.delta += change
+            self.weights = change.add_(self.weights)  # new, since trips in flight hold the old
             self._unmerged.tokens += gradient.tokens
 
     def _score_next(self) -> m.HeldOutActivation | m.Score:

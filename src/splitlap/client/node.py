@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import time
+from collections.abc import Callable
 from concurrent.futures import Executor
 from functools import partial
 from typing import Any
@@ -219,28 +220,26 @@ class Office:
                 if self._failure is None:
                     began = time.time()
                     message = self.learner.carry_out(each)
-                    if message is not None or isinstance(each, c.Backward | c.Forget):
-                        span = (began, time.time())
-                        self._loop.call_soon_threadsafe(self._done, each, span, message, channel)
+                    on_flushed = self._trace(each, (began, time.time()))
+                    if message is not None:
+                        self._loop.call_soon_threadsafe(channel.send, message, on_flushed)
         except Exception as error:
             self._failure = error
             self._loop.call_soon_threadsafe(channel.close, "the office has failed")
 
-    def _done(
-        self, work: Any, span: tuple[float, float], message: m.Message | None, channel: Channel
-    ) -> None:
-        on_flushed, tracer = None, self._tracer
+    def _trace(self, work: Any, span: tuple[float, float]) -> Callable[[], None] | None:
+        """Returns what notes the sending of this work's message, if its trip is traced."""
+        tracer, stage = self._tracer, STAGES.get(type(work))
         if isinstance(work, c.Forward):
             tracer.begin(work.seq)
-        if stage := STAGES.get(type(work)):
-            tracer.note(work.seq, stage, span)
-            on_flushed = partial(self._sent, work.seq, "sent1" if stage == "forward" else "sent3")
+        traced = stage and tracer.note(work.seq, stage, span)
         if isinstance(work, c.Backward | c.Forget):
             trace = tracer.end(work.seq)
-            if trace and isinstance(work, c.Backward):
+            if trace and stage:
                 self.log.write("trip", self.core.generation, trace=trace)
-        if message is not None:
-            channel.send(message, on_flushed)
+        elif traced:
+            return partial(self._sent, work.seq, "sent1" if stage == "forward" else "sent3")
+        return None
 
     def _sent(self, seq: int, name: str) -> None:
         self._tracer.note(seq, name, time.time())
@@ -248,10 +247,12 @@ class Office:
     async def _keep_reporting(self, channel: Channel) -> None:
         codec = self.learner.codec
         up = codec.size(1) + codec.size(3)
-        spare = SpareCores(self.dialler.options.cores)
+        cores = self.dialler.options.cores
+        spare = SpareCores(cores)
         while self.dialler.options.hours.are_now():
             await asyncio.sleep(LOAD_SECONDS)
-            self.compute.submit(use_cores, spare.count())
+            if cores > 1:
+                self.compute.submit(use_cores, spare.count())
             results, busy = self._results, self.learner.busy_seconds
             if results > self._measured[0]:
                 down = self._output_bytes + codec.size(4)

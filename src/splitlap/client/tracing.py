@@ -19,9 +19,11 @@ class Tracer:
             self._traces[seq] = {}
         self._trips += 1
 
-    def note(self, seq: int, name: str, value: float | tuple[float, float]) -> None:
-        if seq in self._traces:
-            self._traces[seq][name] = value
+    def note(self, seq: int, name: str, value: float | tuple[float, float]) -> bool:
+        """Returns whether this trip is traced. For any thread."""
+        if (trace := self._traces.get(seq)) is not None:
+            trace[name] = value
+        return trace is not None
 
     def end(self, seq: int) -> dict[str, Any] | None:
         return self._traces.pop(seq, None)

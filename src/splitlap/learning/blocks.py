@@ -60,7 +60,10 @@ class ClientBlock:
 
     def answer(self, output: Tensor, labels: Tensor, draft: bool) -> Tensor:
         """Tensor 3. A refresh will take a draft's m(h) out again, so a cheap one does as well."""
-        return (_loss(self._draft_head, output, labels) if draft else self.loss(output, labels))[1]
+        head = self._draft_head if draft else self._head
+        if labels.min() == NO_LOSS:
+            return _loss(head, output, labels)[1]
+        return head.gradient(output.flatten(0, 1), labels.flatten()).view_as(output)
 
 
 class ServerBlock:
@@ -108,13 +111,16 @@ class ServerBlock:
         graph = graph or self._trace(weights, activations)
         outputs, mask = graph.outputs.detach(), mask.to(self._device)
         gradients = gradients.to(self._device)
+        whole = outputs.is_cpu and bool(mask.all())
         if expected_sent is not None:
-            if outputs.is_cuda or mask.all():  # picking rows would wait for the GPU
+            if whole or outputs.is_cuda:  # picking rows would wait for the GPU
                 now = self.expected(outputs)
             else:
                 now = torch.zeros_like(outputs).index_put_((mask,), self.expected(outputs[mask]))
             gradients = now.sub_(expected_sent.to(self._device)).add_(gradients)
-        flat, returned = graph.backward(gradients * mask.unsqueeze(-1), need_weights)
+        if not whole:
+            gradients = gradients * mask.unsqueeze(-1)
+        flat, returned = graph.backward(gradients, need_weights)
         assert returned is not None
         return flat, returned
 

@@ -63,13 +63,18 @@ class Counting:
         self.excess[chunk, : len(rows)] = (cells[:, :, 0] * cells[:, :, 1]).sum((1, 2))
         return counts
 
-    def rows(self, weight: Tensor, indices: Tensor) -> tuple[Tensor, Tensor]:
-        """Some rows as the logits see them, and as the weighted sum does."""
-        counts, chunks = weight[indices], indices // CHUNK
+    def rows(self, weight: Tensor, indices: Tensor) -> Tensor:
+        """Some rows as the logits see them."""
+        counts = weight[indices]
+        return counts * self.units[indices // CHUNK] if weight.dtype == torch.int16 else counts
+
+    def coarse_rows(self, weight: Tensor, indices: Tensor) -> Tensor:
+        """The same as the weighted sum sees them."""
+        counts, chunks = weight.index_select(0, indices), indices // CHUNK
         if weight.dtype != torch.int16:
-            return counts, counts
-        units, steps = self.units[chunks], self.steps[chunks]
-        return counts * units, (counts * steps.reciprocal()).round_().mul_(steps * units)
+            return counts
+        units, steps = self.units.index_select(0, chunks), self.steps.index_select(0, chunks)
+        return counts.float().mul_(steps.reciprocal()).round_().mul_(steps.mul_(units))
 
 
 def sweep(

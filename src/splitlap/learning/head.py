@@ -81,10 +81,15 @@ class Head:
     def loss(self, hidden: Tensor, labels: Tensor) -> tuple[Tensor, Tensor]:
         """Each token's cross-entropy and its gradient."""
         mean, log_total = self.expected(hidden)
-        # The label's row is rounded as in m(h), so that a token that is certain has no gradient.
-        rows, coarse_rows = self._counting.rows(self._weight, labels)
-        logits = (hidden * rows).sum(1) + self._bias[labels]
-        return log_total - logits, mean - coarse_rows
+        logits = (hidden * self._counting.rows(self._weight, labels)).sum(1) + self._bias[labels]
+        return log_total - logits, self._less_labels(mean, labels)
+
+    def gradient(self, hidden: Tensor, labels: Tensor) -> Tensor:
+        return self._less_labels(self.expected(hidden)[0], labels)
+
+    def _less_labels(self, mean: Tensor, labels: Tensor) -> Tensor:
+        """The label's row is rounded as in m(h), so a token that is certain has no gradient."""
+        return mean - self._counting.coarse_rows(self._weight, labels)
 
 
 def _in_blocks(weight: Tensor, bias: Tensor, hidden: Tensor) -> tuple[Tensor, Tensor]:

@@ -43,9 +43,16 @@ class Stem:
                 _set(module, name, stored if isinstance(module, nn.Embedding) else stored.float())
             if isinstance(module, nn.Embedding):
                 module.register_forward_hook(lambda _module, _ids, rows: rows.float())
+        # Most models only look rows up here. Their masks and positions are the same every time.
+        lookup, probe = self._backbone.get_input_embeddings(), torch.arange(2).view(1, -1)
+        self._embed = lookup if torch.equal(lookup(probe), self._run(probe)) else self._run
+
+    def embed(self, input_ids: Tensor) -> Tensor:
+        hidden: Tensor = self._embed(input_ids)
+        return hidden
 
     @torch.no_grad()
-    def embed(self, input_ids: Tensor) -> Tensor:
+    def _run(self, input_ids: Tensor) -> Tensor:
         hidden: Tensor = self._backbone(input_ids=input_ids, use_cache=False).last_hidden_state
         return hidden
 
@@ -57,7 +64,7 @@ class Stem:
                 return tuple(map(moved, value))
             return value.to(device) if isinstance(value, Tensor) else value
 
-        self.embed(torch.ones(1, length, dtype=torch.long))
+        self._run(torch.ones(1, length, dtype=torch.long))
         calls = [recorder.call for recorder in self._recorders]
         return [(moved(args), {k: moved(v) for k, v in kwargs.items()}) for args, kwargs in calls]
 

@@ -52,11 +52,11 @@ class FusedQuantiser(Quantiser):
         if not matrices.is_cpu:
             return super().encode(matrices, seeds)
         assert matrices.shape[1:] == (self._rows, self._width)
-        payloads = []
-        for matrix in matrices.float().contiguous().unbind():
+        matrices, payloads = matrices.float().contiguous(), []
+        for address in self._addresses(matrices):
             seed = seeds.randbytes(SEED_BYTES)
             signs, body = sign_bits(seed, self._width), (ctypes.c_char * (self.size - SEED_BYTES))()
-            if not self._kernel.encode(self._plan, signs, matrix.data_ptr(), body):
+            if not self._kernel.encode(self._plan, signs, address, body):
                 raise MemoryError
             payloads.append(seed + body.raw)
         return payloads
@@ -65,9 +65,13 @@ class FusedQuantiser(Quantiser):
         if device.type != "cpu":
             return super().decode(payloads, device)
         matrices = torch.empty(len(payloads), self._rows, self._width, dtype=torch.float32)
-        for payload, matrix in zip(payloads, matrices.unbind(), strict=True):
+        for payload, address in zip(payloads, self._addresses(matrices), strict=True):
             assert len(payload) == self.size
             signs, body = sign_bits(payload[:SEED_BYTES], self._width), bytes(payload[SEED_BYTES:])
-            if not self._kernel.decode(self._plan, signs, body, matrix.data_ptr()):
+            if not self._kernel.decode(self._plan, signs, body, address):
                 raise MemoryError
         return matrices
+
+    def _addresses(self, matrices: Tensor) -> range:
+        first = matrices.data_ptr()
+        return range(first, first + matrices.nbytes, 4 * self._rows * self._width)
