@@ -55,11 +55,11 @@ class Presiding:
         self._bench = membership.bench
         self._lineup = Lineup(watch, links, self._bench)
 
-    async def run(self) -> None:
-        """One generation."""
+    async def run(self, predecessor: str) -> None:
+        """One generation. `predecessor` has just lost the lease, or given it up."""
         self._leading = True
         try:
-            await first_of(self._lead(), self._keep_lease())
+            await first_of(self._lead(predecessor), self._keep_lease())
         finally:
             self._leading = False
 
@@ -100,8 +100,8 @@ class Presiding:
             ):
                 raise GenerationOver(self.watch.obstacle)
 
-    async def _lead(self) -> None:
-        await self._gather()
+    async def _lead(self, predecessor: str) -> None:
+        await self._gather({self.name, predecessor, *self._bench.reasons()})
         head, job = await self.watch.take_head(), self.watch.job
         self.engine.require_model(head)
         if head.final is not None:
@@ -136,24 +136,30 @@ class Presiding:
                 self._lineup.note_meeting(members, time.monotonic() - began)
                 self._lineup.note_silence(members)
 
-    async def _gather(self) -> None:
+    async def _gather(self, excused: set[str]) -> None:
         began = time.monotonic()
         self._warm_since = began if self.membership.was_member else None
-        while self.watch.roster.servers.keys() - {self.name, *self.links}:
+        while self._is_outnumbered() or self.watch.roster.servers.keys() - {*excused, *self.links}:
             now = time.monotonic()
             if now - began > COLD_GATHER_SECONDS:
                 break
             if self._warm_since is not None and now - self._warm_since > WARM_GATHER_SECONDS:
                 break
             await asyncio.sleep(0.02)
-        if 2 * (1 + len(self.links)) < self.watch.alive:
+        if self._is_outnumbered():
             await self._stand_down("most servers are up but cannot reach this one")
+
+    def _is_outnumbered(self) -> bool:
+        return 2 * (1 + len(self.links)) < self.watch.alive
 
     async def _stand_down(self, reason: str) -> NoReturn:
         self._leading = False
         self.membership.log.write("resign", self.watch.head.generation, reason=reason)
         self.rest_until = time.monotonic() + 2 * LEASE_SECONDS
         await self.watch.resign()
+        # Now, and not after the all-reduce is taken down: that takes a slow server seconds.
+        for peer in self.links.values():
+            peer.channel.close("it has stood down")
         raise GenerationOver(reason)
 
     async def _find_start(self, head: Head, job: Job) -> Saved:
@@ -205,10 +211,11 @@ class Presiding:
                 )
             finally:
                 leadership.poller.stop()
-        if (final := self.watch.own_head.final) is not None:
+            final = self.watch.own_head.final
+            if final is None and self._bench.seconds_left(self.name) and members:
+                await self._stand_down(TOO_SLOW)
+        if final is not None:
             self.notices.publish(final)
-        elif self._bench.seconds_left(self.name) and members:
-            await self._stand_down(TOO_SLOW)
 
     async def _steer(self, leadership: Leadership, begin: Begin) -> None:
         """Passes on what the registry asks for, and publishes the status."""

@@ -41,16 +41,18 @@ class Tier:
         parts = (watch, engine, self.copies, membership, self.links)
         following = Following(*parts, self._track)
         presiding = self._presiding = Presiding(*parts, self.notices)
+        followed = ""
         while True:
-            pause = 0.1
+            pause, predecessor, followed = 0.1, followed, ""
             try:
                 await watch.look()
                 if (final := watch.head.final) is not None:
                     watch.publish(STATUS_FILE, final)
                     pause = 1
                 elif (leader := await watch.campaign()) == watch.server.name:
-                    await presiding.run()
+                    await presiding.run(predecessor)
                 else:
+                    followed = leader
                     await following.run(leader)
             except (GenerationOver, CollectiveError, ChannelClosed, RegistryUnavailable) as error:
                 if membership.begun:
