@@ -65,6 +65,14 @@ def test_training_goes_on_while_a_regrouping_waits_for_scores():
     assert any(8 < each["time"] < scored for each in events(result, "accept"))
 
 
+@pytest.mark.parametrize(("fault", "scored"), [("regroup", False), ("crash_server", True)])
+def test_only_a_generation_that_follows_a_loss_scores_its_start(fault, scored):
+    job, scorers = make_job(train(), every_seconds=1), offices(150, 150, rtt=0.5, held_out=2)
+    result = simulate(Scenario(job, scorers, 2, (Fault(fault, 12, 1),)))
+    start = next(e["checkpoint"] for e in events(result, "resume") if e["checkpoint"])
+    assert (start in [e["checkpoint"] for e in events(result, "evaluate")]) == scored
+
+
 def test_checkpoints_go_on_while_an_older_one_is_scored():
     """After each rollback nothing was saved until all offices had scored the last checkpoint."""
     job = make_job(train(), every_seconds=1)

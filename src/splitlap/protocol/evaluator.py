@@ -29,6 +29,12 @@ class Evaluator:
         """The checkpoints that a job which diverges may go back to."""
         return {self.history.best_checkpoint, *([self.scoring.number] if self.scoring else [])}
 
+    def seconds_to_spare(self, newest: Record, now: float) -> float:
+        """Until the next evaluation, if that checkpoint holds all that is known of the loss."""
+        if self.scoring or self.in_doubt or newest.history != self.history:
+            return 0
+        return max(0, self.due_at - now)
+
     def score(self, newest: Record, now: float, last: bool = False) -> bool:
         """Returns whether that checkpoint's score is still to come."""
         if self.history.latest_checkpoint >= newest.number:

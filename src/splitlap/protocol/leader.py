@@ -43,6 +43,7 @@ class Leader(Core):
         servers: list[str],
         model: str,
         now: float,
+        score_in_seconds: float = 0,
     ) -> None:
         super().__init__()
         self.job, self.generation, self.servers = job, generation, servers
@@ -61,7 +62,8 @@ class Leader(Core):
         self._request: Literal["stopped", "regroup"] | None = None
         self._settled = True  # no work has been admitted since a barrier checkpoint
         self._needs_barrier = False
-        self._start_unscored = True  # a checkpoint never holds its own score
+        self._start_unscored = not score_in_seconds  # a checkpoint never holds its own score
+        self.evaluator.due_at = now + score_in_seconds
         self._results_at_cut = 0
         self._version_seconds = 0.0
         self._retry_at = self._plan_at = self._swept_at = self._began_at = now
@@ -243,7 +245,8 @@ class Leader(Core):
             measures.started_at = self.now
             self.cadence.cut_at, self.cadence.cut_version = self.now, self.version
             measures.count_work()
-            self.evaluator.due_at = self.now + LEAST_EVALUATION_GAP_SECONDS
+            if self._start_unscored:
+                self.evaluator.due_at = self.now + LEAST_EVALUATION_GAP_SECONDS
 
     def _advance(self) -> None:
         seating, bound, now = self.seating, self.job.train.bound, self.now
@@ -287,6 +290,7 @@ class Leader(Core):
             self._close()
         elif seating.is_full(self.batch, slow):
             due = started and self.cadence.is_due(self.version + 1, has_work, now)
+            due = due and ending != "regroup"  # its own cut is near, and would wait for this one
             self._close(cut=can_cut and due and not (bound and wants_barrier), barrier=not bound)
         elif overdue and admitting:  # a drain would stop everyone for the slowest server's trips
             if seating.is_full(0, slow):
@@ -374,7 +378,9 @@ class Leader(Core):
     def _finish(self, ending: Ending | Literal["regroup"]) -> None:
         self.finished = True
         self.log("finish", ending=ending)
-        self.emit(Finish(ending))
+        goes_on = ending == "regroup" and not self._start_unscored
+        wait = self.evaluator.seconds_to_spare(self.measures.record, self.now) if goes_on else 0
+        self.emit(Finish(ending, wait))
 
     def _broadcast(self, message: Message) -> None:
         for server in self.servers:

@@ -30,3 +30,4 @@ class Finish(Effect):
     """End the job, or with "regroup" only this generation. Everything that can be saved is."""
 
     ending: Ending | Literal["regroup"]
+    score_in_seconds: float = 0  # after a regrouping; 0: the next generation scores its start

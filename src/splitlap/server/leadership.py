@@ -53,6 +53,7 @@ class Leadership:
             list(begin.members),
             watch.own_head.model,
             time.monotonic(),
+            watch.own_head.score_in_seconds,
         )
         self.leader.set_roster(watch.roster.clients)
         self.poller = Poller(self._poll)
@@ -143,7 +144,7 @@ class Leadership:
         return not is_member, slow, peer.name
 
     async def _finish(self, effect: Finish) -> None:
-        head = replace(self.watch.own_head, running=False)
+        head = replace(self.watch.own_head, running=False, score_in_seconds=effect.score_in_seconds)
         if effect.ending != "regroup":
             final = self.status()
             final.ending, final.seconds_left, final.bottleneck = effect.ending, None, None

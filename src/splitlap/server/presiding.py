@@ -111,6 +111,7 @@ class Presiding:
         members = {name: self.links[name] for name in others}
         addresses = {self.name: self.server.address} | others
         self.membership.invited_to = head.generation + 1
+        unbroken = not head.running and job == start.job
         await self.watch.swap(
             replace(
                 head,
@@ -119,6 +120,7 @@ class Presiding:
                 model=self.engine.fingerprint,
                 rollbacks=head.rollbacks + head.running,
                 running=True,
+                score_in_seconds=head.score_in_seconds if unbroken else 0,
             )
         )
         with closing(Rendezvous(split_address(self.server.address)[0])) as rendezvous:

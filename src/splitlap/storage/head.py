@@ -36,6 +36,7 @@ class Head(Struct, frozen=True, kw_only=True):
     next_checkpoint: int = 1
     rollbacks: int = 0
     running: bool = False  # the generation may have unsaved work
+    score_in_seconds: float = 0  # from a regrouping until the next evaluation is due
     final: Status | None = None
     # A restored backup uses generation and checkpoint numbers again, so offices go by this too.
     resumed_at: float = 0

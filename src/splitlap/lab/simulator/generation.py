@@ -24,12 +24,18 @@ COMMIT_STEPS = ("cut", "collected", "stored", "swapped", "announced")
 class Hooks:
     holds_registry: Callable[["Generation"], bool]  # what its compare-and-swap would find
     reached: Callable[["Generation", str], None]
-    finished: Callable[["Generation", str], None]
+    finished: Callable[["Generation", Finish], None]
 
 
 class Generation:
     def __init__(
-        self, number: int, servers: list[str], referee: Referee, rng: Random, hooks: Hooks
+        self,
+        number: int,
+        servers: list[str],
+        referee: Referee,
+        rng: Random,
+        hooks: Hooks,
+        score_in_seconds: float,
     ) -> None:
         self.number, self.referee, self.rng, self.hooks = number, referee, rng, hooks
         self.clock, self._base = referee.clock, referee.newest
@@ -40,7 +46,9 @@ class Generation:
         }
         self.name, self.process = servers[0], self.members[servers[0]].process
         record, job = self._base.record, referee.scenario.job
-        self.leader = Leader(job, number, record, record.number + 1, servers, MODEL, self.clock.now)
+        self.leader = Leader(
+            job, number, record, record.number + 1, servers, MODEL, self.clock.now, score_in_seconds
+        )
         self.poller = Poller(self.process, rng.choice([1e-4, 2e-3]), self._poll)
         self.cut_off: set[str] = set()
         self._arrives_at: dict[tuple[str, str], float] = {}
@@ -72,8 +80,8 @@ class Generation:
                     self.referee.record(self.name, self.number, effect)
                 case Persist():
                     self._then("collected", self._store, effect)
-                case Finish(ending):
-                    self.process.after(0.05, self.hooks.finished, self, ending)
+                case Finish():
+                    self.process.after(0.05, self.hooks.finished, self, effect)
 
     def _then(self, step: str, action: Callable[..., None], *arguments: Any) -> None:
         self.hooks.reached(self, step)

@@ -8,6 +8,7 @@ from splitlap.lab.simulator.generation import Generation, Hooks
 from splitlap.lab.simulator.member import Member
 from splitlap.lab.simulator.referee import Referee
 from splitlap.protocol.effects import Log
+from splitlap.protocol.leader_effects import Finish
 from splitlap.protocol.overview import overview
 from splitlap.protocol.status import Status
 
@@ -77,7 +78,7 @@ class Tier:
 
     # Generations.
 
-    def _begin(self, rollback: bool) -> None:
+    def _begin(self, rollback: bool, score_in_seconds: float = 0) -> None:
         servers = self._present()
         if not servers:
             self.process.after(1, self._begin, rollback)
@@ -89,7 +90,9 @@ class Tier:
         self._generations += 1
         self._in_generation = True
         hooks = Hooks(self.holds_registry, self._reached, self._finished)
-        self.generation = Generation(self._generations, servers, self.referee, self.rng, hooks)
+        self.generation = Generation(
+            self._generations, servers, self.referee, self.rng, hooks, score_in_seconds
+        )
         self.generation.leader.set_roster(self.roster)
         self.members |= self.generation.members
         record = self.referee.newest.record
@@ -117,7 +120,8 @@ class Tier:
         if generation is self.generation and step in self.traps:
             self.process.after(self.rng.choice([0, 0.002]), self.traps.pop(step))
 
-    def _finished(self, generation: Generation, ending: str) -> None:
+    def _finished(self, generation: Generation, finish: Finish) -> None:
+        ending = finish.ending
         if not (self.holds_registry(generation) and self._in_generation):
             return
         self._in_generation = False
@@ -125,7 +129,9 @@ class Tier:
             member.close()
         if ending in ("regroup", "stopped"):
             self.stop_requested &= ending == "regroup"
-            self.process.after(self.rng.uniform(0.1, 2), self._begin, False)
+            self.process.after(
+                self.rng.uniform(0.1, 2), self._begin, False, finish.score_in_seconds
+            )
         else:
             self.final = overview(generation.leader, 0, 0)
-            self.final.ending = ending  # type: ignore[assignment]
+            self.final.ending = ending
