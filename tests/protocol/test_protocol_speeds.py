@@ -99,3 +99,48 @@ def test_a_version_stops_waiting_for_a_server_after_one_slow_report() -> None:
     leader.poll(0)
     assert leader.version == 1
     assert not leader.placement.is_slow("c", 0)
+
+
+def leader_with(paces: dict[str, float], slow_reports: int, open_trips: int) -> Leader:
+    """Each server has one office, of its own name."""
+    leader = Leader(Job(model=Model(name="unused")), 1, Record(), 1, list(paces), "model", 0)
+    leader.directory.owners = {server: server for server in paces}
+    for server in sorted(paces, key=paces.__getitem__) * slow_reports:
+        load = ServerLoad(busy_share=1, seconds_per_micro_batch=paces[server])
+        leader.from_shard(server, Report(load, {server: ClientLoad()}), 0)
+        leader.from_shard(server, Tally(open_trips=open_trips), 0)
+    return leader
+
+
+@pytest.mark.parametrize(("open_trips", "shut"), [(30, {"c"}), (5, set())])
+def test_one_slow_report_stops_credit_only_while_the_server_has_work(open_trips, shut) -> None:
+    leader = leader_with({"a": 0.01, "b": 0.01, "c": 0.1}, 1, open_trips)
+    sent = [each for each in leader.poll(1) if isinstance(each, ToShard)]
+    plans = {x.server: x.message for x in sent if isinstance(x.message, Plan)}
+    assert {server for server, plan in plans.items() if plan.most_credit == 0} == shut
+
+
+def test_an_office_that_has_just_moved_to_a_slow_server_moves_on_at_once() -> None:
+    placement = leader_with({"a": 0.01, "b": 0.01, "c": 0.1}, 2, 0).placement
+    owners = {server: server for server in "abc"}
+    assert placement.moves(owners, lambda _: 1, 1)
+    assert not placement.moves(owners, lambda _: 1, 2)
+    placement.arrived("c")  # it connected again, and to the same server
+    assert placement.moves(owners, lambda _: 1, 3)
+
+
+@pytest.mark.parametrize(
+    ("paces", "open_trips", "laggards"),
+    [
+        ({"a": 0.1, "b": 0.01, "c": 0.01}, 30, ["a"]),
+        ({"a": 0.1, "b": 0.01, "c": 0.01}, 300, []),
+        ({"a": 0.01, "b": 0.01, "c": 0.1}, 30, []),
+        ({"a": 0.025, "b": 0.01, "c": 0.01}, 30, []),
+    ],
+)
+def test_only_a_slow_leader_with_little_work_goes_before_its_offices(paces, open_trips, laggards):
+    leader = leader_with(paces, 2, open_trips)
+    leader.plan = Plan(admitting=True)
+    assert not leader.laggards
+    leader.placement.moves(leader.directory.owners, lambda _: 1, 0)
+    assert leader.laggards == laggards

@@ -31,6 +31,8 @@ RETURN_SECONDS = 15
 RETRY_SECONDS = 2  # before a checkpoint that is only for contributions that were late
 FIRST_MOVE_SECONDS = 3
 SHORT_VERSION_SECONDS = 5
+HANDOVER_SECONDS = 4  # of a slow leader's work, for which the tier had better stand still
+SUSPECT_SECONDS = 1  # of work, so that it is still busy, and can be judged, in its next report
 
 
 class Leader(Core):
@@ -93,7 +95,11 @@ class Leader(Core):
         """To be left out of the next generation, since every step still waits for their slice."""
         if self._version_seconds > SHORT_VERSION_SECONDS or not self.plan.admitting:
             return []
-        return self.placement.laggards(self.directory.owners, self.now)
+        placement, owners, me = self.placement, self.directory.owners, self.servers[0]
+        # A slow leader holds up everyone, and leading leaves it little time for its own trips.
+        if placement.is_slow(me, self.now) and self._seconds_in_hand(me) < HANDOVER_SECONDS:
+            owners = {c: s for c, s in owners.items() if s != me or not placement.is_leaving(c)}
+        return placement.laggards(owners, self.now)
 
     @property
     def has_diverged(self) -> bool:
@@ -321,6 +327,9 @@ class Leader(Core):
             return
         # A slow server takes on nothing more, and the data plan does not wait for its clients.
         slow = self._slow_servers()
+        if self.job.train.bound:  # each trip that it accepts now is to be finished at that speed
+            suspects = self.placement.suspects
+            slow |= {each for each in suspects if self._seconds_in_hand(each) > SUSPECT_SECONDS}
         shut = slow if len(slow) < len(self.servers) else set()
         tallies = [tally for server, tally in self.seating.tallies.items() if server not in shut]
         lefts = [tally.most_left for tally in tallies if tally.most_left is not None]
@@ -342,6 +351,10 @@ class Leader(Core):
         if not self.job.train.bound:
             return set()
         return {server for server in self.servers if self.placement.is_slow(server, self.now)}
+
+    def _seconds_in_hand(self, server: str) -> float:
+        pace = self.placement.reports[server].load.seconds_per_micro_batch
+        return pace * self.seating.tallies[server].open_trips
 
     def _most_credit(self) -> int | None:
         """Else one trip short of the limit would open every office's whole window."""

@@ -38,6 +38,9 @@ class Placement:
     def arrived(self, client: str) -> None:
         self._expected_by.pop(client, None)
 
+    def is_leaving(self, client: str) -> bool:
+        return client in self._expected_by
+
     def is_slow(self, server: str, now: float) -> bool:
         return now < self._slow_until[server]
 
@@ -76,7 +79,12 @@ class Placement:
         loads = {server: 0.0 for server in self.servers if not self.is_slow(server, now)}
         if not loads:
             return []
-        under_way = {c: to for c, (at, to) in self._moved.items() if now - at < MOVE_SECONDS}
+        under_way = {
+            client: to
+            for client, (at, to) in self._moved.items()
+            # One that has just come to a slow server, or come back to it, leaves it like the rest.
+            if now - at < MOVE_SECONDS and (self.is_leaving(client) or owners.get(client) in loads)
+        }
         settled = {
             client: server
             for server, report in self.reports.items()
