@@ -37,6 +37,37 @@ every whole-job test would have stopped exercising enrolment.
 A resume of 16 offices did not change: 7.0 to 10.1 s before, and 7.6 to 9.4 s after. With 400 it is slower
 than a start, because training begins with the first office and takes cores from those still loading.
 
+### Again: enrolling ahead, over the links
+
+The published 10 to 12 s made start-up a sixth of `links`' time to quality. On the same kind of machine we now found Python set to
+write no bytecode, so each start compiled torch: 9.0 s of imports, against 3.0 s once it could. pip writes bytecode as it installs,
+so a user does not wait for that. The older figures may have had the same fault. All below are with bytecode.
+
+`links`' job, in seconds from the command, for the last of 16 offices, one run each:
+
+| | imports | checked | enrolled | connected | has the shared block | first update |
+|---|---|---|---|---|---|---|
+| Before | 3.0 | 3.4 | 4.8 | 5.8 | 6.7 | 7.3 |
+| Enrolling during the imports | 2.9 | 3.3 | 2.2 | 4.5 | 5.4 | 6.0 |
+
+The network and the invites are ready after 0.5 s, and enrolment needs no torch. So one light process now opens the servers' real door and enrols each office
+over its own link (9203022). That answers our objection to `165c112`, and works for a resume and for lockstep too. Offices could then dial before
+their own server listened, and go to another, so the servers now start first. Seconds in `waits`, run alternately:
+
+| | before | after |
+|---|---|---|
+| Start 16 offices | 6.7, 6.4, 6.6 | 5.7, 5.9, 6.2 |
+| on another machine, before the servers started first | 6.9, 6.7, 6.4 | 5.3, 5.5, 5.5 |
+| Resume 16 | 6.3, 6.7, 6.4 | 5.2, 5.4, 5.4 |
+| Start 400 | 22.0, 16.6, 16.3 | 18.3, 15.6, 16.4 |
+| Resume 400 | 26.7, 26.1, 27.3 | 26.0, 24.6, 36.1 |
+
+With 400 it gains nothing that we can show. Each office takes 0.17 s of a core to start, and they share four cores. The profile is flat, and
+about half of it is the kernel's: 8,000 page faults after the fork.
+
+What is left for 16 is the imports and about eight round trips of the slowest link. Starting the nodes during the model's check would save its 0.4 s, and
+at most as much again of `peft`'s import. We did not, since a refused model would then leave a begun run behind.
+
 ## Commands that mostly import
 
 An export of a 1 MB adapter took 11 s. The guess was the model, and it was the garbage collector. Importing
@@ -58,6 +89,7 @@ A gigabyte is the longest wait, two minutes or more. It is linear, its memory is
 once for hours of training. Looking each word up once instead of twice gave no gain: 14.2, 13.1 and 14.6 s for
 100 MB on one busy core, against 15.6, 10.0 and 10.8 s. It was a local patch. A word cache in each of several
 processes should scale with the cores, at about 100 MiB each in an office that has 2 GiB. It was not built.
+A second try at one look-up, with a warm cache, took 0.9, 1.3 and 1.3 s for 30 MB against 1.1, 1.1 and 1.7 s, and was dropped too.
 
 ## Measuring
 
@@ -91,4 +123,4 @@ On quicker machines, and after a server was made to keep all its freed memory (1
 | That, keeping at most 128 MiB as before, on a machine that made 40% fewer trips | | 3.6% |
 
 We guessed that each generation's new threads left heaps behind. Returning them costs 5 ms, but two runs do not show that it cured anything, and one still misses 5%.
-A server also grows by 16 MiB with no new generation, so there is another cause, which we have not found.
+A server also grows by 16 MiB with no new generation, so there was another cause. [memory.md](memory.md) finds three, and replaces that cure.

@@ -1,0 +1,51 @@
+# Why a server's memory grew
+
+## The problem
+
+In `soak` a server grew by 3.7 to 6.3% in 20 minutes, against a limit of 5%, and by 16 MiB even with no new generation
+([waits.md](waits.md) has those runs). A job runs for days, so we had to know whether that ended.
+
+A local patch had each server note, every 10 s: the bytes in use by `mallinfo2`, Python's live blocks and objects by type,
+its full collections, and the resident size of each of glibc's heaps. All runs here are on virtual machines of 8 cores.
+The bytes in use swung between 150 and 171 MiB with the passes, and had no trend. So most of the growth was memory that had been
+freed, which a server keeps on purpose ([cpu-passes.md](cpu-passes.md)). The sizes of the heaps then showed whose it was.
+
+## Three causes
+
+| | evidence | cure |
+|---|---|---|
+| Compressing a full part of the log held the archive twice, on a new thread | At minute 16, as the first part closed, each of three servers got a new heap of 9 to 11 MiB. The archive was 4.4 MiB. | It goes straight to the disk (026178f) |
+| A closed connection stayed in memory, since the WebSocket library's parser is a cycle | One server had 554 of them for about 25 offices after 30 minutes, and had run no full collection. The leader ran one. They cost about 4 MiB. | The parser is closed with the connection (331101b). A collection then finds none. |
+| Each generation's new threads took other heaps, and each heap kept its own peak | With a kill every 40 s, heaps of 3 to 15 MiB came and grew one after another | One heap for all threads (5f25284) |
+
+None was without bound, but the last scales with the model.
+
+## Heaps
+
+To hurry it: half of the offices reconnect every 4 s, a server is killed every 40 s, and a log's part has 8 MiB.
+The first two cures are in. Resident MiB of the two servers that lived, one run each:
+
+| | minute 2 | minute 14 | minute 36 |
+|---|---|---|---|
+| `malloc_trim` at each generation, as released (800da91) | 414, 418 | 427, 440 | |
+| Nothing | 423, 419 | 433, 433 | |
+| One heap (chosen) | 399, 399 | 405, 403 | 405, 403 |
+
+By minute 36 that run had been through 54 generations and 12 parts of each log. Neither server grew by more than 0.1 MiB after minute 10.
+
+So our earlier guess at this cause was right, and its cure did nothing. It is gone. Keeping the threads from one generation to the next
+was not tried, since the pool for chores has eight more.
+
+One heap means one lock, so we timed it alternately, 45 s a run:
+
+| | tokens/s, a heap a thread | one heap | the server's peak MiB |
+|---|---|---|---|
+| Width 1,024, 8 layers, a server of 4 cores | 2,643, 2,538, 2,474 | 2,506, 2,565, 2,499 | 1,653 to 1,688, then 1,374 to 1,386 |
+| `soak`'s model, 2 servers of one core, about 70% busy | 36,954, 37,109, 37,882 | 36,970, 37,516, 37,235 | 381 to 384, then 371 to 374 |
+
+It was not timed on a GPU.
+
+## Wrong guesses
+
+We first looked for one leak for each rollback, and took the steps of 7 MiB for it. Steps of that size fit
+a new heap's first use. A comment in the log's code said that compressing in pieces kept memory from jumping: it read in pieces, and then joined them all.
