@@ -209,22 +209,31 @@ def test_a_graphs_size_counts_activations_and_not_weights(model_folder):
     assert eight == pytest.approx(8 * one, rel=0.05)
 
 
-@pytest.mark.skipif(wide.library() is None, reason="needs AVX2 and a C compiler")
+@pytest.mark.parametrize(("dtype", "tolerance"), [(torch.int16, 2e-3), (torch.int8, 0.08)])
 @pytest.mark.parametrize("family", FAMILIES)
-def test_the_int16_layers_agree_too(tmp_path, family, monkeypatch):
+def test_the_integer_layers_agree_too(tmp_path, family, dtype, tolerance, monkeypatch):
+    if wide.library(dtype) is None:
+        pytest.skip("needs a C compiler and AVX2, or VNNI for int8")
+    monkeypatch.setattr(
+        "splitlap.learning.precision.LARGEST_DIVERGENCE", 1 if dtype == torch.int8 else -1
+    )
     monkeypatch.setattr("splitlap.learning.precision.NARROWEST_FOR_16_BITS", 0)
     monkeypatch.setattr("splitlap.learning.blocks.allows_16_bits", lambda *_: False)  # the head
     monkeypatch.setattr(torch.cpu, "_is_amx_tile_supported", lambda: False)
-    write_model(tmp_path, family, hidden_size=64, intermediate_size=96)
+    write_model(
+        tmp_path, family, hidden_size=2 * wide.DEEP[dtype], intermediate_size=3 * wide.DEEP[dtype]
+    )
     job = job_for(tmp_path, length=37, precision="auto")
     blocks = ClientBlock(tmp_path, job), ServerBlock(tmp_path, job)
-    assert blocks[0].dtype == blocks[1].dtype == torch.int16
+    assert (blocks[0].dtype, blocks[1].dtype) == (torch.int16, dtype)
     inputs = *moved_weights(tmp_path, job), *random_batch(0, length=37)
-    assert_same(trip(*blocks, *inputs), Unsplit(tmp_path, job).loss_and_gradients(*inputs), 2e-3)
+    assert_same(
+        trip(*blocks, *inputs), Unsplit(tmp_path, job).loss_and_gradients(*inputs), tolerance
+    )
 
 
 @pytest.mark.parametrize("amx", [False, True])
-def test_auto_uses_16_bits_only_where_they_do_no_harm(tmp_path, amx, monkeypatch):
+def test_auto_rounds_only_where_it_does_no_harm(tmp_path, amx, monkeypatch):
     monkeypatch.setattr(torch.cpu, "_is_amx_tile_supported", lambda: amx)
     sizes = {"hidden_size": 512, "intermediate_size": 64, "num_hidden_layers": 2}
     folder = write_model(tmp_path, "gpt_neox", dtype=torch.float16, **sizes)
@@ -236,10 +245,15 @@ def test_auto_uses_16_bits_only_where_they_do_no_harm(tmp_path, amx, monkeypatch
 
     rewrite(lambda name, tensor: tensor * 0.3)
     bf16 = torch.bfloat16 if allows_bf16(job, CPU) else torch.float32
-    fast = torch.int16 if wide.library() and not amx else bf16
+    fast = torch.int16 if wide.library(torch.int16) and not amx else bf16
+    fastest = torch.int8 if wide.library(torch.int8) and not amx else fast
     assert ServerBlock(folder, with_settings(job, ["model.adapter=full"])).dtype == bf16
-    assert ServerBlock(folder, job).dtype == fast
+    assert ServerBlock(folder, job).dtype == fastest
     assert ServerBlock(folder, with_settings(job, ["wire.codec=fp32"])).dtype == torch.float32
+
+    # Every layer is as exact as before, but the predictions now turn on small differences.
+    rewrite(lambda name, tensor: tensor * 1000 if "final_layer_norm" in name else tensor)
+    assert ServerBlock(folder, job).dtype == fast
 
     # Like a small Pythia: huge queries and keys, whose differences bf16 cannot hold.
     sharp = "layers.1.attention.query_key_value.bias"

@@ -1,5 +1,7 @@
 """Every build of wide.c and causal.c that this processor can run, against torch in fp64."""
 
+from functools import partial
+
 import pytest
 import torch
 from tiny_models import relative_error
@@ -7,22 +9,29 @@ from tiny_models import relative_error
 from splitlap.learning import causal, wide
 from splitlap.learning.fused_head import instruction_sets
 
-INT16 = 1e-3
+TOLERANCES = {torch.int16: 1e-3, torch.int8: 0.015}
+each_build = partial(pytest.fixture, params=instruction_sets(), ids=lambda flags: flags[-1])
 
 
-def each_build(module):
-    @pytest.fixture(params=instruction_sets(), ids=lambda flags: flags[-1])
-    def build(request, monkeypatch):
-        kernels = module.built(request.param)
-        if kernels is None:
-            pytest.skip("needs a C compiler")
-        monkeypatch.setattr(module, "library", lambda: kernels)
-
-    return build
+def use(module, kernels, monkeypatch):
+    if kernels is None:
+        pytest.skip("needs a C compiler, and VNNI for int8")
+    monkeypatch.setattr(module, "library", lambda *_: kernels)
 
 
-wide_build = each_build(wide)
-causal_build = each_build(causal)
+@pytest.fixture(params=TOLERANCES, ids=str)
+def dtype(request):
+    return request.param
+
+
+@each_build()
+def wide_build(request, dtype, monkeypatch):
+    use(wide, wide.built(request.param, dtype), monkeypatch)
+
+
+@each_build()
+def causal_build(request, monkeypatch):
+    use(causal, causal.built(request.param), monkeypatch)
 
 
 def results(function, tensors, gradient):
@@ -37,56 +46,58 @@ def layer(tokens, inputs, outputs, rank):
     return trained, torch.randn(outputs, inputs), torch.randn(outputs), torch.randn(tokens, outputs)
 
 
-def projected(trained, weight, bias, gradient):
-    frozen = wide.Frozen(weight)
+def projected(dtype, trained, weight, bias, gradient):
+    frozen = wide.Frozen(weight, dtype)
     return results(lambda *leaves: wide.project(*leaves, frozen, bias), trained, gradient)
 
 
-def assert_projects(trained, weight, bias, gradient):
+def assert_projects(dtype, trained, weight, bias, gradient):
     def reference(x, down, up):
         return x @ weight.double().T + bias + x @ down.T @ up.T
 
     true = results(reference, [each.double() for each in trained], gradient.double())
-    for got, expected in zip(projected(trained, weight, bias, gradient), true, strict=True):
-        assert relative_error(got, expected) < INT16
+    for got, expected in zip(projected(dtype, trained, weight, bias, gradient), true, strict=True):
+        assert relative_error(got, expected) < TOLERANCES[dtype]
 
 
 @pytest.mark.usefixtures("wide_build", "threads")
 @pytest.mark.parametrize("threads", [1, 3], indirect=True)
-@pytest.mark.parametrize("sizes", [(1, 32, 32, 1), (13, 2080, 96, 4), (530, 160, 1056, 20)])
-def test_a_projection_and_its_gradients_are_torchs(sizes):
-    (x, down, up), *rest = layer(*sizes)
-    assert_projects((x, 0.05 * down, up), *rest)
+@pytest.mark.parametrize("sizes", [(1, 1, 1, 1), (13, 65, 3, 4), (530, 5, 33, 20)])
+def test_a_projection_and_its_gradients_are_torchs(sizes, dtype):
+    tokens, inputs, outputs, rank = sizes
+    deep = wide.DEEP[dtype]
+    (x, down, up), *rest = layer(tokens, inputs * deep, outputs * deep, rank)
+    assert_projects(dtype, (x, 0.05 * down, up), *rest)
 
 
 @pytest.mark.usefixtures("wide_build")
 @pytest.mark.parametrize("filled", [1, 8, 1024])
-def test_no_sum_overflows_where_a_token_lines_up_with_the_weight(filled):
+def test_no_sum_overflows_where_a_token_lines_up_with_the_weight(filled, dtype):
     (_, down, up), _, bias, _ = layer(8, 1024, 1024, 4)
     weight = torch.zeros(1024, 1024)
     weight[:filled, :filled] = -1
     tokens = torch.cat([weight[:1], -weight[:1]])
-    assert_projects((tokens, 0.01 * down, up), weight, bias, tokens)
+    assert_projects(dtype, (tokens, 0.01 * down, up), weight, bias, tokens)
 
 
 @pytest.mark.usefixtures("wide_build")
-def test_a_token_is_rounded_apart_from_the_others():
+def test_a_token_is_rounded_apart_from_the_others(dtype):
     (x, down, up), weight, bias, gradient = layer(6, 64, 64, 4)
-    before = projected((x, down, up), weight, bias, gradient)[0]
+    before = projected(dtype, (x, down, up), weight, bias, gradient)[0]
     x[0], x[1], x[2, 5], x[3, 5] = 0, 1e30 * x[1], torch.nan, torch.inf
-    after = projected((x, 0 * down, up), weight, bias, gradient)[0]
+    after = projected(dtype, (x, 0 * down, up), weight, bias, gradient)[0]
     assert torch.equal(after[0], bias) and after[1].isfinite().all()
     assert after[2:4].isnan().all()
-    assert torch.equal(projected((x, down, up), weight, bias, gradient)[0][4:], before[4:])
+    assert torch.equal(projected(dtype, (x, down, up), weight, bias, gradient)[0][4:], before[4:])
 
 
 @pytest.mark.usefixtures("wide_build", "threads")
 @pytest.mark.parametrize("threads", [1], indirect=True)
-def test_a_projection_does_not_depend_on_the_number_of_threads():
-    inputs = layer(70, 1056, 224, 4)
-    alone = projected(*inputs)
+def test_a_projection_does_not_depend_on_the_number_of_threads(dtype):
+    inputs = layer(70, 2112, 448, 4)
+    alone = projected(dtype, *inputs)
     torch.set_num_threads(3)
-    assert all(map(torch.equal, alone, projected(*inputs)))
+    assert all(map(torch.equal, alone, projected(dtype, *inputs)))
 
 
 @pytest.mark.usefixtures("causal_build", "threads")

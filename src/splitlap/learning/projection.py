@@ -63,9 +63,9 @@ class Projection(nn.Module):
         if narrow.whole_lanes(*weight.shape):
             self._narrow = weight.contiguous(), weight.T.contiguous(), self.bias
 
-    def use_wide_kernel(self) -> None:
-        """For a frozen weight, which it replaces with one in int16."""
-        self._wide = wide.Frozen(self.weight.T if self._transposed else self.weight)
+    def use_wide_kernel(self, dtype: torch.dtype) -> None:
+        """For a frozen weight, which it replaces with one in int16 or int8."""
+        self._wide = wide.Frozen(self.weight.T if self._transposed else self.weight, dtype)
         del self.weight
 
     def forward(self, inputs: Tensor) -> Tensor:

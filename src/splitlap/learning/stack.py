@@ -194,8 +194,8 @@ class Stack:
                     _set(module, name, frozen)
             if isinstance(module, Projection) and self._narrow and base.job.model.adapter == "lora":
                 module.use_narrow_kernel()
-            if isinstance(module, Projection) and self.dtype == torch.int16:
-                module.use_wide_kernel()
+            if isinstance(module, Projection) and not self.dtype.is_floating_point:
+                module.use_wide_kernel(self.dtype)
             self._resident |= {_address(x) for x in vars(module).values() if isinstance(x, Tensor)}
             if path:
                 root.set_submodule(path, module)

@@ -1,8 +1,8 @@
 // A frozen linear layer in int16 with its LoRA pair in fp32, for AVX2 and AVX-512, on many cores.
-// One copy of the weight serves both directions. wide.py lays it out and checks the sizes.
+// With -DBYTES it is in int8, for VNNI. wide.py lays the weight out and checks the sizes.
 //
-// No int32 sum can overflow: each is over one chunk, in which rows and columns are no longer than
-// LONGEST. So the sums are exact, and no result depends on the number of threads.
+// No int32 sum can overflow: each is over one chunk, in which rows and columns of int16 are no
+// longer than LONGEST. So the sums are exact, and no result depends on the number of threads.
 
 #include <immintrin.h>
 #include <stdatomic.h>
@@ -20,8 +20,15 @@ typedef __m256i bits;
 typedef __m128i half_bits;
 #endif
 
-enum { SIDE = 32, BAND = 8, CHUNK = 1024, LONGEST = 46000, LARGEST = 16383 };
-enum { CELLS = SIDE / 2, VECTORS = SIDE / LANES, DEEPEST = CHUNK / SIDE, LINE = 64 };
+// One copy of an int16 weight serves both directions. In int8 each has its own.
+#ifdef BYTES
+enum { DEEP = 64, LARGEST = 127, ZERO = 128, ONE_COPY = 0 };
+#undef WINOGRAD
+#else
+enum { DEEP = 32, LARGEST = 16383, ZERO = 0, ONE_COPY = 1, LONGEST = 46000 };
+#endif
+enum { SIDE = 32, BAND = 8, CELLS = 16, DEEPEST = 32, CHUNK = DEEP * DEEPEST };
+enum { VECTORS = SIDE / LANES, LINE = 64 };
 enum { PANELS = 2, BANDS = 64 };  // a task's most outputs and tokens, in SIDEs and BANDs
 
 typedef float floats __attribute__((vector_size(4 * LANES), aligned(4)));
@@ -29,25 +36,25 @@ typedef int32_t ints __attribute__((vector_size(4 * LANES)));
 typedef uint32_t words __attribute__((vector_size(4 * LANES)));
 typedef int16_t halves __attribute__((vector_size(2 * LANES)));
 
-// A cell is the 32 bits that one lane multiplies: two neighbours along the summed axis.
-typedef struct { words at[CELLS][VECTORS]; } Tile;  // SIDE inputs by SIDE outputs of the weight
-typedef struct { uint32_t at[BAND][CELLS]; } Strip;  // BAND tokens by SIDE inputs
+// A cell is the 32 bits that one lane multiplies: two or four neighbours along the summed axis.
+typedef struct { words at[CELLS][VECTORS]; } Tile;  // DEEP inputs by SIDE outputs of the weight
+typedef struct { uint32_t at[BAND][CELLS]; } Strip;  // BAND tokens by DEEP inputs, plus ZERO
 // For one chunk of each token in a band: what a count of 1 stands for, and see PAIRED.
 typedef struct { float unit[BAND]; uint32_t excess[BAND]; } Scale;
 
 // y = bias + x weight + low second, where low = x first. Going backward, x and y are gradients.
 typedef struct {
     const float *x;      // [tokens, inputs]
-    const Tile *weight;  // [outputs / SIDE, inputs / SIDE] of the forward direction
+    const Tile *weight;  // [outputs / SIDE, inputs / DEEP], or if ONE_COPY as going forward
+    const float *units;  // [outputs]: what a count of the weight stands for
     const float *bias;   // or NULL
     const float *down, *up;  // as peft has them
     float *first, *second;   // scratch: those two as the loops want them
-    Strip *strips;           // x in counts, [bands, inputs / SIDE]
+    Strip *strips;           // x in counts, [bands, inputs / DEEP]
     Scale *scales;           // [bands, chunks]
     float *low;              // [bands * BAND, room], where `room` is the rank in whole vectors
     float *y;                // [tokens, outputs], or NULL if only the counts and `low` are wanted
     long tokens, inputs, outputs, rank, room, backward, threads;
-    float unit;  // the weight's
 } Product;
 
 #define UNROLLED(i, n) _Pragma("GCC unroll 16") for (int i = 0; i < (n); i++)
@@ -65,7 +72,9 @@ static long parts(long whole, long part) { return (whole + part - 1) / part; }
 #define LOAD(cells) STEP("vmovaps %1", "m"(cells))
 #define ADD(a, b) STEP("vpaddw %2, %1", "v"(a), "v"(b))
 INLINE words multiply_add(words sum, words a, words b) {
-#ifdef __AVX512VNNI__
+#ifdef BYTES
+    __asm__ volatile("vpdpbusd %2, %1, %0" : "+v"(sum) : "v"(a), "v"(b));
+#elif defined(__AVX512VNNI__)
     __asm__ volatile("vpdpwssd %2, %1, %0" : "+v"(sum) : "v"(a), "v"(b));
 #else
     __asm__ volatile("vpaddd %1, %0, %0" : "+v"(sum) : "v"(WIDE(madd_epi16)((bits)a, (bits)b)));
@@ -97,6 +106,39 @@ INLINE void multiply(words sums[ROWS][2], const Strip *a, int row, const Tile *b
     }
 }
 
+#ifdef BYTES
+// A Hadamard transform of DEEP values, which spreads an outlier over them all.
+INLINE void mix(floats to[4], const floats x[4]) {
+    const ints lanes = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
+    floats a = x[0] + x[1], b = x[0] - x[1], c = x[2] + x[3], d = x[2] - x[3];
+    to[0] = a + c, to[1] = b + d, to[2] = a - c, to[3] = b - d;
+    UNROLLED(round, 4) {
+        floats signs = __builtin_convertvector(1 - 2 * (lanes >> round & 1), floats);
+        UNROLLED(v, 4) to[v] = to[v] * signs + __builtin_shuffle(to[v], lanes ^ 1 << round);
+    }
+}
+
+// Mixes and rounds one chunk of one token. Its unit is NaN if any value is not finite.
+static void count(Strip *strips, Scale *scale, int row, const floats *x, long depth) {
+    floats mixed[DEEPEST][4];
+    bits top = {0};  // as integers, among which a NaN is the largest
+    for (long k = 0; k < depth; k++) {
+        mix(mixed[k], x + 4 * k);
+        UNROLLED(v, 4) top = _mm512_max_epi32(top, (bits)((ints)mixed[k][v] & INT32_MAX));
+    }
+    float peak = ((floats)_mm512_set1_epi32(_mm512_reduce_max_epi32(top)))[0];
+    float gain = LARGEST / (peak + 1e-20f) + 0 * peak;
+    for (long k = 0; k < depth; k++) UNROLLED(v, 4)
+        ((__m128i *)strips[k].at[row])[v] =
+            _mm512_cvtepi32_epi8(_mm512_cvtps_epi32(mixed[k][v] * gain + (float)ZERO));
+    scale->unit[row] = 1 / gain;
+    scale->excess[row] = 0;
+}
+
+INLINE floats counts_of(const uint32_t *cells, int vector) {
+    return _mm512_cvtepi32_ps(_mm512_cvtepu8_epi32(((__m128i *)cells)[vector])) - (float)ZERO;
+}
+#else
 static uint32_t excess_of_row(const Strip *strips, long depth, int row) {
     uint32_t excess = 0;
 #ifdef WINOGRAD
@@ -109,23 +151,6 @@ static uint32_t excess_of_row(const Strip *strips, long depth, int row) {
     UNROLLED(lane, LANES) excess += sums[lane];
 #endif
     return excess;
-}
-
-// Swaps inputs and outputs. A tile is 16 by 16 squares of 2 by 2 weights, 64 bits each.
-static void transpose(Tile *to, const Tile *from) {
-    const __m256i *source = (const __m256i *)from;
-    const __m256i within = _mm256_broadcastsi128_si256(
-        _mm_setr_epi8(0, 1, 4, 5, 2, 3, 6, 7, 8, 9, 12, 13, 10, 11, 14, 15));
-    UNROLLED(i, 4) UNROLLED(j, 4) {
-        __m256i in[4], *out = (__m256i *)to + 16 * j + i;
-        UNROLLED(r, 4) in[r] = _mm256_shuffle_epi8(source[16 * i + 4 * r + j], within);
-        __m256i even[] = {_mm256_unpacklo_epi64(in[0], in[1]), _mm256_unpacklo_epi64(in[2], in[3])};
-        __m256i odd[] = {_mm256_unpackhi_epi64(in[0], in[1]), _mm256_unpackhi_epi64(in[2], in[3])};
-        out[0] = _mm256_permute2x128_si256(even[0], even[1], 0x20);
-        out[4] = _mm256_permute2x128_si256(odd[0], odd[1], 0x20);
-        out[8] = _mm256_permute2x128_si256(even[0], even[1], 0x31);
-        out[12] = _mm256_permute2x128_si256(odd[0], odd[1], 0x31);
-    }
 }
 
 // Rounds one chunk of one token. Its unit is NaN if any value is not finite.
@@ -151,10 +176,32 @@ static void count(Strip *strips, Scale *scale, int row, const floats *x, long de
     scale->excess[row] = excess_of_row(strips, depth, row);
 }
 
+INLINE floats counts_of(const uint32_t *cells, int vector) {
+    return WIDE(cvtepi32_ps)(WIDE(cvtepi16_epi32)((half_bits)((halves *)cells)[vector]));
+}
+#endif
+
+// Swaps inputs and outputs. A tile is 16 by 16 squares of 2 by 2 weights, 64 bits each.
+static void transpose(Tile *to, const Tile *from) {
+    const __m256i *source = (const __m256i *)from;
+    const __m256i within = _mm256_broadcastsi128_si256(
+        _mm_setr_epi8(0, 1, 4, 5, 2, 3, 6, 7, 8, 9, 12, 13, 10, 11, 14, 15));
+    UNROLLED(i, 4) UNROLLED(j, 4) {
+        __m256i in[4], *out = (__m256i *)to + 16 * j + i;
+        UNROLLED(r, 4) in[r] = _mm256_shuffle_epi8(source[16 * i + 4 * r + j], within);
+        __m256i even[] = {_mm256_unpacklo_epi64(in[0], in[1]), _mm256_unpacklo_epi64(in[2], in[3])};
+        __m256i odd[] = {_mm256_unpackhi_epi64(in[0], in[1]), _mm256_unpackhi_epi64(in[2], in[3])};
+        out[0] = _mm256_permute2x128_si256(even[0], even[1], 0x20);
+        out[4] = _mm256_permute2x128_si256(odd[0], odd[1], 0x20);
+        out[8] = _mm256_permute2x128_si256(even[0], even[1], 0x31);
+        out[12] = _mm256_permute2x128_si256(odd[0], odd[1], 0x31);
+    }
+}
+
 // Fills in the band's strips, scales and `low`. Zeros stand in for tokens past the last.
 static void prepare_band(const Product *p, long band) {
     static const float nothing[CHUNK];
-    long depth = p->inputs / SIDE, chunks = parts(p->inputs, CHUNK);
+    long depth = p->inputs / DEEP, chunks = parts(p->inputs, CHUNK);
     for (long chunk = 0; chunk < chunks; chunk++) {
         long from = chunk * CHUNK, size = least(CHUNK, p->inputs - from);
         const float *x[BAND];
@@ -170,8 +217,8 @@ static void prepare_band(const Product *p, long band) {
             }
         }
         for (int r = 0; r < BAND; r++)
-            count(p->strips + band * depth + from / SIDE, p->scales + band * chunks + chunk, r,
-                  (const floats *)x[r], size / SIDE);
+            count(p->strips + band * depth + from / DEEP, p->scales + band * chunks + chunk, r,
+                  (const floats *)x[r], size / DEEP);
     }
 }
 
@@ -184,18 +231,21 @@ typedef struct {
 } Panel;
 
 static const Tile *tile(const Product *p, long panel, long k) {
-    long across = (p->backward ? p->outputs : p->inputs) / SIDE;
-    return p->weight + (p->backward ? k * across + panel : panel * across + k);
+    if (ONE_COPY && p->backward) return p->weight + k * (p->outputs / SIDE) + panel;
+    return p->weight + panel * (p->inputs / DEEP) + k;
 }
 
 static void prepare_panel(const Product *p, Panel *panel, long index, long from, long depth) {
-    panel->tiles = p->backward ? panel->turned : tile(p, index, from);
-    words excess[VECTORS] = {0};
+    int turning = ONE_COPY && p->backward;
+    panel->tiles = turning ? panel->turned : tile(p, index, from);
+    words excess[VECTORS] = {0}, zeros = (words){0} + ZERO * 0x01010101u;
     for (long k = 0; k < depth; k++) {
-        if (p->backward) transpose(panel->turned + k, tile(p, index, from + k));
+        if (turning) transpose(panel->turned + k, tile(p, index, from + k));
         const Tile *b = panel->tiles + k;
         UNROLLED(i, PAIRED) UNROLLED(v, VECTORS)
             excess[v] = multiply_add(excess[v], b->at[3 * i][v], b->at[3 * i + 1][v]);
+        if (ZERO) UNROLLED(i, CELLS) UNROLLED(v, VECTORS)
+            excess[v] = multiply_add(excess[v], zeros, b->at[i][v]);
     }
     UNROLLED(v, VECTORS) panel->excess[v] = excess[v];
 }
@@ -224,7 +274,7 @@ __attribute__((noinline)) static void multiply_chunk(words whole[ROWS][2], const
 
 INLINE void multiply_band(const Product *p, Panel *panel, long index, long band, long chunk,
                           const Ahead *ahead, int row, int vector) {
-    long chunks = parts(p->inputs, CHUNK), depth = p->inputs / SIDE, from = chunk * DEEPEST;
+    long chunks = parts(p->inputs, CHUNK), depth = p->inputs / DEEP, from = chunk * DEEPEST;
     long token = band * BAND + row, column = index * SIDE + vector * LANES;
     long last = chunk == chunks - 1;
     float *y = p->y + token * p->outputs + column;
@@ -237,7 +287,8 @@ INLINE void multiply_band(const Product *p, Panel *panel, long index, long band,
     floats sums[ROWS][2], (*kept)[VECTORS] = panel->sums[band % BANDS] + row;
     EACH {
         ints exact = (ints)(whole[r][v] - panel->excess[vector + v] - scale->excess[row + r]);
-        sums[r][v] = __builtin_convertvector(exact, floats) * (scale->unit[row + r] * p->unit);
+        floats unit = ((floats *)(p->units + column))[v] * scale->unit[row + r];
+        sums[r][v] = __builtin_convertvector(exact, floats) * unit;
     }
     if (chunk) EACH sums[r][v] += kept[r][vector + v];
     if (!last) {
@@ -267,7 +318,7 @@ static Task take_task(const Product *p, atomic_long *queue) {
 static void run_task(const Product *p, Task task, Task *next, atomic_long *queue) {
     enum { FETCHING = sizeof(Tile) / (2 * LINE) };  // bands that it takes to fetch a chunk
     Panel panels[PANELS];
-    long depth = p->inputs / SIDE, chunks = parts(p->inputs, CHUNK);
+    long depth = p->inputs / DEEP, chunks = parts(p->inputs, CHUNK);
     for (long chunk = 0; chunk < chunks; chunk++) {
         long from = chunk * DEEPEST, soon = (chunk + 1) % chunks * DEEPEST;
         for (long i = 0; i < task.panels; i++)
@@ -314,26 +365,24 @@ void project(const Product *p) {
     }
 }
 
-// sums [room, width] = thin' x, for thin [bands * BAND, room] and the x that was counted.
+// sums [room, width] = thin' x, for thin [bands * BAND, room] and x as it was counted.
 void correlate(const Strip *strips, const Scale *scales, const float *thin, float *sums, long bands,
                long width, long room, long threads) {
-    long depth = width / SIDE, chunks = parts(width, CHUNK);
+    long depth = width / DEEP, chunks = parts(width, CHUNK);
 #pragma omp parallel for num_threads(threads) schedule(dynamic, 4)
     for (long k = 0; k < depth; k++)
         for (long j = 0; j < room; j += ROWS)
-            for (int vector = 0; vector < VECTORS; vector += 2) {
+            for (int vector = 0; vector < DEEP / LANES; vector += 2) {
                 floats sum[ROWS][2] = {0}, x[2];
                 for (long band = 0; band < bands; band++)
                     for (int token = 0; token < BAND; token++) {
                         const Strip *strip = strips + band * depth + k;
                         __builtin_prefetch(strip[1].at[token], 0, 2);
                         __builtin_prefetch(strip[4 * depth].at[token]);
-                        const halves *counts = (halves *)strip->at[token] + vector;
                         float unit = scales[band * chunks + k / DEEPEST].unit[token];
-                        UNROLLED(v, 2) x[v] =
-                            WIDE(cvtepi32_ps)(WIDE(cvtepi16_epi32)((half_bits)counts[v])) * unit;
+                        UNROLLED(v, 2) x[v] = counts_of(strip->at[token], vector + v) * unit;
                         EACH sum[r][v] += thin[(band * BAND + token) * room + j + r] * x[v];
                     }
-                EACH ((floats *)(sums + (j + r) * width + k * SIDE))[vector + v] = sum[r][v];
+                EACH ((floats *)(sums + (j + r) * width + k * DEEP))[vector + v] = sum[r][v];
             }
 }

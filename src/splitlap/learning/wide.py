@@ -1,9 +1,9 @@
-"""Calls wide.c from autograd. It is optional: it needs AVX2 and a C compiler."""
+"""Calls wide.c from autograd. It is optional: it needs a C compiler and AVX2, or VNNI for int8."""
 
 import ctypes
 import math
 from collections.abc import Callable, Iterable
-from ctypes import c_float, c_long, c_void_p
+from ctypes import c_long, c_void_p
 from functools import cache
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -11,44 +11,51 @@ from typing import Any, NamedTuple
 import torch
 from torch import Tensor
 
-from splitlap.learning.fused_head import instruction_sets
+from splitlap.learning.fused_head import VNNI, instruction_sets
 from splitlap.learning.native import compiled
 
 SOURCE = Path(__file__).with_name("wide.c")
-LANES, SIDE, BAND, CHUNK, LONGEST, LARGEST = 16, 32, 8, 1024, 46000, 16383  # as in wide.c
+# These are as in wide.c.
+LANES, SIDE, BAND, DEEPEST, LONGEST = 16, 32, 8, 32, 46000
+DEEP, LARGEST = {torch.int16: 32, torch.int8: 64}, {torch.int16: 16383, torch.int8: 127}
+HADAMARD = torch.tensor([[(-1.0) ** (i & j).bit_count() for j in range(64)] for i in range(64)])
 
 
-def built(flags: tuple[str, ...]) -> ctypes.CDLL | None:
-    if kernels := compiled(SOURCE, "-fopenmp", *flags):
+def built(flags: tuple[str, ...], dtype: torch.dtype) -> ctypes.CDLL | None:
+    if dtype == torch.int8 and not set(VNNI) <= set(flags):
+        return None
+    products = "-DBYTES" if dtype == torch.int8 else "-UBYTES"
+    if kernels := compiled(SOURCE, "-fopenmp", products, *flags):
         kernels.correlate.argtypes = [c_void_p] * 4 + [c_long] * 4
     return kernels
 
 
 @cache
-def library() -> Any:
+def library(dtype: torch.dtype) -> Any:
     """The kernels, or None where they cannot run."""
     builds = instruction_sets()
-    return built(builds[-1]) if builds else None
+    return built(builds[-1], dtype) if builds else None
 
 
-def suits(shapes: Iterable[tuple[int, int]]) -> bool:
-    return all(size % SIDE == 0 for shape in shapes for size in shape) and library() is not None
+def suits(shapes: Iterable[tuple[int, int]], dtype: torch.dtype) -> bool:
+    whole = all(size % DEEP[dtype] == 0 for shape in shapes for size in shape)
+    return whole and library(dtype) is not None
 
 
 class Frozen:
-    """A weight [outputs, inputs] in whole counts of one unit, cut into tiles."""
+    """A weight [outputs, inputs] in counts: each direction's tiles, and its outputs' units."""
 
-    def __init__(self, weight: Tensor) -> None:
-        self.outputs, self.inputs = weight.shape
+    def __init__(self, weight: Tensor, dtype: torch.dtype) -> None:
+        (self.outputs, self.inputs), self.dtype = weight.shape, dtype
+        if dtype == torch.int8:
+            self.directions = _tiled(weight, dtype), _tiled(weight.T, dtype)
+            return
         # Piece by piece: a whole copy in fp32 would strain a small client.
-        blocks = (block.float() for rows in weight.split(CHUNK) for block in rows.split(CHUNK, 1))
-        self.unit = float(torch.stack([_finest_unit(block) for block in blocks]).max())
-        shape = (self.outputs // SIDE, self.inputs // SIDE, SIDE // 2, SIDE, 2)
-        self.tiles = torch.empty(shape, dtype=torch.int16)
-        for rows, tiles in zip(weight.split(4 * SIDE), self.tiles.split(4), strict=True):
-            counts = (rows.float() / self.unit).round_().short().contiguous().view(torch.int32)
-            cells = counts.view(len(tiles), SIDE, -1).transpose(1, 2)
-            tiles.view(torch.int32).view(cells.shape).copy_(cells)
+        chunk = DEEP[dtype] * DEEPEST
+        blocks = (block.float() for rows in weight.split(chunk) for block in rows.split(chunk, 1))
+        unit = torch.stack([_finest_unit(block) for block in blocks]).max()
+        tiles, units = _tiled(weight, dtype, unit)
+        self.directions = (tiles, units), (tiles, unit.repeat(self.inputs))
 
     def no_pair(self) -> tuple[Tensor, Tensor]:
         """An adapter of rank 0."""
@@ -59,15 +66,38 @@ def _finest_unit(block: Tensor) -> Tensor:
     """The least with which no count passes LARGEST, and no row or column LONGEST."""
     squares = block.square()
     longest = torch.maximum(squares.sum(0).max(), squares.sum(1).max()).sqrt()
-    return torch.maximum(longest / LONGEST, squares.max().sqrt() / LARGEST).clamp(min=1e-15)
+    largest = squares.max().sqrt()
+    return torch.maximum(longest / LONGEST, largest / LARGEST[torch.int16]).clamp(min=1e-15)
+
+
+def _tiled(weight: Tensor, dtype: torch.dtype, unit: Tensor | None = None) -> tuple[Tensor, Tensor]:
+    """Without a common unit, each row is mixed and gets a unit of its own."""
+    outputs, inputs = weight.shape
+    tiles = torch.empty(outputs // SIDE, inputs * dtype.itemsize // 4, SIDE, dtype=torch.int32)
+    units = torch.empty(outputs, 1)
+    pieces = weight.split(4 * SIDE), units.split(4 * SIDE), tiles.split(4)
+    for rows, own, cells in zip(*pieces, strict=True):
+        if unit is None:
+            rows = _mixed(rows.float())
+            own[:] = rows.abs().amax(1, keepdim=True).clamp_(min=1e-15) / LARGEST[dtype]
+        else:
+            own[:] = unit
+        counts = (rows.float() / own).round_().to(dtype).contiguous().view(torch.int32)
+        cells.copy_(counts.view(len(cells), SIDE, -1).transpose(1, 2))
+    return tiles, units
+
+
+def _mixed(rows: Tensor) -> Tensor:
+    """The inverse of wide.c's `mix`, which is also what a weight needs to meet mixed tokens."""
+    return (rows.reshape(-1, len(HADAMARD)) @ HADAMARD).div_(len(HADAMARD)).view(rows.shape)
 
 
 class _Product(ctypes.Structure):
-    _fields_ = (("buffers", c_void_p * 11), ("sizes", c_long * 7), ("unit", c_float))
+    _fields_ = (("buffers", c_void_p * 12), ("sizes", c_long * 7))
 
 
 class _Counted(NamedTuple):
-    """Rows in int16, and their product with the half of the LoRA pair that they meet first."""
+    """Rows in counts, and their product with the half of the LoRA pair that they meet first."""
 
     strips: Tensor
     scales: Tensor
@@ -96,14 +126,14 @@ def _multiply(
     assert x.shape[-1] == inputs and x.dtype == down.dtype == up.dtype == torch.float32
     bands, room = math.ceil(tokens / BAND), rank + -rank % LANES
     counted = _Counted(
-        torch.empty(bands, inputs, BAND, dtype=torch.int16),
-        torch.empty(bands, math.ceil(inputs / CHUNK), 2, BAND),
+        torch.empty(bands, inputs, BAND, dtype=frozen.dtype),
+        torch.empty(bands, math.ceil(inputs / (DEEP[frozen.dtype] * DEEPEST)), 2, BAND),
         torch.empty(bands * BAND, room),
     )
     scratch = torch.empty(inputs, room), torch.empty(outputs, rank)
-    buffers = _addresses(x, frozen.tiles, bias, down, up, *scratch, *counted, y)
+    buffers = _addresses(x, *frozen.directions[backward], bias, down, up, *scratch, *counted, y)
     sizes = tokens, inputs, outputs, rank, room, backward, torch.get_num_threads()
-    library().project(ctypes.byref(_Product(buffers, sizes, frozen.unit)))
+    library(frozen.dtype).project(ctypes.byref(_Product(buffers, sizes)))
     return counted
 
 
@@ -112,8 +142,8 @@ def _correlate(rows: _Counted, thin: Tensor) -> Tensor:
     (bands, width, _), room = rows.strips.shape, thin.shape[1]
     sums = torch.empty(room, width)
     buffers = _addresses(rows.strips, rows.scales, thin, sums)
-    library().correlate(*buffers, bands, width, room, torch.get_num_threads())
-    return sums
+    library(rows.strips.dtype).correlate(*buffers, bands, width, room, torch.get_num_threads())
+    return _mixed(sums) if rows.strips.dtype == torch.int8 else sums
 
 
 class WideProject(torch.autograd.Function):
