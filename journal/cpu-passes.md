@@ -1,5 +1,7 @@
 # A wide model's passes on processors
 
+A server now runs some models in int8 (`eight-bits.md`). This page is about int16, which the others use.
+
 ## The problem
 
 Where servers have no GPU, their passes bound a phi-1_5 job. They were no faster than stock `transformers` in bf16.
@@ -44,7 +46,12 @@ Chunks of 512, wider tasks and huge pages gained nothing that stood out from the
 | plain bf16 products, by blocks of 128 queries | 2.6 + 4.7 | 0.36 + 0.57 |
 | **`causal.c`, fp32** | 0.9 + 2.0 | 0.15 + 0.39 |
 
-We hoped that it would replace the attention in `narrow.c`. That one keeps its weights for the backward pass, and is still a fifth faster on pythia-14m.
+`narrow.c` had an attention of its own, which kept its weights for the backward pass. We kept it at first, as a fifth faster on pythia-14m. Timed again at a
+server's pass of 8, it took 0.94 ms a micro-batch against 0.81, so it went (ad4e840). In three alternating runs, pythia-14m's trip fell from 11.55-11.70 ms to 11.52-11.58,
+and the built-in model's from 4.14-4.16 to 4.10-4.11.
+
+A second reading of `wide.c` and `causal.c` found no fault. Nor did 1,578 random cases of each under AddressSanitizer, against fp64, with odd shapes
+and strides, up to nine threads and every build.
 
 ## Step by step
 

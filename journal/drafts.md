@@ -49,7 +49,7 @@ gradient is 0.01 to 0.03 and the error stays at 0.05, against a usual gradient o
 | precondition | 17,500 | 93.6% | 129, 133, 111 | 124 | 192 |
 
 The default was 41% behind and is now 9%: 4, 20 and 3% by seed. That still misses "within 5%" on the mean. The last sweep is 7.3 ms of a trip's 15.7, and int8 for its
-second product could save 1.6. We left that: it helps only a tiny model with a large vocabulary, on starved servers.
+second product could save 1.6. That came later (`eight-bits.md`).
 
 The whole `links` job, at a new seed, on an idle 32-core EPYC without AVX-512 BF16, run alternately. This has the holds and the transport too.
 

@@ -1,6 +1,6 @@
 # The cost of refresh
 
-This predates drafts (`drafts.md`), which remove one of the two m(h), and the int16 layers (`cpu-passes.md`).
+This predates drafts (`drafts.md`), which remove one of the two m(h), the int16 layers (`cpu-passes.md`), and bytes in the head (`eight-bits.md`).
 
 A refreshed trip costs a server two forward passes, one backward pass and two evaluations of
 m(h) = softmax(hWᵀ + b)·W. On pythia-14m one m(h) is 3.3 GFLOP, and a forward pass about 0.3.

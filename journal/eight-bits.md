@@ -1,0 +1,99 @@
+# Products in 8 bits
+
+## The problem
+
+On processors the servers' passes bound a phi-1_5 job, and three quarters of a trip was int16 products. On pythia-14m the head's sweep was half of a trip.
+VNNI multiplies twice as many bytes as int16s. But an adapter is exported onto the exact base model, so it must not learn to suit our rounding.
+
+We set the bar first: a trip 1.25 times as quick for the layers, or 1.12 for the head, and the same gain on two models at three seeds.
+Gains are from `benchmarks/studies/trade_offs.py --bits default`, which now scores with stock layers in fp32. Times are from shared 8-core
+AMD EPYC virtual machines (Zen 5), with the arms taking turns. A trip runs from payloads in to payloads out. Nothing was timed on Intel.
+
+## The layers (c664b13)
+
+| GFLOP/s, 512 tokens, 8 cores | 2,048 x 2,048 | 2,048 to 8,192 | 8,192 to 2,048 |
+|---|---|---|---|
+| `wide.c` in int16, with its casts and adapter | 3,230 | 4,400 | 4,050 |
+| `torch._int_mm`, the product alone | 5,600 | 6,200 | 5,650 |
+| oneDNN in int8, weights packed, the product alone | 5,790 | 6,870 | 6,620 |
+
+At those rates a trip would gain about 1.4 times, before separate passes to mix, round and apply the adapter. `wide.c` already fuses such work,
+so it got a build for bytes, and we did not build the library's version. We guessed 1.18 times, since int16 has Winograd's trick and bytes have no bit to spare for it.
+
+| a phi-1_5 trip from a kept graph, ms | int16 | int8 | loading, s |
+|---|---|---|---|
+| 512 tokens, 8 cores, three runs | 784, 766, 773 | 614, 616, 597 | 4 to 6, now 10 |
+| 3 cores | 1,742 | 1,354 | 6, now 19 |
+| 1 core | 4,742 | 3,570 | 11, now 31 |
+| 128 tokens, 8 cores | 280 | 217 | |
+
+Each direction has its own bytes, so the weights take as much memory as one int16 copy. The peak rose by 0.1 to 0.4 GiB in the first row, and by 0.8 in the last.
+
+| error of the adapters' gradient, simulated, 256 tokens | phi-1_5 | distilgpt2 | SmolLM2-135M |
+|---|---|---|---|
+| a scale for each token and each output | 15% | 17% | 90% |
+| **and a Hadamard transform of every 64 inputs** | 5.4% | 6.5% | 37% |
+| the same in 7 bits, which Winograd needs | 11% | 13% | 67% |
+| bytes in the backward pass only | 2.3% | 3.2% | 2.3% |
+
+The last row suits all three, but has half the saving and needs both formats in memory. The real kernel gives 5.1% on phi-1_5 and 6.1% on distilgpt2.
+
+| gain in nats, by seed | int16 | int8 | kept |
+|---|---|---|---|
+| phi-1_5: lockstep, 4 offices, 60 versions | 0.3743, 0.3814, 0.3702 | 0.3740, 0.3824, 0.3700 | 100.1% |
+| distilgpt2: delay 5, 8 offices, 200 versions | 0.2492, 0.2467, 0.2500 | 0.2485, 0.2467, 0.2502 | 99.9% |
+| SmolLM2-135M: delay 10, 8 offices, 150 versions | 0.1758 | 0.1704 | 97.0% |
+
+The first and last rows used a prototype with the same arithmetic, and had the office's layer in int8 as well. The last also had the biased head below, which explains half a point.
+These runs are short: phi-1_5 saw 31,000 tokens. A long run has more time to learn the rounding. We expect the harm to be about the
+divergence below at most, a quarter of a percent of this gain, but have not measured it.
+
+We had hoped to replace int16. SmolLM2 and processors without VNNI need it, so int8 is a fourth precision, for about 110 more lines.
+
+### The probe
+
+| int8 against fp32 | phi-1_5 | distilgpt2 | SmolLM2-360M | SmolLM2-135M |
+|---|---|---|---|---|
+| the worst layer's error, which was the probe | 3.0% | 2.8% | 2.8% | 2.9% |
+| KL divergence of the predictions on real text, nats | 0.0010 | 0.0010 | 0.008 | 0.017 |
+| **the same on 32 random tokens**, four draws | 0.0008 to 0.0011 | 0.0008 to 0.0011 | 0.022 to 0.063 | 0.034 to 0.071 |
+
+So the probe runs the whole model, and allows 0.003. That limit rests on four models. An office has only its first layers, and stays in int16.
+The small Pythias still fail the bf16 probe first.
+
+## The head (7dac82d, 5378365)
+
+A sweep has two products: the logits, and the sum of the rows weighted by their odds.
+
+| error of g, simulated | pythia-14m | pythia-70m | distilgpt2 | SmolLM2-135M | phi-1_5 |
+|---|---|---|---|---|---|
+| both in bytes | 2.4% | 6.0% | 25% | 6.4% | |
+| whitened and rotated | 1.7% | 20% | 1.4% | 2.0% | |
+| each channel scaled, and rotated | 1.8% | 3.0% | 1.2% | 3.3% | 1.3% |
+| only the sum in bytes, a scale for each chunk | 2.2% | 1.9% | 2.3% | 2.7% | 1.9% |
+| **only the sum, a scale for each column of a chunk** | 1.0% | 1.0% | 0.9% | 0.9% | 0.9% |
+
+We expected whitening to suit any model, since it ties the error to the logits' spread. pythia-70m's have a spread of 64, where others have 3.5.
+Logits in bytes also moved the loss by up to 0.012 nats, and would need a probe that an office cannot run. So they stay in int16.
+
+| ms a sweep of pythia-14m, one core, two machines | | |
+|---|---|---|
+| before | 8.65 | 7.38 |
+| the sum in bytes | 7.06 | 5.94 |
+| **and Winograd's product for the logits** | 6.03 | 5.05 |
+| and a cheaper exponential | 5.91 | 4.96 |
+| both products in bytes (a mock-up, with no rotation) | 5.15 | 4.32 |
+
+Bytes alone made a trip 1.1 times as quick, under the bar, and we expect about that on Intel. With Winograd it went from 13.98, 13.70 and 13.75 ms to
+11.89, 11.66 and 11.65, or 1.18 times. Held to AVX2 the sweep gains 5%. Held to AVX-512 without VNNI it loses 12 to 19%, and we did not find why.
+
+### Nearest is biased
+
+The first version rounded each of a chunk's odds to the nearest 127th of the largest. Its error of 1.3% looked harmless beside the codec's 10%,
+yet it lost gain at all seven seeds. The many unlikely rows rounded to nothing, so the mean error was over ten times what noise would leave.
+Now the running total is rounded, and a row gets the difference. That takes no longer, and the error is 0.9%.
+
+| mean gain in nats | int16 | nearest (7dac82d) | **running total** |
+|---|---|---|---|
+| pythia-14m, delay 5, six seeds | 0.2641 | 99.4% (four seeds) | 0.2640 (100.0%) |
+| SmolLM2-135M, as above, three seeds | 0.1756 | 0.1747 (99.5%) | 0.1753 (99.8%) |
