@@ -34,7 +34,7 @@ def test_seats_that_a_quick_server_cannot_fill_go_to_another() -> None:
 
 
 @pytest.mark.parametrize(
-    ("pace", "lanes", "asked"), [(0.01, 1, 16), (0.01, 4, 64), (0.001, 1, 50), (0.0001, 1, 100)]
+    ("pace", "lanes", "asked"), [(0.01, 1, 12), (0.01, 4, 48), (0.001, 1, 50), (0.0001, 1, 100)]
 )
 def test_a_server_asks_only_for_seats_that_it_will_soon_use(pace, lanes, asked) -> None:
     job, costs = Job(model=Model(name="unused")), Costs(1, 1, 1, 1, pass_size=8, lanes=lanes)

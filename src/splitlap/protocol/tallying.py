@@ -10,7 +10,7 @@ from splitlap.protocol.session import LEAST_STALL_SECONDS, Session
 from splitlap.protocol.trips import Trips
 
 GAP_SECONDS = 0.001  # for each server, so that the leader's load does not grow with the tier
-PASSES_SEATED, SECONDS_SEATED = 2, 0.05
+PASSES_SEATED, SECONDS_SEATED = 1.5, 0.05
 
 
 class Tallying:

@@ -17,7 +17,7 @@ from splitlap.wire.codec import Codec, output_slot, pack, unpack
 
 FRAMING_BYTES = 1024
 PASS_VALUES = {"cpu": 2**18, "cuda": 2**23}  # tokens times width: past this, batching gains nothing
-LARGEST_PASS = {"cpu": 16, "cuda": 32}  # micro-batches: other servers wait for a longer one's end
+LARGEST_PASS = {"cpu": 8, "cuda": 32}  # micro-batches: other servers wait for a longer one's end
 OUTLIER_FACTOR = 100
 
 
