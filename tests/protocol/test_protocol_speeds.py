@@ -135,7 +135,7 @@ def test_an_office_that_has_just_moved_to_a_slow_server_moves_on_at_once() -> No
         ({"a": 0.1, "b": 0.01, "c": 0.01}, 30, ["a"]),
         ({"a": 0.1, "b": 0.01, "c": 0.01}, 300, []),
         ({"a": 0.01, "b": 0.01, "c": 0.1}, 30, []),
-        ({"a": 0.025, "b": 0.01, "c": 0.01}, 30, []),
+        ({"a": 0.04, "b": 0.01, "c": 0.01}, 30, []),
     ],
 )
 def test_only_a_slow_leader_with_little_work_goes_before_its_offices(paces, open_trips, laggards):

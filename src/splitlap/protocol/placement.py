@@ -9,6 +9,7 @@ BUSY_SHARE = 0.6
 FADE = 0.2  # for each report
 SLOW_FACTOR = 3
 SLOW_REPORTS_IN_A_ROW = 2
+LAGGARD_FACTOR = 5  # a server that only shares its core is quick at its steps once it has no passes
 COOL_OFF_SECONDS = 60
 MOVE_SECONDS = 10
 TOLERANCE = 0.1  # of a server's mean load
@@ -45,8 +46,8 @@ class Placement:
         return now < self._slow_until[server]
 
     def laggards(self, owners: dict[str, str], now: float) -> list[str]:
-        """Servers that have lost all their clients, and were still slow when last busy."""
-        slow = [s for s in self.servers if self.is_slow(s, now) and self.paces[s] > SLOW_FACTOR]
+        """Servers that have lost all their clients, and were very slow when last busy."""
+        slow = [s for s in self.servers if self.is_slow(s, now) and self.paces[s] > LAGGARD_FACTOR]
         return [server for server in slow if server not in owners.values()]
 
     def take_report(self, server: str, report: Report, now: float) -> None:
