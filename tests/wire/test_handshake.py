@@ -151,6 +151,17 @@ async def test_a_stock_websocket_client_is_understood_and_another_version_is_nam
             assert NOTE.decode(await stock.recv()) == Note(bytes(100_000))
 
 
+@on_uvloop
+async def test_a_server_that_knows_only_the_offices_protocol_is_refused():
+    options = {"ssl": SERVER.context(listening=False), "proxy": None, "close_timeout": 0}
+    async with listening() as (address, accepted):
+        with pytest.raises(InvalidStatus) as refusal:
+            sent = {"Splitlap-Version": str(PROTOCOL_VERSION)}
+            await connect(f"wss://{address}", additional_headers=sent, **options)
+        assert b"Install the same release" in refusal.value.response.body
+        assert accepted.empty()
+
+
 @on_both_loops
 async def test_a_proxy_gets_its_password_and_nothing_readable():
     async with Proxy() as proxy, pair(proxy=proxy.url.replace("//", "//ann:pw@")) as (near, far):

@@ -20,6 +20,7 @@ from splitlap.wire.sockets import allow_most_open_files, open_socket, split_addr
 from splitlap.wire.tls import TlsStream
 
 PROTOCOL_VERSION = 3
+TIER_PROTOCOL_VERSION = 4  # between servers, so that they can change without every office
 HANDSHAKE_SECONDS = 30.0
 MAX_HANDSHAKE_BYTES = 32 * 1024  # then reading waits until there is a channel
 MAX_HANDSHAKES = 2048  # beyond this many at once, the oldest gives way
@@ -62,7 +63,7 @@ async def dial(
         if peer.role != "server":
             raise ChannelClosed(f"{address} is not a server")
         request = websocket.connect()
-        request.headers.update({_VERSION: str(PROTOCOL_VERSION), _SILENCE: str(silence)})
+        request.headers.update({_VERSION: _version(credentials.identity), _SILENCE: str(silence)})
         request.headers[_RATE] = str(rate)
         websocket.send_request(request)
         opening.write()
@@ -168,7 +169,7 @@ class Listener:
         request = await opening.head(HANDSHAKE_SECONDS)
         assert isinstance(request, Request)
         try:
-            _require_our_version(request.headers)
+            _require_our_version(request.headers, peer)
             if self._admit:
                 await self._admit(peer)
             peer_silence, rate = _number(request.headers, _SILENCE), _number(request.headers, _RATE)
@@ -253,11 +254,15 @@ class _Opening:
             raise ChannelClosed(f"no answer to the handshake in {seconds:g} s") from None
 
 
-def _require_our_version(headers: Headers) -> None:
-    theirs = ",".join(headers.get_all(_VERSION))
-    if theirs != str(PROTOCOL_VERSION):
+def _version(dialler: Identity) -> str:
+    return str(TIER_PROTOCOL_VERSION if dialler.role == "server" else PROTOCOL_VERSION)
+
+
+def _require_our_version(headers: Headers, dialler: Identity) -> None:
+    ours, theirs = _version(dialler), ",".join(headers.get_all(_VERSION))
+    if theirs != ours:
         raise ChannelClosed(
-            f"the server speaks protocol {PROTOCOL_VERSION} and this node {theirs[:20]!r}. "
+            f"the server speaks protocol {ours} and this node {theirs[:20]!r}. "
             "Install the same release of splitlap here, and start it again. Nothing saved is lost.",
             refused=True,
         )
