@@ -40,4 +40,36 @@ would never wait for it, the best made 2,362 and 2,337.
 What a larger pass saves comes back as idle time. A version ends when its last backward pass does, a server's share is only 25 trips, and forward passes, a quarter of the work, are all that can fill the wait.
 The best gains about 4%, where like runs differ by 5%, and it would still miss the target. It costs 80 MiB, and a server that turns slow would hold nearly three times as many seats.
 
-On one machine the offices are the limit. Each takes 6 ms of a cold core for a trip, and their profile is flat: the layer's own forward and backward passes are under half of it.
+## A second try, which we also took back
+
+`perf` suggested that two thirds of the loop's time goes with the number of passes and not of messages, since each pass leaves the caches cold. On new machines, passes of 16 with 32 seats
+then gave the layers' kernels 53% of a core against 49%, and we landed them (881a5cd). An hour later the same machines were a third slower and more uneven, and the gain was gone.
+Thousands of tokens a second, in alternating runs of 27 s:
+
+| passes of, seats | steady machines | uneven machines | servers idle, steady and uneven |
+|---|---|---|---|
+| **8, 12: kept** (66713f1) | 264 | 216, 211, 214, 195, 188 | 0.5%, 1 to 2% |
+| 11, 22 | | 196, 189 | 4 to 6% when uneven |
+| 16, 32 | 289 | 217, 215, 180, 167, 179 | 3%, 7 to 12% |
+| 16, 40 | 267 | | 4% when steady |
+
+With 32 seats a version's whole batch goes out at its start, by each server's recent pace, and all wait for the core that has just slowed. `slow-shard` did not change: 18.2 million tokens
+against 18.1 with a slow server, and 20.3 for both without. Our mistake was to land it on two pairs from one quiet half hour.
+
+These were tried with the native layers of [native-layers.md](native-layers.md), one run each, by the kernels' share of a core:
+
+| | kernels | idle |
+|---|---|---|
+| Passes of 8 | 69% | 1 to 3% |
+| The same, with the loop held in forward passes too | 64% | 8% |
+| Passes of 16, 24 seats | 70% | 6% |
+| Passes of 16, 32 seats | 72% | 2% |
+| That, with the loop never held (one server) | 71% | 4% |
+| That, with the step's exchanges in 16 bits | 73% | 3% |
+
+In a version of 137 ms, a server's last backward pass ended 19 ms before the close, the step took 17 ms, and the next backward pass began 5 ms later. Forward passes took 40 ms, so they just fill that gap.
+
+**The codec** now rotates rows where they lie, without two scalar transposes (accaceb). At width 128 a payload takes 32 µs to encode and 16 to decode, against 40 and 25. At width 2,048 it is 3.0 and 1.9 ms,
+against 5.2 and 3.1. At width 64, which no model in use has, it is twice as slow. Its share of a server's core fell from 3.2% to 2.1%.
+
+On one machine the offices are the limit: see [native-layers.md](native-layers.md).
