@@ -23,7 +23,7 @@ were labelled, computed a loss that it threw away, woke its loop for work with n
 | Capacity, and the share of it | 121,000: 51% | 147,400: 68% |
 
 The trimming, with the quicker codec and head that came with it, was timed on that machine of 8 cores while its speed fell by half. In five pairs, in thousands of tokens a second,
-it made 61.5, 50.0, 24.8, 44.0 and 44.3 against the release's 51.0, 41.8, 22.7, 31.2 and 33.6: from 9% to 41% more. Those runs also had passes of 16, and the first had the old head. Two with
+it made 61.5, 50.0, 24.8, 44.0 and 44.3 against the release's 51.0, 41.8, 22.7, 31.2 and 33.6: from 9% to 41% more. One more run, just before the second pair, made 59.9. All these also had passes of 16, and the first had the old head. Two with
 passes of 8 made 43.3 and 42.8, between the last three pairs. The offices' cores were never idle. `links`, cut to 4 offices and 150,000 tokens, is unchanged: 8,310, 8,330 and 7,760
 tokens/s against 8,270, 7,810 and 8,320.
 
@@ -31,7 +31,7 @@ tokens/s against 8,270, 7,810 and 8,320.
 
 It is a second copy of one family's layer, which must follow every change in `transformers`, and the design has a block run the model's own modules. It serves only models
 too small for real use: in a wide layer the products dwarf the calls. And on separate machines it does not move the share of capacity, since capacity gets it too.
-The price is that on one machine the offices are still the limit.
+The share on one machine did rise, so the price is that there the offices are still the limit.
 
 ## What else we tried
 

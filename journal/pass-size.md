@@ -49,7 +49,7 @@ Thousands of tokens a second, in alternating runs of 27 s:
 | passes of, seats | steady machines | uneven machines | servers idle, steady and uneven |
 |---|---|---|---|
 | **8, 12: kept** (66713f1) | 264 | 216, 211, 214, 195, 188 | 0.5%, 1 to 2% |
-| 11, 22 | | 196, 189 | 4 to 6% when uneven |
+| 11, 22 | | 196, 189 | about 5% when uneven |
 | 16, 32 | 289 | 217, 215, 180, 167, 179 | 3%, 7 to 12% |
 | 16, 40 | 267 | | 4% when steady |
 
@@ -70,6 +70,6 @@ These were tried with the native layers of [native-layers.md](native-layers.md),
 In a version of 137 ms, a server's last backward pass ended 19 ms before the close, the step took 17 ms, and the next backward pass began 5 ms later. Forward passes took 40 ms, so they just fill that gap.
 
 **The codec** now rotates rows where they lie, without two scalar transposes (accaceb). At width 128 a payload takes 32 µs to encode and 16 to decode, against 40 and 25. At width 2,048 it is 3.0 and 1.9 ms,
-against 5.2 and 3.1. At width 64, which no model in use has, it is twice as slow. Its share of a server's core fell from 3.2% to 2.1%.
+against 5.2 and 3.1. At width 64, which no benchmark has, it is twice as slow. Beside the native layers, its share of a server's core fell from 3.2% to 2.1%.
 
 On one machine the offices are the limit: see [native-layers.md](native-layers.md).

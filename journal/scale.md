@@ -2,6 +2,35 @@
 
 ## Today's figures
 
+At 4b3b054, with `python -m benchmarks.apart`, on 16 machines for servers and six for offices, as under [Set-up](#set-up). Their hosts were busy: the release's own capacity
+had been 400,000 on them that morning. So compare only within this section. Every audit was clean, and no step was dropped as stale.
+
+| `fleet`, 90 s | tokens/s | capacity just after | share | target |
+|---|---|---|---|---|
+| 400 offices | 216,900; 230,100; 213,100 | 297,800; 326,200; 315,000 | 73%, 71%, 68% | 85%: **missed** |
+| The release (be18ce3), in turn with those | 205,800; 218,700; 204,700 | 320,700; 301,300; 315,900 | 64%, 73%, 65% | |
+| 1,000 offices, one run | 192,600 | 286,100 | 67% | 85%: **missed** |
+| One server, one run | 8,570 | 13,700, just before | 62% | 16 give 25x: met |
+| Pipelined sync, one run | 41,500 | | | async is 5.2x: met |
+
+Each run made 4 to 5% more than the release's after it. The shares overlap, since capacity swings by as much from minute to minute. Capacity is 1.5 times that of stock `transformers`.
+The 25x flatters: that server's core had 77% of the mean capacity, and it carries all 400 offices' connections. An office's three passes took 5.7 ms at the median, against 7.0.
+
+**The ceiling is about 75%.** `perf` on every server's core, in three runs of 27 s shortly before that commit:
+
+| share of the core | |
+|---|---|
+| The loop: messages, TLS, rules and log (12 to 15% on the leader) | 9% |
+| The step and the registry | 3% |
+| The machines' network tunnels | 2% |
+| The codec | 2% |
+| Idle | 1 to 2% |
+
+That leaves 82% for passes, so 85% is out of reach even if they cost no more than capacity's. They hold 5 to 7 micro-batches, which costs about 6% more than 16, and filling and draining take 2 to 3% of the run.
+Larger passes turn their gain into idle time ([pass-size.md](pass-size.md)). Quicker passes raise capacity too ([native-layers.md](native-layers.md)).
+
+## The last release's figures
+
 `python -m benchmarks.apart` runs a scenario on separate machines, so these can be repeated. The machines and links are as under
 [Set-up](#set-up), with six for offices, which were at most 56% busy. They are a new set, on which the release itself is twice as quick as
 it was on the old ones. So compare only within this section. Every audit was clean, and no step was dropped as stale.
