@@ -45,6 +45,19 @@ One heap means one lock, so we timed it alternately, 45 s a run:
 
 It was not timed on a GPU.
 
+## The result
+
+The worst server's growth in `soak`, one machine for each figure:
+
+| | faults at offices | and a server's kills |
+|---|---|---|
+| As released | 3.8%, 3.5% | 3.7%, **5.3%** |
+| At 4b3b054 | 0.5% | 0.7%, 0.6%, 0.8% |
+
+Those last machines were slower, and made 756,000 to 1,056,000 trips where the release's made 1,305,000 or more. A run of an hour with the three cures, on a quicker one,
+made 2,673,000 through 12 rollbacks. Its two lasting servers had 399 and 397 MiB at minute 5, 401 at minute 30, and 401 and 404 at minute 60.
+What is left comes in rare steps of 1 to 3 MiB in the heap, with no trend in the bytes in use. We have not run for longer.
+
 ## Wrong guesses
 
 We first looked for one leak for each rollback, and took the steps of 7 MiB for it. Steps of that size fit

@@ -68,6 +68,8 @@ about half of it is the kernel's: 8,000 page faults after the fork.
 What is left for 16 is the imports and about eight round trips of the slowest link. Starting the nodes during the model's check would save its 0.4 s, and
 at most as much again of `peft`'s import. We did not, since a refused model would then leave a begun run behind.
 
+At 4b3b054, on machines that had become slower, two runs started 16 offices in 7.4 and 7.3 s, and 400 in 27 and 33 s. They resumed 400 in 33 and 47 s.
+
 ## Commands that mostly import
 
 An export of a 1 MB adapter took 11 s. The guess was the model, and it was the garbage collector. Importing
