@@ -37,10 +37,10 @@ def backward_passes(monkeypatch):
     return kept
 
 
-def scenario(rtt, faults=(), batch=None):
+def scenario(rtt, faults=()):
     """One server, with room for three graphs and a second's work in each trip."""
     room = OFFICES * 7 + 3 * GRAPH_TRIPS + 1
-    job = make_job(Train(sequence_length=TOKENS, batch=batch), room)
+    job = make_job(Train(sequence_length=TOKENS), room)
     offices = tuple(OfficeSpec(f"client-{n}", 20, 0, rtt) for n in range(OFFICES))
     return Scenario(job, offices, 1, faults, COSTS, drafts=True, server_compute=0.5)
 
@@ -54,11 +54,6 @@ def test_no_forward_pass_runs_twice_while_three_graphs_cover_the_wait(backward_p
 def test_a_server_drafts_if_its_graphs_cannot_cover_the_wait(backward_passes):
     simulate(scenario(rtt=4))
     assert sum(backward_passes) < 0.7 * len(backward_passes)
-
-
-def test_a_version_of_two_trips_has_one_graph_and_one_draft(backward_passes):
-    simulate(scenario(rtt=0.8, batch=2))
-    assert 0.4 < sum(backward_passes) / len(backward_passes) < 0.6
 
 
 def test_an_office_that_falls_silent_loses_its_seats_and_graphs():

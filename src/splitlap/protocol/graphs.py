@@ -11,7 +11,6 @@ from splitlap.protocol.pipeline import Outcome, Pipeline
 from splitlap.protocol.session import Trip
 
 TURNAROUNDS_AWAITED = 2
-DRAFT_AGE = 2  # made during one step, answered in the next version, and applied in the one after
 
 
 class Graphs:
@@ -56,12 +55,6 @@ class Graphs:
             return 0
         # With more, the version would wait longer for this server if it slowed.
         return min(fitting, 1 + ceil(TURNAROUNDS_AWAITED * turnaround / pace))
-
-    def most_drafts(self, seats: float) -> int:
-        """In a short version, one trip is a draft: its refresh fills the wait for the others."""
-        workload = self.workload
-        is_short = (ceil(seats) - 1) * workload.pace < TURNAROUNDS_AWAITED * workload.turnaround
-        return DRAFT_AGE if is_short and self.pipeline.bound > DRAFT_AGE else 0
 
     def give_up_late(self, now: float) -> None:
         """Such a trip will be refreshed in a later version, and another takes its place."""

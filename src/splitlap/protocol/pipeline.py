@@ -133,15 +133,11 @@ class Pipeline:
         )
 
     def next_pass_with_graphs(
-        self, spare: int, most_drafts: int, running: Sequence[object], now: float
+        self, spare: int, running: Sequence[object], now: float
     ) -> Pass | None:
         """Seated trips leave as soon as there are `spare` bytes, so that we wait less for them."""
-        if self.weights_version == self.version:
-            due = [trip for trip in self.arrived if spare and (trip.seated or trip.replay)]
-        else:
-            has_room = len(self.forwarded) < most_drafts
-            due, spare = [trip for trip in self.arrived if has_room and not trip.seated], 0
-        if not due:
+        due = [trip for trip in self.arrived if trip.seated or trip.replay]
+        if not (due and spare and self.weights_version == self.version):
             return self._start(self._backward(running))
         (trip,) = _take_most_deserving(due, 1, now)
         self.arrived.remove(trip)

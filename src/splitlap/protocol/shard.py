@@ -319,9 +319,9 @@ class Shard(Core):
         if relies_on_graphs:
             building = sum(isinstance(each, Pass) and each.kind == "forward" for each in running)
             spare = self._spare_bytes() - building * graphs.bytes_each
-            spare = spare if spare > graphs.bytes_each else 0
-            drafts = graphs.most_drafts(self._seats_a_version())
-            return pipeline.next_pass_with_graphs(spare, drafts, running, self.now)
+            return pipeline.next_pass_with_graphs(
+                spare if spare > graphs.bytes_each else 0, running, self.now
+            )
         spare = self._spare_bytes() // self.costs.lanes if graphs.last() else 0
         return pipeline.next_pass(self._most_forwarded(), spare, running, self.now)
 
