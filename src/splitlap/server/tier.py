@@ -58,6 +58,8 @@ class Tier:
                 if membership.begun:
                     self.log.write("regroup", watch.head.generation, reason=str(error))
                     _log.info("The generation is over: %s.", str(error).rstrip("."))
+                elif isinstance(error, ChannelClosed) and error.refused:
+                    self.notices.say(str(error))
                 elif watch.obstacle:
                     self.notices.say(watch.obstacle)
             finally:
