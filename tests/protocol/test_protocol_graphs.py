@@ -62,6 +62,20 @@ def test_an_office_that_falls_silent_loses_its_seats_and_graphs():
     assert max(b - a for a, b in pairwise(times)) < 5
 
 
+def test_a_slow_server_that_is_offered_no_seats_still_ends_its_trips():
+    job = make_job(Train(sequence_length=TOKENS, batch=12))
+    offices = tuple(OfficeSpec(f"client-{n}", 250, 0, 0.15) for n in range(18))
+    slowed = (Fault("slow_server", 20, 200, 2),)
+    result = simulate(Scenario(job, offices, 6, slowed, COSTS, drafts=True, server_compute=0.1))
+    accepted = {}
+    for event in result.events["server-2"]:
+        trip = event.get("client"), event.get("index")
+        if event["event"] == "accept":
+            accepted[trip] = event["time"]
+        elif event["event"] in ("apply", "replay", "drop"):
+            assert event["time"] - accepted[trip] < 60
+
+
 @pytest.mark.parametrize("seeds", [range(start, start + 40) for start in (0, 40, 80)])
 def test_every_promise_holds_under_random_faults(seeds, monkeypatch):
     booked, book = [], Pipeline._book

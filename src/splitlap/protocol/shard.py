@@ -299,6 +299,8 @@ class Shard(Core):
             None if pipeline.bound else seats, paused, pipeline.version, now
         )
         graphs = self.trips.graphs.most_at_once(self._spare_bytes(), self._seats_a_version())
+        if self.desk.plan.most_credit == 0:
+            graphs = 0  # a slow server is offered no seats: its trips must age to take theirs
         if graphs:
             self.trips.graphs.give_up_late(now)
         if pipeline.bound:
