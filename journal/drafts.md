@@ -58,6 +58,36 @@ The whole `links` job, at a new seed, on an idle 32-core EPYC without AVX-512 BF
 | The release (eeb21a4) | 13,169; 11,796; 14,054 | 2,237; 2,320; 2,121 | 3.926, 3.928, 3.930 |
 | c2a5b1c | 15,097; 16,387; 16,944 | 1,492; 1,324; 1,236 | 3.929, 3.929, 3.929 |
 
+## Measured again, with the head's sum in bytes
+
+The sum in bytes (7dac82d, 5378365) made the last sweep quicker and added noise to the gradient, so we took the figures again. Every run had an 8-core
+virtual machine to itself and passed its audit. The sync and pooled runs are from c664b13. None of these jobs uses the 16-bit step, which needs a large block and two servers.
+
+`links` with one core a server, at 4b3b054. The two corrections took turns on each seed's machine, and could run on to 3M tokens.
+
+| seconds to 99% of pipelined sync's gain | seed 1 | seed 2 | seed 3 | mean | tokens to quality | tokens/s | kept at 1.48M tokens |
+|---|---|---|---|---|---|---|---|
+| pipelined sync | 624 | 737 | 707 | 689 | 1.43M | 2,110 | |
+| **refresh** | 172, 132 | 278, 285 | 151, 200 | 203 | 1.44M | 8,350 | 100.0% |
+| precondition | 155, 144 | 235, 253 | 193, 203 | 197 | 1.87M | 10,090 | 95.4% |
+
+The default is 3% behind on the mean, which is within the 5%. By seed it is 2% behind, 15% behind and 11% ahead, so these runs cannot tell 3% from the earlier 9%.
+The machines were slower than before, and one run's rate moved between 6,700 and 12,600 tokens/s. Tokens are steadier: `precondition` needed 1.20 to 1.38 times as many in the six pairs.
+
+`delay` with a server of 6 cores, and `uneven` with servers of 3. The overlapped arms ran at two commits, because passes went from 16 micro-batches back to 8 between them.
+
+| % kept in seeds 1, 2, 3, and the mean | before | c664b13 | 4b3b054 | target |
+|---|---|---|---|---|
+| `delay`, both blocks | 99.8 | 99.8, 99.2, 100.2: 99.7 | 100.1, 98.3, 100.2: 99.5 | 98 |
+| `delay`, only the client block | 98.0 | 98.9, 97.0, 97.4: **97.8** | 98.7, 98.6, 98.2: 98.5 | 98 |
+| `uneven`, async | 95.3 | 96.0, 93.5, 96.3: 95.3 | 95.3, 94.0, 96.0: 95.1 | 95 |
+| `uneven`, lockstep | 96.9 | 97.6, 96.1, 99.1: 97.6 | | 95 |
+
+Median ages in `delay` were 14 to 16 at the server and 13 at the offices. The worst kind of text in any run of `uneven` kept 87.5%.
+
+No loss from the bytes shows. Two figures have no margin, though. The client block's six runs average 98.1%, and one seed's two runs differ by 1.6 points, so
+we read its miss at c664b13 and its pass at 4b3b054 as the same result. Async's six runs of `uneven` average 95.2%, and seed 2 is under 95% in both.
+
 ## Lockstep drafts too
 
 A refresh at age 0 cancels a draft just as well, and a baseline gets every optimisation. With `wire.bits = [4, 2, 4, 2]`, lockstep made 2,300 and 2,347 tokens/s on

@@ -111,6 +111,18 @@ The whole scenario, once at 40468fd, with clean audits:
 
 The slowest stage is a flood of plain TCP, as it was. A flood pays for BBR's pause, so these ratios are a few percent kinder than the study's.
 
+## `wire` again, at 4b3b054
+
+The overlapped arm and its stages, twice for each seed, on machines set up as above. The audits were clean.
+
+| | seed 1 | seed 2 | seed 3 |
+|---|---|---|---|
+| Tokens/s | 7,505 and 7,426 | 7,245 and 7,251 | 7,159 and 7,180 |
+| Median office's step over its slowest stage | 1.04 and 1.04 | 1.04 and 1.04 | 1.05 and 1.05 |
+| Worst office's | 1.149 and 1.13 | 1.148 and 1.14 | **1.21** and **1.18** |
+
+The worst office averages **1.16**, against 1.15 in the twelve earlier runs, so it still misses the target of 1.15.
+
 ## What is left
 
 The worst office averages 1.15, and misses in most runs of seeds 2 and 3. Those offices have the fastest links, round trips of 250 to 290 ms and
