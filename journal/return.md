@@ -72,3 +72,22 @@ rollback. The largest server stayed at 924-984 MiB.
 **In that run the tier stood still for about 45 s of 315.** The slow server held 8 accepted trips at 10 s each,
 and the first commit came 2 s after the last of them. Presumably an overdue checkpoint had drained the tier, and
 waited for them. The larger cause turned out to be the data plan, and both are cured (`backlog.md`). An earlier run, whose slow server kept a third of its speed, had no such stop.
+
+## Retaken at 4b3b054
+
+`python -m benchmarks.apart` with `churn`'s job and links: 400 offices, 16 servers, one etcd member, and about 1,500 trips a second. Cuts and the power loss
+were made from outside. Each cell is seconds from the fault to the first and the last office's update. Both audits were clean.
+
+| | one trial at 4b3b054 | three at 4c0289b, which has the same rules for these faults |
+|---|---|---|
+| Leader killed | 3.2, 5.7 | 3.1-4.1, 6.0-9.0 |
+| Leader paused | 7.6, 17.2 | 7.8-7.9, 14.2-14.5 |
+| Two followers cut apart | 8.9, 14.2 | |
+| The leader's machine cut off from all others | 8.2, 14.8 | |
+| Power lost on all servers | 31.8, 36.5 | |
+
+After the power loss the runner started the servers, with its own imports and check of the model, and the last listened after 31 s. So that row does not compare with the earlier one.
+A server's return stopped updates for 1.8-2.2 s, and the last office's for 4.5-5.5 s.
+
+`churn` itself made 189,500 tokens/s against a clean 208,000 just before, or 91%, with clean audits. After each of its two kills of a follower, the first office had an update in 1.2 s and the last
+in 4.4-4.7 s. The median step took 1.4 s, and the slowest 1% over 15.1 s (clean: 1.3 and 2.1 s).
