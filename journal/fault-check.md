@@ -3,6 +3,91 @@
 The tests, the simulator and the audit were written with the code, and share its assumptions. So each
 release gets a checker from someone who wrote none of it. The checkers are kept outside the repository.
 
+## The check of booked seats and the 16-bit step, since be18ce3
+
+**No run lost or repeated a gradient, or a saved step.** The check found a stall at 4b3b054, which 3450c1c fixes, and
+that commit was checked again on one machine only. One check still fails now and then, as it does on the release.
+See [Failures](#failures).
+
+The recorder and checker are those of [the next section](#what-was-recorded), with the same limits and five more checks:
+
+- A kept graph is of the weights that its backward pass is for.
+- The graphs that are really in memory fit the budget.
+- No version has more than `batch` gradients, but for those about to expire and a slow server's.
+- A step's gradient is the mean of all that joined on all servers, to bf16's rounding, on every 4,099th weight.
+- A step moves those weights by the optimizer's change.
+
+Each of the 49 checks failed on a doctored record. A *booking* job is pythia-14m with 1,152 tokens a trip and near
+offices, so that a pass holds one micro-batch. The recorder counted the bookings. Rank 128 makes the step bf16.
+
+### Runs at 4b3b054
+
+Each row is one trial. Each ended complete, with a clean `splitlap audit`. A trial at 63ce39d ran six of them, and every check held.
+
+| job | offices, servers | faults | micro-batches saved | generations | bookings | failed checks |
+|---|---|---|---|---|---|---|
+| One machine, async | 100, 4 | 55 | 52,776 | 15 | | |
+| One machine, sync | 100, 4 | 48 | 11,574 | 14 | | |
+| Slow, killed, paused and cut-off leaders | 100, 5 | 44 | 39,582 | 9 | | |
+| A slow leader among three, bf16 | 40, 3 | 24 | 6,629 | 4 | | |
+| Booking, bf16 | 12, 3 | 40 | 1,276 | 5 | 1,230 | noise |
+| The same, with every gradient compared | 12, 3 | the same plan | 1,276 | 5 | 1,246 | |
+| Booking, two seats a server: 327 drafts during steps | 12, 3 | 45 | 1,276 | 5 | 876 | |
+| Booking, K = 2, two lanes, room for six graphs | 12, 2 | 46 | 1,276 | 4 | 1,346 | |
+| Booking, one server slow for 100 s | 15, 5 | 1 | 1,808 | 2 | 1,212 | **stall** |
+| Kept graphs, sync, bf16 | 12, 3 | 41 | 737 | 5 | | |
+| Upgrade, then settings changed, bf16 | 8, 3 | 0 | 14,799 | 10 | | |
+| Separate machines, async, K = 3 | 120, 6 | 13 | 59,262 | 15 | | |
+| Separate machines, sync, bf16 | 60, 6 | 13 | 15,080 | 14 | | noise |
+| Separate machines, booking, K = 3, bf16 | 18, 6 | 13 | 5,040 | 14 | 3,094 | noise, clocks |
+
+The separate machines had offices and the leader killed and paused, a slow leader, four partitions, an empty and an old
+disk, and two power losses, one of them on every machine with the servers' disks capped.
+
+### Runs at 3450c1c
+
+This commit also takes the drafts during steps out again. Each job ended complete, with a clean audit.
+
+| job | faults | micro-batches saved | generations | bookings | failed checks |
+|---|---|---|---|---|---|
+| One machine, async | 57 | 52,776 | 14 | | |
+| One machine, sync | 50 | 11,574 | 14 | | |
+| Booking, bf16 | 36 | 1,276 | 5 | 1,276 | |
+| Booking, two seats a server | 44 | 1,276 | 5 | 1,146 | noise |
+| Booking, K = 2, two lanes | 43 | 1,276 | 3 | 1,326 | |
+| Booking, one server slow for 100 s | 1 | 1,808 | 2 | 1,613 | |
+
+The last three had also run with the fix applied to 4b3b054. Two of those failed the check of noise, and nothing else.
+
+### Other results, at 4b3b054
+
+- **Upgrade.** A job that the release stopped was audited, exported to the same bytes, and resumed. The release's
+  offices trained with the new servers.
+- **The 16-bit step.** With rank 128 and no faults, the loss on unseen text was 4.3811, against the release's 4.3813.
+  Both are above the base model's 4.203, probably because that rank overfits 3 MB of text.
+- **A shorter wait for a hung office** may cost a slow link. In 100 s with rank 128, an office on 0.2 Mbit/s saved 9, 14 and 25
+  micro-batches, against 29 and 23 in the release. One with a round trip of 3 s saved 12, 18 and 15, against 8 and 7.
+  Each saved all that it had results for.
+- **The simulator's** seeds 0-399 book only 11 seats. With slower passes, 3,000 other seeds booked 28,810 and broke no promise.
+
+### Failures
+
+| finding | outcome |
+|---|---|
+| **Stall.** The leader offers a slow server no seat, and a server that books forwards no trip without one. So its accepted trips never aged or ended, and its offices could not move. On separate machines it sat idle on seven trips, and an office waited 58 s, just inside the limit. A job built for it had trips of 68 s. In the simulator they took 91-111 s, against the release's 27-60 s. | Fixed in 3450c1c: such a server stops booking. The same job's longest trip took 38 s, and 27-46 s in the simulator. |
+| A new server was let into a tier of the release's, which then aborted in the step's exchange. Nothing was lost. | Fixed in 4b3b054: it is refused. |
+| That refusal was not logged, so nothing said why the server stayed out. | Fixed in 3c20e9a. A server of the release still says nothing. |
+| **Noise.** One sampled gradient in each of the marked jobs was 31-48% from the exact one, against a limit of 30%. A job has 334 to 1,963 samples. | The limit stands, and the release fails it too, once in 1,365. All were gradients with no refresh. In the five examined, one token carried most of the error. In the four with a record of tensor 2, the gradient was within 12% of the exact one at the output that the office decoded. So it is that tensor's 4-bit noise. Slopes were 1.000-1.003. |
+| **Clocks.** 4 of 3,398 announcements seemed up to 2 ms too early, after the allowance of 10 ms. | The checker takes clocks' offsets from when servers end a step, which long passes blur by 20 ms. Offsets measured directly afterwards drifted by 23 and 34 parts in a million. Taken back to those moments, they put the announcements 7-8 ms after their commits. The check is unchanged. |
+
+### Are the tests as strict as before?
+
+No fault test's limit, timing, workload or seed changed up to 3450c1c. Two numerical tests are looser, because the
+head now sums in bytes: a rounded gradient may be 1.2% off, and was allowed 0.1-0.5%, and the test of int16 layers
+runs with an unrounded head.
+
+Left out: more than 120 offices, wide models and their int8 layers, GPUs, full disks and rogue offices.
+
 ## The check of drafts and speed, since eeb21a4
 
 **No promise was broken at c2a5b1c, or in shorter repeats at 1a67355 and 800da91.** The first of those changes
