@@ -142,3 +142,5 @@ micro-batch, and whose step slept too. That is a guess at a GPU, and no figure f
 The server's loop took a third of a core. With the codec on the processor, the passes' thread was full at 37 a second.
 
 The processor's timings above predate `cpu-passes.md`.
+
+Ten more tries for a GPU, over two and a half hours, failed too. `kept-graphs.md` has the later work on processors.

@@ -38,14 +38,32 @@ or more when a packet is lost. On paper, with those times:
 
 | | seconds a version | of capacity |
 |---|---|---|
-| Two graphs | 3.55 | 70% |
+| **Two graphs** | 3.55 | 70% |
 | Two drafts | 3.7 | 68% |
-| **One graph, and one draft made during the step** (dca4479) | 3.2 | 78% |
+| One graph, and one draft made during the step (dca4479) | 3.2 | 78% |
 
 The draft's refresh fills the wait for the other trip's answer, and its first forward pass fills the step. No exact design that we found reaches 85% at this batch: that needs the step and every
 answer to be hidden with no forward pass run twice. A gradient from the last version's graph would do it, and `research.md` has that losing 13% of the gain.
 
-HYBRID
+We built that, and ran `full-size` for 60 s with random weights, alternately, on a 32-core machine without AVX-512:
+
+| tokens/s | | | |
+|---|---|---|---|
+| The release | 205 | 187 | 193 |
+| **Two graphs** | 215 | 193 | 185 |
+| With the draft | 229 | 171 | 135 |
+
+The draft lost both times that it was used; in the first run it never was. That machine's passes take seconds, so there is little wait to hide. We think that the rule fired because a server
+had one office, and so one seat. A better rule might win on quick servers, but our one run there was too noisy to tell, and at Quillmark's batch it would never act. It went out again in d32bb5f.
+On that machine booking itself gains nothing either.
+
+With the real weights and int8, at 3450c1c, `full-size` makes 521 tokens a second of a capacity of 763, which is 68%. Lockstep makes 506. The target of 85% is missed.
+
+## The whole cooperative
+
+At 4b3b054, `quillmark` made 6,222 tokens a second of a capacity of 7,415, or 84%, and lockstep 5,385. Seven of 7,369 trips ran forward twice. A version took 32 s, of which the step was 0.6.
+Its passes took 1.20 s a trip against capacity's 1.10. The machines were slow then: stock `transformers` made 204 tokens a second on each, and 328 an hour earlier.
+The largest office had 5.8% of the text and got 2.9% of the trips. We have not run a whole epoch at this size.
 
 ## Not built: drafts that skip layers
 
@@ -67,6 +85,13 @@ the text in disguise, so drafts keep every layer.
 Its usual draws have quick servers and seldom book. With slow ones, 1 seed of 4,000 failed: an office hung on unused credit and held a checkpoint for 29 s, and another that was changing
 servers waited for it. That was no fault of booking. Only a missing gradient had counted as proof that an office's silence was no upload, and now a missing activation does too (7bfad87). Then 6,000 seeds passed.
 
+## What the independent check found
+
+A server that is judged slow is offered no seats, since another would always finish first. Its trips used to age until they forced a seat. With booking they never ran, so its offices
+never moved: trips took 62 to 68 s. Such a server now books nothing (3450c1c), and the longest took 17 s. The simulator had passed, because its referee puts no limit on a slowed trip's length.
+
+The step's new format also let a new server crash a tier of old ones. Servers now have their own protocol number (4b3b054).
+
 ## Left
 
-With default settings, Quillmark's first evaluation takes the servers about 90 s, and nothing trains meanwhile. Later ones are spaced so that they cost a thirtieth of the time.
+With default settings, Quillmark's first evaluation takes the servers about 80 s, and nothing trains meanwhile. Later ones are spaced so that they cost a thirtieth of the time.
