@@ -57,7 +57,7 @@ The draft lost both times that it was used; in the first run it never was. That 
 had one office, and so one seat. A better rule might win on quick servers, but our one run there was too noisy to tell, and at Quillmark's batch it would never act. It went out again in d32bb5f.
 On that machine booking itself gains nothing either.
 
-With the real weights and int8, at 3450c1c, `full-size` makes 521 tokens a second of a capacity of 763, which is 68%. Lockstep makes 506. The target of 85% is missed.
+With the real weights and int8, at 3450c1c, `full-size` makes 521 tokens a second of a capacity of 763, which is 68%. Lockstep makes 507. The target of 85% is missed.
 
 ## The whole cooperative
 
