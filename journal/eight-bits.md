@@ -97,3 +97,14 @@ Now the running total is rounded, and a row gets the difference. That takes no l
 |---|---|---|---|
 | pythia-14m, delay 5, six seeds | 0.2641 | 99.4% (four seeds) | 0.2640 (100.0%) |
 | SmolLM2-135M, as above, three seeds | 0.1756 | 0.1747 (99.5%) | 0.1753 (99.8%) |
+
+## The whole of `links`
+
+At 4b3b054, `links` took 70, 73 and 84 s to quality, where the release had taken 60, 69 and 66 on a quicker day. So we ran both in turn, cut to 700,000 tokens, at seed 1.
+
+| | tokens/s | held-out loss, from 4.230 |
+|---|---|---|
+| The release (be18ce3) | 20,937; 20,882; 21,293 | 3.957, 3.957, 3.960 |
+| 3450c1c | 22,875; 21,745; 20,995 | 3.958, 3.962, 3.964 |
+
+The code is no slower: the machine was. The new loss is higher in each pair, by 1.3% of the gain on the mean. That is about the spread between like runs, and the study's six seeds show no loss, but these three do not rule one out.
