@@ -143,4 +143,4 @@ The server's loop took a third of a core. With the codec on the processor, the p
 
 The processor's timings above predate `cpu-passes.md`.
 
-Ten more tries for a GPU, over two and a half hours, failed too. `kept-graphs.md` has the later work on processors.
+Eleven more tries for a GPU, over two and a half hours, failed too. `kept-graphs.md` has the later work on processors.
