@@ -7,6 +7,7 @@ AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo)
 WORKERS ?= $(shell $(BIN)/python -c "import os; print(min(8, len(os.sched_getaffinity(0))))")
 
 PROGRAMS := $(if $(shell command -v etcd),,$(BIN)/etcd)
+PROGRAMS += $(if $(shell command -v promtool),,$(BIN)/promtool)
 PROGRAMS += $(if $(AS_ROOT)$(shell command -v ip),,iproute2)
 
 .PHONY: demo test lint iproute2
@@ -23,14 +24,16 @@ lint: .venv/installed-dev
 	$(BIN)/mypy
 	$(BIN)/lint-imports
 
-# Unpacked and not installed, so that no system service starts. The tests start etcd themselves.
-$(BIN)/etcd: | $(BIN)/pip
-	@command -v apt-get >/dev/null || { echo "Install etcd 3.4 or later, then try again."; exit 1; }
-	rm -rf .venv/etcd && mkdir .venv/etcd
-	cd .venv/etcd && { apt-get -qq download etcd-server || \
-	    { $(AS_ROOT) apt-get -qq update && apt-get -qq download etcd-server; }; }
-	dpkg-deb --extract .venv/etcd/*.deb .venv/etcd
-	ln -sf ../etcd/usr/bin/etcd $@
+# Unpacked and not installed, so that no system service starts. The tests start them themselves.
+$(BIN)/etcd: PACKAGE := etcd-server
+$(BIN)/promtool: PACKAGE := prometheus
+$(BIN)/etcd $(BIN)/promtool: | $(BIN)/pip
+	@command -v apt-get >/dev/null || { echo "Install $(@F), then try again."; exit 1; }
+	rm -rf .venv/$(@F) && mkdir .venv/$(@F)
+	cd .venv/$(@F) && { apt-get -qq download $(PACKAGE) || \
+	    { $(AS_ROOT) apt-get -qq update && apt-get -qq download $(PACKAGE); }; }
+	dpkg-deb --extract .venv/$(@F)/*.deb .venv/$(@F)
+	ln -sf ../$(@F)/usr/bin/$(@F) $@
 
 # For the packet shaper, whose tests run only as root.
 iproute2:

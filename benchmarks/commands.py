@@ -11,6 +11,7 @@ from benchmarks.footprint import MIB
 from splitlap.errors import RunError
 
 SAMPLE_SECONDS = 0.02
+SPLITLAP = (sys.executable, "-m", "splitlap")
 
 
 def splitlap(*words: object) -> dict[str, Any]:
@@ -18,7 +19,7 @@ def splitlap(*words: object) -> dict[str, Any]:
 
     Adding up hundreds of processes that share their pages takes too long to catch a peak.
     """
-    command = [sys.executable, "-m", "splitlap", *map(str, words)]
+    command = [*SPLITLAP, *map(str, words)]
     before, peak = psutil.virtual_memory().available, 0
     with tempfile.TemporaryFile("w+") as output:
         started = time.time()

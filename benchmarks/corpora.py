@@ -3,18 +3,20 @@
 import fcntl
 import shutil
 from collections.abc import Callable, Iterable, Iterator
+from functools import partial
 from itertools import islice
 from pathlib import Path
 
 import msgspec
 
 from benchmarks.bench import Bench, path_setting
-from splitlap.client.records import read_documents
-from splitlap.client.report import Report
 from splitlap.job import with_settings
+from splitlap.records.folder import read_documents
+from splitlap.records.report import Report
 from splitlap.storage.files import write_file
 
 PIECE_CHARACTERS = 1000
+RANDOM_MODEL = "random-model"
 
 
 def made(path: Path, make: Callable[[Path], None]) -> Path:
@@ -66,11 +68,14 @@ def builtin_model(bench: Bench) -> str:
 def use_random_weights_if_asked(bench: Bench) -> None:
     """`--set model.name=random` stands for phi-1_5's shape, where only speed matters."""
     if bench.job.model.name == "random":
-        model = made(bench.request.out / "random-model", write_random_phi)
+        model = made(
+            bench.request.out / RANDOM_MODEL, partial(write_random_phi, bench.request.corpus)
+        )
         bench.job = with_settings(bench.job, [path_setting("model.name", model)])
 
 
-def write_random_phi(out: Path) -> None:
+def write_random_phi(corpus: Path, out: Path) -> None:
+    """It knows how common each token is, or a server would check every trip as one-sided."""
     import torch  # seconds of imports
     from transformers import AutoModelForCausalLM, PhiConfig
 
@@ -80,5 +85,36 @@ def write_random_phi(out: Path) -> None:
     tokenizer = byte_tokenizer()
     end = tokenizer.eos_token_id
     config = PhiConfig(bos_token_id=end, eos_token_id=end)  # its defaults are phi-1.5's shape
-    AutoModelForCausalLM.from_config(config, dtype=torch.bfloat16).save_pretrained(out)
+    model = AutoModelForCausalLM.from_config(config, dtype=torch.bfloat16)
+    ids = torch.tensor(tokenizer("".join(islice(texts(corpus), 100)), verbose=False).input_ids)
+    model.lm_head.bias.data[:] = (ids.bincount(minlength=config.vocab_size) + 1e-3).log()
+    model.model.final_layernorm.weight.data /= 4  # or its random logits would outweigh those
+    model.save_pretrained(out)
     tokenizer.save_pretrained(out)
+
+
+def wide_model(bench: Bench) -> str:
+    """The setting for a model with phi-1_5's tensors and so little compute that links limit it."""
+
+    def write(draft: Path) -> None:
+        import torch  # seconds of imports
+        from transformers import AutoModelForCausalLM, LlamaConfig
+
+        from splitlap.learning.builtin import byte_tokenizer
+
+        torch.manual_seed(0)
+        tokenizer = byte_tokenizer()
+        config = LlamaConfig(
+            vocab_size=len(tokenizer),
+            hidden_size=2048,
+            intermediate_size=256,
+            num_hidden_layers=2,
+            num_attention_heads=4,
+            head_dim=64,
+            bos_token_id=tokenizer.eos_token_id,
+            eos_token_id=tokenizer.eos_token_id,
+        )
+        AutoModelForCausalLM.from_config(config, dtype=torch.bfloat16).save_pretrained(draft)
+        tokenizer.save_pretrained(draft)
+
+    return path_setting("model.name", made(bench.request.out / "wide-model", write))

@@ -7,15 +7,21 @@
 
 import random
 import sysconfig
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
+import torch
+from peft import PeftModel
 from tokenizers import Tokenizer
+from transformers import AutoModelForCausalLM
 
 from benchmarks.corpora import texts, write_texts
 from splitlap.errors import UserError
 from splitlap.job import Job
 from splitlap.learning.model_files import resolve_model
+from splitlap.learning.stock import loss_sum, quiet
+from splitlap.records.pseudonyms.options import KEEP_NAMES
+from splitlap.records.snapshot import open_snapshot
 
 KINDS = ("prose", "code", "german")
 QUOTATIONS = Path("/usr/share/games/fortunes/de/zitate")
@@ -32,7 +38,7 @@ def shares(job: Job) -> list[tuple[str, float]]:
     return [(kind, size / sum(sizes)) for kind, size in zip(kinds, sizes, strict=True)]
 
 
-def write_kinds(job: Job, corpus: Path, out: Path) -> None:
+def write_kinds(job: Job, corpus: Path, out: Path, held: Sequence[tuple[str, float]] = ()) -> None:
     """Fills `out`/offices, and `out`/test with whole documents that no office has."""
     tokenizer = Tokenizer.from_file(str(resolve_model(job.model.name) / "tokenizer.json"))
     sources = {"prose": texts(corpus), "code": _code(), "german": _german()}
@@ -48,9 +54,30 @@ def write_kinds(job: Job, corpus: Path, out: Path) -> None:
 
     for kind in KINDS:
         write_texts(out / "test" / f"{kind}.jsonl", take(kind, TEST_TOKENS))
-    for number, (kind, share) in enumerate(shares(job)):
+    for number, (kind, share) in enumerate(held or shares(job)):
         file = out / "offices" / f"client-{number}" / f"{kind}.jsonl"
         write_texts(file, take(kind, share * TRAINING_TOKENS))
+
+
+@torch.no_grad()
+def gains(
+    job: Job, folder: Path, test: Path, adapter: Path, kinds: Sequence[str] = KINDS
+) -> dict[str, float]:
+    """Of an exported adapter, on each kind of text."""
+    source = resolve_model(job.model.name)
+    with quiet():
+        base = AutoModelForCausalLM.from_pretrained(source, dtype=torch.float32)
+    model, found = PeftModel.from_pretrained(base, adapter).eval(), {}
+    for kind in kinds:
+        text = open_snapshot(
+            test / f"{kind}.jsonl", folder / "test" / kind, source, job, privacy=KEEP_NAMES
+        )
+        batches = [[*map(torch.tensor, text.batch(0, index))] for index in range(text.per_epoch)]
+        with model.disable_adapter():
+            before = sum(float(loss_sum(model, *batch)) for batch in batches)
+        after = sum(float(loss_sum(model, *batch)) for batch in batches)
+        found[kind] = (before - after) / text.tokens
+    return found
 
 
 def _shuffled_middles(documents: Iterator[str]) -> list[str]:

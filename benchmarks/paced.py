@@ -20,6 +20,7 @@ from splitlap.client import preparation
 from splitlap.client.learner import Learner
 from splitlap.job import Job
 from splitlap.lab import run
+from splitlap.lab.faults import nonsense
 from splitlap.lab.forkserver import Launch
 from splitlap.lab.local_cluster import LocalCluster
 from splitlap.learning.model import describe
@@ -34,12 +35,19 @@ class NoiseBlock:
     def __init__(self, folder: Path, job: Job) -> None:
         shape = describe(folder, job)
         self.layout, self.width = shape.client, shape.width
+        self.known_answer = b""
         self._activation = torch.randn(job.train.micro_batch, job.train.sequence_length, self.width)
         self._output_gradient = self._activation * 1e-3
         self._gradient = torch.randn(self.layout.size)
 
+    def renew_known_answer(self) -> bytes:
+        return b""
+
     def forward(self, weights: Tensor, input_ids: Tensor) -> tuple[Tensor, None]:
         return self._activation, None
+
+    def run(self, weights: Tensor, input_ids: Tensor) -> Tensor:
+        return self._activation
 
     def answer(self, output: Tensor, labels: Tensor, draft: bool) -> Tensor:
         return self._output_gradient
@@ -57,7 +65,10 @@ class PacedLearner(Learner):
 
 
 def node(arguments: list[str]) -> int:
-    with patch.multiple(preparation, ClientBlock=NoiseBlock, Learner=PacedLearner):
+    with (
+        patch.multiple(preparation, ClientBlock=NoiseBlock, Learner=PacedLearner),
+        nonsense.unscreened(),
+    ):
         return main(arguments)
 
 

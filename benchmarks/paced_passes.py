@@ -49,11 +49,11 @@ def trip_seconds(worker: Worker, weights: Tensor, items: list[Item]) -> dict[str
         return [replace(item, output=out.payload, graph=out.graph) for item, out in pairs]
 
     drafts = answered(timed("forward", Task("forward", items)))
-    timed("refreshed backward", Task("backward", drafts, draft=True))
-    timed("plain backward", Task("backward", items))
+    timed("refreshed backward", Task("backward", drafts, draft=True, screened=False))
+    timed("plain backward", Task("backward", items, screened=False))
     if worker.keeps_graphs:
         kept = answered(timed("forward that keeps", Task("forward", items, AMPLE_BYTES)))
-        timed("backward from it", Task("backward", kept))
+        timed("backward from it", Task("backward", kept, screened=False))
     return seconds
 
 

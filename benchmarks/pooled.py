@@ -1,49 +1,79 @@
 """Plain unsplit training on all the clients' text, shuffled, in stock transformers and peft."""
 
 import random
+from operator import attrgetter
 from pathlib import Path
+from typing import Any
 
+import numpy as np
 import torch
+from msgspec.structs import replace
 
-from splitlap.client.snapshot import open_snapshot
-from splitlap.job import Job
+from splitlap.job import DERIVED, Job, filled
 from splitlap.lab.deal import prepare_offices
 from splitlap.learning.base import Base
 from splitlap.learning.blocks import NO_LOSS
+from splitlap.learning.head import Head
+from splitlap.learning.layout import Layout
 from splitlap.learning.model import initial_weights
 from splitlap.learning.model_files import resolve_model
-from splitlap.learning.optimizer import CLIP_NORM, WARM_UP_STEPS
-from splitlap.learning.stock import load_unsplit, loss_sum, set_weights
+from splitlap.learning.optimizer import BlockOptimizer, server_step
+from splitlap.learning.stock import gradients, load_unsplit, set_weights
+from splitlap.operator.control import load_checkpoint
+from splitlap.records.pseudonyms.options import KEEP_NAMES
+from splitlap.records.snapshot import open_snapshot
+
+PASS = 8  # micro-batches
+OF_THE_LINKS = ("wire.bits", "train.window", "train.max_staleness", "train.merge_every")
 
 
-def train_pooled(job: Job, folder: Path) -> int:
-    """One epoch from the job's first weights, at its batch and rate, into `folder`/model.
+def recipe_of(run: Path) -> dict[str, Any]:
+    """What a run chose for the keys that its job left unset, and that pooled training has too."""
+    job = load_checkpoint(run).job
+    return {key: attrgetter(key)(job) for key in DERIVED if key not in OF_THE_LINKS}
 
-    Returns the number of tokens.
+
+def train_pooled(job: Job, folder: Path, recipe: dict[str, Any] | None = None) -> int:
+    """One epoch from the job's first weights, into `folder`/model. Returns the number of tokens.
+
+    Both LoRA factors of every layer take the servers' rule, at the full rate. A server rate of 0
+    freezes the servers' layers here too.
     """
+    job = filled(job, recipe or {})
     source, offices = resolve_model(job.model.name), prepare_offices(job, folder)
-    snapshots = [open_snapshot(data, folder / name, source, job) for name, data in offices.items()]
+    snapshots = [
+        open_snapshot(data, folder / name, source, job, privacy=KEEP_NAMES)
+        for name, data in offices.items()
+    ]
     batches = [each.batch(0, index) for each in snapshots for index in range(each.per_epoch)]
     random.Random(job.seed).shuffle(batches)
 
     base = Base(source, job)
     model = load_unsplit(base)
     model.set_attn_implementation("eager")  # the fused kernel's gradients are wrong on pythia-14m
-    set_weights(base, model, *initial_weights(source, job))
-    weights = [each for each in model.parameters() if each.requires_grad]
-    optimizer = torch.optim.Adam(weights, job.train.learning_rate)
-    warm_up = torch.optim.lr_scheduler.LambdaLR(
-        optimizer, lambda n: min(1, (n + 1) / WARM_UP_STEPS)
-    )
+    # The frozen head's gradient, in fp32: with whole logits, pythia-14m takes thrice the time.
+    bias = None if base.head.bias is None else base.stored(base.head, "bias")
+    head = Head(base.stored(base.head, "weight"), bias, torch.device("cpu"), False)
+    backbone = model.get_base_model().base_model
+    blocks, (client, server) = initial_weights(source, job), base.layouts()
+    whole = Layout(client.names + server.names, client.shapes + server.shapes)
+    learning = client if job.train.server_learning_rate == 0 else whole
+    job = replace(job, train=replace(job.train, server_learning_rate=None))
+    weights, optimizer = torch.cat(blocks), BlockOptimizer(learning, job)
     size = job.train.batch or len(offices)
     for start in range(0, len(batches), size):
-        batch = [tuple(map(torch.from_numpy, each)) for each in batches[start : start + size]]
-        tokens = sum(int((labels != NO_LOSS).sum()) for _, labels in batch)
-        for input_ids, labels in batch:
-            (loss_sum(model, input_ids, labels) / tokens).backward()
-        torch.nn.utils.clip_grad_norm_(weights, CLIP_NORM)
-        optimizer.step()
-        optimizer.zero_grad()
-        warm_up.step()
+        set_weights(base, model, *weights.split([client.size, server.size]))
+        batch, total, tokens = batches[start : start + size], torch.zeros_like(weights), 0
+        for first in range(0, len(batch), PASS):
+            parts = zip(*batch[first : first + PASS], strict=True)
+            input_ids, labels = (torch.from_numpy(np.concatenate(each)) for each in parts)
+            counted = labels != NO_LOSS
+            outputs = backbone(input_ids=input_ids, use_cache=False).last_hidden_state[counted]
+            slope = head.gradient(outputs.detach(), labels[counted])
+            total += torch.cat(gradients(base, model, (outputs * slope).sum()))
+            tokens += len(outputs)
+        step = server_step(job, start / len(batches), tokens, len(batch) / size)
+        weights[: learning.size] += optimizer.change(total[: learning.size], step)
+    set_weights(base, model, *weights.split([client.size, server.size]))
     model.save_pretrained(folder / "model")
     return sum(each.tokens for each in snapshots)

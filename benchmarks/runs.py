@@ -10,15 +10,16 @@ import msgspec
 import numpy as np
 
 from splitlap.job import Job
-from splitlap.lab.audit_folder import audit_folder
-from splitlap.lab.control import read_status
-from splitlap.lab.fault_plan import FaultPlan
+from splitlap.lab.faults.plan import FaultPlan
 from splitlap.lab.run import run_job
 from splitlap.lab.summary import Summary
+from splitlap.operator.audit.folder import audit_folder
+from splitlap.operator.control import read_status
 from splitlap.storage.events import read_events
 
 # A client's step is timed without the pipeline's filling and draining.
 STEADY = (0.1, 0.9)
+LATE = (0.3, 0.95)  # of a slice's trips: after the first scoring, and before the drain
 
 
 def train(job: Job, folder: Path, faults: FaultPlan | None = None) -> dict[str, Any]:
@@ -48,7 +49,7 @@ def run_figures(summary: Summary, folder: Path) -> dict[str, Any]:
     clients = status.clients if status else []
     return {
         **msgspec.to_builtins(summary),
-        **_from_logs(folder),
+        **from_logs(folder),
         "client_saved": {client.name: client.saved for client in clients},
         "bottleneck": status.bottleneck if status else None,
         "violations": len(violations),
@@ -66,7 +67,7 @@ def _faults(folder: Path) -> list[dict[str, Any]]:
     return msgspec.json.Decoder().decode_lines(file.read_bytes()) if file.exists() else []
 
 
-def _from_logs(folder: Path) -> dict[str, Any]:
+def from_logs(folder: Path) -> dict[str, Any]:
     accepted: dict[tuple[str, int, int], float] = {}
     finished: dict[tuple[str, int, int], float] = {}
     ages: dict[str, list[int]] = defaultdict(list)
@@ -82,10 +83,12 @@ def _from_logs(folder: Path) -> dict[str, Any]:
     if not finished:
         return {}
     trips = [at - accepted[step] for step, at in finished.items() if step in accepted]
+    begin, end = map(float, np.quantile(list(finished.values()), LATE))
     return {
         "accepted": len(accepted),
         "training_seconds": max(finished.values()) - min(accepted.values()),
         "step_seconds": _step_seconds(finished),
+        "late_trips_a_second": len(finished) * (LATE[1] - LATE[0]) / max(1e-9, end - begin),
         "trip_median_seconds": float(np.median(trips)),
         "trip_p99_seconds": float(np.quantile(trips, 0.99)),
         **{f"{side}_median_age": float(np.median(ages[side])) for side in ages},

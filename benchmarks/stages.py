@@ -20,7 +20,7 @@ from splitlap.learning.model import describe
 from splitlap.learning.model_files import resolve_model
 from splitlap.learning.threads import executor
 from splitlap.server.worker import Sizes
-from splitlap.wire.codec import output_slot
+from splitlap.wire.codec import output_kind
 from splitlap.wire.sockets import open_socket, tune
 
 PORT = 7443
@@ -39,7 +39,7 @@ def measure_stages(job: Job, _: Path) -> dict[str, Any]:
     cores = plan_cores(job.local, usable_cores()).client_threads(len(client_names(job)))
     with executor("client", cores) as thread:
         trial = thread.submit(lambda: try_block(ClientBlock(model, job), job, draft)).result()
-    up, down = codec.size(1) + codec.size(3), codec.size(output_slot(draft)) + codec.size(4)
+    up, down = codec.size(1) + codec.size(3), codec.size(output_kind(draft)) + codec.size(4)
     return {
         "compute": trial.seconds,
         "upload": {name: up / rate for name, rate in _goodputs(job, upward=True).items()},

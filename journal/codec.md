@@ -89,6 +89,8 @@ subtracts the mean as rounded, so that rounding costs nothing. Long rows count f
 statistics, or one huge first token would set them. The rotation is a product of two Hartley matrices:
 it exists for every width and is its own inverse.
 
+Tensor 1 also carries 548 bytes for its [long rows](massive-activations.md).
+
 A contribution is coded the same way in 4 bits: 17 KB for pythia's client block, against 131 KB. Every
 coded run above includes that, and the fp16 block going down.
 

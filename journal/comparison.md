@@ -94,3 +94,27 @@ The second took 118 s in all. About half of async's time is start-up, so the spe
 the machine's load. Throughput is above the window of 6 because lockstep waits for the farthest
 office in every version (254 ms, against 84 to 98 ms for the other three), while async lets the near
 ones do more.
+
+## Fairness when the job is derived
+
+Left alone, each mode would derive its own cut, rank and merges from timings that differ a little between runs, and the ratio would
+mix those with overlap. The scorer also built its model from the job as written, with one layer and rank 16.
+
+| who chooses | against it |
+|---|---|
+| Each mode, for itself | Two different models are compared. |
+| Async | It must then run first, but a limit in seconds is sync's. And lockstep would run on a cut made for its rival. |
+| A timing before both | A third measurement, unlike either run's. |
+| Sync, for both (chosen) | Async may be slower than `run` would make it. The error favours the baseline. |
+
+These were weighed on paper. Batch, window, rate and bits stay each mode's own. A cut for each office carries that office's window, so it is not passed on.
+
+The same reading found that a resume which changed the mode kept the derived window. Lockstep then ran pipelined, or overlap with one trip in flight.
+
+The demo with these defaults, on four shared cores: 5.08x to quality, 13.5x the throughput and 99.7% of the gain, in 125 s.
+
+## Ranges and sweeps
+
+The same `compare` gave 4.1x and then 2.8x, so a study repeats it over seeds. Seeds are the outer loop, so that a slow hour does not fall on one value.
+The values of a key share each seed's sync run, which is most of the time. A seed that never reaches the quality blanks the median:
+leaving it out would show only the runs that went well.

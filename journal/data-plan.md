@@ -6,8 +6,8 @@ Offices differ a hundredfold in data, and in kind of text. If each trains as fas
 small ones run dry early. The job then ends on the largest one's text, and the model forgets the rest.
 
 The plan has one clock: the share of its work that the furthest-behind office has left, or of `max_tokens` or
-`max_seconds` if that is less. An office gets no credit that would put it more than its window plus two
-micro-batches ahead of that clock (`Session.allowed_by_plan`).
+`max_seconds` if that is less. A large office gets no credit that would put it more than a tenth of its work left, its window and two
+micro-batches ahead of that clock (`Session.allowed_by_plan`). One with under half of the largest's work has that much less lead, and at least one micro-batch.
 
 ## What it keeps
 
@@ -43,8 +43,23 @@ Lockstep's third seed was stopped at 25 minutes. The plan about doubles the gain
 
 We suspected the codec for the German that is still lost. A bf16 wire gave back only 0.6 points in each mode.
 The cause is the lead: the smallest office has about 48 micro-batches, so eight let it finish a sixth early. A lead
-of 2 recovers nearly all, but it also caps the largest office's window and triples the time. A lead in
-proportion to an office's data should give both. It needs the largest office's size in the plan, and was not built.
+of 2 recovers nearly all, but it also caps the largest office's window and triples the time.
+
+## A lead in proportion
+
+With one lead for all, the `crowd` scenario's 100 offices filled their windows as soon as they had the block. Merges that should have had 44 micro-batches had 271 and 423: a
+fifth of the job in two steps. We had blamed the learning rule for this, and found it only by listing the merges' sizes. The plan now carries the largest office's work.
+
+| pythia-14m, seed 1 | window | gain | versions from a pass to its merge | stale drops | seconds |
+|---|---|---|---|---|---|
+| One lead for all | 10 | 0.296 | 11.8 | 177 | 64 |
+| **In proportion** | 10 | 0.303 | 4.8 | 0 | 85 |
+| One lead for all | 6 | 0.297 | 8.3 | 18 | 70 |
+| **In proportion** | 6 | 0.305 | 3.9 | 0 | 85 |
+| Servers frozen, one lead for all | 3 | 0.198 | 5.5 | 2 | 138 |
+| **In proportion** | 3 | 0.209 | 3.1 | 0 | 109 |
+
+Pooled training gains 0.307, or 0.239 with frozen servers. The runs had different machines and company, so the seconds are rough.
 
 ## Large offices under a token limit
 

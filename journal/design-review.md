@@ -49,3 +49,47 @@ behind the tables in `links.md`, `privacy.md` and `plan.md`, and the TensorBoard
   quality could not be resolved. The manual says to set `checkpoint.every_versions`, which a default should make needless.
 - A job whose held-out loss rises by overfitting is told to lower its learning rate.
 - A restored backup has the old roster, so whoever was revoked since must be revoked again. The manual says so.
+
+# The second reading, for 0.2.0
+
+One micro-batch, one merge, one checkpoint and one server's failure were followed against [the architecture](../docs/architecture.md), at about c88fe61.
+It left out one rule: a merge of too few micro-batches waits. The numbers that it gives are the code's.
+
+| found | changed |
+|---|---|
+| `server/worker.py` also held all that is special to a GPU. | `server/gpu.py` |
+| The snapshot had its own copy of the folder lock. | It uses `storage/files.py`. |
+| The codec's `pack` and `unpack` had no caller. | Deleted. vulture finds nothing else but hooks and names that are looked up. |
+| `resume --set train.sequence_length=512` was ignored in silence by a job that began at 128. The rule for a job file that leaves the key out was applied twice. | Only `run` applies it, and `resume` refuses. |
+
+A search for repeated runs of six lines found 32 pairs. Those that were read are declarations, signatures and the pages' heads.
+The recipe asks a correction only whether it refreshes, so a package's own gets the same job as `refresh`. A test now says so.
+
+`operator/control.py` (status, control, reading checkpoints) and `client/node.py` (the loop over jobs, one session) each do more than one thing, in about 420 lines. They were not split.
+
+## Tests that had been changed
+
+Every change to an existing test since 0.1.0 was read. No test had lost a fault or a seed. Four things were weaker than they should be.
+
+| change | verdict |
+|---|---|
+| `churn` killed the leader only after the first save, since before it all offices score again ahead of training. | That stall is one that the target rules out. The first kill is again before the first save, and the stall was then fixed. |
+| The referee allowed a trip or a drain 40 passes at the worst slowdown so far, to the end of the run: up to 48 s more than the bound of 20. | An allowance is right. With none, four tests with very slow passes fail, though 910 seeds with a slow server pass. It now ends with the slowness. |
+| Granite became trainable, and no test was left in which a split is refused for its numbers. | There is one again. |
+| The test of own cuts went from 400 offices to 100. | Its bound on memory is checked at 400 again. |
+
+The others follow a change of design, and are as strict:
+
+- A joining server downloads exactly two checkpoints, not one: one while the others train, and the newer one that they regroup from.
+- An expired certificate is one day past its life, as before. The life is now 730 days.
+- A tight budget's count of scores is still exact. Latecomers score the untrained model at the end.
+- The audit and the referee leave out an office that has left, as the command does. The referee still checks its saved work by the weights.
+- A tensor that is not finite is declined, where its office was expelled. The test names each such office and its reason.
+- The integer layers are compared on B alone at the office, since A no longer learns there. OPT and eight relatives are tested in fp32 only. Once, forced to bf16, their servers' gradients erred by 1 to 3%.
+- `plan`'s deadline is 6.1 points too hopeful in its worst case, and the bound moved from 6 to 7. The manual states it.
+- The recipe's bits, batch and cuts are choices, and their tests moved with them.
+- The reread test no longer copies files that a running server renames. Large files, gathering and the line-up are tested where their code has gone.
+- The export test follows the manual's path. A job with K = 3 gets a window of 3, not 4, since results overtake each other. Both are exact.
+- The readers now read Windows encodings, which their tests refused; encodings that they would misread are still refused. A control token in a note is now named and skipped. The held-out share keeps its bounds, but is measured on the text before pseudonyms.
+- The graphs' random faults run 40 more seeds, to keep their count of reserved trips. An office that has lost all its files and its snapshot must now add nothing.
+- The test of a poor link allows 40 s between saves, not 20: a cut may wait 30 s, and the worst gap is 36 s. It asks of each poor office only a server half. The one on 0.2 Mbit/s has no client half merged in 200 s. That is [a chosen trade](failover.md#a-poor-link-again).

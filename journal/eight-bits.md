@@ -58,7 +58,7 @@ We had hoped to replace int16. SmolLM2 and processors without VNNI need it, so i
 | KL divergence of the predictions on real text, nats | 0.0010 | 0.0010 | 0.008 | 0.017 |
 | **the same on 32 random tokens**, four draws | 0.0008 to 0.0011 | 0.0008 to 0.0011 | 0.022 to 0.063 | 0.034 to 0.071 |
 
-So the probe runs the whole model, and allows 0.003. That limit rests on four models. An office has only its first layers, and stays in int16.
+So the probe runs the whole model, and allows 0.003. That limit rests on four models. An office stayed in int16 until deep cuts came (below).
 The small Pythias still fail the bf16 probe first.
 
 ## The head (7dac82d, 5378365)
@@ -108,3 +108,62 @@ At 4b3b054, `links` took 70, 73 and 84 s to quality, where the release had taken
 | 3450c1c | 22,875; 21,745; 20,995 | 3.958, 3.962, 3.964 |
 
 The code is no slower: the machine was. The new loss is higher in each pair, by 1.3% of the gain on the mean. That is about the spread between like runs, and the study's six seeds show no loss, but these three do not rule one out.
+
+## What each kernel buys
+
+A mechanism stays if it buys 5% of a main job, 20% of `links`, or a guard. These are processor milliseconds for a trip on one thread of a busy machine, with the
+arms in turn: the least of many trips, three times. We ran no whole job without them, so each is a bound on what a job could gain.
+
+| | pythia-14m, server | built-in, server | built-in, office | phi-1_5's sweep, of a server's 2,050 at a cut of 16 |
+|---|---|---|---|---|
+| All | 17.8, 16.4, 16.1 | 6.2, 6.3, 6.2 | 4.3, 4.3, 4.1 | 419, 414, 439 |
+| Without Winograd in the head | 18.9, 17.7, 17.4 | 6.3, 6.2, 6.3 | 4.4, 4.3, 4.1 | 480, 468, 463 |
+| And without its bytes | 20.3, 19.0, 19.1 | 6.3, 6.5, 6.3 | 4.6, 4.7, 4.4 | 624, 621, 620 |
+| Without `narrow.c` | 21.1, 19.1, 19.2 | 7.8, 7.8, 7.8 | 5.4, 5.2, 4.8 | |
+| Without `quantiser.c` | 18.5, 17.2, 17.2 | 7.1, 6.9, 6.9 | 7.5, 7.5, 6.9 | |
+
+- **The head's Winograd product went.** It was 2% of `busy`'s server.
+- The head's bytes stay: 7% of `busy`'s server. Whole trips of phi-1_5 varied by a tenth, and could not show it.
+- `narrow.c` stays: [whole jobs](what-stays.md) later showed an eighth of `skewed`.
+- `quantiser.c` stays. At `wide`'s size a server's coding takes 20 to 28 ms a trip with it and 70 to 92 without, and `fleet`'s offices would take 70% longer.
+
+## An office in int8, and a quicker probe
+
+At a deep cut an office runs most of the model, and a server's start-up was a large part of a short job. The probe was most of that: it built every layer in fp32, in bf16, and in
+int8 for both directions, to run 32 tokens once. We expected the products to be the cost. It was fresh memory, and transposing across a stride that is a power of two.
+
+Now a probe converts the mapped file a megabyte at a time, builds only the forward direction, and tries int8 only on its own block. That is cheap enough for an office, which runs
+the layers above its own exactly. Each block gets its layers' share of the 0.003 nats. phi-1_5 and distilgpt2 passed at every cut tried, and SmolLM2 at none.
+
+| phi-1_5 cut at 12, processor seconds on one thread, one run each | before | after |
+|---|---|---|
+| A server's probe | 26.7 | 4.1 |
+| Its loading | 10.3 | 6.4 |
+| An office's probe and loading | 10.8 | 16.7 |
+| An office's layers, for a trip of 512 tokens | 3.8 | 3.2 |
+
+It has a price. At a cut of 16 the error of the server's gradient rose from 4.1% to 5.6%, and the office's from 2.1% to 5.9%, and little of that averaged out over six micro-batches.
+In one run of 60 steps the export's loss was 3.1707, against 3.1696 with the office in int16, from 3.528. That is 99.7% of the gain. No long run was made.
+
+We first let a server skip the bf16 probe for the layers below it. pythia-160m cut at 11 then passed, though that layer is its sharpest on real text. So that probe still covers them all.
+
+## Small updates in 16 bits
+
+With `adapter = "full"`, the reported loss was not the export's. A base model's weights are 16-bit numbers already, so rounding the trained ones to the nearest gave back the
+base until an update passed half a step. The layers in bf16 lost those updates, and so did the fp16 block that an office is sent. LoRA's weights start on no such grid.
+
+Running such jobs in fp32 would mend the default but not a GPU's speed, and a second product for the remainder costs a third more. We built neither. Each weight is now rounded at a threshold of
+its own, fixed by its place, so that any share of a step moves that share of the weights.
+
+| held-out loss on 768 tokens | layers | start | reported | the export in fp32 |
+|---|---|---|---|---|
+| SmolLM2-135M-Instruct, full, 10 steps, to the nearest | bf16 | 3.259 | 3.226 | 3.195 |
+| **The same, with thresholds**, at cuts 1 and 15 | bf16 | 3.259 | 3.200 | 3.198 |
+| That model with LoRA, cut 15, 30 steps | int16 | 3.257 | 3.060 | 3.060 |
+| The same | bf16 | 3.259 | 3.042 | 3.041 |
+| phi-1_5, LoRA, cut 12, 30 steps | int8 | 3.529 | 3.224 | 3.222 |
+| distilgpt2, LoRA, cut 3, 60 steps | int8 | 3.856 | 3.608 | 3.606 |
+| pythia-160m, full, cut 2, 10 steps | bf16, fp32 | 3.060 | 3.102 | 3.102 |
+| pythia-160m, LoRA, cut 2, 30 steps | int8, fp32 | 3.060 | 3.241 | 3.237 |
+
+These ran the product's blocks, codec and export in one process, with plain Adam on single sequences, at rates too high for pythia-160m.

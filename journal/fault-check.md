@@ -3,6 +3,288 @@
 The tests, the simulator and the audit were written with the code, and share its assumptions. So each
 release gets a checker from someone who wrote none of it. The checkers are kept outside the repository.
 
+## The check of many jobs, rereads and deep cuts, for release 0.2.0
+
+**No run lost or repeated a gradient, or a saved step.** But **with a deep cut, a barely pretrained model keeps only 62-79% of the pooled gain**, and faults explain little of that.
+pythia-14m keeps 95%. The check found [five other things](#findings-for-020), and in its last pass with 400 offices three times to resume missed their targets on six busy cores.
+[One repeat on 15 idle cores](#a-repeat-on-idle-cores-at-ae3166a) met them.
+
+An earlier pass at 729035d, with 16 faults on six machines and with 400 offices on one, also lost nothing. Its records are gone. It found
+[text learnt twice after a reread](rereading.md), a server that systemd gave up on when its disk was full (a29f787), and a stray traceback after a partition.
+
+### Method
+
+Jobs took the deployment route: `init`, `invite`, `server`, `client --stay` and `submit`, on three etcd members with TLS. A loop stood in for systemd. Gradients were real, and
+keys were derived, but for those in the table. Each cluster ran a second job from the first one's export, on new text.
+
+| | one machine | separate machines |
+|---|---|---|
+| Nodes | 400 offices and 4 servers, on 6 cores that other work shared | 5 servers on machines of 2 cores. 32 offices on two of 4, behind 120-140 ms and 0.5% loss |
+| Model | A Llama of width 512 with 4 thin layers and 1,024 tokens, pretrained on 1M tokens | The same, widened to 2,048, with 6 layers |
+| First job | A cut of 3, and 128 tokens | Own cuts of 1 to 5, and 512 tokens |
+| Second job | A cut of 2, and a budget of 4 MiB | Derived cuts, which were 3 and 4, and 16 MiB |
+| Text | 2.1M and 0.8M tokens of opinions, Python and German, one kind to an office, with its names kept | 2.2M and 0.4M |
+
+A wrapper recorded each office's decrypted messages, the tokens of each step, its own steps and the block that it held. On servers it recorded which trips were in each
+gradient that was summed, 24 values of it and of the tier's sum, and each copy once it was written. The checker reads no event log, and imports nothing from splitlap.
+It rebuilds each checkpoint's history from those sums, and compares it with the ledger. Every paragraph had a mark of its own, so it also follows the text, whatever its step's number.
+
+| promise, from the brief and [the manual](../docs/promises.md) | checked |
+|---|---|
+| once | No trip or contribution is twice in any checkpoint's history, or in an office's own steps. What is summed was sent. The tier's count and sum are those of the passes. A trip has one answer. |
+| fresh | The age of a pass's weights, the versions for which an office had a trip, and ages in own steps and in merges. |
+| saved | Three servers wrote a copy before anyone heard of it, with 0.1 s allowed between machines. Its ledger is what was summed, and its weights are the cut's. What is saved never shrinks, and is in every later welcome. All servers resume from the newest, and agree at each version. Offices hold their block. |
+| private | A canary's text and token ids are in no message from an office, and on no disk of a server or etcd. |
+| accepted | Nothing is sent without credit. Only a stale trip is dropped. Open trips fit the budget. No answer, and no credit after `Busy`, takes 60 s. |
+| complete | Every step is in both blocks, every document is learnt unless it is held out, and every office is told. No honest office is declined. |
+| A reread | No paragraph is learnt twice. None that was deleted is sent afterwards. |
+| The model | 95% of the pooled gain, or 91% with 400 offices, and no kind of text under 80%. Each block gains alone. |
+
+Sixteen doctored records were each caught. So was a server that was made to double one gradient, and so was the reread bug before its fix.
+
+| faults | |
+|---|---|
+| In both | Leaders killed and paused. A death between a commit and its news. Servers with old and empty disks. Offices killed, paused, dead on `Collect` and on `Taken`, and back with old disks. A server lost just after `submit`, and disks from the first job in the second. |
+| Five offices that reread | Files deleted, changed, renamed and added. Then half of the files went away, while four of the five lost a snapshot or a disk, or got an old one. Then the files came back. |
+| On one machine | Kills while offices gathered, just after a merge and just after a copy. All servers and etcd killed at once. |
+| On separate machines | Servers cut two from three, and one cut off in one direction. Half of the offices cut off. Power cut on half of the offices, on all servers while two disks were capped at 20 operations a second, and twice on every machine. |
+
+The checker was corrected after its first runs. It had expected offices to hold the servers' bytes, but a whole block travels in fp16: they must now be within that rounding, and news must leave
+the difference as it is. It had expected 80% of all paragraphs to be learnt, but an office with two documents holds one out: the documents not learnt must now be exactly as many as the office holds out.
+
+### The first pass, at 0da2332
+
+Each figure is one trial. Every job ended complete, with a clean `splitlap audit`, and no log had a traceback.
+
+| | one machine | its second job | separate machines | their second job |
+|---|---|---|---|---|
+| Micro-batches saved | 16,073 | 6,197 | 4,316 | 755 |
+| Generations; rollbacks that undid merges | 11; 6 | 4; 2 | 15; 8 | 4; 2 |
+| Oldest merged, and K | 8, 10 | 6, 15 | 8, 10 | 8, 12 |
+| An answered trip, s: median, 99th percentile, longest | 2.0, 9.4, 19 | 2.4, 7.6, 13 | 1.4, 5.1, 14 | 2.6, 5.4, 9.2 |
+| The same from its first sending, through rollbacks | 2.4, 75, 134 | 2.4, 51, 70 | 1.6, 164, 229 | 3.1, 65, 66 |
+| From `Busy` to credit | 1.6, 21, 36 | 7.8, 61, **74** | 0.5, 6.0, 10 | 0.6, 3.7, 5.4 |
+| Paragraphs learnt twice, before the fix | **1** | | **97** | |
+| Gain, and pooled training's | 0.175, 0.258 | 0.052, 0.068 | 0.207, 0.357 | 0.022, 0.034 |
+| Share of it: all; prose, code, German | **68%**; 68, 70, 66 | **77%**; 77, 77, 74 | **58%**; 57, 60, 62 | **66%**; 66, 55, 87 |
+| The offices' block alone, against pooled training's | 46% | 42% | 39% | 54% |
+
+Without faults the first of these jobs kept 73%, from 8% more text, since nothing was withdrawn. So the ledger was right, and the shared block learnt too little.
+Stock `transformers` scored 40 unseen documents of each kind. At width 2,048 the pooled model trained with its products in bf16.
+
+Three smaller runs had 24 offices on one machine, and the same kinds of fault. None learnt a paragraph twice, or broke a promise.
+
+| commit | job | micro-batches |
+|---|---|---|
+| 36cf2ad | The rereads, after their fix | 6,172 |
+| 6b1e45e | K = 2, which merges and own steps reached. Then a second job in sync mode. Five offices had pseudonyms, which replaced most of their marks, so their text could not be followed. | 9,159 and 2,400 |
+| 5671f03 | pythia-14m with a cut of 3. Six offices also paused for 8 s, and there were three stale drops and four rejected contributions. It kept 95.4% of the pooled gain: 94, 98 and 96% by kind. | 6,711 |
+
+### The last pass, at 4e39282
+
+The seeds, text and faults were the same, and on one machine six large offices were also paused for 8 s. **Every check of a promise held,** and every job ended complete, with no traceback.
+The first jobs derived the same rank, batch and rate as before, so their pooled models are the same.
+
+| | one machine | its second job | separate machines | their second job |
+|---|---|---|---|---|
+| Micro-batches saved | 15,772 | 6,197 | 4,093 | 755 |
+| Summed and then undone | 2,422 | 316 | 1,472 | 114 |
+| Generations; rollbacks that undid merges | 10; 7 | 5; 2 | 16; 8 | 4; 2 |
+| Oldest merged, and K | 8, 10 | 11, 17 | 8, 10 | 12, 17 |
+| An answered trip, s: median, 99th percentile, longest | 2.2, 9.6, 18 | 1.9, 7.7, 12 | 1.9, 7.0, 14 | 3.6, 10, 16 |
+| The same from its first sending, through rollbacks | 2.3, 114, 223 | 2.0, 31, 43 | 1.9, 156, 233 | 4.0, 56, 67 |
+| From `Busy` to credit | 2.4, 35, 52 | 2.5, 18, 23 | 0.6, 8.0, 14 | 2.5, 14, 20 |
+| `splitlap audit` | clean | clean | **a false alarm** | clean |
+| Gain, and pooled training's | 0.189, 0.258 | 0.053, 0.067 | 0.222, 0.357 | 0.025, 0.024 |
+| Share of it: all; prose, code, German | **73%**; 71, 77, 75 | **79%**; 80, 79, 71 | **62%**; 60, 66, 73 | 103%; 92, 268, 182 |
+| The offices' block alone, against pooled training's | 61% | 43% | 45% | **a loss** of 0.001, against 0.003 |
+
+The last job derived a cut of 1 this time, and its gains are too small for their shares to mean much. Every first job had about a tenth of its text withdrawn by rereads, which pooled training had.
+The 400 offices' first job was also run at 96f0472. It broke no promise, and kept 76%.
+
+Seconds run from the last result before a fault, or from the start of a pause or cut, to the first result after it, and to the last office's welcome, if that is later. They are of the first jobs.
+
+| fault | 400 offices at 0da2332 | at 96f0472 | at 4e39282 | separate machines at 0da2332 | at 4e39282 | target |
+|---|---|---|---|---|---|---|
+| Leader killed | 5.0, 8.1 | 5.4, 9.4 | 7.3, **10.7** | 2.2 | 2.8 | 10 |
+| A server back with an old disk | 4.7 | 5.4, 5.7 | 4.5 | 3.5 | 4.2 | 10 |
+| With an empty disk. On one machine, another then dies after writing a copy. | 4.0, **10.2** | 5.0, 7.5 | 7.0, **24.6** | 3.7 | 3.2 | 10 |
+| Leader paused | 9.8, 16.0 | 10.4, 16.2 | 17.4, **30.1** | 9.0, 11.8 | 9.6, 11.6 | 20 |
+| Servers cut two from three | | | | 9.8, 10.7 | 9.4, 9.5 | 20 |
+| What one server sends to the others is lost | | | | 8.1, 8.8 | 9.3 | 20 |
+| All servers and etcd killed, or power cut on every machine; with start-up | 7.1, 10.5 | 7.6, 10.2 | 7.8, 13.3 | 15.8 | 20.8 | |
+
+The 404 nodes shared six cores with other work. During the last pass's faults they did about half as many tokens a second as in the first. Whether that explains the misses was not isolated.
+
+### A repeat on idle cores, at ae3166a
+
+The 400 offices' two jobs were run once more, with the same seed, text, faults and limits, on 15 idle cores. **Every check of a promise held,** both audits were clean, and no log had a traceback.
+They saved 15,693 and 6,197 micro-batches. The oldest merged were 10 and 12, with K at 10 and 17, and the longest wait after `Busy` was 28 s.
+**Every time to resume met its target.** The last office was back in 2.2 s after the leader's kill, 4.7 s after the two kills and 11.2 s after the pause, where the pass above missed with 10.7, 24.6 and 30.1 s.
+Updates resumed in 2.7 s after the fault with an old disk. The last office took 7.4 s after all servers and etcd were killed, at most 2.6 s after the second job's kills, and at most 5.7 s when a server rejoined.
+No source change since 4e39282 is in failover, so this points to the busy cores. But it is one trial, and those misses stand for a loaded machine.
+**The model still misses:** the first job kept **70%** of the gain of the same pooled model, 0.181 of 0.258, and 68, 75 and 71% by kind. The second job was not scored.
+
+### Upgrading from 23ec46a
+
+The release left a `run`, and a cluster of three servers on etcd, half done: pythia-14m, four offices and 971 micro-batches. The same folders and invites were then finished three ways, by the documented steps
+but without systemd. Every audit was clean, and every export loaded. An office that had not upgraded named the release that it needed, waited, and finished once it had that.
+The wiped office was not waited for, and the job ended as incomplete and named it. Losses are on 144 unseen sequences, where the base model has 4.7175.
+
+| | half done | finished by the release | upgraded | upgraded, then one office wiped |
+|---|---|---|---|---|
+| `run`, at 36cf2ad | 4.0110 | 3.9697 | 3.9659 | 3.9714 |
+| Cluster, at 36cf2ad | 4.0144 | 3.9710 | 3.9832 | 3.9753 |
+| `run`, at 4e39282 | 4.0093 | 3.9720 | 3.9729 | 3.9731 |
+| Cluster, at 4e39282 | 4.0114 | 3.9766 | 3.9685 | 3.9760 |
+
+`tests/storage/format-2/` (66358ff) keeps checkpoint format 2, a registry and nodes' folders with two jobs, a reread and two ledgers. `tests/records/snapshot-format-1/reread.bin` (729035d) keeps a snapshot with withdrawn steps.
+
+### Findings for 0.2.0
+
+| finding | outcome |
+|---|---|
+| The shared block learnt too little at a high rank in a wide model. | [Its step is longer](shared-block-rule.md#the-step-at-a-high-rank) since 92d0872, and the jobs then kept 2 to 8 points more. **Open:** the three with deep cuts still miss. |
+| Files that came back after a lost or old disk were learnt twice. | Fixed in 843288c. Five later runs followed the text through the same faults, and none repeated it. |
+| A leader logged three rereads, and then lost its disk. The audit said that their steps were "withdrawn, by no reread", and exited 1. | Fixed in c60db89. The same logs then passed, with the ledger rebuilt from the record. |
+| Offices never synced their logs. A power cut two minutes after a job emptied most of them, so the audit could check only the servers. | Fixed in 8ca1e21. In the last pass it checked 26 of 32 offices in full. |
+| With 400 offices and a budget of 4 MiB, 75 of 6,933 waits after `Busy` took 60-74 s. | Nothing was lost, and the manual gives no limit. The last pass had none, but that job ran faster then. |
+| The manual did not say where a later job's logs go for an audit. | It does since e585fb7. |
+
+### What this check did not cover
+
+A pretrained wide model, over 32 offices on separate machines, pseudonyms at scale, a GPU, full disks, skewed clocks, faulty offices and `recover`. Stale drops were rare, and none came in the last pass.
+The sums were sampled where they enter the optimizer, and no job had known gradients. After 4e39282 the source changed in the Markdown reader, in the room that a derived cut leaves, in an incomplete job's reasons, in the audit and in the damping of large batches.
+Only the repeat at ae3166a has those, and it had no Markdown, derived cut, incomplete job or batch that large.
+
+## The check of merges by version and the new failover, since 23ec46a
+
+**No run lost or repeated a gradient, or a saved step.** The check found [four other faults](#found-in-this-check), which are fixed. One time to resume misses its target.
+
+### Method
+
+Jobs took the deployment route: `init`, `invite`, `server` and `client`. Five virtual machines of 4 cores ran the servers, and three of them
+etcd with TLS. Four of 8 cores ran the offices, behind 100-140 ms of delay and 0.5% loss. A loop stood in for systemd, and restarted a node
+after 2 s. Three jobs of 100 offices shared the machines and the faults. Their model was the built-in one with six layers of width 64.
+
+| job | what it is for |
+|---|---|
+| Own cuts | Known gradients and plain SGD. Offices have one to five layers, K is 4 and the budget 1.5 MiB. |
+| Sync | Known gradients, with K = 0. |
+| Real | True gradients, SOAP, the compact codec and screening, with the same cuts. |
+
+A wrapper recorded each office's decrypted messages, the block that it really held, and its own steps. On servers it recorded each copy of a
+checkpoint once it was written. No event log was read, and the checker imports nothing from splitlap.
+
+A known gradient is one value on one weight of every layer. So **every copy of every checkpoint** is compared with its ledger: an office's own layers
+with its client set, and the layers above its cut with its server set. One more weight counts the versions, and each gradient carries the count that it was computed at.
+
+| promise | checked |
+|---|---|
+| once | The weights equal the ledger. A trip has one answer, and its own. Nothing saved is sent again, or taken twice. |
+| fresh | Ages at the server's sum, in the office's own steps, and in merges. |
+| saved | Three servers have written the same copy before an office hears of it, with 0.1 s allowed for clocks. What is saved never shrinks, was really sent, and is in every later welcome. A generation resumes from the newest checkpoint that anyone heard of. One block's name has one content, at all offices and on disk. |
+| accepted | Nothing is sent without credit. Only a stale trip is dropped. No answer, and no credit after `Busy`, takes 60 s. |
+| complete | The last ledger has everything. Every office was told so, and exited with 0. |
+| The job | It is resolved once, and alike for all. |
+| private | A canary's text is in no message from an office, and on no server's disk. |
+
+Thirteen doctored records were each caught. The faults came over 515 s:
+
+- While offices gathered, power was cut on all servers and then on a quarter of the offices, and a server was killed.
+- Leaders were killed and paused. Servers died just after a merge, after writing a copy, and between the commit and its news.
+- Servers were cut two from three, and one was cut off in one direction. Half of the offices were cut off, and a quarter paused.
+- Offices died on `Collect` and on `Taken`. A quarter came back with old disks, and one with an empty disk and a new invite.
+- One server came back with an empty disk, and one with an old disk.
+- Power was cut on all servers while two disks were capped at 20 operations a second, and at last on every machine.
+
+### Results at 66eae33
+
+**Every check held.** Each figure is one trial, on machines whose speeds vary. Each job ended complete after 11 rollbacks, with a clean `splitlap audit`.
+The weights differed from the ledger by under a millionth in every copy. The clusters and invites were made at 120cfc8.
+
+| | own cuts | sync | real |
+|---|---|---|---|
+| Micro-batches saved | 152,440 | 46,368 | 115,380 |
+| Checkpoints | 144 | 139 | 160 |
+| Checks, on how many records | 27, 1.6M | 25, 0.5M | 23, 1.1M |
+| Refusals, stale drops | 147,049, 13 | 0, 0 | 1,043, 0 |
+| Oldest merged, and K | 4, 4 | 0, 0 | 9, 10 |
+| An answered trip, s: median, 99th percentile, longest | 0.4, 0.8, 16 | 0.3, 0.5, 1.2 | 1.1, 3.8, 19 |
+| The same from its first sending, with faults and absences | 0.4, 8.4, 36 | 0.3, 0.7, 30 | 1.1, 18, 45 |
+
+Seconds run from the last result before a fault to the first one after it, in the worst of the three jobs. For a cut, the last office's figure is its own longest wait.
+
+| fault | first office | last | target |
+|---|---|---|---|
+| A server killed, or its power cut | 2.5 | 6.8 | 10 |
+| Leader paused | 7.2 | 13.7 | 20 |
+| Servers cut two from three | 8.6 | 14.3 | 20 |
+| What one server sends to the others is lost | 9.9 | **21.1** | 20 |
+| Power cut on all servers, or on every machine; with 3-6 s down, and start-up | 25.1 | 29.4 | |
+
+In the one-way cut, 20 and 26 offices of the two overlapped jobs waited over 15 s. The cause was not sought.
+After the faults each job was stopped, and `resume` was called a second later. It took 4 s over the operator's slow link. All three went on, after a pause of 18-22 s.
+
+### Results at 73a576a
+
+The first pass had the same faults. Its jobs began with 1,000 epochs, and were stopped and resumed with fewer after the last fault. Each ended complete, with a clean
+`splitlap audit`. The weights differed from the ledger by under a millionth in every copy.
+
+| | own cuts | sync | real |
+|---|---|---|---|
+| Micro-batches saved | 152,440 | 46,752 | 119,394 |
+| Checkpoints | 144 | 125 | 148 |
+| Refusals, stale drops | 129,812, 12 | 48, 0 | 239, 0 |
+| Oldest merged, and K | 4, 4 | 0, 0 | 8, 10 |
+| An answered trip, s: median, 99th percentile, longest | 0.4, 0.7, 15 | 0.3, 0.6, 1.1 | 1.0, 2.7, 17 |
+| The same from its first sending, with faults and absences | 0.4, 8.1, 113 | 0.3, 1.4, 30 | 1.0, 19, 130 |
+
+Two checks failed through the checker's own fault. The old disks were copied back without `fsync`, so the last power cut truncated 25 offices' credentials. Each
+exited with the cause and the cure, and was restored again. And in the real job three offices had four server halves with no client half, in epochs that the
+lower count had cut off. The second pass syncs the copy, and keeps its epochs.
+
+### The model
+
+pythia-14m on 3.7M tokens of opinions, at default settings, with 100 offices and three servers of 4 cores on separate machines. The largest office, with 9% of the text, came 150 s
+late. Another sent a stuck gradient, and the leader was killed. The job ended as incomplete, and named only the faulty office. Stock `transformers` scored
+299 sequences of 512 tokens, from documents that no office had. Pooled training had the same recipe, and also the faulty office's 2% of the text.
+
+| | base | export | pooled | share of its gain |
+|---|---|---|---|---|
+| At 73a576a | 3.9711 | 3.6752 | 3.6581 | 94.5% |
+| At 66eae33, against the same pooled model | 3.9711 | 3.6774 | 3.6581 | 93.8% |
+
+### The upgrade
+
+The release left a `run` and a cluster with etcd half done: pythia-14m, four offices and 133,000 tokens. The same folders were then finished by each version, with the same invites.
+Audits were clean, and an office that had not upgraded exited with the cure. A wiped office was told that its snapshot was lost, was not waited for, and was named at the end.
+Losses are on 100 unseen sequences, where the base model has 3.9521.
+
+| | half done | finished by the release | upgraded |
+|---|---|---|---|
+| `run`, at d4962a1 | 3.9032 | 3.8872 | **3.8957** |
+| Cluster, at d4962a1 | 3.8966 | 3.8839 | **3.8983** |
+| `run`, at 9816cf1 | 3.9004 | 3.8866 | 3.8867 |
+| Cluster, at 1aff15e | 3.9066 | 3.8897 | 3.8909 |
+
+### Found in this check
+
+| finding | outcome |
+|---|---|
+| After an upgrade, one wiped office ended a whole `run` with exit 2, though the message said that the job would go on. | Fixed, and repeated at 9816cf1. |
+| An upgraded job kept only 79-87% of the release's gain, with a clean ledger. | Gone at 9816cf1, by which the shared block's damping had changed. The cause was not isolated here. |
+| With servers cut two from three, 8 to 12 offices of each 100 did nothing for the whole 22 s. They waited 8 s at each server of the minority. | Fixed in 33480e6. The longest wait was then 14.3 s. |
+| A contribution that waited to be decoded while its generation ended left a traceback in the server's log. | Fixed in 33480e6. The second pass had no traceback. |
+
+The changed tests were reviewed too. No fault test's limit, timing or seed was loosened. But the simulator had stopped checking a welcome, and the block
+that an office holds, and the test against unsplit training took its merge from the product. The first has its checks again, and the second has a plain sum beside it.
+
+### Not checked here
+
+400 offices, a large model, kept graphs, a GPU, full disks, held bytes, token ids on the wire, and `recover`. Sums between servers
+were counted in fp32 only. The recorder slows the nodes, so none of this measures throughput.
+
 ## The check of booked seats and the 16-bit step, since be18ce3
 
 **No run lost or repeated a gradient, or a saved step.** The check found a stall at 4b3b054, which 3450c1c fixes, and
@@ -388,3 +670,8 @@ page at fec9534.
 - 400 offices on separate machines, and over 1,100 micro-batches in flight at a fault.
 - Rogue offices, divergence, an office's full disk, skewed clocks, proxies, working hours, backups, certificate
   renewal and the systemd units. Speed and accuracy.
+
+## After K was widened
+
+A second checker repeated the record at dc1f0c1, once, on one machine: 12 offices and 3 servers with known gradients, a window of 21 and a K of 30, for 143 s. The leader and six offices were killed, and a server paused for 14 s.
+All 25 checks held over 41,400 micro-batches and 42 checkpoints. The oldest age was 21, so it did not reach the bound.

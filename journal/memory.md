@@ -62,3 +62,51 @@ What is left comes in rare steps of 1 to 3 MiB in the heap, with no trend in the
 
 We first looked for one leak for each rollback, and took the steps of 7 MiB for it. Steps of that size fit
 a new heap's first use. A comment in the log's code said that compressing in pieces kept memory from jumping: it read in pieces, and then joined them all.
+
+## An office with a deep cut
+
+An office's 4 GiB bound its cut, and so the work that it takes off busy servers. phi-1_5 at 512 tokens, cut at 12, with three trips in flight, on one thread:
+
+| | a layer's graph, MiB | peak, MiB | seconds in the layers, a trip |
+|---|---|---|---|
+| As it was, in int16 | 51 | 4,771 | 3.8 |
+| int8, no inputs kept for LoRA's A, and GELU's input in bf16 | 25 | 4,018 | 2.9 |
+| And every large block mapped afresh | 25 | 2,807 | 4.5 |
+| **Or the heap trimmed after each forward pass** | 25 | 3,274 | 3.2 |
+| And after each backward pass too | 25 | 3,166 | 3.6 |
+
+An office's A never learns, and a projection's inputs served only A's gradient. We expected half the graph to mean half the memory, but each trip of 300 MiB still
+took 700: glibc cannot reuse a freed block for an aligned one of the same size, so gaps pile up between the saved tensors. Trimming hands those back. About one graph's worth
+remains, which the choice of a cut now counts. A cut of 16 peaks at 4,015 MiB.
+
+## With 2 MiB tensors
+
+There a server still grew, from about 900 MiB to over 1,100 in an hour, with little of that in use. Small freed blocks that wait in glibc's caches keep the holes between tensors from joining.
+The caches can be turned off only as a process starts, so `splitlap server` now starts itself again once, before it imports torch (`server/allocator.py`). A local run gives the settings to all its nodes.
+
+The built-in model with micro-batches of 64 × 128 tokens, a budget of 70 MiB, 24 offices and two one-core servers, of which one was killed every 150 s. Peak MiB of the other, by the end of each minute. One run each.
+
+| | minute 3 | minute 10 | minute 17 | minute 22 |
+|---|---|---|---|---|
+| One heap, as released | 838 | 858 | | |
+| A heap for each thread, no caches | 782 | 827 | 829 | |
+| **One heap, no caches** | 787 | 800 | 800 | |
+| The same, on a later commit and less crowded cores | 759 | 867 | 867 | 867 |
+
+We kept the one heap, since it saves a fifth on a wide model. tcmalloc was not tried here, since it would be a system package that every server must have.
+
+**The aim of 850 MiB was missed** in the last run, by one step of 84 MiB in the seconds before an evaluation ended. It did not grow in the 14 minutes and five rollbacks after that.
+These runs are weak evidence for the cure: the offices were the bottleneck, so a server made only 400 to 1,000 trips and held about half of its budget at most, and two runs of the same settings differ by as much as the settings do.
+No run lasted an hour. We could not see a cost in time: a trip of 128 tokens took 10 to 12 ms of a shared core with the caches off, and 10 to 15 with them on.
+
+### The hour
+
+`soak`'s arm with 2 MiB tensors: 32 offices and three servers on three cores, one server killed every five minutes, 9,611 trips and a clean audit. Peak MiB so far:
+
+| minute | 2 | 10 | 20 | 30 | 60 |
+|---|---|---|---|---|---|
+| One lasting server | 579 | 614 | 614 | 614 | 614 |
+| The other | 571 | 593 | 617 | 639 | 639 |
+
+The peak of 850 MiB is met. **The growth of 3% after minute 20 is missed, at 3.5%.** It was one step of 22 MiB in minute 22, and nothing moved in the 38 minutes and eight rollbacks after it.
+The evidence is still limited: such slow servers accept only a few seconds of work, so they held at most 27 MiB of their 70. The run was of the code just before held-out passes took turns, and before [merged weights](scale.md#the-guards-of-02).

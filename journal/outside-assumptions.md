@@ -98,3 +98,59 @@ opened and resumed again at ac0952a.
 - By reading: musl has no `mallopt`. PyPI has no torch for musl either.
 - Past about 6,000 offices, the final status alone would pass etcd's limit.
 - Python 3.12 and 3.13 were not run.
+
+# The second reading, for 0.2.0
+
+What is new since 0.1.0 (23ec46a) was read against the source of its libraries, up to 6e5068b: torch 2.13.0,
+transformers 5.27.1 and huggingface_hub 2.9.0. The page layout of PDFs and the table layouts were only fuzzed.
+
+## Faults
+
+Each has a test. All but the last two were reproduced before their fix.
+
+| assumption | what happened | fix |
+|---|---|---|
+| A library logs none of its input | eyecite warns of an "unknown overlap" with the whole citation, parties included. It took only `Venkatrell v. Hill, 1 U.S. 1, id. at 3 (1999)`. At an office that line goes to the system's journal. | Its logger is silenced. |
+| SQLite notices damage when it opens a file | It reads only the header. A damaged page of the detector's kept tags ended every start in a traceback. One flipped bit turned a 99% person into 35%, and the tags were trusted. | `integrity_check` at the start, and a CRC in each row. |
+| `DatabaseError` means damage | A full disk and a lock raise a subclass of it, and the file was then deleted. It can hold hours of work. | Those are passed on. |
+| Only downloads lack a time limit | `resolve_revision` has none either. A hub that took the connection and said nothing hung `init`, `submit` and `run`. | It knocks first, and falls back on the cache. |
+| Every link in the hub's cache is named by a digest | A link that the owner had made to their own weights "failed its checksum", and its target was deleted. | Only a name that is a digest is checked. |
+| A file keeps the size at which it was listed | If it had shrunk, each end of a transfer waited for the other for ever, with heartbeats flowing. | The sender hangs up. |
+| An office reports a sane link | An upload rate of 5e-324 was within the bounds, and overflowed where each server resolves the job. The report stays in the registry. With K at 10,000, an absurd round trip gave a window above the job file's own limit, so the stored job could not be read back. | A rate under a byte a second is refused, and derived windows are capped. |
+| A ledger that is handed in has the right types | A string for a generation ended the audit in a traceback. | It is refused by name. |
+| Any torch optimizer steps and resumes | LBFGS and SparseAdam raise at their first step, which would have been on every server. By reading, a flag in the state fails the first save, and what is kept in `param_groups` is forgotten at each rollback. | The job's check steps, saves, loads and compares. |
+| A server with `--device cuda` has a GPU | It looked only after the offices had gathered. By then it had reported a GPU's speed, and the cut was fixed for that. | It looks first. |
+
+## Fuzzing
+
+The readers' cases each had 10 s and 3 GiB. The others had 2 to 10 s.
+
+| what | cases | found |
+|---|---|---|
+| Every reader: mutated bytes, XML and JSON of 44 files | 47,572 | No exception escaped, and every result could be stored. Two DOC files made anydoc ask for over 24 GiB and abort, and one workbook took over 10 s. A worker process takes both kinds of fault. |
+| All after the readers, with a stand-in detector: long runs and odd mixes of 55 fragments | 757 | eyecite's warning. No stall. |
+| Offices' reports, job keys and `--hours`, through the cut and the recipe | 42,269 | The two faults above. None with sane reports. |
+| Ledgers, through the audit | 13,807, and 26,174 after the fix | The fault above. |
+| Offices' messages to a real server | 8 new seeds | Nothing. |
+
+## The network
+
+`preview`, `run`, `export`, `evaluate`, `plan`, `audit` and `init` ran under strace, in a namespace with only loopback,
+with pythia-14m and the real detector in the cache. The folder had every format, and a page with a remote style sheet,
+picture and DTD. The only TCP or UDP connections were to the job's servers, and from `run` and `init` to the hub's address. No DNS query was sent.
+Downloads were not traced, since nothing was missing from the cache.
+
+## The GPU path, by reading only
+
+A pass is sized by free memory, and halved when that runs out. A backward pass reads no number until all its kernels are
+queued. Passes have their own stream. An exchange copies each tensor once, to pinned memory. An old driver gets its own
+message. Rehearsal ran outside the handler for a full GPU, and is now inside. The CUDA tests gained own cuts,
+rehearsal, a rollback and tensor 1. The new jobs pass with the device changed to the processor.
+
+## Left as it is
+
+- Parquet is the one native parser that runs in the office's own process. It decodes 256 rows before their size is checked, so very long rows can take gigabytes.
+- The detector uses `torch.ao.quantization`, which torch means to remove. The tests of the real detector will show it.
+- By reading: etcd's members are learnt without comparing cluster ids. Over plain loopback, a member's advertised address could be another etcd's.
+- By reading: a GPU rounds the head's logits to bf16, which also blurs the screen's nearest row. Whether that declines honest trips is not known.
+- `systemd-analyze verify` finds nothing in the units. They were not started for this reading.

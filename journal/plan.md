@@ -68,3 +68,54 @@ should narrow that, and was not tried.
   too high. It also left out the first scoring's time on a slow link.
 - At 1.3B parameters, spacing the scorings by link time alone gave the smallest of 400 offices 125 GB
   to send. The leader spaces them by their whole duration, which the servers' queue sets.
+
+## Planning a job that is resolved
+
+Once a job's unset keys were derived, the plan described a job that nobody would run: one layer, rank 16, a window of 6, and the
+client block sent only at checkpoints. It now builds the offices' profiles from the links and two timings, and calls the servers' own
+`choose_cut` and `resolve` for each mode. With a cut for each office it times their mean, and scales each office's passes and bytes from it.
+
+A lane kept its layers when it was given a job with another cut, which only the plan does. That was found by reading, not by a test.
+
+**Merges' traffic.** Counting the bytes that the model sent was tried first. In a miniature a small office makes all its trips in its first
+window and is never sent a block, so the count depended on the miniature's size. It is now worked out from the number of merges.
+
+**The miniature's size.** 400 offices, 16 busy servers, a billion tokens, made-up timings:
+
+| trips modelled | overlapped, s | lockstep, s | merges as counted, GB, overlapped | processor seconds a mode |
+|---|---|---|---|---|
+| 40,000 (before) | 128,695 | 229,114 | 979 | 105 |
+| 10,000 (chosen) | 129,591 | 235,378 | 955 | 28 to 34 |
+| 5,000 | 131,621 | 241,067 | 905 | 12 to 15 |
+
+With quick servers the count was 502 GB at 10,000 trips and 385 at 5,000.
+
+**Shorter deadlines** are a formula, since three more runs of the model would more than double the wait. Each office gets what its own pace allows, and busy servers give all the
+same share of their text. Serving all alike was tried, on the evidence of four offices whose largest was held to one server. With eight and both servers full it
+said that four would be cut short, where the model said eight. The formula is hopeful where a few offices share servers unevenly: 65% against 59% for those four.
+
+**Pseudonyms** are added whole, as an upper bound. That is exact where the largest office also sets the job's end.
+
+Checked against runs on four cores that other work kept full, so only cases that links limit. The plan's error:
+
+| case | lockstep | overlapped | traffic |
+|---|---|---|---|
+| `upload` | +4% | -4% | -14% |
+| `round-trips` | +16% | -3% | -13, -17% |
+| `narrow-links` | -8% | **-39%**, of 10 s | -16, -19% |
+
+The traffic that is missing, about 2 MB in each, is close to what the offices send to time their links, which the plan leaves out.
+
+## The simulator in place of the model
+
+The plan's model is 270 lines beside a simulator that drives the same rules. Both were given the same made-up timings, with no graphs and no time for a step:
+
+| | the model, s | the simulator, s |
+|---|---|---|
+| 8 offices, limited by links | 40.0 | 38.5 |
+| By two servers | 255.6 | 247.0 |
+| By two servers of four lanes | 68.4 | 91.1 |
+| 100 offices, four servers | 308.9 | 317.9 |
+
+They agree in three cases of four, and the simulator took at most 45% longer to run. But it has one size for all tensors, one time for both passes, and none for a
+step or for an office's own cut, all of which a real plan needs. Adding them would move most of those lines and not remove them, so the model stays.

@@ -1,6 +1,8 @@
 # Four hundred offices on sixteen servers
 
-## Today's figures
+The newest runs are in [the last section](#the-guards-of-02).
+
+## The figures of release 0.1
 
 At 4b3b054, with `python -m benchmarks.apart`, on 16 machines for servers and six for offices, as under [Set-up](#set-up). Their hosts were busy: the release's own capacity
 had been 400,000 on them that morning. So compare only within this section. Every audit was clean, and no step was dropped as stale.
@@ -29,7 +31,7 @@ The 25x flatters: that server's core had 77% of the mean capacity, and it carrie
 That leaves 82% for passes, so 85% is out of reach even if they cost no more than capacity's. They hold 5 to 7 micro-batches, which costs about 6% more than 16, and filling and draining take 2 to 3% of the run.
 Larger passes turn their gain into idle time ([pass-size.md](pass-size.md)). Quicker passes raise capacity too ([native-layers.md](native-layers.md)).
 
-## The last release's figures
+## Earlier figures
 
 `python -m benchmarks.apart` runs a scenario on separate machines, so these can be repeated. The machines and links are as under
 [Set-up](#set-up), with six for offices, which were at most 56% busy. They are a new set, on which the release itself is twice as quick as
@@ -266,3 +268,92 @@ The step of two exchanges and the glibc setting were left out then, and came bac
 
 **`links` is unharmed** by the seats, placement and polling. With 16 offices and two machines of 8
 cores, four runs each: 17,100 tokens/s before (15,400-18,200) and 17,100 after (15,800-18,800).
+
+## After the new recipe
+
+`fleet` for 60 s under the stream shaper, beside release 0.1 on the same machines. Servers have one core each, eight to a machine, and so share its network tunnel. One run each.
+
+| tokens/s | release 0.1 | now | |
+|---|---|---|---|
+| 400 offices, 8 servers on one machine | 45,100 | 41,300 | 91% |
+| 400 offices, 16 servers on two | 137,000 | 43,200 | **32%** |
+| 1,000 offices, 16 servers on two | 122,400 | 76,100 | **62%** |
+| 400 offices, one server, on the first row's slower machine | | 2,800 | |
+
+With sixteen, a server computed for a third of the time. We first blamed the merges, since nearly every trip now has its own contribution. A profile showed the stepping thread waiting in the exchange for over half
+of the time, and up to a tenth of a pipe's bytes were sent twice. The recipe chooses rank 64 and a batch of 216, where the release had 16 and 400. So seven times the bytes cross for each trip, all at once.
+
+These runs took 25 to 30 s, without scoring. The figure is the steady rate of one machine's eight servers.
+
+| | trips/s | busy | ms a trip |
+|---|---|---|---|
+| Release 0.1, half of its run above | 565 | 89% | 13.4 |
+| Now | 148 | 33% | 18.0 |
+| A merge every tenth version | 169 | 31% | 17.1 |
+| **16 bits between servers for small blocks too** | 272 | 67% | 20.8 |
+| That, at the release's rank | 398 | 77% | 16.2 |
+
+**The guard of 80% is still missed, at 48%.** Most of what is left is the recipe's price: at width 128 a rank of 64 is much of a pass, and a smaller batch means more steps. Both are there to learn more from a token,
+which this scenario does not measure. The thousand offices were not run again with 16 bits. Nor did each server have a machine, as it has in the scenario.
+
+`slow-shard` kept 79.8% with eight servers, where the slow one's own share is 10% and not 5. It had accepted 65 trips, and took 36 s to end them, during which the tier ran at two thirds of its speed.
+
+## The guards of 0.2
+
+Sixteen one-core servers, four to a machine of five cores, so that its tunnel had one to itself. Offices had three machines of eight cores, of which the busiest was 81 to 99% busy.
+The release ran on the same machines, with its runner changed to put four servers on each. One run each. Every run that was audited was clean.
+
+Two designs went after `fleet`'s loss.
+
+**The pair joins the weight.** At width 128 and rank 64, LoRA's two products cost as much as the frozen one. Adding the pair to the weight once a pass makes a token cost what it does at rank 0,
+but the backward pass then needs that weight's whole gradient. Microseconds for 768 tokens through a matrix of 128 × 512, forward, and forward with backward:
+
+| | rank 16 | rank 64 |
+|---|---|---|
+| Apart, in `narrow.c` | 585, 1,323 | 805, 1,986 |
+| Merged, in `narrow.c` | 500, 1,611 | 554, 1,800 |
+
+Each call takes the way with fewer products. That saves a sixth of a trip's projections, where we had reckoned on a third. Merging in plain torch gained nothing with the backward pass (1,646 against 1,555, at 128 × 384).
+It was not timed alone in a whole job.
+
+**A larger batch for more servers.** With the merged weights, in runs of 15 to 27 s:
+
+| batch, versions a merge | trips/s | busy |
+|---|---|---|
+| 216, 1 | 1,130 | 74% |
+| 216, 8 | 1,190 | 74% |
+| 400, 4 | 1,460 | 88% |
+| The release: 400, and rank 16 | 1,860 | 91% |
+
+So a version takes 0.5 ms a trip and 74 ms besides, where the recipe allowed 12. It now counts 5 ms for each other server, and lets a version last three times that, up to three times the best batch.
+Rarer merges gained about 5%, and were left alone, since they cost learning.
+
+| | tokens/s | of the release's | held-out loss, from 6.46 |
+|---|---|---|---|
+| 400 offices, 90 s: the release | 233,100 | | 2.41 |
+| now, with a batch of 394 | 177,200 | **76%** | 2.33 |
+| 1,000 offices, 45 s: the release | 209,100 | | 2.97 |
+| now, with a batch of 540 | 126,900 | **61%** | 4.10 |
+| with no limit on the batch's growth: 1,236 | 166,500 | 80% | 4.80 |
+
+The last row all but meets the guard, and learns least, so we kept the limit. **The ceiling is about 78%:** a trip takes 9.7 ms of a server at rank 64, against the release's 8.0, and servers are busy 86% of the time against 91%.
+With 400 offices the fewer tokens still teach more. With 1,000, in 45 s, they teach much less.
+One server was not run again, so the 15x above is the last figure for sixteen over one.
+
+**Why the thousand learnt less.** We first blamed SOAP's slow start on random weights, and its 91 versions. Jobs of three or four offices with the same rank and rate, one run each, say otherwise:
+
+| tokens a version | versions | merges | loss, from 6.46 | with the server's damping capped at 4,096 tokens |
+|---|---|---|---|---|
+| 2,048, with the release's Adam and rank | 100 | every third version | 2.94 | |
+| 2,048 | 100 | every third version | 2.71 | |
+| 2,048 | 100 | at checkpoints only | 3.02 | |
+| 35,000 | 100 | every third version | 2.93 | 2.65 |
+| 69,000, as with the thousand | 90 | at checkpoints only | 3.85 | 3.19 |
+
+So a larger batch learnt less in each version. Damping reads a gradient's variance over the steps as one token's noise, and so multiplies it by the batch's tokens. Far from the optimum that variance is mostly the gradient's own drift,
+and a large batch overstates the curvature. The shared block's damping also grows with its age, so we think that it learnt little there. The cap was an edit, and is no default: it was not tried on a pretrained model, where too little damping diverges.
+Pretrained models then lost too, and the damping is [now capped](recipe.md#damping-at-a-large-batch) at 16,384 tokens.
+
+`slow-shard` made 72,200 tokens/s against a clean 87,400, or 83%, and held at most 99.99% of its budget. The slow server sat out after 12 s. That budget halves the throughput, where it had cost the release two fifths:
+nearly every trip then has its own contribution. `churn` for 150 s made 146,800, or 83% of `fleet`'s run, and updates resumed 1.5 s after a server's kill.
+`slow-shard` with 2 MiB tensors, and the leader's pause and cut, were not run at this size.

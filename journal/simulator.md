@@ -108,3 +108,8 @@ Two of 10,000 seeds failed on the later code. Neither broke a safety promise, an
   Moves now start only between checkpoints.
 
 All 10,000 pass at 035f122.
+
+## With the real failover
+
+The election, the registry and the disks have since joined the simulation: see [failover.md](failover.md). On the protocol of release 0.2, seeds 0 to 9,999 all pass, in under five minutes on five cores:
+708,846 accepted micro-batches, 70,817 commits and 462 leaders that stood down. 7,889 jobs ended complete, 1,338 at a limit, 733 incomplete and 40 as diverged.

@@ -19,10 +19,12 @@ These were decided by argument, and the alternatives were not built.
   a token says that it has no loss, which covers prompts, start tokens and padding alike.
 - **One file with its checksum at the end,** so one rename commits it. Verifying takes 0.6 s for
   1 GB of text.
-- **Packing can part an answer from its prompt.** Padding each example would avoid that, but
-  padding crosses the link at the same price as text. The effect on quality was not measured.
+- **Chats are packed whole:** see [chats and packing](chats-and-packing.md).
 
 ## Tokenising
+
+This and the next section are the first release's. [Chats and packing](chats-and-packing.md) and
+[the export](export.md) say why both changed.
 
 We expected loading the tokenizer to be the cost. Read straight from `tokenizer.json`, it loads in
 0.09-0.18 s, where importing the chat-template module of `transformers` alone took 2.0 s. The real

@@ -1,5 +1,7 @@
 # The tier's collective
 
+gloo has since given way to [mutual TLS](tier-transport.md).
+
 ## The problem
 
 Sixteen servers close about ten versions a second, and backward passes wait for each. The replicas must

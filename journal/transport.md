@@ -49,7 +49,7 @@ the small packet gave 1%, which is not worth an option of new kernels only or an
 
 ## What we chose
 
-`wire/pacing.py` restarts BBR every 5 s, and sets `SO_MAX_PACING_RATE` to the link's rate while a queue stands. The bytes then wait
+The pacer was [later deleted](what-stays.md). It restarts BBR every 5 s, and sets `SO_MAX_PACING_RATE` to the link's rate while a queue stands. The bytes then wait
 in the socket, where a retransmission passes them. The limit never falls under 0.9 of the best rate that the link has shown. It goes
 if holding back does not drain the queue in 5 s, so that we do not give way for ever to other traffic. A queue counts from three
 packets: on the hardest links four was 0.8% slower, and two 2.5%.

@@ -126,3 +126,68 @@ On quicker machines, and after a server was made to keep all its freed memory (1
 
 We guessed that each generation's new threads left heaps behind. Returning them costs 5 ms, but two runs do not show that it cured anything, and one still misses 5%.
 A server also grows by 16 MiB with no new generation, so there was another cause. [memory.md](memory.md) finds three, and replaces that cure.
+
+## After jobs came to be resolved
+
+Offices now report their size and link before the servers load anything. All figures below are from four cores that other work
+kept full, so wall times vary twofold and processor seconds are in brackets. One run for each.
+
+To the first update of pythia-14m with 16 offices, the release took 6.4 s (9.5) and the new start 17.6 s (20.2). There were two causes.
+
+- **Timing a link** put 4 MiB in flight at once and closed with most of it queued, so the office's next message waited behind it. It now sends at most 28 trips'
+  worth, opens its window only while nothing queues, and waits for all that it sent. That gave 11.6 s. Doubling the window each round trip was tried
+  first, and read links of 20 to 50 Mbit/s as 2 to 17, since the bytes ran out during the ramp. The window now grows sixfold. It reads 96 to 98% of a link of
+  under 1 Mbit/s, and 83 to 99% of a fast one with trips of 1 MB. With trips of 16 kB a fast link reads as 20 to 177% of its rate, which is still above what such trips need.
+  Skipping the timing for small jobs was rejected: a small job on a very slow link is where the rate matters most.
+- **Each office loaded a tokenizer,** which was over a third of a profile's samples. `run` now prepares all offices in a few forked processes. Processor time fell from 18.9 to 15.4 s.
+
+Then, run alternately, at a load of 100 to 500 on the machine's 32 cores:
+
+| | to the first update |
+|---|---|
+| The release | 10.2 (13.1), 14.5 (15.8), 10.9 (12.8) |
+| With early enrolment | 19.2 (20.3), 13.9 (14.3), 13.7 (15.5) |
+| Without it (chosen) | 25.7 (21.2), 19.5 (14.6), 14.1 (15.0) |
+
+The machine ran out of memory during the first round. These runs cannot resolve what early enrolment saves, but it only hides one handshake, which
+was 1.3 s on an idle machine (above). That is about 1% of a two-minute job and nothing on a real cluster, so it was deleted, with the head start that ran it.
+
+**A new job still starts 3 to 5 s later than on the release.** That is a second connection for the timing, the wait for the farthest office, and loading
+after it. Timing on the first connection would save about four round trips, and was not built. A resume pays none of this.
+
+| | the release | now |
+|---|---|---|
+| Resume pythia-14m, 16 offices | 9.2 (8.8) | 7.6 (8.9) |
+| Start SmolLM2-135M, 4 offices (now with 15 layers each) | 18.8 (19.4) | 43.2 (25.5) |
+| Resume it | 16.3 (18.6) | 35.4 (22.0) |
+| Export pythia-14m; SmolLM2-135M | 4.9 (4.7); 4.4 (4.1) | 4.3 (3.9); 22.7 (5.0) |
+| `check` with 1.8 MB; 20 MB, names kept | 14.2 (6.1); 21.3 (12.2) | 17.1 (7.0); 33.0 (16.3) |
+| `preview` of the same | | 7.2 (4.9); 29.8 (21.9) |
+| `preview` with pseudonyms, 37 kB; 306 kB | | 55.2 (18.2); 118.5 (59.4) |
+| `plan`, 16 offices; 160 | 42.6 (28.7); 66.6 (54.6) | 37.1 (22.5); 47.8 (46.2) |
+
+`plan` for SmolLM2-135M with 400 offices, 16 servers and a billion tokens took 123 s (144). With the larger miniature it was stopped unfinished after 215 processor seconds.
+Three of these measurements shared the cores during the right-hand SmolLM2 and `preview` runs, so compare their processor seconds only.
+
+## The hours for pseudonyms
+
+The detector's tags were already kept by the digest of each window, but only `check` and `client` made them, and both need a running job.
+`splitlap prepare` makes them with no job. Keeping a whole snapshot ahead was rejected, since it needs the job's tokenizer and would pin the text.
+For 62,000 tokens `prepare` took 52 processor seconds, and making the snapshot afterwards took 1.6 to 2.4.
+
+An office that had not prepared was worse than late. The job was resolved a minute after the last arrival, from the small offices that were ready,
+and so for a fraction of its tokens. An office now reports its text's bytes over four as soon as it has read its files.
+
+## The last two tables
+
+The manual's table is from 8 cores of a shared machine, one run each. Other work moved that machine's free memory, so it has no peaks. The longest wait in it is `plan`, which was not profiled again.
+Time ran out before the larger starts, tokenising, and pseudonyms at ten times the size. The table before it had those starts, on an 8-core machine and earlier code:
+
+| | usual size | ten times it |
+|---|---|---|
+| `run` until training begins: 16 offices of pythia-14m | 24 s, 2.5 GiB | |
+| 40 and 400 offices of a tiny model | 20 s, 2.5 GiB | 52 s, 23 GiB |
+| the same, resumed | 15 s, 2.4 GiB | 68 s, 21 GiB |
+| one office with 100 MB and 1 GB of text | 25 s, 739 MiB | 102 s, 645 MiB |
+| `export` of pythia-14m and SmolLM2-135M, as an adapter | 9 s, 421 MiB | 11 s, 480 MiB |
+| merged | 9 s, 502 MiB | 14 s, 1.2 GiB |

@@ -1,10 +1,13 @@
 """Settings for every test, and for the processes that tests start."""
 
 import os
+import shutil
+import sys
 import tracemalloc
 
 import pytest
 from hypothesis import settings, strategies
+from selenium import webdriver
 
 # Tests run side by side, so each keeps to one core.
 os.environ["OMP_NUM_THREADS"] = "1"
@@ -13,6 +16,14 @@ os.environ["TOKENIZERS_PARALLELISM"] = "false"
 
 settings.register_profile("repeatable", derandomize=True, deadline=None, database=None)
 settings.load_profile("repeatable")
+
+
+@pytest.fixture(autouse=True)
+def back_to_one_core():
+    """A command run in this process takes every core, and later tests' threads would then spin."""
+    yield
+    if torch := sys.modules.get("torch"):
+        torch.set_num_threads(1)
 
 
 @pytest.fixture
@@ -24,3 +35,33 @@ def memory_cap():
     peak = tracemalloc.get_traced_memory()[1]
     tracemalloc.stop()
     assert peak < 32 * 2**20
+
+
+@pytest.fixture
+def markup():
+    return '<img src=x onerror="document.title=1"></td>[bold red]{{7*7}}$\\x$ & "Sons"'
+
+
+@pytest.fixture(scope="session")
+def browser(tmp_path_factory):
+    chromium, driver = shutil.which("chromium"), shutil.which("chromedriver")
+    if not (chromium and driver):
+        pytest.skip("needs chromium and chromedriver on the PATH")
+    options = webdriver.ChromeOptions()
+    options.binary_location = chromium
+    options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
+    for flag in (
+        "--headless",
+        "--disable-gpu",
+        "--disable-quic",
+        "--no-first-run",
+        "--disable-background-networking",
+        "--disable-component-update",
+        "--disable-sync",
+        "--window-size=1280,1400",
+        f"--user-data-dir={tmp_path_factory.mktemp('browser')}",
+        *(["--no-sandbox"] if os.geteuid() == 0 else []),
+    ):
+        options.add_argument(flag)
+    with webdriver.Chrome(options, webdriver.ChromeService(driver)) as window:
+        yield window

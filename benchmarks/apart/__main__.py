@@ -1,11 +1,12 @@
-"""Runs `fleet`, `slow-shard` or `churn` on separate machines, in three steps.
+"""Runs a scenario on separate machines, in three steps.
 
 1. `prepare` a folder, and copy it to every machine. It holds the cluster's keys.
 2. `start` on every machine. Each runs its part of every arm, and packs its logs of each.
 3. Copy those files back, and `gather` them into the scenario's measures.
 
-Each server has a machine. Offices share the others, behind the stream shaper, and the first of
-those also runs etcd. Links between machines are not shaped, and cannot be cut.
+Servers are dealt to their machines, and offices to the others, behind the stream shaper. The first
+of those also runs etcd. `--set local.shaper=packet` gives offices real loss, but no cut links.
+Nothing is exported or scored. Links between machines are not shaped, and cannot be cut.
 """
 
 import argparse
@@ -33,6 +34,10 @@ def parse() -> argparse.Namespace:
     for role in "--servers", "--offices":
         step.add_argument(role, type=IPv4Address, nargs="+", required=True, metavar="ADDRESS")
     step.add_argument("--port", type=int, default=7442, help="etcd's; servers take the next ones")
+    step.add_argument(
+        "--alone", type=int, default=0, metavar="N", help="offices with 4 cores of their own"
+    )
+    step.add_argument("--seconds", type=float, help="stops each arm then, without telling the job")
     step = steps.add_parser("start")
     step.add_argument("out", type=Path, metavar="DIR")
     step.add_argument("--address", type=IPv4Address, required=True, help="this machine's")
@@ -51,7 +56,8 @@ def main() -> int:
     try:
         if given.step == "prepare":
             servers, offices = ([*map(str, each)] for each in (given.servers, given.offices))
-            order = Order(given.scenario, given.seed, given.set, servers, offices, given.port)
+            layout = servers, offices, given.port, given.alone, given.seconds
+            order = Order(given.scenario, given.seed, given.set, *layout)
             prepare(order, given.corpus.resolve(), out, given.only)
         elif given.step == "start":
             take_part(out, str(given.address), given.only, given.work.resolve(), given.logs)

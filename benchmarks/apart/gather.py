@@ -17,11 +17,11 @@ from benchmarks.results import report
 from benchmarks.runs import fault_figures, run_figures
 from splitlap.errors import RunError, UserError
 from splitlap.job import Job
-from splitlap.lab.control import read_status
-from splitlap.lab.operator import Cluster
 from splitlap.lab.run_folder import FAULTS
 from splitlap.lab.summary import summarise
-from splitlap.storage.head import HEAD_FILE, HEAD_KEY, Head
+from splitlap.operator.cluster import Cluster
+from splitlap.operator.control import read_status
+from splitlap.storage.commit import HEAD_FILE, HEAD_KEY, Commit
 
 
 def gather(out: Path, logs: list[Path]) -> None:
@@ -44,7 +44,9 @@ class _Gathering(Bench):
     ) -> None:
         super()._run(name, partial(self._figures, name), job, inputs)
 
-    def _figures(self, name: str, job: Job, folder: Path, faults: object = None) -> dict[str, Any]:
+    def _figures(
+        self, name: str, job: Job, folder: Path, faults: object = None, **_: object
+    ) -> dict[str, Any]:
         order = self.order
         if not order.arms[name].trains:
             return add_up([self._unpack(name, host, folder)["trials"] for host in order.servers])
@@ -82,7 +84,7 @@ class _Gathering(Bench):
 def _restore_registry(prepared: Path, run: Path) -> None:
     """etcd is gone, but its leaders left a copy of each commit."""
     copies = run.glob(f"nodes/server-*/{HEAD_FILE}")
-    heads = [msgspec.json.decode(copy.read_bytes(), type=Head) for copy in copies]
+    heads = [msgspec.json.decode(copy.read_bytes(), type=Commit) for copy in copies]
     newest = max(heads, key=lambda head: (head.generation, head.next_checkpoint))
     operator = Cluster.open(shutil.copytree(prepared, run / "cluster"))
     operator.registry.put(HEAD_KEY, msgspec.json.encode(newest))

@@ -15,9 +15,8 @@ from benchmarks.apart.prepare import Arm, Order
 from benchmarks.apart.training import Training
 from benchmarks.capacity import measure_capacity
 from splitlap.errors import RunError, UserError
-from splitlap.job import with_settings
 from splitlap.lab.etcd import LocalEtcd
-from splitlap.lab.operator import Cluster
+from splitlap.operator.cluster import Cluster
 from splitlap.storage.files import write_file
 from splitlap.storage.registry import Registry, RegistryUnavailable, open_registry
 
@@ -48,9 +47,7 @@ def take_part(out: Path, address: str, only: list[str], work: Path, logs: Path) 
 
 def _run_arm(order: Order, name: str, address: str, out: Path, run: Path) -> dict[str, Any]:
     arm, cluster = order.arms[name], out / "arms" / name
-    # The folder may lie elsewhere than where it was prepared.
-    paths = {"model.name": arm.job.model.name, "local.data": arm.job.local.data or ""}
-    job = with_settings(arm.job, [f"{k}='{out / Path(v).name}'" for k, v in paths.items()])
+    job = arm.job_in(out)
     registry, machines = open_registry(arm.etcd), len(order.servers + order.offices)
     figures: dict[str, Any] = {}
     with ExitStack() as etcd:
@@ -84,12 +81,10 @@ def _etcd(arm: Arm, address: str, cluster: Path, scratch: Path) -> Iterator[None
 
 def _meet(registry: Registry, point: str, address: str, machines: int) -> None:
     """Says that this machine has come so far, and waits until that many have."""
-    deadline, said = time.monotonic() + MEETING_SECONDS, False
+    deadline = time.monotonic() + MEETING_SECONDS
     while time.monotonic() < deadline:
         with suppress(RegistryUnavailable):
-            if not said:
-                registry.put(f"bench/{point}/{address}", b"yes")
-                said = True
+            registry.put(f"bench/{point}/{address}", b"yes")  # each time: etcd may be a new one
             if not machines or len(registry.scan(f"bench/{point}/")) >= machines:
                 return
         time.sleep(0.25)

@@ -2,6 +2,7 @@
 
 import importlib
 from collections.abc import Callable
+from itertools import chain, cycle
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Any
@@ -11,14 +12,15 @@ from msgspec.structs import replace
 
 from benchmarks.bench import Bench, Request
 from benchmarks.capacity import measure_capacity
+from benchmarks.quality import scored_run, timed_run
 from benchmarks.results import Measure
 from benchmarks.runs import endure, train
 from splitlap.errors import UserError
-from splitlap.job import Job
+from splitlap.job import Job, with_settings
 from splitlap.lab.etcd import LocalEtcd
-from splitlap.lab.fault_plan import FaultPlan, check_faults
+from splitlap.lab.faults.plan import FaultPlan, check_faults
 from splitlap.lab.nodes import Role
-from splitlap.lab.operator import init_cluster
+from splitlap.operator.cluster import init_cluster
 from splitlap.storage.files import write_file
 from splitlap.storage.registry import RegistrySettings
 
@@ -31,6 +33,11 @@ class Arm(msgspec.Struct):
     faults: FaultPlan
     etcd: RegistrySettings
 
+    def job_in(self, out: Path) -> Job:
+        """The folder may lie elsewhere than where it was prepared."""
+        paths = {"model.name": self.job.model.name, "local.data": self.job.local.data or ""}
+        return with_settings(self.job, [f"{k}='{out / Path(v).name}'" for k, v in paths.items()])
+
 
 class Order(msgspec.Struct):
     scenario: str
@@ -39,6 +46,8 @@ class Order(msgspec.Struct):
     servers: list[str]
     offices: list[str]
     port: int
+    alone: int = 0
+    seconds: float | None = None
     arms: dict[str, Arm] = {}
 
     @classmethod
@@ -57,14 +66,19 @@ class Order(msgspec.Struct):
         return list(importlib.import_module(f"benchmarks.scenarios.{name}").measure(bench))
 
     def hosts(self, job: Job) -> dict[str, str]:
-        """Each node's machine. Offices are dealt in turn."""
-        hosts = {f"server-{n}": self.servers[n] for n in range(job.local.servers)}
-        clients = range(job.local.clients or 0)
-        return hosts | {f"client-{n}": self.offices[n % len(self.offices)] for n in clients}
+        """Each node's machine, dealt in turn. The first `alone` offices are on one each."""
+        hosts = {f"server-{n}": self._server_host(n) for n in range(job.local.servers)}
+        shared = self.offices[self.alone :] or self.offices
+        machines = chain(self.offices[: self.alone], cycle(shared))
+        clients = (f"client-{n}" for n in range(job.local.clients or 0))
+        return hosts | dict(zip(clients, machines, strict=False))
 
     def address(self, server: str) -> str:
         number = int(server.rpartition("-")[2])
-        return f"{self.servers[number]}:{self.port + 1 + number}"
+        return f"{self._server_host(number)}:{self.port + 1 + number}"
+
+    def _server_host(self, number: int) -> str:
+        return self.servers[number % len(self.servers)]
 
 
 def role(node: str) -> Role:
@@ -94,10 +108,10 @@ class _Preparing(Bench):
         self, name: str, work: Callable[..., dict[str, Any]], job: Job, inputs: dict[str, Any]
     ) -> None:
         order, faults = self.order, inputs.get("faults", FaultPlan())
-        if work not in (train, endure, measure_capacity):
+        if work not in (train, timed_run, scored_run, endure, measure_capacity) or inputs.get(
+            "release"
+        ):
             raise UserError(f"{name} runs only on one machine. Choose other arms with --only.")
-        if job.local.servers > len(order.servers):
-            raise UserError(f"{name} needs {job.local.servers} addresses in --servers.")
         roles = {node: role(node) for node in order.hosts(job)}
         try:
             check_faults(faults, roles, lambda node: roles[node] == "client")

@@ -17,13 +17,14 @@ from typing import Any
 
 import numpy as np
 
-from splitlap.client.snapshot import open_snapshot
 from splitlap.errors import UserError
 from splitlap.job import Job
 from splitlap.lab.cores import plan_cores, usable_cores
 from splitlap.lab.deal import prepare_offices
 from splitlap.lab.network import draw_links, inside, open_network
 from splitlap.learning.model_files import resolve_model
+from splitlap.records.pseudonyms.options import KEEP_NAMES
+from splitlap.records.snapshot import open_snapshot
 
 PYTHON = "HIVEMIND_PYTHON"
 WARM_UP_SECONDS = 20
@@ -71,7 +72,7 @@ def run_hivemind(job: Job, folder: Path, codec: str, calls: int) -> dict[str, An
         )
     model, offices = resolve_model(job.model.name), prepare_offices(job, folder)
     for name, data in offices.items():
-        snapshot = open_snapshot(data, folder / name, model, job)
+        snapshot = open_snapshot(data, folder / name, model, job, privacy=KEEP_NAMES)
         batches = [snapshot.batch(0, index) for index in range(snapshot.per_epoch)]
         np.save(folder / name / "batches.npy", batches)
     cores = plan_cores(job.local, usable_cores())
@@ -79,8 +80,8 @@ def run_hivemind(job: Job, folder: Path, codec: str, calls: int) -> dict[str, An
     links = draw_links(job, list(offices))
     shared = {
         "model": str(model),
-        "client_layers": job.model.client_layers,
-        "rank": job.model.lora_rank,
+        "client_layers": job.model.cut,
+        "rank": job.model.rank,
         "length": job.train.sequence_length,
         "rate": job.train.learning_rate,
         "batch": (job.train.batch or len(offices)) * job.train.micro_batch,

@@ -111,7 +111,7 @@ def serve(given: SimpleNamespace) -> None:
 
 def train(given: SimpleNamespace) -> None:
     model = load(given)
-    body, head = model.base_model, model.get_output_embeddings()
+    body, commit = model.base_model, model.get_output_embeddings()
     del body.layers[given.client_layers :]
     body.final_layer_norm = nn.Identity()
     stepper = Stepper(body, given.rate / given.calls**0.5)  # as splitlap damps for delay
@@ -137,7 +137,7 @@ def train(given: SimpleNamespace) -> None:
                 name: each.detach().clone().requires_grad_() for name, each in weights.items()
             }
             hidden = torch.func.functional_call(body, copies, input_ids, {"use_cache": False})
-        logits = head(expert(hidden.last_hidden_state))
+        logits = commit(expert(hidden.last_hidden_state))
         loss = nn.functional.cross_entropy(logits.flatten(0, 1), labels.flatten())
         gradients = torch.autograd.grad(loss, list(copies.values()))
         with lock:

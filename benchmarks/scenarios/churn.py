@@ -6,7 +6,7 @@ from benchmarks.bench import Bench
 from benchmarks.corpora import builtin_model, equal_data
 from benchmarks.results import Measure, ratio
 from benchmarks.runs import endure, train
-from splitlap.lab.fault_plan import Fault, FaultPlan
+from splitlap.lab.faults.plan import Fault, FaultPlan
 
 SEEDS = (1,)
 CHURN = (
@@ -20,6 +20,8 @@ STALLS = (
     Fault(kind="kill", target="leader", at=135, seconds=15),
 )
 STALLS_SECONDS = 170
+# The first comes before the first save.
+LEADER_KILLS = tuple(Fault(kind="kill", target="leader", at=at, seconds=15) for at in (3, 53, 103))
 
 
 def measure(bench: Bench) -> Iterator[Measure]:
@@ -28,13 +30,17 @@ def measure(bench: Bench) -> Iterator[Measure]:
     run = bench.arm("churn", endure, faults=FaultPlan(seed=bench.seed, fault=CHURN))
     shorter = f"train.max_seconds={STALLS_SECONDS}"
     stalls = bench.arm("stalls", endure, shorter, faults=FaultPlan(seed=bench.seed, fault=STALLS))
+    kills = FaultPlan(seed=bench.seed, fault=LEADER_KILLS)
+    large = bench.arm("2mib", endure, shorter, "train.micro_batch=64", faults=kills)
 
     kept = ratio(run["tokens_per_second"], clean["tokens_per_second"])
     yield Measure("of the clean throughput", kept, "%", 0.8)
     yield Measure("updates resume after a server's kill", run["kill"], "s", most=10)
     for kind, most in ("kill", 10), ("pause", 20), ("cut", 20):
         yield Measure(f"updates resume after the leader's {kind}", stalls[kind], "s", most=most)
-    yield Measure("promises broken, by the audit", run["violations"] + stalls["violations"], most=0)
+    yield Measure("the same after its kill, with 2 MiB tensors", large["kill"], "s", most=10)
+    broken = sum(each["violations"] for each in (run, stalls, large))
+    yield Measure("promises broken, by the audit", broken, most=0)
     for name, each in ("clean", clean), ("churn", run):
         yield Measure(f"{name}: throughput", each["tokens_per_second"], "tokens/s")
         yield Measure(

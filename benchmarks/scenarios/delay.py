@@ -15,14 +15,13 @@ CORRECTIONS = {
 }
 # A frozen client block would hide behind the server's gain.
 BLOCKS = {"both": (), "client": ("train.server_learning_rate=0",)}
+# On these links lockstep would take hours. Without them it would get a deep cut, and learn less.
+UNLINKED = ("local.shaper=none", "model.client_layers=1")
 
 
 def measure(bench: Bench) -> Iterator[Measure]:
     for blocks, training in BLOCKS.items():
-        # Links do not change what lockstep learns, and on these it would take hours.
-        sync = bench.arm(
-            f"{blocks}-sync", train_and_score, *training, *LOCKSTEP, "local.shaper=none"
-        )
+        sync = bench.arm(f"{blocks}-sync", train_and_score, *training, *LOCKSTEP, *UNLINKED)
         yield Measure(f"{blocks}: sync's gain", sync["gain"], "nats")
         for name, settings in CORRECTIONS.items():
             run = bench.arm(f"{blocks}-{name}", train_and_score, *training, *settings)

@@ -8,7 +8,7 @@ from benchmarks.bench import Bench, path_setting
 from benchmarks.corpora import made, texts, write_texts
 from benchmarks.gains import train_and_score
 from benchmarks.results import Measure, ratio
-from splitlap.lab.fault_plan import Draw, FaultPlan
+from splitlap.lab.faults.plan import Draw, FaultPlan
 
 SEEDS = (1, 2, 3)
 DOCUMENTS = 250

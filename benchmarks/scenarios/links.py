@@ -12,21 +12,19 @@ from benchmarks.gains import train_and_score
 from benchmarks.results import Measure, ratio
 from benchmarks.runs import train
 from benchmarks.stages import client_names, measure_stages
-from splitlap.client.snapshot import Snapshot
 from splitlap.job import Job
-from splitlap.lab.compare import compare_modes
-from splitlap.lab.compare_jobs import KEEP_ALL
+from splitlap.lab.compare.comparison import compare_modes
+from splitlap.lab.compare.jobs import KEEP_ALL
 from splitlap.lab.network import draw_links
+from splitlap.records.snapshot import Snapshot
 
 SEEDS = (1, 2, 3)
 RATES = (2.5e-4, 5e-4, 1e-3, 2e-3)
-LOCKSTEP_RATE = 5e-4  # the `rate-*` arms try the others
 
 
 def measure(bench: Bench) -> Iterator[Measure]:
     bench.use(f"checkpoint.keep={KEEP_ALL}")
-    own_rate = f"train.learning_rate={LOCKSTEP_RATE}"
-    at_its_best = (*LOCKSTEP, own_rate, DRAFTS)
+    at_its_best = (*LOCKSTEP, DRAFTS)
     overlapped = bench.arm("async", _train_and_count)
     lockstep = bench.arm("sync", train, *at_its_best)
     quality = Figures()
@@ -40,11 +38,11 @@ def measure(bench: Bench) -> Iterator[Measure]:
             starts=[overlapped["started"], lockstep["started"]],
         )
     stages = bench.arm("stages", measure_stages)
-    pipelined = bench.arm("pipelined", train, *PIPELINED, own_rate, DRAFTS, optional=True)
-    textbook = bench.arm("textbook", train, *TEXTBOOK, own_rate, optional=True)
+    pipelined = bench.arm("pipelined", train, *PIPELINED, DRAFTS, optional=True)
+    textbook = bench.arm("textbook", train, *TEXTBOOK, optional=True)
 
     speed = overlapped["tokens_per_second"]
-    yield Measure("time to quality, over lockstep", quality["time_to_quality_speedup"], "x", 4)
+    yield Measure("time to quality, over lockstep", quality["time_to_quality_speedup"], "x", 5)
     yield Measure("gain kept", quality["gain_kept"], "%", 0.98)
     stale = ratio(overlapped["dropped_stale"], overlapped["accepted"])
     yield Measure("stale drops", stale, "%", most=0.01)

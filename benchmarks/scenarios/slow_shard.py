@@ -9,7 +9,7 @@ from benchmarks.corpora import builtin_model, equal_data
 from benchmarks.results import Measure, ratio
 from benchmarks.runs import endure, train
 from splitlap.job import Job
-from splitlap.lab.fault_plan import Fault, FaultPlan
+from splitlap.lab.faults.plan import Fault, FaultPlan
 from splitlap.learning.model import describe
 from splitlap.learning.model_files import resolve_model
 from splitlap.wire.codec import Codec

@@ -1,4 +1,4 @@
-"""Half an hour of disconnects and kills: does any node's memory or disk keep growing?"""
+"""Disconnects and kills for half an hour or more: does any node's memory or disk keep growing?"""
 
 import math
 import statistics
@@ -15,7 +15,7 @@ from benchmarks.footprint import Series, watch_footprint
 from benchmarks.results import Measure
 from benchmarks.runs import train
 from splitlap.job import Job
-from splitlap.lab.fault_plan import Fault, FaultPlan
+from splitlap.lab.faults.plan import Fault, FaultPlan
 
 SEEDS = (1,)
 # The kills have fixed victims, so that the other nodes live long enough to show growth.
@@ -28,6 +28,11 @@ FAULTS = (
 # Each one ends a generation, and would hide what grows within one. So only one arm has them.
 SERVER_KILLS = (Fault(kind="kill", target="server-2", at=120, every=300),)
 PARTS = 6  # of the run. The first is warm-up, and the last is compared with the second.
+# 64 x 128 x 128 values, and more of them offered than the budget holds.
+TWO_MIB = (
+    *("train.micro_batch=64", "train.sequence_length=128", "train.window=6"),
+    *("server.memory_mib=70", "local.clients=32", "train.max_seconds=3600"),
+)
 
 
 def measure(bench: Bench) -> Iterator[Measure]:
@@ -41,6 +46,12 @@ def measure(bench: Bench) -> Iterator[Measure]:
         yield Measure(f"{name}: promises broken, by the audit", run["violations"], most=0)
         yield Measure(f"{name}: micro-batches saved", run["saved"])
         yield Measure(f"{name}: rollbacks", run["rollbacks"])
+    run = bench.arm("2mib", partial(_soak, SERVER_KILLS), *TWO_MIB)
+    yield Measure("2 MiB tensors: largest server", run["server_peak"], "MiB", most=850)
+    yield Measure("2 MiB tensors: growth after a third", run["peak_growth"], "%", most=0.03)
+    yield Measure("2 MiB tensors: most held", run["peak_held_bytes"] / 2**20, "MiB", most=70)
+    yield Measure("2 MiB tensors: promises broken, by the audit", run["violations"], most=0)
+    yield Measure("2 MiB tensors: rollbacks", run["rollbacks"])
 
 
 def _soak(faults: tuple[Fault, ...], job: Job, folder: Path) -> dict[str, Any]:
@@ -53,11 +64,23 @@ def _soak(faults: tuple[Fault, ...], job: Job, folder: Path) -> dict[str, Any]:
         ratios = [late / early for name, (early, late) in memory.items() if name.startswith(role)]
         figures[f"{role}_growth"] = max(ratios, default=math.nan) - 1
     disks = _early_and_late(footprint.other_files, seconds).values()
+    servers = {name: x for name, x in footprint.memory.items() if name.startswith("server")}
+    growths = [
+        _peak(series, seconds) / _peak(series, seconds / 3) - 1
+        for name, series in servers.items()
+        if name in memory
+    ]
     return figures | {
         "memory_mib": memory,
+        "server_peak": max(_peak(series, seconds) for series in servers.values()),
+        "peak_growth": max(growths, default=math.nan),
         "disk_growth": max(late - early for early, late in disks),
         "largest_log": max(size for series in footprint.logs.values() for _, size in series),
     }
+
+
+def _peak(series: Series, until: float) -> float:
+    return max((size for at, size in series if at <= until), default=0)
 
 
 def _early_and_late(sampled: dict[str, Series], seconds: float) -> dict[str, list[float]]:

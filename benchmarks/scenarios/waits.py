@@ -3,15 +3,18 @@
 import json
 import math
 import shutil
+import socket
 from collections.abc import Iterator
 from itertools import count
 from pathlib import Path
+from subprocess import PIPE, Popen
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
 from benchmarks.bench import Bench, Figures, path_setting
-from benchmarks.commands import splitlap
+from benchmarks.commands import SPLITLAP, splitlap
 from benchmarks.corpora import builtin_model, equal_data, texts
 from benchmarks.results import Measure, ratio
 from benchmarks.runs import events
@@ -29,11 +32,24 @@ SHORT = 8  # tokens a micro-batch, to make long logs quickly
 
 
 def measure(bench: Bench) -> Iterator[Measure]:
+    yield from _looking_ahead(bench)
     yield from _start_up(bench)
     yield from _tokenising(bench)
     yield from _checkpoints(bench)
     yield from _exports(bench)
     yield from _reading_logs(bench)
+
+
+def _looking_ahead(bench: Bench) -> Iterator[Measure]:
+    for offices in 16, 160:
+        arm = bench.arm(f"plan-{offices}", _plan, f"local.clients={offices}")
+        yield from _wait(f"plan {offices} offices", arm, "plan")
+    for names, sizes in {"names": (2000, 20_000), "pseudonyms": (40, 400)}.items():
+        for kilobytes in sizes:
+            setting = f"local.pseudonymise={json.dumps(names == 'pseudonyms')}"
+            arm = bench.arm(f"look-{names}-{kilobytes}", _look, setting, kilobytes=kilobytes)
+            for command in "preview", "check":
+                yield from _wait(f"{command} {kilobytes:,} kB with {names}", arm, command)
 
 
 def _start_up(bench: Bench) -> Iterator[Measure]:
@@ -86,6 +102,45 @@ def _wait(name: str, arm: Figures, key: str) -> Iterator[Measure]:
     yield Measure("  peak memory", figures.get("peak_mib", math.nan), "MiB")
 
 
+def _plan(job: Job, folder: Path) -> dict[str, Any]:
+    whole = replace(job, train=replace(job.train, max_tokens=None))
+    return {"plan": splitlap("plan", _job_file(whole, folder))}
+
+
+def _look(job: Job, folder: Path, kilobytes: int) -> dict[str, Any]:
+    """Each command gets other text, or the second would find the first one's names kept."""
+    file, documents = _job_file(job, folder), _copies(job)
+    for command in "preview", "check":
+        _write_office(folder / command, documents, kilobytes * 1000)
+    names = [] if job.local.pseudonymise else ["--keep-names"]
+    preview = splitlap("preview", file, "--data", folder / "preview", *names)
+    cluster, server, office = (folder / x for x in ("cluster", "server.invite", "office.invite"))
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        address = f"127.0.0.1:{free.getsockname()[1]}"
+    splitlap("init", file, "--out", cluster)
+    splitlap("invite", cluster, "server-0", "--server", address, "--out", server)
+    splitlap("invite", cluster, "office", "--out", office)
+    with Popen([*SPLITLAP, "server", server], stderr=PIPE, text=True) as serving:
+        try:
+            next(line for line in serving.stderr or () if "is listening" in line)
+            check = splitlap("check", office, "--data", folder / "check", *names)
+        finally:
+            serving.terminate()
+    return {"preview": preview, "check": check}
+
+
+def _copies(job: Job) -> Iterator[str]:
+    """The corpus many times over, each copy with its own heading."""
+    return (f"Copy {n}.\n{text}" for n in count() for text in texts(Path(job.local.data or "")))
+
+
+def _write_office(office: Path, documents: Iterator[str], size: int) -> None:
+    office.mkdir(parents=True)
+    with (office / "text.jsonl").open("wb") as file:
+        while (room := size - file.tell()) > 0:
+            file.write(msgspec.json.encode({"text": next(documents)[:room]}) + b"\n")
+
+
 def _start_and_resume(job: Job, folder: Path) -> dict[str, Any]:
     start = _start(job, folder)
     longer = f"train.max_tokens={2 * (job.train.max_tokens or 0)}"
@@ -93,13 +148,8 @@ def _start_and_resume(job: Job, folder: Path) -> dict[str, Any]:
 
 
 def _tokenise(job: Job, folder: Path, megabytes: int) -> dict[str, Any]:
-    """The text is the corpus many times over, each copy with its own heading."""
     office = folder / "offices" / "office"
-    office.mkdir(parents=True)
-    copies = (f"Copy {n}.\n{text}" for n in count() for text in texts(Path(job.local.data or "")))
-    with (office / "text.jsonl").open("wb") as file:
-        while file.tell() < megabytes * 10**6:
-            file.write(msgspec.json.encode({"text": next(copies)}) + b"\n")
+    _write_office(office, _copies(job), megabytes * 10**6)
     start = _start(job, folder / "run", "--set", path_setting("local.data", office.parent))
     shutil.rmtree(folder)
     return {"start": start}
@@ -143,10 +193,14 @@ def _start(job: Job, folder: Path, *options: str) -> dict[str, Any]:
 
 
 def _call(command: str, job: Job, folder: Path, *options: str) -> dict[str, Any]:
+    return splitlap(command, _job_file(job, folder), "--out", folder, *options)
+
+
+def _job_file(job: Job, folder: Path) -> Path:
     sections = msgspec.to_builtins(job)
     lines = [f"seed = {sections.pop('seed')}"]
     for name, keys in sections.items():  # JSON writes numbers, strings and lists as TOML does
         lines += [f"{name}.{k} = {json.dumps(v)}" for k, v in keys.items() if v is not None]
     file = folder.with_name(f"{folder.name}.toml")
     file.write_text("\n".join(lines))
-    return splitlap(command, file, "--out", folder, *options)
+    return file

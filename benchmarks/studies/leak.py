@@ -14,13 +14,14 @@ import torch
 from torch import Tensor
 from transformers import AutoModelForCausalLM
 
-from splitlap.client.snapshot import IGNORED_LABEL, Snapshot, open_snapshot
 from splitlap.job import Job, Model, with_settings
 from splitlap.learning.blocks import ClientBlock, ServerBlock
 from splitlap.learning.model import initial_weights
 from splitlap.learning.model_files import resolve_model
-from splitlap.learning.optimizer import Optimizer, client_rate
-from splitlap.wire.codec import Codec, output_slot
+from splitlap.learning.optimizer import BlockOptimizer, Step
+from splitlap.records.pseudonyms.options import KEEP_NAMES
+from splitlap.records.snapshot import IGNORED_LABEL, Snapshot, open_snapshot
+from splitlap.wire.codec import Codec, output_kind
 
 MODELS = ["EleutherAI/pythia-14m", "HuggingFaceTB/SmolLM2-135M"]
 UNSHARED_STEPS = 25
@@ -38,7 +39,7 @@ class Trips:
         self._job, self.draft = job, draft
 
     def train(self, snapshot: Snapshot, steps: int) -> None:
-        optimizer = Optimizer(self.client.layout, self._job)
+        optimizer = BlockOptimizer(self.client.layout, self._job)
         for index in range(steps):
             ids, labels = map(torch.from_numpy, snapshot.batch(0, index))
             (first, second, third), tape = self.send(ids, labels)
@@ -48,7 +49,7 @@ class Trips:
                 self._server_weights, first, third, mask, expected, need_weights=False
             )
             gradient = self.client.backward(tape, self._over_the_wire(4, fourth)) / mask.sum()
-            change = optimizer.change(gradient, client_rate(self._job.train, 0.0, 1.0))
+            change = optimizer.change(gradient, Step(1, self._job.rate))
             self._own_block = self._own_block + change
 
     def send(self, ids: Tensor, labels: Tensor) -> tuple[tuple[Tensor, Tensor, Tensor], object]:
@@ -56,7 +57,7 @@ class Trips:
         activation, tape = self.client.forward(self._own_block, ids)
         first = self._over_the_wire(1, activation)
         output, _ = self.server.forward(self._server_weights, first)
-        second = self._over_the_wire(output_slot(self.draft), output)
+        second = self._over_the_wire(output_kind(self.draft), output)
         third = self._over_the_wire(3, self.client.answer(second, labels, self.draft))
         return (first, second, third), tape
 
@@ -119,7 +120,7 @@ def from_tensor_3(third: Tensor, head: Tensor) -> Tensor:
 def measure(corpus: Path, job: Job, batches: int, draft: bool) -> str:
     folder = resolve_model(job.model.name)
     with tempfile.TemporaryDirectory() as node:
-        snapshot = open_snapshot(corpus, Path(node), folder, job, torch.get_num_threads())
+        snapshot = open_snapshot(corpus, Path(node), folder, job, privacy=KEEP_NAMES)
     head = AutoModelForCausalLM.from_pretrained(folder).get_output_embeddings().weight
     head = head.detach().float()
     trips = Trips(folder, job, draft)
@@ -152,7 +153,7 @@ def main() -> None:
     )
     print("|---|---|---|---|---|---|")
     for name in arguments.models:
-        job = with_settings(Job(model=Model(name=name)), arguments.set)
+        job = with_settings(Job(Model(name)), ["train.sequence_length=128", *arguments.set])
         torch.manual_seed(job.seed)
         row = measure(arguments.corpus, job, arguments.batches, not arguments.no_drafts)
         print(row, flush=True)

@@ -88,7 +88,7 @@ def splitlap(*words: str) -> str:
 def check(case: str, corpus: Path, scratch: Path) -> None:
     write_builtin_model(scratch / "tiny")
     write_case_notes(scratch / "notes", 1, 90, seed=1)
-    (scratch / "job.toml").touch()
+    (scratch / "job.toml").write_text("train.sequence_length = 128\nlocal.pseudonymise = false\n")
     job = [str(scratch / "job.toml")]
     job += [f"--set={each.format(corpus=corpus, scratch=scratch)}" for each in CASES[case]]
     job += [f"--set={each}" for each in LOOPBACK]

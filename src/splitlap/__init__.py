@@ -3,10 +3,32 @@
 import importlib
 from typing import TYPE_CHECKING
 
-__all__ = ["Comparison", "Job", "RunError", "Summary", "UserError", "compare", "export", "run"]
+__all__ = [
+    "Comparison",
+    "Job",
+    "RunError",
+    "Study",
+    "Summary",
+    "UserError",
+    "compare",
+    "export",
+    "run",
+    "study",
+]
 
 if TYPE_CHECKING:
-    from splitlap.api import Comparison, Job, RunError, Summary, UserError, compare, export, run
+    from splitlap.api import (
+        Comparison,
+        Job,
+        RunError,
+        Study,
+        Summary,
+        UserError,
+        compare,
+        export,
+        run,
+        study,
+    )
 else:
     # Every node imports this package, and none of them needs the API or what it imports.
     def __getattr__(name: str) -> object:

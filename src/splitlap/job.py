@@ -1,7 +1,11 @@
-"""The job file: its keys, their limits and their defaults."""
+"""The job file: its keys, their limits and their defaults.
+
+The keys in `DERIVED` may be left unset. They are filled once, when the job begins, and keep those
+values for good. Code that may see a job before then reads them through the properties here.
+"""
 
 import tomllib
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from operator import attrgetter
 from pathlib import Path
 from typing import Annotated, Any, Literal
@@ -10,11 +14,38 @@ import msgspec
 from msgspec import Meta, field
 from msgspec.structs import replace
 
+from splitlap import parts
 from splitlap.errors import UserError
 
+LORA_LEARNING_RATE = 5e-4
 FULL_LEARNING_RATE = 2e-5  # the default for LoRA makes whole layers diverge
+SEQUENCE_LENGTH, FORMER_SEQUENCE_LENGTH = 512, 128
+STALENESS = 10
+MOST_WINDOW = 1024
+HIDING_TOKENS = 64  # for each unit of rank: among fewer, a merge shows which tokens were there
+HIDING_TRIPS = 4  # however long they are, so that none is most of a row
+DERIVED = (
+    "model.revision",
+    "model.start_digest",
+    "model.start_rank",
+    "model.client_layers",
+    "model.cuts",
+    "model.lora_rank",
+    "model.rehearsal",
+    "train.batch",
+    "train.learning_rate",
+    "train.schedule",
+    "train.optimizer",
+    "train.window",
+    "train.max_staleness",
+    "train.merge_every",
+    "train.held_out_batches",
+    "wire.bits",
+)
+FIRST_JOB = "1"
 MOST_KEPT = 2000  # checkpoints: the commit record lists them, and etcd limits its size
 
+JobId = Annotated[str, Meta(pattern=r"\A(1|[0-9]{1,9}-[0-9a-f]{6})\Z")]  # it names a folder
 Count = Annotated[int, Meta(ge=1, le=2**40)]
 Positive = Annotated[float, Meta(gt=0, le=1e12)]
 NonNegative = Annotated[float, Meta(ge=0, le=1e12)]
@@ -28,12 +59,47 @@ class Section(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     pass
 
 
+class OwnCut(Section, frozen=True):
+    """One office's layers, where each has its own number. `client_layers` is then the most."""
+
+    client: str  # "" for those that are not listed
+    layers: Count
+    window: Count
+    cost: Positive = 1  # of its trip to a server, over the mean
+
+
 class Model(Section, frozen=True):
     name: str
-    client_layers: Count = 1
+    revision: str | None = None
+    client_layers: Count | Literal["auto"] = "auto"
+    cuts: tuple[OwnCut, ...] | None = None
     adapter: Literal["lora", "full"] = "lora"
-    lora_rank: Annotated[int, Meta(ge=1, le=1024)] = 16
+    lora_rank: Annotated[int, Meta(ge=1, le=1024)] | None = None
+    lora_targets: Annotated[tuple[str, ...], Meta(min_length=1)] | None = None  # None is all
     precision: Literal["auto", "fp32", "bf16"] = "auto"
+    rehearsal: Annotated[float, Meta(ge=0, le=100)] | None = None
+    start_from: str | None = None
+    start_digest: Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")] | None = None
+    start_rank: Annotated[int, Meta(ge=1, le=1024)] | None = None
+
+    @property
+    def cut(self) -> int:
+        """1 until it is chosen."""
+        return self.client_layers if isinstance(self.client_layers, int) else 1
+
+    @property
+    def lowest_served(self) -> int:
+        """The first layer that servers ever run. Below the cut, they use the shared block."""
+        cuts = [own.layers for own in self.cuts or ()]
+        return 0 if self.rehearsal else min(cuts, default=self.cut)
+
+    @property
+    def serves_shared_block(self) -> bool:
+        return bool(self.cuts or self.rehearsal)
+
+    @property
+    def rank(self) -> int:
+        return self.lora_rank or max(16, self.start_rank or 0)
 
 
 class Train(Section, frozen=True):
@@ -41,22 +107,34 @@ class Train(Section, frozen=True):
     epochs: Annotated[int, Meta(ge=1, le=100_000)] = 1
     max_tokens: Count | None = None
     max_seconds: Positive | None = None
-    sequence_length: Annotated[int, Meta(ge=2, le=131_072)] = 128
+    sequence_length: Annotated[int, Meta(ge=2, le=131_072)] = SEQUENCE_LENGTH
     micro_batch: Annotated[int, Meta(ge=1, le=1024)] = 1
     batch: Count | None = None
-    learning_rate: Positive = 5e-4
+    merge_every: Count | None = None
+    learning_rate: Positive | None = None
     server_learning_rate: NonNegative | None = None
-    schedule: Literal["constant", "cosine"] = "constant"
-    optimizer: Literal["adam", "sgd"] = "adam"
-    max_staleness: Annotated[int, Meta(ge=0, le=10_000)] = 10
-    window: Annotated[int, Meta(ge=1, le=1024)] | None = None
-    correction: Literal["refresh", "precondition", "none"] = "refresh"
-    held_out_batches: Annotated[int, Meta(ge=0, le=1024)] = 8
+    schedule: Literal["constant", "cosine", "linear"] | None = None
+    optimizer: str | None = None
+    weight_decay: NonNegative = 0
+    max_staleness: Annotated[int, Meta(ge=0, le=10_000)] | None = None
+    window: Annotated[int, Meta(ge=1, le=MOST_WINDOW)] | None = None
+    correction: str = "refresh"
+    held_out_batches: Annotated[int, Meta(ge=0, le=1024)] | None = None
 
     @property
     def bound(self) -> int:
         """K. Synchronous mode is K = 0."""
-        return 0 if self.mode == "sync" else self.max_staleness
+        if self.mode == "sync":
+            return 0
+        return STALENESS if self.max_staleness is None else self.max_staleness
+
+    @property
+    def refreshes(self) -> bool:
+        return parts.correction(self.correction).refreshes
+
+    @property
+    def scored_batches(self) -> int:
+        return 8 if self.held_out_batches is None else self.held_out_batches
 
     @property
     def has_limit(self) -> bool:
@@ -83,6 +161,8 @@ class Clients(Section, frozen=True):
     gather_seconds: NonNegative = 60
     patience_seconds: Positive = 30
     grace_seconds: Positive = 7 * 24 * 3600
+    fetch: Literal["ended", "approved"] = "ended"
+    memory_mib: Positive = 4096
 
 
 class Checkpoint(Section, frozen=True):
@@ -100,6 +180,8 @@ class Link(Section, frozen=True):
 
 class Local(Section, frozen=True):
     data: str | None = None
+    pseudonymise: bool = True
+    detector: str | None = None
     servers: Annotated[int, Meta(ge=1, le=64)] = 2
     server_cores: Count | None = None
     device: Literal["cpu", "cuda"] = "cpu"
@@ -126,6 +208,36 @@ class Job(Section, frozen=True):
     checkpoint: Checkpoint = field(default_factory=Checkpoint)
     local: Local = field(default_factory=Local)
 
+    def cut_of(self, client: str) -> OwnCut:
+        listed = [each for each in self.model.cuts or () if each.client in (client, "")]
+        usual = OwnCut(client, self.model.cut, self.train.most_in_flight)
+        own = max(listed, key=attrgetter("client"), default=usual)
+        return replace(own, window=min(own.window, usual.window))
+
+    def for_client(self, client: str) -> "Job":
+        """As that office sees it, with nothing of the others."""
+        if not self.model.cuts:
+            return self
+        own = self.cut_of(client)
+        model = replace(self.model, client_layers=own.layers, cuts=None)
+        return replace(self, model=model, train=replace(self.train, window=own.window))
+
+    @property
+    def rate(self) -> float:
+        full = self.model.adapter == "full"
+        return self.train.learning_rate or (FULL_LEARNING_RATE if full else LORA_LEARNING_RATE)
+
+    @property
+    def fewest_merged(self) -> int:
+        """Micro-batches in a step of the shared client block. SGD stays a plain sum."""
+        tokens = self.train.micro_batch * self.train.sequence_length
+        hidden = max(HIDING_TRIPS, -(-HIDING_TOKENS * self.model.rank // tokens))
+        return 1 if self.train.optimizer == "sgd" else hidden
+
+
+def job_number(job: JobId) -> int:
+    return int(job.partition("-")[0])
+
 
 def load_job(path: Path, settings: Iterable[str] = ()) -> Job:
     """Reads a job file and `KEY=VALUE` settings. Relative paths start at the file's folder."""
@@ -143,8 +255,12 @@ def load_job(path: Path, settings: Iterable[str] = ()) -> Job:
 
     if located(job.model.name).is_dir():
         job = replace(job, model=replace(job.model, name=str(located(job.model.name))))
+    if job.model.start_from is not None:
+        job = replace(job, model=replace(job.model, start_from=str(located(job.model.start_from))))
     if job.local.data is not None:
         job = replace(job, local=replace(job.local, data=str(located(job.local.data))))
+    if job.local.detector is not None:
+        job = replace(job, local=replace(job.local, detector=str(located(job.local.detector))))
     return job
 
 
@@ -152,25 +268,50 @@ def with_settings(job: Job, settings: Iterable[str]) -> Job:
     return _convert(msgspec.to_builtins(job), settings, "the job")
 
 
-def complete_job(job: Job, settings: Iterable[str]) -> Job:
-    """For a job made in Python, so that its default rate follows its adapter too."""
-    table = msgspec.to_builtins(job)
-    if job.train.learning_rate is Train().learning_rate:  # the default itself, not an equal choice
-        del table["train"]["learning_rate"]
-    return _convert(table, settings, "the job")
+def continued(saved: Job, new: Job) -> Job:
+    """`new`, for a job that began as `saved`: a derived key that it leaves out keeps its value."""
+    require_resumable(saved, new)
+    kept = {key: attrgetter(key)(saved) for key in DERIVED}
+    if new.train.mode != saved.train.mode:  # a window that was derived for overlap ends lockstep
+        del kept["train.window"]
+    return filled(new, kept)
+
+
+def keeping_length(saved: Job, new: Job) -> Job:
+    """A job that began at the former default length keeps it under today's."""
+    lengths = saved.train.sequence_length, new.train.sequence_length
+    if lengths != (FORMER_SEQUENCE_LENGTH, SEQUENCE_LENGTH):
+        return new
+    return replace(new, train=replace(new.train, sequence_length=FORMER_SEQUENCE_LENGTH))
+
+
+def filled(job: Job, values: Mapping[str, object]) -> Job:
+    """Gives those of the keys that are unset these values."""
+    for key, value in values.items():
+        if _is_unset(job, key):
+            section, name = key.split(".")
+            job = replace(job, **{section: replace(getattr(job, section), **{name: value})})
+    return job
 
 
 def require_resumable(saved: Job, new: Job) -> None:
     """Refuses a change to what the saved weights and the ledger's indices depend on."""
     fixed = ["seed", "model.client_layers", "model.adapter", "model.lora_rank", "model.name"]
+    fixed += ["model.lora_targets"]
+    fixed += ["model.start_from", "model.start_digest"]
     fixed += ["train.sequence_length", "train.micro_batch", "train.optimizer", "train.correction"]
     for key in fixed:
         before, after = attrgetter(key)(saved), attrgetter(key)(new)
-        if before != after:
+        if not _is_unset(new, key) and before != after:
             raise UserError(
                 f"{key} was {before!r} when this job began and cannot become {after!r}. "
-                "Change it back, or start a new job in a new folder."
+                "Change it back, or start a new job."
             )
+
+
+def _is_unset(job: Job, key: str) -> bool:
+    value = attrgetter(key)(job)
+    return key in DERIVED and (value is None or (key, value) == ("model.client_layers", "auto"))
 
 
 def _convert(table: dict[str, Any], settings: Iterable[str], source: str) -> Job:
@@ -181,8 +322,12 @@ def _convert(table: dict[str, Any], settings: Iterable[str], source: str) -> Job
     except msgspec.ValidationError as error:
         problem = str(error).replace("`$.", "`")
         raise UserError(f"{source}: {problem}. docs/job-file.md lists the keys.") from error
-    if job.model.adapter == "full" and "learning_rate" not in table.get("train", {}):
-        return replace(job, train=replace(job.train, learning_rate=FULL_LEARNING_RATE))
+    parts.find("correction", job.train.correction)
+    if job.train.optimizer is not None:
+        parts.find("optimizer", job.train.optimizer)
+    model = job.model
+    if any(each.layers > model.cut or model.adapter != "lora" for each in model.cuts or ()):
+        raise UserError(f"{source}: model.cuts needs LoRA, and model.client_layers as its deepest.")
     return job
 
 

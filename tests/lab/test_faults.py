@@ -7,7 +7,9 @@ import pytest
 from toy_node import make_node, until
 
 from splitlap.errors import UserError
-from splitlap.lab.fault_plan import (
+from splitlap.lab.faults.injector import Injector
+from splitlap.lab.faults.plan import (
+    FAULT_FILE,
     LOSES_COPIES,
     Draw,
     Fault,
@@ -15,7 +17,6 @@ from splitlap.lab.fault_plan import (
     draw_faults,
     load_fault_plan,
 )
-from splitlap.lab.faults import Injector
 from splitlap.lab.launcher import Launcher
 from splitlap.lab.network import Network
 from splitlap.lab.nodes import Supervisor
@@ -49,7 +50,9 @@ class Bench:
         self.injector = Injector(plan, self.nodes, self.network, root / "faults.jsonl")
         self.status = Status(mode="async", leader="server-1", tokens_per_second=1)
         self.supervisor.tend(0)
-        until(lambda: all(node.held or self.ticks(node.name) for node in self.nodes.values()))
+        until(
+            lambda: all(not node.process or self.ticks(node.name) for node in self.nodes.values())
+        )
 
     def at(self, *times):
         for now in times:
@@ -85,6 +88,27 @@ def test_the_leader_is_killed_on_time_and_kept_down(bench):
     run.at(108)
     assert run.nodes["server-1"].running
     assert run.record()[0]["nodes"] == run.record("end")[0]["nodes"] == ["server-1"]
+
+
+@pytest.mark.parametrize(("kind", "restarts"), [("bias", False), ("damaged_weights", True)])
+def test_nonsense_lasts_while_its_file_does(bench, monkeypatch, kind, restarts):
+    monkeypatch.setattr("splitlap.lab.faults.injector.allow_nonsense", lambda _: None)
+    run = bench(Fault(kind=kind, target="client-1", seconds=5), Fault(kind=kind, target="client-2"))
+    files = [run.nodes[f"client-{number}"].folder / FAULT_FILE for number in (1, 2)]
+    before = run.nodes["client-1"].process
+    run.at(0)
+    assert [json.loads(file.read_text())["kind"] for file in files] == [kind, kind]
+    assert (run.nodes["client-1"].process is not before) == restarts
+    run.at(1e6)
+    assert [file.exists() for file in files] == [False, True]
+
+
+def test_an_absent_client_may_be_invited_but_starts_late(bench):
+    run = bench(Fault(kind="absent", target="client-1", at=5))
+    run.at(0, 4)
+    assert not (run.nodes["client-1"].held or run.nodes["client-1"].running)
+    run.at(5)
+    assert run.nodes["client-1"].running
 
 
 def test_time_counts_from_the_first_update(bench):

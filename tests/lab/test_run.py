@@ -1,27 +1,21 @@
 """`splitlap run` with real nodes."""
 
 import json
+import pickle
 import signal
-import socket
 import subprocess
 import sys
-from contextlib import ExitStack
 
 import msgspec
 import pytest
 from toy_node import until
 
-from splitlap.client.enrol import CREDENTIALS_FILE
 from splitlap.errors import UserError
-from splitlap.job import Job, Model, Train, complete_job, load_job
-from splitlap.lab.chores import check_model
-from splitlap.lab.control import read_status
-from splitlap.lab.cores import plan_cores, usable_cores
-from splitlap.lab.deal import prepare_offices
-from splitlap.lab.head_start import HeadStart
-from splitlap.lab.local_cluster import FIRST_PORT, LocalCluster
+from splitlap.job import Job, Model, Train, load_job
+from splitlap.lab.forked_steps import check_model
 from splitlap.lab.notes import write_case_notes
 from splitlap.learning.builtin import write_builtin_model
+from splitlap.operator.control import read_status
 
 JOB = """
 [model]
@@ -31,6 +25,7 @@ sequence_length = 64
 [checkpoint]
 every_seconds = 1
 [local]
+pseudonymise = false
 data = "offices"
 rtt_ms = 20
 """
@@ -110,22 +105,8 @@ def test_whole_layers_get_a_lower_rate_unless_the_job_sets_one(tmp_path):
     path = tmp_path / "job.toml"
     path.write_text('[model]\nname = "any"\n')
     cases = [[], ["model.adapter=full"], ["model.adapter=full", "train.learning_rate=5e-4"]]
-    assert [load_job(path, each).train.learning_rate for each in cases] == [5e-4, 2e-5, 5e-4]
+    assert [load_job(path, each).rate for each in cases] == [5e-4, 2e-5, 5e-4]
     made = Job(model=Model(name="any", adapter="full"))
-    assert [complete_job(made, each).train.learning_rate for each in cases] == [2e-5, 2e-5, 5e-4]
+    assert pickle.loads(pickle.dumps(made)).rate == 2e-5
     chosen = Job(model=made.model, train=Train(learning_rate=5e-4))
-    assert complete_job(chosen, []).train.learning_rate == 5e-4
-
-
-def test_offices_enrol_ahead_over_their_links_and_free_the_servers_ports(job, tmp_path):
-    loaded = load_job(job, [])
-    offices = prepare_offices(loaded, tmp_path)
-    kept = [tmp_path / "nodes" / name / CREDENTIALS_FILE for name in offices]
-    with ExitStack() as cleanup:
-        cores = plan_cores(loaded.local, usable_cores())
-        cluster = LocalCluster(cleanup, loaded, tmp_path, offices, cores, launcher=None)
-        cluster.invite_all()
-        with ExitStack() as ahead:
-            HeadStart(ahead).enrol(cluster.enrolment(tmp_path / "nodes"))
-            until(lambda: all(file.exists() for file in kept))
-        socket.create_server((cluster.network.host("server-0"), FIRST_PORT)).close()
+    assert chosen.rate == 5e-4

@@ -4,10 +4,10 @@ import json
 import pytest
 
 from splitlap.errors import UserError
-from splitlap.job import Job, Model, with_settings
-from splitlap.lab.monitoring.progress import Progress
-from splitlap.lab.run_folder import DRAFT_NODES, claim_folder
+from splitlap.job import Job, Model, continued, with_settings
+from splitlap.lab.run_folder import claim_folder
 from splitlap.lab.summary import summarise
+from splitlap.operator.monitoring.progress import Progress
 from splitlap.protocol.status import Status
 
 JOB = Job(model=Model(name="some/model"))
@@ -56,15 +56,6 @@ def test_the_rate_does_not_rise_once_the_oldest_events_are_gone(tmp_path):
     assert summarise(status, tmp_path, starts=[95], ended=201).tokens_per_second == 5
 
 
-def test_snapshots_made_ahead_are_kept_only_if_that_attempt_passes_its_checks(tmp_path):
-    with claim_folder(tmp_path):
-        (tmp_path / DRAFT_NODES / "of-a-mistaken-job").mkdir(parents=True)
-    with claim_folder(tmp_path) as folder:
-        (tmp_path / DRAFT_NODES / "client-0").mkdir(parents=True)
-        folder.begin(JOB, ["client-0"], 1)
-    assert [node.name for node in (tmp_path / "nodes").iterdir()] == ["client-0"]
-
-
 def finish(path, ending):
     with claim_folder(path) as folder:
         folder.begin(JOB, ["server-0", "server-1"], 1)
@@ -106,10 +97,29 @@ def test_a_run_does_not_overwrite_what_it_did_not_make(tmp_path):
 
 
 def test_progress_without_a_terminal_is_a_few_plain_lines(monkeypatch):
-    monkeypatch.setattr("splitlap.lab.monitoring.progress.START_SECONDS", 0)
+    monkeypatch.setattr("splitlap.operator.monitoring.progress.START_SECONDS", 0)
     stream = io.StringIO()
     status = Status(mode="sync", version=3, progress=0.5, seconds_left=75, notice="a\x1b[2Jb")
     with Progress(stream) as progress:
         for _ in range(100):
             progress.show(status)
     assert stream.getvalue() == " 50% 01:15 left, 0 tokens saved, version 3\na\\x1b[2Jb\n"
+
+
+def test_a_run_holds_a_job_to_what_was_chosen_for_it(tmp_path):
+    finish(tmp_path, "complete")
+    with claim_folder(tmp_path) as folder:
+        folder.note_chosen({"model.client_layers": 3, "model.lora_rank": 32})
+    spelt_out = with_settings(JOB, ["model.client_layers=3", "model.lora_rank=32"])
+    with claim_folder(tmp_path) as folder:
+        assert folder.finished(JOB)
+        assert folder.finished(spelt_out)
+        folder.require_same_job(spelt_out)
+        with pytest.raises(UserError, match="lora_rank was 32"):
+            folder.require_same_job(with_settings(JOB, ["model.lora_rank=16"]))
+
+
+def test_a_derived_window_is_kept_only_within_its_mode():
+    begun = with_settings(JOB, ["train.window=9"])
+    assert continued(begun, JOB).train.most_in_flight == 9
+    assert continued(begun, with_settings(JOB, ["train.mode=sync"])).train.most_in_flight == 1

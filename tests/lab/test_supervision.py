@@ -12,8 +12,8 @@ from toy_node import halve, make_node, until
 
 from splitlap.errors import RunError, UserError
 from splitlap.job import Local
-from splitlap.lab.chores import start_chore
 from splitlap.lab.cores import plan_cores
+from splitlap.lab.forked_steps import start_step
 from splitlap.lab.forkserver import Launch
 from splitlap.lab.launcher import Launcher
 from splitlap.lab.nodes import LOG_BYTES, MOST_CRASHES, Supervisor, trim_log
@@ -61,11 +61,11 @@ def test_many_children_each_get_their_own_exit_code(launcher, tmp_path):
 
 def test_a_chore_passes_on_its_answer_its_refusal_or_its_crash(launcher):
     with ExitStack() as cleanup:
-        assert start_chore(cleanup, launcher, halve, 3)() == 1.5
+        assert start_step(cleanup, launcher, halve, 3)() == 1.5
         with pytest.raises(UserError, match="too small"):
-            start_chore(cleanup, launcher, halve, -1)()
+            start_step(cleanup, launcher, halve, -1)()
         with pytest.raises(RunError, match="ValueError"):
-            start_chore(cleanup, launcher, halve, "text")()
+            start_step(cleanup, launcher, halve, "text")()
 
 
 @pytest.mark.parametrize("victim", ["run", "fork server"])

@@ -13,10 +13,12 @@ from tiny_models import (
 )
 
 from splitlap.job import with_settings
-from splitlap.learning import causal, narrow, projection, wide
+from splitlap.learning import projection
 from splitlap.learning.blocks import NO_LOSS, ClientBlock, ServerBlock
+from splitlap.learning.kernels import causal, narrow, wide
+from splitlap.learning.layout import Learnt
 from splitlap.learning.model import initial_weights
-from splitlap.learning.precision import allows_bf16
+from splitlap.learning.precision import allows_bf16, is_delicate
 from splitlap.wire.codec import Codec
 
 EXACT = 2e-5
@@ -70,9 +72,10 @@ def test_the_products_for_large_matrices_agree_too(model_folder, family, adapter
 @pytest.mark.skipif(narrow.library() is None, reason="needs AVX-512 and a C compiler")
 @pytest.mark.parametrize("threads", [1], indirect=True)
 @pytest.mark.parametrize("family", FAMILIES)
-def test_the_narrow_kernels_agree_too(tmp_path, family, threads):
+@pytest.mark.parametrize(("rank", "way"), [(16, "Project"), (48, "ProjectMerged")])
+def test_the_narrow_kernels_agree_too(tmp_path, family, threads, rank, way):
     write_model(tmp_path, family, hidden_size=96, num_attention_heads=2)
-    job = job_for(tmp_path, length=80, lora_rank=16)
+    job = job_for(tmp_path, length=80, lora_rank=rank)
     client, server = ClientBlock(tmp_path, job), ServerBlock(tmp_path, job)
     weights, unsplit = moved_weights(tmp_path, job), Unsplit(tmp_path, job)
     for rows, length in [(1, 16), (3, 48), (13, 80)]:
@@ -85,7 +88,7 @@ def test_the_narrow_kernels_agree_too(tmp_path, family, threads):
         if (step := waiting.pop()) and step not in steps:
             steps.add(step)
             waiting += [earlier for earlier, _ in step.next_functions]
-    assert {"ProjectBackward", "AttendBackward"} <= {step.name() for step in steps}
+    assert {f"{way}Backward", "AttendBackward"} <= {step.name() for step in steps}
 
 
 @pytest.mark.parametrize("family", FAMILIES)
@@ -211,7 +214,8 @@ def test_a_graphs_size_counts_activations_and_not_weights(model_folder):
 
 @pytest.mark.parametrize(("dtype", "tolerance"), [(torch.int16, 2e-3), (torch.int8, 0.08)])
 @pytest.mark.parametrize("family", FAMILIES)
-def test_the_integer_layers_agree_too(tmp_path, family, dtype, tolerance, monkeypatch):
+@pytest.mark.parametrize("cut", [1, 2])
+def test_the_integer_layers_agree_too(tmp_path, cut, family, dtype, tolerance, monkeypatch):
     if wide.library(dtype) is None:
         pytest.skip("needs a C compiler and AVX2, or VNNI for int8")
     monkeypatch.setattr(
@@ -223,13 +227,49 @@ def test_the_integer_layers_agree_too(tmp_path, family, dtype, tolerance, monkey
     write_model(
         tmp_path, family, hidden_size=2 * wide.DEEP[dtype], intermediate_size=3 * wide.DEEP[dtype]
     )
-    job = job_for(tmp_path, length=37, precision="auto")
+    job = job_for(tmp_path, length=37, precision="auto", client_layers=cut)
     blocks = ClientBlock(tmp_path, job), ServerBlock(tmp_path, job)
-    assert (blocks[0].dtype, blocks[1].dtype) == (torch.int16, dtype)
+    assert (blocks[0].dtype, blocks[1].dtype) == (torch.int16 if cut == 1 else dtype, dtype)
     inputs = *moved_weights(tmp_path, job), *random_batch(0, length=37)
-    assert_same(
-        trip(*blocks, *inputs), Unsplit(tmp_path, job).loss_and_gradients(*inputs), tolerance
-    )
+    results = trip(*blocks, *inputs), Unsplit(tmp_path, job).loss_and_gradients(*inputs)
+    learnt = Learnt(blocks[0].layout, job)
+    assert_same(*[(loss, learnt.take(low), high) for loss, low, high in results], tolerance)
+
+
+@pytest.mark.parametrize("family", FAMILIES)
+def test_a_kept_graph_of_integer_layers_is_smaller_and_as_good(tmp_path, family, monkeypatch):
+    if wide.library(torch.int16) is None:
+        pytest.skip("needs a C compiler and AVX2")
+    monkeypatch.setattr("splitlap.learning.blocks.layer_dtype", lambda *_: torch.int16)
+    monkeypatch.setattr("splitlap.learning.stack.LEAST_HALVED_BYTES", 37 * 64 * 4)
+    write_model(tmp_path, family, hidden_size=64, intermediate_size=256)
+    job = job_for(tmp_path, length=37)
+    server, weights = ServerBlock(tmp_path, job), moved_weights(tmp_path, job)[1]
+    inputs, gradient = torch.randn(2, 1, 37, 64, generator=torch.Generator().manual_seed(0))
+    whole, kept = (server.trace(weights, inputs, kept=each) for each in (False, True))
+    assert torch.equal(kept.outputs, whole.outputs) and kept.nbytes < 0.8 * whole.nbytes
+    for exact, lean in zip(*(x.backward(gradient, True) for x in (whole, kept)), strict=True):
+        assert 0 < (lean - exact).norm() < 0.01 * exact.norm()
+
+
+@pytest.mark.parametrize("precision", ["fp32", "bf16"])
+def test_small_updates_to_16_bit_weights_reach_the_reported_loss(tmp_path, precision):
+    write_model(tmp_path, "llama", dtype=torch.bfloat16, hidden_size=128, intermediate_size=256)
+    job = job_for(tmp_path, length=64, adapter="full", client_layers=2, precision=precision)
+    client, server = ClientBlock(tmp_path, job), ServerBlock(tmp_path, job)
+    codec, stock, batch = Codec(job, client.width), Unsplit(tmp_path, job), random_batch(0, 4, 64)
+
+    def losses(low, high):
+        sent = codec.decode_block(codec.encode_block(low), len(low))
+        exported = stock.loss_and_gradients(low, high, *batch)[0]
+        return torch.tensor([trip(client, server, sent, high, *batch)[0], exported])
+
+    before = initial_weights(tmp_path, job)
+    gradients = stock.loss_and_gradients(*before, *batch)[1:]
+    share = 2e-4 if precision == "fp32" else 1.5e-3  # under half a step of fp16, or of bf16
+    after = [w - share * w.abs() * g.sign() for w, g in zip(before, gradients, strict=True)]
+    reported, exported = (losses(*before) - losses(*after)).tolist()
+    assert reported == pytest.approx(exported, rel=0.1)
 
 
 @pytest.mark.parametrize("amx", [False, True])
@@ -249,6 +289,7 @@ def test_auto_rounds_only_where_it_does_no_harm(tmp_path, amx, monkeypatch):
     fastest = torch.int8 if wide.library(torch.int8) and not amx else fast
     assert ServerBlock(folder, with_settings(job, ["model.adapter=full"])).dtype == bf16
     assert ServerBlock(folder, job).dtype == fastest
+    assert not is_delicate(folder, job)
     assert ServerBlock(folder, with_settings(job, ["wire.codec=fp32"])).dtype == torch.float32
 
     # Every layer is as exact as before, but the predictions now turn on small differences.
@@ -262,3 +303,4 @@ def test_auto_rounds_only_where_it_does_no_harm(tmp_path, amx, monkeypatch):
     rewrite(lambda name, tensor: tensor + huge if name.endswith(sharp) else tensor)
     assert ServerBlock(folder, job).dtype == torch.float32
     assert ClientBlock(folder, job).dtype == fast
+    assert is_delicate(folder, job)

@@ -4,8 +4,8 @@ import torch
 from tiny_models import relative_error
 
 from splitlap.job import Job
-from splitlap.learning import fused_head
 from splitlap.learning.head import Head, allows_16_bits
+from splitlap.learning.kernels import fused_head
 
 CPU = torch.device("cpu")
 BYTES = 0.012  # the error of a gradient whose weighted sum is of bytes

@@ -1,13 +1,15 @@
 """Every build of wide.c and causal.c that this processor can run, against torch in fp64."""
 
+import shutil
 from functools import partial
 
 import pytest
 import torch
 from tiny_models import relative_error
 
-from splitlap.learning import causal, wide
-from splitlap.learning.fused_head import instruction_sets
+from splitlap.learning.kernels import causal, wide
+from splitlap.learning.kernels.fused_head import instruction_sets
+from splitlap.learning.kernels.loader import compiled
 
 TOLERANCES = {torch.int16: 1e-3, torch.int8: 0.015}
 each_build = partial(pytest.fixture, params=instruction_sets(), ids=lambda flags: flags[-1])
@@ -117,3 +119,26 @@ def test_attention_and_its_gradients_are_torchs(sizes):
     got = results(lambda *leaves: causal.attend(*leaves, 0.3), tensors, gradient)
     true = results(reference, [each.double() for each in tensors], gradient.double())
     assert max(map(relative_error, got, true)) < 1e-5
+
+
+@pytest.mark.skipif(not shutil.which("cc"), reason="needs a C compiler")
+@pytest.mark.parametrize(
+    "damage",
+    [lambda _: b"", lambda data: data[:5000], lambda data: data.replace(b"whole", b"wrong")],
+    ids=["empty", "truncated", "altered"],
+)
+def test_a_damaged_library_in_the_cache_is_built_again(damage, tmp_path, monkeypatch):
+    source = tmp_path / "word.c"
+    source.write_text('int letter(int i) { return "whole"[i]; }')
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "first"))
+    compiled.__wrapped__(source)
+    [built] = (tmp_path / "first" / "splitlap").iterdir()
+    # Elsewhere, since a process never reads a path that it has loaded before.
+    damaged = tmp_path / "second" / "splitlap" / built.name
+    damaged.parent.mkdir(parents=True)
+    damaged.write_bytes(damage(built.read_bytes()))
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "second"))
+    assert compiled.__wrapped__(source).letter(1) == ord("h")
+    healed = damaged.stat().st_ino
+    compiled.__wrapped__(source)
+    assert damaged.stat().st_ino == healed

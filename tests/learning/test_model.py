@@ -9,10 +9,12 @@ from safetensors.torch import load_file, save_file
 from tiny_models import (
     FAMILIES,
     GROUPED,
+    RELATIVES,
     Unsplit,
     job_for,
     moved_weights,
     random_batch,
+    relative_error,
     write_model,
 )
 from transformers import AutoModelForCausalLM, AutoTokenizer
@@ -37,25 +39,43 @@ def test_each_family_passes_the_check(model_folder, family):
     assert check_split(model_folder(family), job_for(model_folder(family))) is None
 
 
-@pytest.mark.parametrize("family", ["mistral", "qwen3", "phi3"])
+@pytest.mark.parametrize("family", RELATIVES)
 def test_relatives_pass_too_from_shards_in_bf16(tmp_path, family):
-    write_model(tmp_path, family, shard_size="50KB", dtype=torch.bfloat16, **GROUPED)
+    settings = GROUPED | RELATIVES[family]
+    write_model(tmp_path, family, shard_size="50KB", dtype=torch.bfloat16, **settings)
     assert len(list(tmp_path.glob("*.safetensors"))) > 1
-    check_split(tmp_path, job_for(tmp_path))
+    job, (input_ids, labels) = job_for(tmp_path), random_batch(0)
+    check_split(tmp_path, job)
+
+    # That covers two layers. Some families have another kind higher up.
+    weights = moved_weights(tmp_path, job)
+    client, server = ClientBlock(tmp_path, job), ServerBlock(tmp_path, job)
+    activation, _ = client.forward(weights[0], input_ids)
+    _, gradient = client.loss(server.forward(weights[1], activation)[0], labels)
+    got, _ = server.backward(weights[1], activation, gradient, labels >= 0, None)
+    true = Unsplit(tmp_path, job).loss_and_gradients(*weights, input_ids, labels)[2]
+    assert relative_error(got, true) < 1e-4
 
 
 @pytest.mark.parametrize(
     ("family", "settings", "reason"),
     [
         ("gemma2", GROUPED, "soft-caps"),
-        ("granite", GROUPED | {"logits_scaling": 4.0}, "differ by"),
-        ("opt", {"ffn_dim": 48}, "one stack of layers"),
+        ("mixtral", GROUPED, "mixture of experts"),
+        ("opt", {"do_layer_norm_before": False}, "no final norm"),
+        ("opt", {"word_embed_proj_dim": 16}, "projects"),
     ],
 )
 def test_an_inexact_model_is_refused_by_name(tmp_path, family, settings, reason):
     write_model(tmp_path, family, **settings)
     with pytest.raises(UserError, match=rf"\({family}\).*{reason}"):
         check_split(tmp_path, job_for(tmp_path))
+
+
+def test_a_model_with_arithmetic_that_the_split_misses_is_refused(model_folder, monkeypatch):
+    monkeypatch.setattr("splitlap.learning.base.Base._measure_logit_scale", lambda _: 1)
+    with pytest.raises(UserError, match=r"\(granite\).*differ by"):
+        check_split(folder := model_folder("granite"), job_for(folder))
 
 
 @pytest.mark.parametrize("setting", ["model.client_layers=3", "train.sequence_length=1025"])
@@ -129,7 +149,7 @@ def test_the_seed_sets_the_adapter_and_it_covers_every_linear_layer(copy):
 
 
 @pytest.mark.parametrize("form", ["lora", "merged", "full"])
-@pytest.mark.parametrize("family", FAMILIES)
+@pytest.mark.parametrize("family", [*FAMILIES, "opt"])
 def test_the_export_gives_the_split_logits_in_stock_libraries(model_folder, tmp_path, family, form):
     folder = model_folder(family)
     job = job_for(folder, adapter="full" if form == "full" else "lora")

@@ -5,6 +5,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 import torch
+from msgspec.structs import replace
 from tiny_models import (
     FAMILIES,
     Unsplit,
@@ -19,10 +20,10 @@ from splitlap.client.learner import WORST_LOSS, Learner
 from splitlap.job import with_settings
 from splitlap.learning import head
 from splitlap.learning.blocks import NO_LOSS, ClientBlock, ServerBlock
-from splitlap.protocol.client import Forward, Loss
-from splitlap.protocol.messages import Evaluate, HeldOutActivation, Score
-from splitlap.server.worker import Item, Sizes, Task, Worker
-from splitlap.wire.codec import output_slot
+from splitlap.protocol.client import Adopt, Forward, Loss
+from splitlap.protocol.messages import Block, Evaluate, HeldOutActivation, Score
+from splitlap.server.worker import PASS_VALUES, Item, Sizes, Task, Worker
+from splitlap.wire.codec import output_kind
 
 DEVICES = ["cpu", "cuda"] if torch.cuda.is_available() else ["cpu"]
 
@@ -93,7 +94,7 @@ def test_a_draft_is_asked_for_only_where_a_refresh_undoes_it(
     (output,) = worker.run(Task("forward", [item], 2**30 if keeps else 0), old).outcomes
     assert (output.draft, output.graph is not None) == (drafts, keeps)
 
-    received = codec.decode(output_slot(output.draft), [output.payload])
+    received = codec.decode(output_kind(output.draft), [output.payload])
     answer = client.answer(received, labels, output.draft)
     assert (relative_error(answer, client.loss(received, labels)[1]) > 0.01) == drafts
     item.output, (item.gradient,) = output.payload, codec.encode(3, answer)
@@ -115,15 +116,15 @@ def test_an_office_and_a_server_agree_on_a_drafts_head_and_bits(tmp_path):
     job = with_settings(job_for(tmp_path), ["wire.bits=[8,2,8,8]"])
     input_ids, labels = random_batch(0, 1)
     text = SimpleNamespace(per_epoch=1, batch=lambda *_: (input_ids.numpy(), labels.numpy()))
-    office = Learner(job, ClientBlock(tmp_path, job), text, tmp_path)
+    office = Learner(job, ClientBlock(tmp_path, job), text)
     worker = Worker(ServerBlock(tmp_path, job), job, "cpu")
-    office.weights, weights = moved_weights(tmp_path, job)
+    office.shared, weights = moved_weights(tmp_path, job)
     item = Item(office.carry_out(Forward(0)).payload)
     (output,) = worker.run(Task("forward", [item]), weights).outcomes
     assert len(output.payload) < len(item.activation)
 
     answer = office.carry_out(Loss(0, output.payload, output.draft))
-    received = worker.codec.decode(output_slot(True), [output.payload])
+    received = worker.codec.decode(output_kind(True), [output.payload])
     exact = office.block.loss(received, labels)[1]
     whole_head = worker.block.expected(received) - worker.block.expected(received, draft=True)
     undone = worker.codec.decode(3, [answer.payload]) + whole_head * (labels >= 0).unsqueeze(-1)
@@ -134,7 +135,54 @@ def test_an_office_scores_a_ruined_block_as_the_worst_and_sends_no_tensor(tmp_pa
     write_model(tmp_path, "llama")
     job, batch = job_for(tmp_path), [each.numpy() for each in random_batch(0, 1)]
     text = SimpleNamespace(held_out=1, held_out_batch=lambda _: batch)
-    office = Learner(job, ClientBlock(tmp_path, job), text, tmp_path)
-    assert isinstance(office.carry_out(Evaluate()), HeldOutActivation)
-    office.shared = torch.full_like(office.shared, 1e20)
-    assert office.carry_out(Evaluate()) == Score(WORST_LOSS, 1)
+    office = Learner(job, ClientBlock(tmp_path, job), text)
+    office.carry_out(
+        Adopt(Block((0, 0), office.codec.encode_block(office.shared), True, True), ((0, 0),))
+    )
+    assert isinstance(office.carry_out(Evaluate((0, 0))), HeldOutActivation)
+    office.shared.fill_(1e20)
+    assert office.carry_out(Evaluate((0, 0))) == Score(WORST_LOSS, 1)
+
+
+def test_a_weight_scales_both_halves_of_a_refreshed_gradient(tmp_path):
+    write_model(tmp_path, "llama")
+    job = with_settings(job_for(tmp_path), ["wire.codec=fp32"])
+    client, worker = ClientBlock(tmp_path, job), Worker(ServerBlock(tmp_path, job), job, "cpu")
+    (client_weights, old), (input_ids, labels) = moved_weights(tmp_path, job), random_batch(0, 1)
+    codec, new = worker.codec, old + 0.02 * torch.randn_like(old)
+    item = Item(*codec.encode(1, client.forward(client_weights, input_ids)[0]))
+    item.output = worker.run(Task("forward", [item]), old).outcomes[0].payload
+    (item.gradient,) = codec.encode(3, client.answer(codec.decode(2, [item.output]), labels, True))
+    item.mask = np.packbits((labels != NO_LOSS).numpy()).tobytes()
+    plain = worker.run(Task("backward", [item], aged=True, draft=True), new)
+    done = worker.run(Task("backward", [item, replace(item, weight=3)], aged=True, draft=True), new)
+    assert relative_error(done.gradient, 4 * plain.gradient) < 1e-4
+    once, thrice = (codec.decode(4, [each.payload]) for each in done.outcomes)
+    assert relative_error(thrice, 3 * once) < 1e-4
+
+
+def test_a_large_micro_batch_goes_back_in_pieces_with_the_same_result(tmp_path, monkeypatch):
+    write_model(tmp_path, "llama")
+    job = with_settings(job_for(tmp_path), ["wire.codec=fp32", "train.micro_batch=5"])
+    client, whole = ClientBlock(tmp_path, job), Worker(ServerBlock(tmp_path, job), job, "cpu")
+    (client_weights, old), (input_ids, labels) = moved_weights(tmp_path, job), random_batch(0, 5)
+    codec, new = whole.codec, old + 0.02 * torch.randn_like(old)
+    item = Item(*codec.encode(1, client.forward(client_weights, input_ids)[0]), weight=2)
+    item.output = whole.run(Task("forward", [item]), old).outcomes[0].payload
+    (item.gradient,) = codec.encode(3, client.answer(codec.decode(2, [item.output]), labels, True))
+    item.mask = np.packbits((labels != NO_LOSS).numpy()).tobytes()
+    task = Task("backward", [item], aged=True, draft=True)
+    expected = whole.run(task, new)
+
+    monkeypatch.setitem(PASS_VALUES, "cpu", whole.values // 3)
+    block, real_trace, rows = whole.block, whole.block.trace, []
+    block.trace = lambda weights, x, cut: rows.append(len(x)) or real_trace(weights, x, cut)
+    worker = Worker(block, job, "cpu")
+    done = worker.run(task, new)
+    assert rows == [2, 2, 1]
+    assert worker.run(Task("forward", [item], spare_bytes=1), new).outcomes[0].graph is None
+    assert rows[3:] == [1]  # it learns that there is no room from one sequence
+    assert relative_error(done.gradient, expected.gradient) < 1e-4
+    assert (
+        relative_error(*(codec.decode(4, [x.outcomes[0].payload]) for x in (done, expected))) < 1e-4
+    )

@@ -17,6 +17,19 @@ FAMILIES = {
     "gpt2": {"scale_attn_by_inverse_layer_idx": True},
     "phi": {"intermediate_size": 48},
     "qwen2": {**GROUPED, "use_sliding_window": True, "sliding_window": 4, "max_window_layers": 2},
+    "granite": {**GROUPED, "logits_scaling": 4.0, "attention_multiplier": 0.125},
+}
+WINDOWS = {"sliding_window": 4, "layer_types": ["sliding_attention"] * 2 + ["full_attention"]}
+RELATIVES = {
+    "mistral": {},
+    "qwen3": {},
+    "phi3": {},
+    "gemma3_text": WINDOWS | {"head_dim": 8},
+    "smollm3": {"no_rope_layer_interval": 3},
+    "olmo2": {},
+    "cohere": {"logit_scale": 0.25},
+    "cohere2": WINDOWS,
+    "opt": {"ffn_dim": 48},
 }
 
 

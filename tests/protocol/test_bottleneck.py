@@ -3,9 +3,9 @@
 import pytest
 
 from splitlap.job import Job, Model, Train
-from splitlap.protocol.leader import Leader
+from splitlap.protocol.leader.core import Leader
+from splitlap.protocol.leader.overview import overview
 from splitlap.protocol.ledger import Account, Record
-from splitlap.protocol.overview import overview
 from splitlap.protocol.status import ClientLoad, ServerLoad
 from splitlap.protocol.tier_messages import Report
 
@@ -20,4 +20,12 @@ def test_one_slow_link_is_blamed_only_if_the_job_waits_for_it(max_tokens, its_wo
     leader = Leader(job, 1, Record(accounts=accounts), 1, ["server"], "", 0)
     loads = dict.fromkeys(accounts, ClientLoad(0.05)) | {"far": ClientLoad(0.05, 0.2)}
     leader.from_shard("server", Report(ServerLoad(busy_share=0.5), loads), 1)
+    assert overview(leader, 0, 0).bottleneck == stage
+
+
+@pytest.mark.parametrize(("trip_seconds", "stage"), [(0.06, "client compute"), (1, "servers")])
+def test_an_office_that_mostly_waits_is_not_blamed(trip_seconds, stage):
+    leader = Leader(Job(Model("any")), 1, Record(accounts={"a": Account("", 100)}), 1, ["s"], "", 0)
+    loads = {"a": ClientLoad(0.05, trip_seconds=trip_seconds)}
+    leader.from_shard("s", Report(ServerLoad(busy_share=0.5), loads), 1)
     assert overview(leader, 0, 0).bottleneck == stage

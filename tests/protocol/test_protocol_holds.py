@@ -5,11 +5,11 @@ import pytest
 from splitlap.job import Job, Model, Train
 from splitlap.protocol import messages as m
 from splitlap.protocol import tier_messages as t
-from splitlap.protocol.admission import Costs
 from splitlap.protocol.ledger import Account, Record
-from splitlap.protocol.pipeline import Outcome
-from splitlap.protocol.session import LEAST_HOLD_SECONDS
-from splitlap.protocol.shard import Shard
+from splitlap.protocol.shard.admission import Costs
+from splitlap.protocol.shard.core import Shard
+from splitlap.protocol.shard.pipeline import Outcome
+from splitlap.protocol.shard.session import LEAST_HOLD_SECONDS
 
 BOUND = WINDOW = 6
 
@@ -19,7 +19,7 @@ class OneOffice:
         job = Job(Model("unused"), train=Train(max_staleness=BOUND, window=WINDOW))
         self.shard = Shard(job, Costs(1, 1, 1, 1, pass_size=8), 1, Record(), b"", {"server": ""})
         self.now, self.sent = 0.0, 0
-        self.send(m.Hello(0, 0, 0, False, "digest", 1000, 0, "model"))
+        self.send(m.Hello(0, None, (), "digest", 1000, 0, "model"))
         self.tell(t.Admit("office", 0, 1, Account("digest", 1000)))
         self.session = self.shard.sessions[0]
         self.session.starting, self.session.fresh_turnaround = False, 0.1
@@ -51,12 +51,12 @@ class OneOffice:
         holds = [trip.held_until - trip.output_at for trip in self.session.trips.values()]
         self.now += seconds
         for _ in range(versions):
-            self.tell(t.Close(8, 0, None))
+            self.tell(t.Close(8, 0, False, None))
             self.shard.stepped()
-        self.tell(t.Seats(WINDOW))
+        self.tell(t.Slots(WINDOW))
         for seq in seqs:
             self.shard.from_client(0, "office", m.Gradient(seq, b"\xff", b"x"), self.now)
-        self.tell(t.Seats(WINDOW))
+        self.tell(t.Slots(WINDOW))
         for _ in range(self.session.unflushed):
             self.shard.flushed(0)
         self.settle()
@@ -84,5 +84,5 @@ def test_graphs_are_kept_only_if_gradients_return_within_a_version():
         office.shard.desk.workload.turnaround = 1
         for _ in range(versions):
             office.now += seconds
-            office.tell(t.Close(8, 0, None))
+            office.tell(t.Close(8, 0, False, None))
         assert office.shard.trips.graphs.last() == lasts

@@ -4,16 +4,17 @@ from contextlib import suppress
 
 import pytest
 
-from splitlap.lab.audit import audit_events
 from splitlap.lab.simulator import generation, member, referee
+from splitlap.lab.simulator.referee import Violation
 from splitlap.lab.simulator.scenario import draw
-from splitlap.lab.simulator.symbols import Symbol, Violation
 from splitlap.lab.simulator.world import World
-from splitlap.protocol import ledger, measures
-from splitlap.protocol.admission import Budget
+from splitlap.operator.audit import audit_events
+from splitlap.protocol import ledger
+from splitlap.protocol.leader import measures
 from splitlap.protocol.ranges import Ranges
-from splitlap.protocol.session import Session
-from splitlap.protocol.trips import Trips
+from splitlap.protocol.shard.admission import Budget
+from splitlap.protocol.shard.session import Session
+from splitlap.protocol.shard.trips import Trips
 
 SEEDS = range(400)
 
@@ -33,7 +34,7 @@ def a_client_half_needs_no_server_half(patch):
 def saved_is_announced_before_the_commit(patch):
     def announce_only(self, new):
         self._base = new
-        self.leader.committed(block := Symbol.of(checkpoint=new), block, self.clock.now)
+        self.leader.committed(self.clock.now)
 
     patch.setattr(generation.Generation, "_swap", announce_only)
 
@@ -57,8 +58,8 @@ def abandoned_work_is_not_reported(patch):
 
 
 def the_server_half_counts_as_saved(patch):
-    def unsent(account, epochs, held):
-        return Ranges.below(account.per_epoch * epochs) - account.server_set - held
+    def unsent(account, epochs):
+        return Ranges.below(account.per_epoch * epochs) - account.server_set
 
     patch.setattr(ledger, "unsent", unsent)
     patch.setattr(measures, "unsent", unsent)
@@ -74,7 +75,7 @@ def an_activation_is_logged(patch):
 
 
 def the_data_plan_holds_nobody_back(patch):
-    patch.setattr(Session, "allowed_by_plan", lambda self, left: self.window)
+    patch.setattr(Session, "allowed_by_plan", lambda self, plan: self.window)
 
 
 MUTATIONS = [

@@ -4,9 +4,10 @@ from collections import Counter
 from itertools import accumulate, pairwise
 
 import pytest
+from msgspec.structs import replace
 
 from splitlap.job import Train
-from splitlap.lab.simulator.learner import Learner
+from splitlap.lab.simulator.office import Learner
 from splitlap.lab.simulator.referee import Referee
 from splitlap.lab.simulator.scenario import (
     TOKENS,
@@ -18,14 +19,16 @@ from splitlap.lab.simulator.scenario import (
     make_job,
 )
 from splitlap.lab.simulator.world import simulate
-from splitlap.protocol import evaluator
 from splitlap.protocol import tier_messages as t
-from splitlap.protocol.admission import Costs
-from splitlap.protocol.directory import Directory
 from splitlap.protocol.effects import Core
-from splitlap.protocol.ledger import Account
+from splitlap.protocol.evaluation import History, Sums
+from splitlap.protocol.leader import evaluator
+from splitlap.protocol.leader.directory import Directory
+from splitlap.protocol.leader.placement import Placement
+from splitlap.protocol.ledger import Account, Rereads
 from splitlap.protocol.messages import Hello, Score
-from splitlap.protocol.placement import Placement
+from splitlap.protocol.ranges import Ranges
+from splitlap.protocol.shard.admission import Costs
 
 LARGE_BLOCK = Costs(TRIP_BYTES, TRIP_BYTES, TRIP_BYTES // 4, 2 * TRIP_BYTES, 4)
 
@@ -127,7 +130,7 @@ def test_under_a_token_limit_a_large_office_gets_half_its_share(budget_trips, co
 
 
 def test_a_busy_server_that_keeps_graphs_does_not_run_ahead():
-    """Each forward pass beyond the open version's seats lost its graph, and ran again."""
+    """Each forward pass beyond the open version's slots lost its graph, and ran again."""
     costs = Costs(TRIP_BYTES, TRIP_BYTES, TRIP_BYTES // 4, TRIP_BYTES // 4, pass_size=1)
     scenario = Scenario(make_job(train()), offices(*[30] * 4), costs=costs, server_compute=1)
     applied = [e for e in events(simulate(scenario), "apply") if e["side"] == "server"]
@@ -156,6 +159,34 @@ def test_offices_that_keep_moving_do_not_stop_the_data_plans_clock(monkeypatch):
     unmoved = virtual_seconds()
     monkeypatch.setattr(Placement, "moves", one_each_time)
     assert virtual_seconds() < 1.3 * unmoved
+
+
+def test_the_largest_office_does_not_wait_while_small_ones_move(monkeypatch):
+    """Among hundreds one always does, and the plan's clock stood still for each."""
+
+    def three_small_ones(self, owners, weigh, now):
+        movers = sorted(owners.keys() - {"client-0"})[int(now) * 3 % 99 :][:3]
+        moves = [(each, next(x for x in self.servers if x != owners[each])) for each in movers]
+        self._expected_by |= dict.fromkeys(movers, now + 10)
+        return moves
+
+    def virtual_seconds():
+        uneven = offices(300, held_out=0, rtt=0.5) + offices(*[8] * 101, held_out=0, rtt=1)[1:]
+        result = simulate(Scenario(make_job(train(), every_seconds=10), uneven, 2))
+        return events(result, "apply")[-1]["time"]
+
+    unmoved = virtual_seconds()
+    monkeypatch.setattr(Placement, "moves", three_small_ones)
+    assert virtual_seconds() < 1.1 * unmoved
+
+
+def test_small_offices_spread_their_text_over_the_whole_job():
+    """Each led by a whole window, so they all spent most of their text in the first versions."""
+    uneven = offices(200, *[10] * 20, held_out=0)
+    result = simulate(Scenario(make_job(train(window=8, batch=8)), uneven))
+    applied = [each["client"] for each in events(result, "apply") if each["side"] == "server"]
+    for quarter in (applied[:100], applied[-100:]):
+        assert 25 <= quarter.count("client-0") <= 75
 
 
 def test_an_overdue_checkpoint_does_not_wait_for_a_slow_server():
@@ -254,7 +285,16 @@ def answer_to(*hellos):
 
 
 def hello(incarnation=0, digest="digest", model="model"):
-    return Hello(incarnation, 1, 0, False, digest, 5, 1, model)
+    return Hello(incarnation, None, (), digest, 5, 1, model)
+
+
+def test_a_snapshot_from_before_a_reread_cannot_bring_deleted_text_back():
+    reread = replace(hello(), rereads=Rereads(("a",), 2, Ranges((1, 3))))
+    account = answer_to(reread).account
+    assert [seq for seq in range(6) if account.has(seq, epochs=1)] == [0, 3, 4]
+    assert len(account.due(1)) == account.size(1) == 5
+    assert "other data" in answer_to(reread, hello()).reason
+    assert isinstance(answer_to(reread, replace(hello(), may_reread=True)), t.Evict)
 
 
 def test_an_older_twin_cannot_evict_a_newer_one_that_has_not_confirmed_yet():
@@ -282,7 +322,10 @@ def test_an_office_that_returns_changed_is_told_why_it_is_refused(changed, cause
         pytest.param(1926, id="a batch closes short while its only office is moving"),
         pytest.param(3735, id="an overdue checkpoint stops everyone for one office"),
         pytest.param(76, id="an office is between two servers at a synchronous cut"),
+        pytest.param(1976, id="an office stops reading just before its work is sent back"),
+        pytest.param(3724, id="the data plan runs on while offices are between servers"),
         pytest.param(1269, id="a moved office waits for a commit that waits for a hung one"),
+        pytest.param(6361, id="a stop waits for offices that score one at a time"),
     ],
 )
 def test_a_race_that_needs_its_exact_timing(seed):
@@ -302,3 +345,22 @@ def test_an_idle_tier_scores_its_checkpoint_while_one_office_sends_bad_tensors()
     waiting = [each["checkpoint"] for each in events(result, "commit") if each["time"] < 30]
     scored = [each["checkpoint"] for each in events(result, "evaluate") if each["time"] < 30]
     assert scored[-1] == waiting[-1] > 0
+
+
+def test_a_score_is_not_set_against_one_on_text_that_the_office_has_since_changed():
+    def scored(history, checkpoint, loss):
+        scores = {"office": Sums(loss, 1)}
+        return history.with_scores(checkpoint, 0, 0, 0, scores, scores)
+
+    start = scored(History(), 0, 2.0)
+    assert scored(start, 1, 3.0).diverged
+    later = scored(start.without("office"), 1, 3.0)
+    assert not later.diverged and later.befores == {}
+
+
+def test_a_large_office_with_a_server_to_itself_gets_that_servers_share_of_each_version():
+    """Its share was reckoned by its one client, so few of its trips were let forward at once."""
+    job = make_job(train(batch=8, window=8))
+    result = simulate(Scenario(job, offices(200, *[10] * 60, held_out=0, rtt=0.5), 4))
+    times = [e["time"] for e in events(result, "apply") if e["client"] == "client-0"]
+    assert times[-1] - times[0] < 1.5 * 200 / 8  # its window allows eight in two round trips

@@ -1,47 +1,55 @@
-"""Servers of different speeds get seats and offices to match."""
+"""Servers of different speeds get slots and offices to match."""
 
 from collections import Counter
 
 import pytest
 
 from splitlap.job import Job, Model, Train
-from splitlap.protocol.admission import Costs
-from splitlap.protocol.leader import Leader
-from splitlap.protocol.leader_effects import ToShard
+from splitlap.protocol.leader.batching import Batching
+from splitlap.protocol.leader.core import Leader
+from splitlap.protocol.leader.effects import ToShard
+from splitlap.protocol.leader.placement import COOL_OFF_SECONDS, Placement
 from splitlap.protocol.ledger import Record
-from splitlap.protocol.placement import COOL_OFF_SECONDS, Placement
-from splitlap.protocol.seating import Seating
-from splitlap.protocol.shard import Shard
+from splitlap.protocol.shard.admission import Costs
+from splitlap.protocol.shard.core import Shard
 from splitlap.protocol.status import ClientLoad, ServerLoad
 from splitlap.protocol.tier_messages import Plan, Report, Tally
 
 
-def seating_with(**wanted: int) -> Seating:
-    seating = Seating(list(wanted))
-    seating.tallies = {server: Tally(seats_wanted=count) for server, count in wanted.items()}
-    return seating
+def batching_with(**wanted: int) -> Batching:
+    batching = Batching(list(wanted))
+    batching.tallies = {server: Tally(slots_wanted=count) for server, count in wanted.items()}
+    return batching
 
 
-def test_seats_follow_speed_and_not_the_backlog() -> None:
-    seating = seating_with(quick=40, tardy=400)
-    assert seating.grant(30, (), {"quick": 1, "tardy": 2}) == {"quick": 20, "tardy": 10}
-    assert not seating.grant(30, (), {"quick": 1, "tardy": 2})
+def test_slots_follow_speed_and_not_the_backlog() -> None:
+    batching = batching_with(quick=40, tardy=400)
+    assert batching.grant(30, (), {"quick": 1, "tardy": 2}) == {"quick": 20, "tardy": 10}
+    assert not batching.grant(30, (), {"quick": 1, "tardy": 2})
 
 
-def test_seats_that_a_quick_server_cannot_fill_go_to_another() -> None:
-    seating = seating_with(quick=3, tardy=400)
-    assert seating.grant(30, (), {"quick": 1, "tardy": 2}) == {"quick": 3, "tardy": 27}
+def test_in_lockstep_the_first_server_out_of_a_merge_does_not_take_every_slot() -> None:
+    batching, paces = batching_with(first=12, second=0), {"first": 1, "second": 1}
+    batching.tallies["second"] = Tally(merging=True)
+    assert not batching.grant(12, (), paces)
+    batching.tallies["second"] = Tally(slots_wanted=12)
+    assert batching.grant(12, (), paces) == {"first": 6, "second": 6}
+
+
+def test_slots_that_a_quick_server_cannot_fill_go_to_another() -> None:
+    batching = batching_with(quick=3, tardy=400)
+    assert batching.grant(30, (), {"quick": 1, "tardy": 2}) == {"quick": 3, "tardy": 27}
 
 
 @pytest.mark.parametrize(
     ("pace", "lanes", "asked"), [(0.01, 1, 12), (0.01, 4, 48), (0.001, 1, 50), (0.0001, 1, 100)]
 )
-def test_a_server_asks_only_for_seats_that_it_will_soon_use(pace, lanes, asked) -> None:
+def test_a_server_asks_only_for_slots_that_it_will_soon_use(pace, lanes, asked) -> None:
     job, costs = Job(model=Model(name="unused")), Costs(1, 1, 1, 1, pass_size=8, lanes=lanes)
     shard = Shard(job, costs, 1, Record(), b"", {"server": "address"})
     shard.set_pace(pace)
-    shard.tallying.send(seats_wanted=100, expiring=0, waiting=0, now=0)
-    assert shard.tallying.last.seats_wanted == asked
+    shard.tallying.send(slots_wanted=100, expiring=0, waiting=0, now=0)
+    assert shard.tallying.last.slots_wanted == asked
 
 
 def offices_after_moves(paces: dict[str, float], busy_share: float) -> Counter[str]:
@@ -90,7 +98,7 @@ def test_a_version_stops_waiting_for_a_server_after_one_slow_report() -> None:
     job = Job(model=Model(name="unused"), train=Train(batch=4))
     leader = Leader(job, 1, Record(), 1, list(paces), "model", 0)
     leader.from_shard("a", Tally(done=4), 0)
-    leader.from_shard("c", Tally(seated=1), 0)
+    leader.from_shard("c", Tally(scheduled=1), 0)
     leader.poll(0)
     assert leader.version == 0
     for server, pace in paces.items():
@@ -144,3 +152,10 @@ def test_only_a_slow_leader_with_little_work_goes_before_its_offices(paces, open
     assert not leader.laggards
     leader.placement.moves(leader.directory.owners, lambda _: 1, 0)
     assert leader.laggards == laggards
+
+
+def test_small_offices_make_room_for_a_large_one() -> None:
+    sizes, placement = {"large": 20} | {f"small-{n}": 1 for n in range(40)}, Placement(["a", "b"])
+    placement.take_report("a", Report(ServerLoad(), dict.fromkeys(sizes, ClientLoad())), 0)
+    moved = dict(placement.moves(dict.fromkeys(sizes, "a"), sizes.__getitem__, 0))
+    assert len(moved) > 25 and "large" not in moved

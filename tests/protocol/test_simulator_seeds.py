@@ -2,9 +2,9 @@
 
 import pytest
 
-from splitlap.lab.audit import audit_events
 from splitlap.lab.simulator.scenario import draw
 from splitlap.lab.simulator.world import simulate
+from splitlap.operator.audit import audit_events
 
 
 def check(scenario):
@@ -14,7 +14,7 @@ def check(scenario):
         scenario.job,
         [checkpoint.record for checkpoint in result.referee.committed.values()],
         ending=result.status.ending,
-        roster=[client.name for client in result.status.clients],
+        roster=[client.name for client in result.status.clients if client.state != "removed"],
     )
     assert report.violations == [], f"seed {scenario.seed}"
     return result

@@ -5,11 +5,11 @@ from collections import Counter
 import pytest
 from test_protocol_scenarios import events, offices, train
 
-from splitlap.lab.simulator.learner import Learner
+from splitlap.lab.simulator.office import Learner
 from splitlap.lab.simulator.referee import Referee
 from splitlap.lab.simulator.scenario import TOKENS, Fault, Scenario, make_job
 from splitlap.lab.simulator.world import simulate
-from splitlap.protocol import evaluator
+from splitlap.protocol.leader import evaluator
 from splitlap.protocol.messages import Score
 
 
@@ -45,7 +45,7 @@ def test_the_first_checkpoint_waits_only_for_a_sample_and_the_last_hears_all(sco
     job = make_job(train(), budget_trips=8, every_seconds=5)
     result = simulate(Scenario(job, offices(*[10] * 24, held_out=8), 2))
     assert events(result, "commit")[0]["time"] < 8
-    assert len(scores[0]) == 4 + 24
+    assert len(scores[0]) == 4 + 20 + 24  # the other 20 score the untrained weights at the end
     assert result.status.loss_after is not None
 
 
@@ -59,3 +59,20 @@ def test_a_rise_in_a_sample_is_put_to_all_offices(scores, monkeypatch):
     result = simulate(Scenario(job, offices(*[400] * 8, rtt=0.05), 1))
     assert result.status.ending == "diverged"
     assert Counter(Counter(names).values()) == {3: 4, 1: 4}
+
+
+@pytest.mark.parametrize(("rise", "ending"), [(0.1, "complete"), (0.3, "diverged")])
+def test_a_job_does_not_end_far_above_its_best(rise, ending, monkeypatch):
+    carry_out = Learner.carry_out
+
+    def worse_once_trained(learner, work):
+        answer = carry_out(learner, work)
+        if isinstance(answer, Score):
+            loss = 3 + rise * (learner._scoring.merges > 0)
+            return Score(loss * TOKENS, TOKENS, answer.number)
+        return answer
+
+    monkeypatch.setattr(Learner, "carry_out", worse_once_trained)
+    monkeypatch.setattr(Referee, "ends", lambda *_: None)  # it knows only of bad tensors
+    status = simulate(Scenario(make_job(train()), offices(20, 20, 20), 1)).status
+    assert (status.ending, status.checkpoint == 0) == (ending, ending == "diverged")

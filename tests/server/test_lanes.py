@@ -1,4 +1,4 @@
-"""A server whose passes share one core with its event loop."""
+"""How a server shares its cores among its passes and its event loop."""
 
 import asyncio
 import os
@@ -7,9 +7,9 @@ import threading
 import pytest
 import torch
 
-from splitlap.protocol.pipeline import Outcome
+from splitlap.protocol.shard.pipeline import Outcome
 from splitlap.server import lanes
-from splitlap.server.lane import Lane
+from splitlap.server.lanes import Lane
 from splitlap.server.worker import Done, Item, Task
 
 
@@ -59,3 +59,25 @@ def test_a_pass_that_faults_in_new_memory_does_not_set_the_pace(one_core, monkey
         monkeypatch.setattr(Lane, "run", lambda *_, done=done: done)
         one_core._run(Task("forward", [Item(b"")]), torch.empty(0))
         assert one_core.seconds_per_micro_batch == pace
+
+
+@pytest.mark.parametrize(
+    ("mib", "values", "cores", "count"),
+    [
+        (32, 2**20, 8, 2),
+        (16, 2**20, 8, 1),
+        (8, 2**20, 8, 1),
+        (256, 2**20, 12, 3),
+        (256, 2**20, 4, 1),
+        (256, 1, 8, 8),
+    ],
+)
+def test_lanes_share_the_cores_evenly_and_fit_the_memory(
+    mib, values, cores, count, monkeypatch, tmp_path
+):
+    with (weights := tmp_path / "weights").open("wb") as file:
+        file.truncate(3 * 2**20)
+    monkeypatch.setattr(lanes, "weight_files", lambda _: [weights])
+    memory = type("Memory", (), {"total": mib * 2**20})
+    monkeypatch.setattr(lanes.psutil, "virtual_memory", lambda: memory)
+    assert lanes.count_lanes(tmp_path, values, cores) == count

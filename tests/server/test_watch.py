@@ -19,7 +19,7 @@ def test_a_renewal_under_way_does_not_undo_a_resignation(tmp_path, monkeypatch):
         calls.append("release")
         released.set()
 
-    monkeypatch.setattr(Watch, "_look", lambda _: None)
+    monkeypatch.setattr(Watch, "_first_look", lambda _: None)
     registry = SimpleNamespace(hold=hold, release=release)
     watch = Watch(SimpleNamespace(name="server-0", registry=registry), tmp_path)
 

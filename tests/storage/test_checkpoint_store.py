@@ -43,8 +43,9 @@ def test_format_1_stays_readable():
         b'{"format":1,"number":7,"generation":2,"files":{"empty":{"size":0,"sha256":'
         b'"e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855"}}}'
     )
+    verify(with_manifest(manifest)[0], {"empty": b"", MANIFEST: manifest})
     reference, files = seal(7, 2, {"empty": b""})
-    assert (reference, files[MANIFEST]) == (with_manifest(manifest)[0], manifest)
+    assert files[MANIFEST] == manifest.replace(b'"format":1', b'"format":2')
     assert CheckpointStore(Path()).path(reference).name == f"00000007-2-{reference.digest[:16]}"
 
 
@@ -87,8 +88,8 @@ def test_wrong_files_are_never_written(store, tmp_path, checkpoint):
 
 
 def test_a_newer_format_asks_for_an_upgrade():
-    with pytest.raises(UserError, match=r"format 2.*Upgrade"):
-        verify(*with_fields(format=2, files="anything"))
+    with pytest.raises(UserError, match=r"format 3.*Upgrade"):
+        verify(*with_fields(format=3, files="anything"))
 
 
 json_values = st.recursive(
@@ -104,7 +105,7 @@ json_values = st.recursive(
 @pytest.mark.usefixtures("memory_cap")
 @given(st.sampled_from(["format", "number", "generation", "files"]), json_values)
 def test_any_other_field_value_is_refused(field, value):
-    if value != json.loads(FILES[MANIFEST])[field]:
+    if value != json.loads(FILES[MANIFEST])[field] and (field, value) != ("format", 1):
         with pytest.raises((BadCopy, UserError)):
             verify(*with_fields(**{field: value}))
 
@@ -116,7 +117,7 @@ def test_a_spliced_manifest_is_refused_or_means_the_same(start, length, patch):
     manifest = FILES[MANIFEST][:start] + patch + FILES[MANIFEST][start + length :]
     with contextlib.suppress(BadCopy, UserError):
         verify(*with_manifest(manifest))
-        assert json.loads(manifest) == json.loads(FILES[MANIFEST])
+        assert json.loads(manifest) | {"format": 2} == json.loads(FILES[MANIFEST])
 
 
 def test_a_full_disk_leaves_nothing_and_harms_nothing(store, tmp_path, disk_full_at):

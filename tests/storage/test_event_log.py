@@ -1,4 +1,6 @@
+import os
 import random
+import threading
 import tracemalloc
 from concurrent.futures import ThreadPoolExecutor
 
@@ -6,7 +8,7 @@ import pytest
 
 from splitlap.errors import UserError
 from splitlap.storage import events
-from splitlap.storage.events import EventLog, is_complete, read_events
+from splitlap.storage.events import BackgroundLog, EventLog, is_complete, read_events
 
 
 @pytest.fixture
@@ -95,6 +97,19 @@ def test_a_full_disk_delays_events_and_counts_those_it_costs(path, disk_full_at,
     *kept, lost = read_events(path.parent)
     assert [event["index"] for event in kept] == list(range(len(kept)))
     assert (lost["event"], lost["events"]) == ("lost", 100 - len(kept))
+
+
+def test_a_servers_log_never_waits_long_for_a_disk_that_hangs(path, monkeypatch):
+    log, mended, real_write = BackgroundLog(path), threading.Event(), os.write
+    monkeypatch.setattr(events, "SYNC_PATIENCE_SECONDS", 0.05)
+    monkeypatch.setattr(os, "write", lambda *given: mended.wait() and real_write(*given))
+    for first in range(0, 3000, 1000):
+        log_each(log, range(first, first + 1000))
+        log.sync()
+    assert indices(path) == []
+    mended.set()
+    log.close()
+    assert indices(path) == list(range(3000))
 
 
 def test_a_log_that_is_deleted_begins_again(path):

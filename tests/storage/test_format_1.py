@@ -12,14 +12,14 @@ from splitlap.learning.builtin import write_builtin_model
 from splitlap.learning.export import export
 from splitlap.learning.model import describe
 from splitlap.storage.checkpoints import CheckpointStore, Reference
-from splitlap.storage.contents import Saved
+from splitlap.storage.contents import Contents
 
 STORED = Path(__file__).parent / "format-1"
 
 
 def test_a_checkpoint_of_format_1_opens_and_exports_as_it_did(tmp_path):
     reference = msgspec.json.decode((STORED / "reference.json").read_bytes(), type=Reference)
-    saved = Saved.from_files(CheckpointStore(STORED).read(reference))
+    saved = Contents.from_files(CheckpointStore(STORED).read(reference))
     assert (saved.record.saved, saved.record.tokens_saved) == (323, 20636)
     assert saved.optimizer["momentum"].shape == saved.server.shape
 

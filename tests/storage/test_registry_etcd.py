@@ -16,9 +16,9 @@ from splitlap.lab.network.base import loopback_hosts
 from splitlap.protocol.status import ClientLoad, ClientStatus, Status
 from splitlap.storage import etcd_gateway
 from splitlap.storage.checkpoints import Reference
+from splitlap.storage.commit import Commit, Kept, read_commit, swap_commit
 from splitlap.storage.etcd import Answer
 from splitlap.storage.etcd_gateway import Gateway
-from splitlap.storage.head import Head, Kept, read_head, swap_head
 from splitlap.storage.registry import Entry, RegistrySettings, RegistryUnavailable, open_registry
 
 
@@ -190,7 +190,9 @@ def test_the_largest_commit_record_fits_in_one_request(etcd_settings):
     name, load = "n" * 40, ClientLoad(1 / 3, 1 / 30, 1 / 300, 1 / 7)
     kept = Kept(Reference(10**6, 1000, "a" * 64), (name,) * 3)
     offices = [ClientStatus(name, "departed", name, 10**7, 10**7, load)] * 2000
-    head = Head(checkpoints=(kept,) * (MOST_KEPT + 1), final=Status(mode="async", clients=offices))
+    head = Commit(
+        checkpoints=(kept,) * (MOST_KEPT + 1), final=Status(mode="async", clients=offices)
+    )
     registry = open_registry(etcd_settings)
-    assert swap_head(registry, 0, head)
-    assert read_head(registry)[0] == head
+    assert swap_commit(registry, 0, head)
+    assert read_commit(registry)[0] == head

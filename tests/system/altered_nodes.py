@@ -1,6 +1,7 @@
 """Entry points that change one thing in a real node, and then start it."""
 
 import asyncio
+import dataclasses
 import time
 from pathlib import Path
 
@@ -10,19 +11,24 @@ import torch
 from msgspec.structs import replace
 
 from splitlap.cli.main import main
-from splitlap.client.snapshot import Snapshot
-from splitlap.lab.control import request_stop
+from splitlap.client.learner import Learner
+from splitlap.job import Job, Model
+from splitlap.lab.faults import nonsense
 from splitlap.learning.blocks import ClientBlock, ServerBlock
+from splitlap.learning.layout import Learnt
+from splitlap.operator.control import request_stop
 from splitlap.protocol import ledger
 from splitlap.protocol import messages as m
+from splitlap.protocol.leader import directory
+from splitlap.records.snapshot import Snapshot
 from splitlap.server import peers
-from splitlap.server.leadership import Leadership
-from splitlap.server.notices import Notices
+from splitlap.server.member import Member
 from splitlap.server.replica import Replica
+from splitlap.server.watch import Notices
 from splitlap.storage.events import read_events
 from splitlap.wire.channel import Channel
 
-WEIGHTS_A_CLIENT = 2000
+WEIGHTS_A_CLIENT = 1300
 NEVER_FULL = 1024
 
 
@@ -50,18 +56,23 @@ def with_known_gradients(words):
         counts = torch.bincount(tensors[:, 0, 0].long(), minlength=block.layout.size)
         return counts.float() * tensors.shape[1]  # summed over the tokens
 
+    def client_gradient(block, tensors):
+        learnt, nothing = Learnt(block.layout, Job(Model(""))), torch.zeros(block.layout.size)
+        return learnt.put(nothing, gradient(block, tensors)[: learnt.layout.size])
+
     def client_forward(self, weights, input_ids):
         return input_ids.float().unsqueeze(-1).repeat(1, 1, self.width), None
 
     Snapshot.batch = batch
     ClientBlock.forward = client_forward
     ClientBlock.loss = lambda self, output, labels: (0.0, torch.zeros_like(output))
-    ClientBlock.backward = lambda self, tape, returned: gradient(self, returned)
+    ClientBlock.backward = lambda self, tape, returned: client_gradient(self, returned)
     ServerBlock.forward = lambda self, weights, inputs, *_, **__: (torch.zeros_like(inputs), None)
     ServerBlock.backward = lambda self, weights, inputs, *_, **__: (gradient(self, inputs), inputs)
     # A step shrinks with its fill, so with a batch that is never full it is a plain sum.
-    Replica.step = lambda self, batch, progress: real_step(self, NEVER_FULL, progress)
-    return main(words)
+    Replica.step = lambda self, batch, *more: real_step(self, NEVER_FULL, *more)
+    with nonsense.unscreened():
+        return main(words)
 
 
 def with_once_broken(words):
@@ -191,15 +202,35 @@ def _stop_reading_once(folder):
     Channel.receive = receive
 
 
+def with_overflows(words):
+    """Two micro-batches of client-0 always overflow, and client-1's weights rot in memory."""
+    name = folder_of(words).name
+    real_forward, real_backward = Learner._forward, Learner._backward
+
+    def forward(self, seq):
+        if name == "client-1" and seq == 8:
+            self.block._stack._layers[0].post_attention_layernorm.weight.mul_(2)
+        sent = real_forward(self, seq)
+        return filled(np.inf)(sent)[0] if (name, seq) == ("client-0", 3) else sent
+
+    def backward(self, seq, payload):
+        if (name, seq) == ("client-0", 5):
+            self._held[seq].tape.outputs.register_hook(lambda gradient: gradient * np.inf)
+        real_backward(self, seq, payload)
+
+    Learner._forward, Learner._backward = forward, backward
+    directory.SUSPECT_AWAITED_SECONDS = 1
+    return main(words)
+
+
 def with_unrounded_checkpoints(words):
     """Offices get the shared block as its coded change leaves it, but another one is saved."""
-    real_seal = Leadership._seal
+    real_copy = Member._copy_state
 
-    def seal(self, *arguments):
-        given, self._shared = self._shared, self._unrounded
-        sealed = real_seal(self, *arguments)
-        self._shared = given
-        return sealed
+    def copy_state(self):
+        shared = self._shared.result()
+        unrounded = shared._learnt.put(shared.held, shared.replica.weights)
+        return dataclasses.replace(real_copy(self), client=unrounded)
 
-    Leadership._seal = seal
+    Member._copy_state = copy_state
     return main(words)

@@ -1,6 +1,6 @@
 """The audit notices a fault that only real tensors can have."""
 
-from splitlap.lab.audit_folder import audit_folder
+from splitlap.operator.audit.folder import audit_folder
 
 
 def test_two_shared_blocks_under_one_checkpoint_number(lab):

@@ -4,20 +4,20 @@ import pytest
 import torch
 from peft import AutoPeftModelForCausalLM
 from test_system_mathematics import EXACT, assert_equals_unsplit_training
-from tiny_models import (
-    job_for,
-    relative_error,
-)
+from test_system_own_cuts import CUTS
+from tiny_models import job_for, relative_error
 
 from splitlap.job import with_settings
-from splitlap.lab.control import load_checkpoint
+from splitlap.lab.faults.plan import Fault, FaultPlan
+from splitlap.learning.builtin import write_builtin_model
+from splitlap.operator.control import load_checkpoint
 from splitlap.wire.codec import Codec
 
 pytestmark = pytest.mark.skipif(not torch.cuda.is_available(), reason="needs a GPU")
 
 
 @pytest.mark.parametrize("bits", [2, 4, 7])
-@pytest.mark.parametrize("slot", [2, 4])
+@pytest.mark.parametrize("slot", [1, 2, 4])
 def test_a_gpu_and_a_processor_read_each_others_payloads(slot, bits):
     job = with_settings(job_for("unused", length=64), [f"wire.bits={[bits] * 4}"])
     codec, tensors = Codec(job, 96), torch.randn(3, 64, 96, generator=torch.manual_seed(0))
@@ -34,6 +34,21 @@ def test_two_servers_in_lockstep_are_unsplit_training(lab):
     summary = lab.complete(job)
     assert all(lab.events(f"server-{index}", "apply") for index in range(2))
     assert_equals_unsplit_training(lab, job, summary)
+
+
+@pytest.mark.parametrize("settings", [CUTS, ["model.client_layers=2", "model.rehearsal=0.5"]])
+def test_servers_that_run_the_shared_block_learn_through_a_rollback(lab, settings):
+    lab.model = lab.folder / "deep"
+    write_builtin_model(lab.model, layers=4, width=32)
+    lab.write_notes(offices=3, notes=14)
+    links = ["local.shaper=stream", "local.rtt_ms=15", "local.loss_percent=0"]
+    job = lab.job(*settings, *links, "local.device=cuda", "model.precision=bf16", "train.batch=3")
+    summary = lab.complete(
+        job, FaultPlan(fault=(Fault(kind="kill", target="leader", on="commit"),))
+    )
+    assert summary.rollbacks == 1
+    assert summary.loss_after < summary.loss_before - 0.1
+    assert not lab.events("server-*", "expel") + lab.events("server-*", "decline")
 
 
 def test_a_job_moves_between_gpus_and_processors_and_exports(lab):

@@ -7,18 +7,18 @@ import pytest
 import torch
 from altered_nodes import NEVER_FULL, weight_of
 
-from splitlap.lab.audit_folder import audit_folder
-from splitlap.lab.control import kept_checkpoints, load_checkpoint
-from splitlap.lab.fault_plan import Draw, Fault, FaultPlan
+from splitlap.lab.faults.plan import Draw, Fault, FaultPlan
+from splitlap.learning.layout import Learnt
 from splitlap.learning.model import initial_weights
+from splitlap.operator.audit.folder import audit_folder
+from splitlap.operator.control import load_checkpoint
 
 # The round trip sets the least time that a job takes, so that it outlasts its faults anywhere.
 LINKS = ["local.shaper=stream", "local.rtt_ms=60", "local.loss_percent=0"]
 COUNTABLE = [
     *LINKS,
     "train.optimizer=sgd",
-    "train.learning_rate=1",
-    f"train.server_learning_rate={NEVER_FULL}",
+    f"train.learning_rate={NEVER_FULL}",
     "train.held_out_batches=0",
     "wire.codec=fp32",
     "checkpoint.keep=1000",
@@ -33,16 +33,11 @@ def faults_suffered(lab):
 def times_counted(lab, job):
     """How often the final weights hold each micro-batch: on the client's side, and the server's."""
     final, (client, server) = load_checkpoint(lab.out), initial_weights(lab.model, job)
-    due, scale = torch.zeros_like(client), torch.ones_like(client)
+    due = torch.zeros_like(server)
     for name, account in final.record.accounts.items():
         due[[weight_of(name, seq) for seq in range(account.per_epoch * job.train.epochs)]] = 1
-    for number in kept_checkpoints(lab.out):
-        merged = load_checkpoint(lab.out, number).record.merged
-        steps = [len(seqs) for seqs in merged.values()]
-        for name, seqs in merged.items():  # what the merge's formula gives for equal tokens
-            weights = [weight_of(name, seq) for seq in seqs]
-            scale[weights] = sum(count**2 for count in steps) / sum(steps) ** 2
-    return due, (client - final.client) / scale, server - final.server
+    merged = Learnt(final.layouts[0], job).take(client - final.client)
+    return due, torch.constant_pad_nd(merged, (0, len(due) - len(merged))), server - final.server
 
 
 def test_each_micro_batch_is_in_each_block_once_whatever_fails(lab):

@@ -6,16 +6,24 @@ import pytest
 import torch
 from tiny_models import FAMILIES, RANK, Unsplit, relative_error, write_model
 
-from splitlap.client.snapshot import Snapshot
-from splitlap.lab.control import load_checkpoint
-from splitlap.learning.model import initial_weights
+from splitlap.learning.layout import Learnt
+from splitlap.learning.model import describe, initial_weights
+from splitlap.operator.control import load_checkpoint
+from splitlap.records.snapshot import Snapshot
+from splitlap.server.collective import Collective
+from splitlap.server.replica import Replica
 
 EXACT = [
     "train.mode=sync",
     "wire.codec=fp32",
-    "checkpoint.every_versions=1",
+    "train.merge_every=1",
+    "train.held_out_batches=8",
+    "train.optimizer=adam",
+    "train.schedule=constant",
+    "train.learning_rate=5e-4",
     f"model.lora_rank={RANK}",
 ]
+RATES = {"sgd": ["train.learning_rate=0.1"]}
 TOLERANCE = 1e-3  # of the whole change that training made
 
 
@@ -33,6 +41,29 @@ class Adam:
         self.optimizer.param_groups[0]["lr"] = self.rate * min(1, self.steps / 10) * fill
         self.optimizer.step()
 
+    def take(self, gradient, tokens, count, batch):
+        self.step(gradient / tokens, count / batch)
+
+
+class PlainSum:
+    def __init__(self, weights, rate):
+        self.weights, self.rate = weights, rate
+
+    def take(self, gradient, tokens, count, batch):
+        self.weights = self.weights - self.rate * gradient / tokens * count / batch
+
+
+class Soap:
+    """The product's own rule, on one server. test_optimizer.py checks its arithmetic."""
+
+    def __init__(self, layout, job, weights, shared):
+        self.weights = weights
+        self.replica = Replica(layout, job, Collective.alone("cpu"), weights, None, shared)
+
+    def take(self, gradient, tokens, count, batch):
+        self.replica.accumulate(gradient, tokens, count)
+        self.weights = self.replica.step(batch, 0)
+
 
 class Reference:
     """The same job in one process, with no split, no wire and one server."""
@@ -41,9 +72,17 @@ class Reference:
         self.model, self.batch = Unsplit(lab.model, job), job.train.batch
         self.snapshots = {n.name: Snapshot.load(n) for n in lab.out.glob("nodes/client-*")}
         self.shared, server = initial_weights(lab.model, job)
-        self.server = Adam(server, job.train.learning_rate)
-        self.clients = {name: Adam(self.shared, job.train.learning_rate) for name in self.snapshots}
-        self.unmerged = defaultdict(list)  # the tokens of each of a client's steps
+        shape = describe(lab.model, job)
+        self.learnt = Learnt(shape.client, job)
+        learnt = self.learnt.take(self.shared)
+        if job.train.optimizer == "sgd":
+            self.server, self.merger = PlainSum(server, job.rate), PlainSum(learnt, job.rate)
+        else:
+            self.merger = Soap(self.learnt.layout, job, learnt, shared=True)
+            is_adam = job.train.optimizer == "adam"
+            self.server = (
+                Adam(server, job.rate) if is_adam else Soap(shape.server, job, server, False)
+            )
 
     def pass_over(self, client_weights, batch):
         input_ids, labels = map(torch.tensor, batch)
@@ -51,29 +90,13 @@ class Reference:
         return *self.model.loss_and_gradients(*weights, input_ids, labels), (labels >= 0).sum()
 
     def version(self, micro_batches):
-        passes = defaultdict(list)
-        for name, index in micro_batches:
-            batch = self.snapshots[name].batch(0, index)
-            passes[name].append(self.pass_over(self.clients[name].weights, batch))
-        server_gradient = all_tokens = 0
-        for name, each in passes.items():
-            _, client_gradient, server_part, tokens = map(sum, zip(*each, strict=True))
-            self.clients[name].step(client_gradient / tokens)
-            self.unmerged[name].append(int(tokens))
-            server_gradient, all_tokens = server_gradient + server_part, all_tokens + tokens
-        self.server.step(server_gradient / all_tokens, len(micro_batches) / self.batch)
-
-    def merge(self):
-        total = sum(map(sum, self.unmerged.values()))
-        steps = direction = 0
-        for name, tokens in self.unmerged.items():
-            share = sum(tokens) / total
-            steps += share * len(tokens)
-            direction += share * (self.clients[name].weights - self.shared) / len(tokens)
-        self.shared = self.shared + steps * direction
-        self.unmerged.clear()
-        for client in self.clients.values():
-            client.weights.copy_(self.shared)
+        batches = [self.snapshots[name].batch(0, index) for name, index in micro_batches]
+        passes = [self.pass_over(self.shared, batch) for batch in batches]
+        _, _, server, tokens = map(sum, zip(*passes, strict=True))
+        sizes = int(tokens), len(micro_batches), self.batch
+        self.server.take(server, *sizes)
+        self.merger.take(sum(self.learnt.evened(each[1]) for each in passes), *sizes)
+        self.shared = self.learnt.put(self.shared, self.merger.weights)
 
     def held_out_loss(self):
         passes = [
@@ -94,12 +117,8 @@ def versions_of(lab):
 def assert_equals_unsplit_training(lab, job, summary):
     reference, versions = Reference(lab, job), versions_of(lab)
     assert summary.loss_before == pytest.approx(reference.held_out_loss(), abs=1e-4)
-    cuts = {line["version"] for line in lab.events("server-*", "commit")}
-    for version in range(summary.version):
-        if version in versions:
-            reference.version(versions[version])
-        if version + 1 in cuts:
-            reference.merge()
+    for micro_batches in versions.values():
+        reference.version(micro_batches)
     assert summary.loss_after == pytest.approx(reference.held_out_loss(), abs=1e-4)
     saved, (client, server) = load_checkpoint(lab.out), initial_weights(lab.model, job)
     assert relative_error(saved.client - client, reference.shared - client) < TOLERANCE
@@ -117,14 +136,17 @@ def test_one_client_in_lockstep_is_unsplit_training(lab, family):
     assert_equals_unsplit_training(lab, job, summary)
 
 
-@pytest.mark.parametrize(("servers", "window"), [(1, 1), (2, 1), (2, 3)])
-def test_two_servers_give_the_result_of_one_and_sync_drops_nothing(lab, servers, window):
+@pytest.mark.parametrize(
+    ("servers", "window", "optimizer"),
+    [(1, 1, "adam"), (2, 1, "adam"), (2, 3, "adam"), (2, 1, "soap"), (2, 1, "sgd")],
+)
+def test_two_servers_give_the_result_of_one_and_sync_drops_nothing(lab, servers, window, optimizer):
     lab.write_notes(offices=3, notes=6)
     sizes = [f"local.servers={servers}", f"train.window={window}", f"train.batch={3 * window}"]
-    job = lab.job(*EXACT, *sizes)
+    job = lab.job(*EXACT, *sizes, f"train.optimizer={optimizer}", *RATES.get(optimizer, []))
     summary = lab.complete(job)
     assert all(lab.events(f"server-{index}", "apply") for index in range(servers))
     assert [lab.events("*", event) for event in ("drop", "discard", "reject")] == [[], [], []]
     assert len(lab.events("server-*", "accept")) == summary.micro_batches
-    assert summary.max_age_applied == 0
+    assert summary.max_age_applied == summary.max_merge_age == 0
     assert_equals_unsplit_training(lab, job, summary)

@@ -9,11 +9,11 @@ import pytest
 import torch
 
 from splitlap.errors import UserError
-from splitlap.lab.audit_folder import audit_folder
-from splitlap.lab.control import kept_checkpoints, load_checkpoint, read_status
+from splitlap.operator.audit.folder import audit_folder
+from splitlap.operator.control import kept_checkpoints, load_checkpoint, read_status
 from splitlap.storage.checkpoints import CheckpointStore
+from splitlap.storage.commit import CHECKPOINTS_FOLDER, HEAD_FILE, Commit
 from splitlap.storage.contents import WEIGHTS_FILE
-from splitlap.storage.head import CHECKPOINTS_FOLDER, HEAD_FILE, Head
 
 RUN = """
 import os, pathlib, sys, msgspec
@@ -29,7 +29,7 @@ def tensors(saved):
 
 
 def newest_reference(lab):
-    heads = [msgspec.json.decode(p.read_bytes(), type=Head) for p in lab.out.rglob(HEAD_FILE)]
+    heads = [msgspec.json.decode(p.read_bytes(), type=Commit) for p in lab.out.rglob(HEAD_FILE)]
     return max(heads, key=lambda head: head.next_checkpoint).checkpoints[-1].reference
 
 
@@ -48,6 +48,7 @@ def test_a_run_that_is_killed_and_resumed_ends_with_the_tensors_of_one_that_was_
     lab.write_notes(offices=1, notes=8)
     exact = ["train.mode=sync", "checkpoint.every_versions=1", "wire.codec=fp32"]
     exact += ["local.servers=1", "train.held_out_batches=0"]
+    exact += ["train.merge_every=1"]  # merges that overlap trips depend on the link, by 4e-6
     slow = lab.job(*exact, "local.shaper=stream", "local.rtt_ms=50", "local.loss_percent=0")
     with subprocess.Popen([sys.executable, "-c", RUN, msgspec.json.encode(slow), lab.out]) as run:
         try:
@@ -95,10 +96,11 @@ def test_damaged_copies_are_repaired_and_with_no_good_one_the_job_stops(lab):
     assert audit_folder(lab.out).broken == {"saved"}
 
 
+@pytest.mark.parametrize("optimizer", ["adam", "soap"])
 @pytest.mark.parametrize("rate", [5, 100])  # the loss rises; the tensors overflow
-def test_a_job_that_diverges_stops_at_its_best_checkpoint(lab, rate):
+def test_a_job_that_diverges_stops_at_its_best_checkpoint(lab, rate, optimizer):
     lab.write_notes(offices=3, notes=6)
-    good = lab.complete(lab.job("train.learning_rate=1e-2"))
+    good = lab.complete(lab.job("train.learning_rate=1e-2", f"train.optimizer={optimizer}"))
     best = tensors(load_checkpoint(lab.out))
     (exported,) = (lab.out / "model").glob("*.safetensors")
     model = exported.read_bytes()

@@ -6,15 +6,17 @@ import pytest
 from altered_nodes import DEAF, OFFENCES
 
 from splitlap.errors import UserError
-from splitlap.lab.control import load_checkpoint
+from splitlap.lab.faults import injector
+from splitlap.lab.faults.plan import Fault, FaultPlan
 from splitlap.lab.notes import write_case_notes
 from splitlap.learning.builtin import write_builtin_model
+from splitlap.learning.screening import ABSURD, MISFIT, REPEAT
+from splitlap.operator.audit.folder import audit_folder
+from splitlap.operator.control import load_checkpoint, read_status
+from splitlap.protocol.shard.conduct import OVERFLOW, WRONG_ANSWER
 
+DECLINED_FOR = {"nan-activation": OVERFLOW, "nan-gradient": OVERFLOW, "absurd-gradient": MISFIT}
 EXPELLED_FOR = {
-    "nan-activation": "not finite",
-    "nan-gradient": "not finite",
-    "absurd-gradient": "absurdly large",
-    "absurd-contribution": "absurdly large",
     "wrong-shape": "wrong size",
     "no-credit": "without credit",
     "never-sends": "no progress",
@@ -35,6 +37,10 @@ def test_rogues_on_real_sockets_harm_only_themselves(lab):
     expelled = {line["client"]: line["reason"] for line in lab.events("server-*", "expel")}
     assert expelled.keys() == EXPELLED_FOR.keys()
     assert all(words in expelled[name] for name, words in EXPELLED_FOR.items()), expelled
+    declined = [(line["client"], line["reason"]) for line in lab.events("server-*", "decline")]
+    assert sorted(declined) == sorted(DECLINED_FOR.items())
+    rejected = [x["client"] for x in lab.events("server-*", "reject") if x["reason"] == ABSURD]
+    assert rejected == ["absurd-contribution"]
     harmed = {line["client"] for line in lab.events("*", "drop") if line["reason"] != "stale"}
     assert harmed <= set(rogues)
     assert [line["members"] for line in lab.events("server-*", "resume")] in (
@@ -44,6 +50,34 @@ def test_rogues_on_real_sockets_harm_only_themselves(lab):
     assert summary.loss_after < summary.loss_before - 0.3
     saved = load_checkpoint(lab.out)
     assert max(saved.client.abs().max(), saved.server.abs().max()) < 1
+
+
+def test_overflows_are_retired_and_faulty_offices_are_named_and_told(lab, monkeypatch):
+    def allow_nonsense(node, real=injector.allow_nonsense):
+        node.launch.entry = "altered_nodes:with_overflows"
+        real(node)
+
+    monkeypatch.setattr(injector, "allow_nonsense", allow_nonsense)
+    lab.write_notes(offices=7, notes=6)
+    faults = [
+        Fault(kind=kind, target=f"client-{number}", on="resume")
+        for number, kind in enumerate(["stuck", "fixed_contribution"], 2)
+    ]
+    job = lab.job("wire.codec=fp32", "train.mode=sync", "train.batch=7", "train.merge_every=1")
+    summary = lab.run(job, FaultPlan(fault=tuple(faults)), entry="altered_nodes:with_overflows")
+
+    offices = {office.name: office for office in read_status(lab.out).clients}
+    expected = {"client-1": WRONG_ANSWER, "client-2": MISFIT, "client-3": REPEAT}
+    assert {name: each.fault for name, each in offices.items() if each.fault} == expected
+    for name, reason in expected.items():
+        assert f"{name} ({reason})" in summary.describe()
+        assert reason in (lab.out / "nodes" / name / "output.log").read_text()
+    retired = [(x["client"], x["index"], x["reason"]) for x in lab.events("server-*", "retire")]
+    assert sorted(retired) == [("client-0", 3, OVERFLOW), ("client-0", 5, OVERFLOW)]
+    for office in (each for name, each in offices.items() if name not in expected):
+        assert (office.state, office.saved + office.retired) == ("done", office.micro_batches)
+    assert summary.ending == "incomplete"
+    assert not audit_folder(lab.out).violations
 
 
 def test_a_client_that_returns_with_other_data_is_told_so(lab):

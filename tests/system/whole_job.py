@@ -4,12 +4,12 @@ from msgspec.structs import replace
 
 from splitlap.job import Job, Model, with_settings
 from splitlap.lab import run
-from splitlap.lab.audit_folder import audit_folder
 from splitlap.lab.notes import write_case_notes
+from splitlap.operator.audit.folder import audit_folder
 from splitlap.storage.events import read_events
 
 NODE_ENTRY = "splitlap.cli.main:main"
-SETTINGS = ["train.sequence_length=64", "local.shaper=none"]
+SETTINGS = ["train.sequence_length=64", "local.shaper=none", "local.pseudonymise=false"]
 
 
 class BorrowedLauncher:

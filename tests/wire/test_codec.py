@@ -6,8 +6,9 @@ import torch
 from torch import Tensor
 
 from splitlap.job import Job, Model, Train, Wire
-from splitlap.wire import fused_quantiser
-from splitlap.wire.codec import Codec, CodecError, pack, unpack
+from splitlap.learning.layout import Layout
+from splitlap.wire import quantiser
+from splitlap.wire.codec import Codec, CodecError, first_layers
 
 SLOTS = (1, 2, 3, 4)
 KINDS = ("compact", "bf16", "fp32")
@@ -19,7 +20,7 @@ LLOYD_MAX = {1: 0.3634, 2: 0.1175, 3: 0.03455, 4: 0.009501, 5: 0.002505, 6: 0.00
 def kernel(request, monkeypatch):
     torch.manual_seed(0)
     if request.param == "torch":
-        monkeypatch.setattr(fused_quantiser, "compiled", lambda *_: None)
+        monkeypatch.setattr(quantiser, "compiled", lambda *_: None)
 
 
 def make(kind="compact", width=128, bits=None, length=32, micro_batch=1, **train) -> Codec:
@@ -31,8 +32,8 @@ def make(kind="compact", width=128, bits=None, length=32, micro_batch=1, **train
     return Codec(job, width, seed=0)
 
 
-def through(codec: Codec, slot: int, tensors: Tensor) -> Tensor:
-    return codec.decode(slot, codec.encode(slot, tensors))
+def through(codec: Codec, kind: int, tensors: Tensor) -> Tensor:
+    return codec.decode(kind, codec.encode(kind, tensors))
 
 
 def error(decoded: Tensor, original: Tensor) -> float:
@@ -44,8 +45,8 @@ def error(decoded: Tensor, original: Tensor) -> float:
 def test_error_is_that_of_lloyd_max(bits, width):
     tensors = torch.randn(2, 32, width)
     unbiased = LLOYD_MAX[bits] / (1 - LLOYD_MAX[bits])
-    for slot in (1, 3):
-        assert error(through(make(width=width, bits=bits), slot, tensors), tensors) < 1.1 * unbiased
+    for kind in (1, 3):
+        assert error(through(make(width=width, bits=bits), kind, tensors), tensors) < 1.1 * unbiased
 
 
 @pytest.mark.parametrize("kind", KINDS)
@@ -53,25 +54,25 @@ def test_error_is_that_of_lloyd_max(bits, width):
 def test_any_shape_has_an_exact_size_and_payloads_stand_alone(kind, width, length):
     codec = make(kind, width, 8, length, micro_batch=2)
     tensors = torch.randn(6, length, width)
-    for slot in SLOTS:
-        payloads = codec.encode(slot, tensors)
-        assert [len(payload) for payload in payloads] == [codec.size(slot)] * 3
-        together = codec.decode(slot, payloads)
+    for kind in SLOTS:
+        payloads = codec.encode(kind, tensors)
+        assert [len(payload) for payload in payloads] == [codec.size(kind)] * 3
+        together = codec.decode(kind, payloads)
         assert error(together, tensors) < 1e-3
-        torch.testing.assert_close(codec.decode(slot, payloads[1:2]), together[2:4])
-        assert codec.encode(slot, tensors[:0]) == []
-        assert codec.decode(slot, []).shape == (0, length, width)
+        torch.testing.assert_close(codec.decode(kind, payloads[1:2]), together[2:4])
+        assert codec.encode(kind, tensors[:0]) == []
+        assert codec.decode(kind, []).shape == (0, length, width)
 
 
 def test_side_information_is_small():
     codec = make(bits=4, length=128)
-    assert [codec.size(slot) - 128 * 128 // 2 for slot in (1, 3)] == [408, 140]
+    assert [codec.size(kind) - 128 * 128 // 2 for kind in (1, 2, 3)] == [956, 408, 140]
 
 
-@pytest.mark.parametrize("slot", [1, 3])
-def test_error_averages_out_over_messages(slot):
+@pytest.mark.parametrize("kind", [1, 3])
+def test_error_averages_out_over_messages(kind):
     tensors = torch.randn(1, 32, 128)
-    copies = through(make(bits=2), slot, tensors.expand(400, -1, -1))
+    copies = through(make(bits=2), kind, tensors.expand(400, -1, -1))
     assert error(copies.mean(0), tensors[0]) < error(copies[0], tensors[0]) / 100
 
 
@@ -81,27 +82,44 @@ def test_like_tokens_in_one_message_get_unlike_errors():
     assert error(decoded.mean(0), token) < error(decoded[0], token) / 10
 
 
-@pytest.mark.parametrize("slot", SLOTS)
-def test_zero_rows_stay_zero(slot):
+@pytest.mark.parametrize("kind", SLOTS)
+def test_zero_rows_stay_zero(kind):
     tensors = torch.randn(3, 32, 128) + 5
     tensors[0, 10:] = tensors[1] = tensors[2, 1:] = 0
-    decoded = through(make(bits=4), slot, tensors)
+    decoded = through(make(bits=4), kind, tensors)
     assert torch.equal(decoded.any(-1), tensors.any(-1))
     assert error(decoded, tensors) < 0.02
 
 
-@pytest.mark.parametrize("slot", [1, 4])
-def test_a_huge_first_token_does_not_cost_the_others(slot):
+@pytest.mark.parametrize("kind", [1, 4])
+def test_a_huge_first_token_does_not_cost_the_others(kind):
     tensors = torch.randn(1, 32, 128)
     tensors[0, 0, :3] = 30_000
-    assert error(through(make(bits=4), slot, tensors)[0, 1:], tensors[0, 1:]) < 0.012
+    assert error(through(make(bits=4), kind, tensors)[0, 1:], tensors[0, 1:]) < 0.012
+
+
+@pytest.mark.parametrize("bits", [2, 3, 4])
+@pytest.mark.parametrize("count", [1, 3, 12])
+def test_massive_rows_err_little_more_than_the_others(bits, count):
+    tensors, massive = torch.randn(2, 128, 256), torch.randperm(128)[:count]
+    direction = 3 * torch.randn(256).index_fill_(0, torch.tensor([7, 90]), 700)
+    tensors[0, massive] += direction * torch.linspace(1, 0.1, count).unsqueeze(1)
+    errors = (through(make(width=256, bits=bits, length=128), 1, tensors) - tensors).norm(dim=2)
+    assert errors[0].max() < 2.5 * errors[1].median()
+
+
+def test_a_payload_that_names_no_row_is_refused():
+    codec = make()
+    payload = bytearray(codec.encode(1, torch.randn(1, 32, 128))[0])
+    payload[-32 - 128 - 4] = 32
+    assert not codec.check(1, bytes(payload))
 
 
 @pytest.mark.parametrize("scale", [1e-12, 1e-6, 1e6])
 def test_scale_does_not_matter(scale):
     tensors = torch.randn(1, 32, 128) * scale
-    for slot in (1, 3):
-        assert error(through(make(bits=4), slot, tensors), tensors) < 0.012
+    for kind in (1, 3):
+        assert error(through(make(bits=4), kind, tensors), tensors) < 0.012
 
 
 def test_constant_activations_come_back():
@@ -114,11 +132,11 @@ def test_constant_activations_come_back():
 def test_a_bad_number_spoils_only_its_own_payload(kind, bad):
     codec, tensors = make(kind), torch.randn(2, 32, 128)
     tensors[1, 5, 7] = bad
-    for slot in SLOTS:
-        payloads = codec.encode(slot, tensors)
-        assert [codec.check(slot, payload) for payload in payloads] == [True, False]
+    for kind in SLOTS:
+        payloads = codec.encode(kind, tensors)
+        assert [codec.check(kind, payload) for payload in payloads] == [True, False]
         with pytest.raises(CodecError):
-            codec.decode(slot, payloads)
+            codec.decode(kind, payloads)
 
 
 @pytest.mark.parametrize("kind", KINDS)
@@ -127,19 +145,19 @@ def test_a_bad_number_spoils_only_its_own_payload(kind, bad):
 def test_fuzzed_payloads_are_refused_or_finite(kind):
     codec, draw, outcomes = make(kind, width=12, length=3), random.Random(1), set()
     for _ in range(1500):
-        slot = draw.choice(SLOTS)
-        payload = bytearray(codec.encode(slot, torch.randn(1, 3, 12))[0])
+        kind = draw.choice(SLOTS)
+        payload = bytearray(codec.encode(kind, torch.randn(1, 3, 12))[0])
         start = draw.randrange(len(payload))
         length = draw.choice([1, 4, 20])
         payload[start : start + length] = draw.choice(
             [draw.randbytes(length), bytes(length), b"\xff" * length, b""]
         )
-        outcomes.add(accepted := codec.check(slot, bytes(payload)))
+        outcomes.add(accepted := codec.check(kind, bytes(payload)))
         if accepted:
-            assert codec.decode(slot, [bytes(payload)]).square().sum().isfinite()
+            assert codec.decode(kind, [bytes(payload)]).square().sum().isfinite()
         else:
             with pytest.raises(CodecError):
-                codec.decode(slot, [bytes(payload)])
+                codec.decode(kind, [bytes(payload)])
     assert outcomes == {True, False}
 
 
@@ -173,13 +191,36 @@ def test_blocks_and_changes_of_the_wrong_length_are_refused(kind):
                 decode(payload, 1000)
 
 
+@pytest.mark.parametrize("kind", KINDS)
+def test_an_office_draws_the_untrained_block_and_checks_it_against_a_sample(kind):
+    def codec(seed=3, **model):
+        return Codec(Job(Model("unused", **model), seed=seed, wire=Wire(codec=kind)), 128)
+
+    def layout(layers):
+        return Layout(
+            tuple(f"{n}.lora_{x}.weight" for n in range(layers) for x in "AB"),
+            ((4, 128), (128, 4)) * layers,
+        )
+
+    server, office = codec(client_layers=3), codec(client_layers=2)
+    flat = layout(3).untrained_adapter(torch.Generator().manual_seed(3))
+    sample, whole = (
+        first_layers(x(flat), 2, 3) for x in (server.encode_untrained, server.encode_block)
+    )
+    assert len(sample) <= 32
+    assert torch.equal(*(office.decode_whole(each, layout(2)) for each in (sample, whole)))
+    with pytest.raises(CodecError, match="first weights"):
+        codec(seed=4, client_layers=2).decode_whole(sample, layout(2))
+    for undrawn in (codec(adapter="full"), codec(start_from="an adapter")):
+        assert undrawn.encode_untrained(flat) == undrawn.encode_block(flat)
+
+
 def test_fp32_is_lossless():
     codec, tensors = make("fp32"), torch.randn(2, 128, 32).mT
     flat = tensors.flatten()
     assert torch.equal(through(codec, 1, tensors), tensors)
     assert torch.equal(codec.decode_change(codec.encode_change(flat), len(flat)), flat)
     assert torch.equal(codec.decode_block(codec.encode_block(flat), len(flat)), flat)
-    assert torch.equal(unpack(pack(tensors), tensors.shape), tensors)
 
 
 def test_only_a_coarse_output_in_a_refreshing_job_needs_cancelling():
@@ -193,12 +234,12 @@ def test_only_a_coarse_output_in_a_refreshing_job_needs_cancelling():
 @pytest.mark.parametrize("width", [33, 576])
 def test_a_node_without_a_compiler_reads_and_writes_the_same_payloads(bits, width, monkeypatch):
     first = make(width=width, bits=bits, length=21)
-    monkeypatch.setattr(fused_quantiser, "compiled", lambda *_: None)
+    monkeypatch.setattr(quantiser, "compiled", lambda *_: None)
     second = make(width=width, bits=bits, length=21)
     tensors = torch.randn(2, 21, width) * torch.rand(width) + torch.randn(width)
     tensors[0, 15:] = 0
-    for slot in (1, 3):
-        payloads = first.encode(slot, tensors)
-        decoded = first.decode(slot, payloads)
-        torch.testing.assert_close(second.decode(slot, payloads), decoded)
-        assert error(first.decode(slot, second.encode(slot, tensors)), decoded) < 1e-4
+    for kind in (1, 3):
+        payloads = first.encode(kind, tensors)
+        decoded = first.decode(kind, payloads)
+        torch.testing.assert_close(second.decode(kind, payloads), decoded)
+        assert error(first.decode(kind, second.encode(kind, tensors)), decoded) < 1e-4

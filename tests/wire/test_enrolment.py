@@ -15,7 +15,8 @@ from splitlap.client import enrol as client_module
 from splitlap.client.enrol import enrol, remember_servers, renew_if_due
 from splitlap.errors import UserError
 from splitlap.job import Job, Model
-from splitlap.lab.operator import Cluster, init_cluster
+from splitlap.learning.builtin import write_builtin_model
+from splitlap.operator.cluster import Cluster, init_cluster
 from splitlap.server.enrol import open_server, serve
 from splitlap.storage.registry import RegistrySettings, RegistryUnavailable
 from splitlap.wire.channel import ChannelClosed
@@ -227,6 +228,20 @@ async def test_without_the_registry_known_peers_get_in_and_nobody_is_refused(
         assert not closed.value.refused
 
 
+@pytest.mark.parametrize(
+    "file", ["cluster/cluster.json", "cluster/roster.json", "node/credentials.json"]
+)
+@on_uvloop
+async def test_a_damaged_file_is_refused_by_name(cluster, tmp_path, file):
+    async with running(tmp_path):
+        await enrol(tmp_path / "invite", tmp_path / "node")
+    text = (tmp_path / file).read_text()
+    (tmp_path / file).write_text(text.replace(HOST, "127.0.0.3").replace("splitlap/", "splitlaq/"))
+    with pytest.raises(UserError, match=f"{file}.*checksum"):
+        Cluster.open(tmp_path / "cluster")
+        await enrol(tmp_path / "invite", tmp_path / "node")
+
+
 def test_an_unchanged_roster_is_not_scanned(cluster, monkeypatch):
     view = cluster.roster.read()
     monkeypatch.setattr(cluster.registry, "scan", pytest.fail)
@@ -249,7 +264,8 @@ def test_a_copied_folder_has_its_own_registry(cluster, tmp_path):
 
 def test_the_operators_commands(tmp_path, monkeypatch, capsys):
     monkeypatch.chdir(tmp_path)
-    (tmp_path / "job.toml").write_text('[model]\nname = "some/model"\n')
+    write_builtin_model(tmp_path / "model", layers=2, width=32)
+    (tmp_path / "job.toml").write_text('[model]\nname = "model"\n')
     assert main(["init", "job.toml", "--out", "c", "--set", "seed=7"]) == 0
     assert main(["invite", "c", "early"]) == 2
     assert "--server HOST:PORT" in capsys.readouterr().err

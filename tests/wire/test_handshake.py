@@ -62,7 +62,7 @@ async def test_a_certificate_of_another_cluster_is_refused():
 
 @on_uvloop
 async def test_an_expired_certificate_is_refused(monkeypatch):
-    shift_clock(monkeypatch, -181)
+    shift_clock(monkeypatch, -731)
     closed = await failure(credentials_for(identity("client")))
     assert closed.refused and "expired" in closed.reason
 

@@ -3,7 +3,8 @@
 import argparse
 from pathlib import Path
 
-from splitlap.lab.audit_folder import audit_folder
+from splitlap.cli.common import add_job_number_argument
+from splitlap.operator.audit.folder import audit_folder
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -13,9 +14,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         type=Path,
         help="a run's folder, or a cluster's with each node's logs copied into DIR/nodes/NAME",
     )
+    add_job_number_argument(parser)
 
 
 def run(arguments: argparse.Namespace) -> int:
-    report = audit_folder(arguments.dir)
+    report = audit_folder(arguments.dir, arguments.job)
     print(report.describe())
     return 1 if report.violations else 0

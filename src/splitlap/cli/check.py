@@ -3,30 +3,37 @@
 import argparse
 
 from splitlap.cli.common import clean_up_on_sigterm
-from splitlap.cli.node import add_data_argument, add_office_arguments, office_options
+from splitlap.cli.node import add_office_arguments, office_options
+from splitlap.cli.text_options import add_text_arguments, text_options
 from splitlap.client.checkup import examine
 from splitlap.client.preparation import require_data
 from splitlap.text import printable
 
+STALE = (
+    "\nThe folder differs from the snapshot. `client` trains on the text as it was, and "
+    "`client --reread` on the folder as it is now."
+)
+
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_office_arguments(parser)
-    add_data_argument(parser)
+    add_text_arguments(parser)
 
 
 def run(arguments: argparse.Namespace) -> int:
-    options = office_options(arguments, data=arguments.data)
+    options = office_options(arguments, **text_options(arguments))
     require_data(options)
     clean_up_on_sigterm()
-    failed = []
+    failed, stale = [], False
     for finding in examine(options):
         print(f"{finding.verdict:<7}{finding.subject:<13}{printable(finding.text)}", flush=True)
         if finding.details:
             print(f"\n{finding.details}")
+        stale = stale or finding.verdict == "STALE"
         if finding.verdict == "FAILED":
             failed.append(finding.subject)
     if failed:
         print(f"\nFailed: {', '.join(dict.fromkeys(failed))}. Put that right, and check again.")
         return 1
-    print("\nReady. Run the same command with `client` in place of `check`.")
+    print(STALE if stale else "\nReady. Run the same command with `client` in place of `check`.")
     return 0

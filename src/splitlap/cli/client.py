@@ -5,7 +5,8 @@ import logging
 import os
 from typing import NoReturn
 
-from splitlap.cli.node import add_data_argument, add_office_arguments, office_options, run_node
+from splitlap.cli.node import add_office_arguments, office_options, run_node
+from splitlap.cli.text_options import add_text_arguments, text_options
 from splitlap.client.hours import Hours
 from splitlap.client.node import run_client
 from splitlap.client.preparation import require_data
@@ -13,19 +14,36 @@ from splitlap.client.preparation import require_data
 HOW_IT_ENDED = {
     "complete": "it has learnt every office's text",
     "limit": "it has reached the size or the time that the operator set",
-    "incomplete": "it gave up waiting for offices that were away",
+    "incomplete": "it gave up waiting for offices that were away or paused",
+    "stopped": "the operator has started another, which this command joins if you run it again",
 }
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_office_arguments(parser)
-    add_data_argument(parser)
-    parser.add_argument("--hours", metavar="FROM-TO", help="local time, such as 19:00-07:00")
+    add_text_arguments(parser)
+    parser.add_argument(
+        "--hours", help="local time, such as 19:00-07:00 or 'Mon-Fri 19:00-07:00; Sat,Sun'"
+    )
+    parser.add_argument(
+        "--stay", action="store_true", help="join each later job too, instead of exiting"
+    )
+    for flag, kind, meaning in (
+        ("--reread", "changes", "take the folder as it is now for the rest of this job"),
+        ("--reread-all", "all", "the same, and add all of it if what was learnt is not known"),
+    ):
+        parser.add_argument(flag, dest="reread", action="store_const", const=kind, help=meaning)
 
 
 def run(arguments: argparse.Namespace) -> int:
     hours = Hours.parse(arguments.hours) if arguments.hours else Hours()
-    options = office_options(arguments, data=arguments.data, hours=hours)
+    options = office_options(
+        arguments,
+        **text_options(arguments),
+        hours=hours,
+        stay=arguments.stay,
+        reread=arguments.reread or "",
+    )
     require_data(options)
     ending = run_node(run_client(options))
     if ending is None:

@@ -1,9 +1,12 @@
 """What several commands share."""
 
 import argparse
+import os
 import signal
 import sys
 from pathlib import Path
+
+from splitlap.wire.sockets import ENVIRONMENT_PROXY, check_proxy
 
 
 def add_job_arguments(parser: argparse.ArgumentParser) -> None:
@@ -27,6 +30,12 @@ def add_cluster_argument(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("cluster", type=Path, metavar="CLUSTER", help="the folder that init made")
 
 
+def add_job_number_argument(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--job", type=positive_count, metavar="N", help="an earlier job (default: the current one)"
+    )
+
+
 def add_export_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--out", type=Path, required=True, metavar="FOLDER", help="where the model goes"
@@ -34,6 +43,29 @@ def add_export_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--merged", action="store_true", help="write a whole model instead of an adapter"
     )
+
+
+def add_proxy_argument(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--proxy",
+        metavar="URL",
+        default=ENVIRONMENT_PROXY,
+        help="such as http://proxy:3128, or none (default: the https_proxy variable)",
+    )
+
+
+def use_proxy(arguments: argparse.Namespace) -> str | None:
+    """Also for downloads, until the command ends. The hub's clients read only the environment."""
+    proxy = None if arguments.proxy == "none" else str(arguments.proxy)
+    if proxy != ENVIRONMENT_PROXY:
+        names = [name for name in os.environ if name.lower().endswith("_proxy")]
+        arguments.cleanup.callback(os.environ.update, {x: os.environ.pop(x) for x in names})
+        if proxy is not None:
+            check_proxy(proxy)
+            for name in ("https_proxy", "http_proxy"):
+                os.environ[name] = proxy
+                arguments.cleanup.callback(os.environ.pop, name)
+    return proxy
 
 
 def positive_count(text: str) -> int:

@@ -6,10 +6,17 @@ from pathlib import Path
 
 from rich.console import Console
 
-from splitlap.cli.common import add_job_arguments, add_settings_argument, clean_up_on_sigterm
+from splitlap.cli.common import (
+    add_job_arguments,
+    add_settings_argument,
+    clean_up_on_sigterm,
+    positive_count,
+)
 from splitlap.job import Job, load_job
-from splitlap.lab.compare import HELD_OUT_TOKENS, compare_modes
-from splitlap.lab.report import as_text
+from splitlap.lab.compare import study_report
+from splitlap.lab.compare.comparison import HELD_OUT_TOKENS, compare_modes
+from splitlap.lab.compare.report import as_text
+from splitlap.lab.compare.study import study_modes
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -26,16 +33,38 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         default=HELD_OUT_TOKENS,
         help="how much held-out text scores each checkpoint (default: %(default)s)",
     )
+    parser.add_argument(
+        "--seeds", metavar="N", type=positive_count, help="repeat with N seeds, and show the range"
+    )
+    parser.add_argument(
+        "--sweep",
+        nargs="+",
+        metavar=("KEY", "VALUE"),
+        help="compare each value of a key, such as train.max_staleness 1 4 16",
+    )
 
 
 def run(arguments: argparse.Namespace) -> int:
-    return compare_and_show(
-        load_job(arguments.job, arguments.set),
-        arguments.out,
-        arguments.held_out_tokens,
-        arguments.set_sync,
-        arguments.set_async,
+    job, out = load_job(arguments.job, arguments.set), arguments.out
+    if not (arguments.seeds or arguments.sweep):
+        return compare_and_show(
+            job, out, arguments.held_out_tokens, arguments.set_sync, arguments.set_async
+        )
+    clean_up_on_sigterm()
+    key, *values = arguments.sweep or [""]
+    study = study_modes(
+        job,
+        out,
+        seeds=arguments.seeds or 1,
+        key=key,
+        values=values,
+        set_sync=arguments.set_sync,
+        set_async=arguments.set_async,
+        held_out_tokens=arguments.held_out_tokens,
     )
+    Console(highlight=False).print(study_report.as_text(study))
+    print(f"\nReport: {out / 'report.html'}\nPlot:   {out / 'study.png'}")
+    return 0 if study.succeeded else 1
 
 
 def compare_and_show(
@@ -51,4 +80,4 @@ def compare_and_show(
     )
     Console(highlight=False).print(as_text(result))
     print(f"\nReport: {out / 'report.html'}\nPlot:   {out / 'compare.png'}")
-    return 0 if result.sync.succeeded and result.async_.succeeded else 1
+    return 0 if result.succeeded else 1

@@ -29,6 +29,7 @@ every_versions = 10
 
 [local]
 data = "offices"
+pseudonymise = false  # these notes name nobody
 servers = 2
 mbps = [20, 50]
 rtt_ms = [80, 300]

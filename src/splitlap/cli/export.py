@@ -3,14 +3,17 @@
 import argparse
 from pathlib import Path
 
-from splitlap.cli.common import add_export_arguments, add_folder_argument
-from splitlap.cli.importing import import_quickly
-from splitlap.lab.control import export_checkpoint
+from splitlap.cli.common import add_export_arguments, add_job_number_argument
+from splitlap.cli.main import import_quickly
+from splitlap.operator.control import export_checkpoint
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    add_folder_argument(parser)
+    parser.add_argument(
+        "dir", type=Path, metavar="DIR", help="a run's, cluster's or server's folder, or a backup"
+    )
     add_export_arguments(parser)
+    add_job_number_argument(parser)
     parser.add_argument(
         "--checkpoint", metavar="N", type=int, help="a kept checkpoint (default: the newest)"
     )
@@ -22,7 +25,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(arguments: argparse.Namespace) -> int:
     import_quickly("splitlap.learning.export")
     number = export_checkpoint(
-        arguments.dir, arguments.out, arguments.checkpoint, arguments.merged, arguments.model
+        arguments.dir,
+        arguments.out,
+        arguments.checkpoint,
+        arguments.merged,
+        arguments.model,
+        arguments.job,
     )
     print(f"Wrote checkpoint {number} to {arguments.out}.")
     return 0

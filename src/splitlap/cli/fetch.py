@@ -3,44 +3,57 @@
 import argparse
 import asyncio
 
+import torch
 from msgspec.structs import replace
 from safetensors import SafetensorError
 
-from splitlap.cli.common import add_export_arguments
+from splitlap.cli.common import add_export_arguments, add_job_number_argument
 from splitlap.cli.node import add_office_arguments, office_options
-from splitlap.client.errands import ask_settings, ask_weights
 from splitlap.client.preparation import base_model
+from splitlap.client.requests import ask_settings, ask_weights
 from splitlap.errors import UserError
 from splitlap.learning.export import export
 from splitlap.learning.model import describe
 from splitlap.learning.threads import use_cores
 from splitlap.storage.contents import read_weights
+from splitlap.wire.transfer import FILES_FOLDER
 
-HEADER_BYTES = 2**16
+HEADER_BYTES = 2**18  # and the steps of 2,000 offices
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_office_arguments(parser)
     add_export_arguments(parser)
+    add_job_number_argument(parser)
 
 
 def run(arguments: argparse.Namespace) -> int:
     options = office_options(arguments)
     use_cores(options.cores)
-    settings = asyncio.run(ask_settings(options))
+    settings = asyncio.run(ask_settings(options, arguments.job))
     base, job = base_model(options, settings), settings.job
     shape = describe(base, job)
     sizes = [shape.client.size, shape.server.size]
-    weights = asyncio.run(ask_weights(options, 4 * sum(sizes) + HEADER_BYTES))
+    weights = asyncio.run(ask_weights(options, 4 * sum(sizes) + HEADER_BYTES, settings.id))
     unusable = UserError("the server sent weights that do not fit the model. Tell the operator.")
     try:
         client, server = read_weights(weights.payload)
     except (SafetensorError, KeyError) as error:
         raise unusable from error
-    if [*client.shape, *server.shape] != sizes:
+    if (client.dim(), server.dim(), client.numel() + server.numel()) != (1, 1, sum(sizes)):
         raise unusable
-    if options.model is not None:  # the adapter names its base model, so that it loads here
+    client, server = torch.cat([client, server]).split(sizes)  # this office's cut may be its own
+    if base == options.model or base.parent.name == FILES_FOLDER:  # so that the adapter loads here
         job = replace(job, model=replace(job.model, name=str(base.resolve())))
-    export(base, job, client, server, arguments.out, arguments.merged)
+    export(
+        base,
+        job,
+        client,
+        server,
+        arguments.out,
+        arguments.merged,
+        weights.checkpoint,
+        weights.steps,
+    )
     print(f"Wrote the model, as of checkpoint {weights.checkpoint}, to {arguments.out}.")
     return 0

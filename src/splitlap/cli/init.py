@@ -1,14 +1,19 @@
-"""`splitlap init`: makes a cluster's root key, and stores its job in the registry."""
+"""`splitlap init`: checks a job, makes a cluster's root key, and stores the job in the registry."""
 
 import argparse
 import shlex
 from pathlib import Path
 
 from splitlap.cli.common import add_job_arguments
-from splitlap.errors import UserError
+from splitlap.cli.etcd import add_etcd_arguments, etcd_settings
+from splitlap.cli.main import import_quickly
 from splitlap.job import load_job
-from splitlap.lab.operator import init_cluster
-from splitlap.storage.registry import RegistrySettings
+from splitlap.learning.model_files import fingerprint
+from splitlap.operator.cluster import init_cluster, make_cluster_folder, reaching_registry
+from splitlap.operator.delivery import keep_start
+from splitlap.server.model_check import check_new_job
+from splitlap.storage.commit import JOB_KEY
+from splitlap.storage.registry import RegistrySettings, open_registry
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -16,46 +21,28 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--out", type=Path, required=True, metavar="CLUSTER", help="the operator's new folder"
     )
-    etcd = parser.add_argument_group("etcd", "Without etcd, all servers must run on this machine.")
-    etcd.add_argument(
-        "--etcd", nargs="+", action="extend", default=[], metavar="URL", help="its members"
+    parser.add_argument(
+        "--model", metavar="FOLDER", type=Path, help="the base model, if not where the job says"
     )
-    etcd.add_argument(
-        "--etcd-prefix", default="splitlap/", metavar="TEXT", help="where this cluster's keys go"
-    )
-    etcd.add_argument("--etcd-ca", type=Path, metavar="FILE", help="its authority, in PEM")
-    etcd.add_argument("--etcd-cert", type=Path, metavar="FILE", help="a client certificate for it")
-    etcd.add_argument("--etcd-key", type=Path, metavar="FILE", help="that certificate's key")
+    add_etcd_arguments(parser, "Without etcd, all servers must run on this machine.")
 
 
 def run(arguments: argparse.Namespace) -> int:
-    init_cluster(arguments.out, load_job(arguments.job, arguments.set), _registry(arguments))
+    job = load_job(arguments.job, arguments.set)
+    in_a_file = RegistrySettings(path=str(arguments.out / "registry.sqlite"))
+    registry = etcd_settings(arguments) or in_a_file
+    store = open_registry(registry)  # mistakes are found before the model is downloaded
+    if arguments.etcd:
+        with reaching_registry():
+            store.get(JOB_KEY)
+    make_cluster_folder(arguments.out)
+    import_quickly("splitlap.learning.model")
+    job, base = check_new_job(job, arguments.model)
+    keep_start(arguments.out, job)
+    init_cluster(arguments.out, job, registry, fingerprint(base))
     folder = shlex.quote(str(arguments.out))
     print(f"Made {folder}. It holds the cluster's root key: keep it private, and back it up.")
     if not arguments.etcd:
         print("Its registry is a file there. Servers on other machines would need --etcd.")
     print(f"Next, for each server: splitlap invite {folder} NAME --server HOST:PORT")
     return 0
-
-
-def _registry(arguments: argparse.Namespace) -> RegistrySettings:
-    files = [arguments.etcd_ca, arguments.etcd_cert, arguments.etcd_key]
-    if not arguments.etcd:
-        if any(files):
-            raise UserError("--etcd-ca, --etcd-cert and --etcd-key need --etcd URL too.")
-        return RegistrySettings(path=str(arguments.out / "registry.sqlite"))
-    ca, certificate, key = (_read_pem(path) if path else None for path in files)
-    return RegistrySettings(
-        endpoints=tuple(url for given in arguments.etcd for url in given.split(",")),
-        prefix=arguments.etcd_prefix,
-        ca=ca,
-        certificate=certificate,
-        key=key,
-    )
-
-
-def _read_pem(path: Path) -> str:
-    try:
-        return path.read_text(encoding="utf-8")
-    except (OSError, UnicodeDecodeError) as error:
-        raise UserError(f"cannot read {path} ({error}). Give a PEM file.") from error

@@ -6,8 +6,10 @@ import shlex
 from pathlib import Path
 
 from splitlap.cli.common import add_cluster_argument
+from splitlap.cli.etcd import read_pem
 from splitlap.errors import UserError
-from splitlap.lab.operator import Cluster
+from splitlap.operator.cluster import Cluster, reaching_registry
+from splitlap.operator.control import supply_servers
 from splitlap.wire.credentials import INVITE_LIFETIME
 from splitlap.wire.invite import check_name, is_invite_for
 
@@ -18,32 +20,61 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "names",
         nargs="+",
         metavar="NAME",
-        help="who is invited; inviting a name again ends its earlier credential",
+        help="who is invited; inviting a name again ends its earlier invite",
+    )
+    parser.add_argument(
+        "--replace", action="store_true", help="also for a name in use, which shuts out its box"
     )
     parser.add_argument(
         "--server", metavar="HOST:PORT", help="invite a server, which others reach at this address"
     )
     parser.add_argument("--out", type=Path, metavar="FILE", help="default: NAME.invite")
+    parser.add_argument(
+        "--etcd-cert", type=Path, metavar="FILE", help="this server's own certificate for etcd"
+    )
+    parser.add_argument("--etcd-key", type=Path, metavar="FILE", help="that certificate's key")
 
 
 def run(arguments: argparse.Namespace) -> int:
     if len(arguments.names) > 1 and (arguments.out or arguments.server):
         raise UserError("--out and --server go with one NAME. Quote a name that has spaces.")
+    pair = None
+    if arguments.etcd_cert or arguments.etcd_key:
+        if not (arguments.etcd_cert and arguments.etcd_key and arguments.server):
+            raise UserError("--etcd-cert and --etcd-key go together, and with --server.")
+        pair = read_pem(arguments.etcd_cert), read_pem(arguments.etcd_key)
     cluster = Cluster.open(arguments.cluster)
     files = {name: arguments.out or Path(f"{name}.invite") for name in arguments.names}
     for name, out in files.items():
         check_name(name)
         if os.path.lexists(out) and not is_invite_for(out, name):
             raise UserError(f"{out} exists and is not {name!r}'s invite. Choose another --out.")
+    if not arguments.replace and (in_use := cluster.in_use(files)):
+        raise UserError(
+            f"already in use: {', '.join(map(repr, in_use))}. A new invite would shut out the box "
+            "that has the old one, so none was written. Leave out those names, or give --replace."
+        )
+    with reaching_registry():
+        earlier = sorted(files.keys() & cluster.roster.read().members.keys())
     quoted = shlex.quote(str(files[arguments.names[0]])) if len(files) == 1 else "NAME.invite"
     if arguments.server is not None:
-        cluster.invite_server(arguments.names[0], arguments.server, *files.values())
+        cluster.invite_server(arguments.names[0], arguments.server, files[arguments.names[0]], pair)
         print(f"Wrote {quoted}. Keep it secret. On the server: splitlap server {quoted} --dir DIR")
+        if cluster.settings.certificate and not pair:
+            print(
+                "It holds your own key for etcd, so this server cannot be shut out alone. "
+                "To allow that, invite it with its own --etcd-cert and --etcd-key."
+            )
     else:
         cluster.invite_clients(files)
+        supply_servers(arguments.cluster)  # which were not yet up at `init`
         written = quoted if len(files) == 1 else f"{len(files)} invites"
         print(
             f"Wrote {written}. An invite works once, within {INVITE_LIFETIME.days} days. "
             f"At the office: splitlap client {quoted} --data FOLDER"
+        )
+    if earlier:
+        print(
+            f"The earlier invites of {', '.join(map(repr, earlier))} have ended. Send the new ones."
         )
     return 0

@@ -4,7 +4,7 @@ import argparse
 import asyncio
 
 from splitlap.cli.node import add_office_arguments, office_options
-from splitlap.client.errands import leave
+from splitlap.client.requests import leave
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

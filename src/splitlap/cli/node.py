@@ -12,10 +12,9 @@ from typing import Any
 
 import uvloop
 
-from splitlap.cli.common import positive_count
+from splitlap.cli.common import add_proxy_argument, positive_count, use_proxy
 from splitlap.client.dialler import OfficeOptions
 from splitlap.errors import UserError
-from splitlap.wire.sockets import ENVIRONMENT_PROXY
 
 
 def add_node_arguments(parser: argparse.ArgumentParser) -> None:
@@ -29,17 +28,8 @@ def add_node_arguments(parser: argparse.ArgumentParser) -> None:
 
 def add_office_arguments(parser: argparse.ArgumentParser) -> None:
     add_node_arguments(parser)
-    parser.add_argument(
-        "--proxy",
-        metavar="URL",
-        default=ENVIRONMENT_PROXY,
-        help="such as http://proxy:3128, or none (default: the https_proxy variable)",
-    )
+    add_proxy_argument(parser)
     parser.add_argument("--max-mbps", type=positive_rate, metavar="N", help="a cap, each way")
-
-
-def add_data_argument(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("--data", type=Path, required=True, metavar="FOLDER", help="your files")
 
 
 def positive_rate(text: str) -> float:
@@ -66,7 +56,7 @@ def office_options(arguments: argparse.Namespace, **more: Any) -> OfficeOptions:
         arguments.invite,
         node_folder(arguments),
         model=arguments.model,
-        proxy=None if arguments.proxy == "none" else arguments.proxy,
+        proxy=use_proxy(arguments),
         max_mbps=arguments.max_mbps,
         cores=node_cores(arguments),
         **more,

@@ -10,10 +10,12 @@ from rich.console import Console
 from rich.filesize import decimal
 from rich.table import Table
 
+from splitlap.choices import in_words
 from splitlap.cli.common import add_job_arguments, positive_count
+from splitlap.client.hours import Hours
 from splitlap.job import load_job
-from splitlap.lab.monitoring.words import duration
-from splitlap.lab.plan.forecasts import Forecast, Plan, plan_job
+from splitlap.operator.monitoring.words import duration
+from splitlap.operator.plan.forecasts import Forecast, Plan, plan_job
 from splitlap.text import printable
 
 OFFICES_SHOWN = 12
@@ -33,24 +35,33 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="N",
         help="of one office's box (default: the share that `run` gives it)",
     )
+    parser.add_argument("--hours", help="those that the offices give `client`, such as 19:00-07:00")
     parser.add_argument("--json", action="store_true", help="print JSON, with every office")
 
 
 def run(arguments: argparse.Namespace) -> int:
     job = load_job(arguments.job, arguments.set)
-    plan = plan_job(job, arguments.tokens, arguments.office_cores)
+    hours = Hours.parse(arguments.hours) if arguments.hours else None
+    plan = plan_job(job, arguments.tokens, arguments.office_cores, hours)
     if arguments.json:
         print(json.dumps(msgspec.to_builtins(plan), indent=2))
         return 0
     console = Console(markup=False, emoji=False, highlight=False)
     console.print(_modes(plan), _offices(plan.forecasts[1]))
+    if plan.forecasts[1].deadlines:
+        console.print(_deadlines(plan.forecasts[1]))
     lockstep, overlapped = (each.tokens_per_second for each in plan.forecasts)
     if lockstep:
         console.print(f"Overlap is {overlapped / lockstep:.1f} times as fast as lockstep.")
+    if plan.pseudonym_seconds:
+        console.print(
+            f"The largest office needs about {duration(plan.pseudonym_seconds)} for its "
+            "pseudonyms. It can spend them ahead of the job, with `splitlap prepare`."
+        )
     console.print(
         f"Measured on this machine, with cores for a server: {plan.server_cores} "
         f"({job.local.device}), and for an office: {plan.office_cores}. Each office is taken to "
-        "have a box of its own, and to be on all day."
+        f"have a box of its own, and to be on {'in those hours' if arguments.hours else 'all day'}."
     )
     return 0
 
@@ -64,22 +75,52 @@ def _token_count(text: str) -> int:
 
 def _modes(plan: Plan) -> Table:
     table = Table("", "lockstep (sync)", "overlapped (async)", box=box.SIMPLE_HEAD)
-    columns = [
-        {
-            "Training time": duration(each.seconds),
-            "Tokens": f"{each.tokens:,}",
-            "Tokens a second": f"{each.tokens_per_second:,.0f}",
-            "Bottleneck": each.bottleneck
-            + ("" if each.bottleneck == "servers" else f" at {printable(each.slowest_office)}"),
-            "Servers busy": f"{each.server_busy_share:.0%}",
-            "A micro-batch on a server": duration(each.server_seconds),
-            "A micro-batch at an office": duration(each.client_seconds),
-            "Traffic of all offices": decimal(sum(x.bytes_up + x.bytes_down for x in each.offices)),
-        }
-        for each in plan.forecasts
-    ]
+    columns = [_figures(plan, each) for each in plan.forecasts]
     for label in columns[0]:
         table.add_row(label, *(column[label] for column in columns))
+    table.add_section()
+    settings = [in_words(each.chosen) for each in plan.forecasts]
+    for label in settings[0] | settings[1]:
+        table.add_row(label.capitalize(), *(each.get(label, "usual") for each in settings))
+    return table
+
+
+def _figures(plan: Plan, forecast: Forecast) -> dict[str, str]:
+    office = "" if forecast.bottleneck == "servers" else f" at {printable(forecast.slowest_office)}"
+    traffic = sum(each.bytes_up + each.bytes_down for each in forecast.offices)
+    figures = {"Training time": duration(forecast.seconds)}
+    if forecast.calendar_seconds:
+        figures["In those hours, begun now"] = duration(forecast.calendar_seconds)
+    if plan.pseudonym_seconds:
+        figures["With pseudonyms, at most"] = duration(
+            (forecast.calendar_seconds or forecast.seconds) + plan.pseudonym_seconds
+        )
+    figures["Tokens"] = f"{forecast.tokens:,}"
+    if not forecast.deadlines:
+        figures["Share of the text"] = f"{forecast.share:.0%}"
+        figures["Offices cut short"] = f"{forecast.offices_cut_short:,}"
+    return figures | {
+        "Tokens a second": f"{forecast.tokens_per_second:,.0f}",
+        "Bottleneck": forecast.bottleneck + office,
+        "Servers busy": f"{forecast.server_busy_share:.0%}",
+        "A micro-batch on a server": duration(forecast.server_seconds),
+        "A micro-batch at an office": duration(forecast.client_seconds),
+        "Traffic of all offices": decimal(traffic),
+        "Of that, for merges": decimal(forecast.merge_bytes),
+    }
+
+
+def _deadlines(forecast: Forecast) -> Table:
+    table = Table("Overlapped, ending after", box=box.SIMPLE_HEAD)
+    for heading in ("train.max_seconds", "Share of the text", "Offices cut short"):
+        table.add_column(heading, justify="right")
+    for each in forecast.deadlines:
+        table.add_row(
+            duration(each.seconds),
+            f"{max(1, each.seconds):.0f}",
+            f"{each.share:.0%}",
+            f"{each.offices_cut_short:,} of {len(forecast.offices):,}",
+        )
     return table
 
 

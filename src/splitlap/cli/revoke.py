@@ -3,15 +3,28 @@
 import argparse
 
 from splitlap.cli.common import add_cluster_argument
-from splitlap.lab.operator import Cluster
+from splitlap.errors import UserError
+from splitlap.operator.cluster import Cluster
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_cluster_argument(parser)
     parser.add_argument("name", metavar="NAME", help="the office or server")
+    parser.add_argument(
+        "--erased",
+        action="store_true",
+        help="no copy of this server's invite is left, so etcd need not refuse its certificate",
+    )
 
 
 def run(arguments: argparse.Namespace) -> int:
-    Cluster.open(arguments.cluster).revoke(arguments.name)
+    cluster = Cluster.open(arguments.cluster)
+    cluster.revoke(arguments.name)
+    if not arguments.erased and cluster.can_reach_etcd(arguments.name):
+        raise UserError(
+            f"{arguments.name!r} is off the roster, but etcd still accepts the certificate in its "
+            "invite, with which it could change the roster and the job. Shut that out as "
+            "docs/security.md says, and run this again. If the invite is destroyed, add --erased."
+        )
     print(f"Revoked {arguments.name!r}. The servers end its connections within seconds.")
     return 0

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from splitlap.cli.common import add_job_arguments, clean_up_on_sigterm
 from splitlap.job import load_job
-from splitlap.lab.fault_plan import load_fault_plan
+from splitlap.lab.faults.plan import load_fault_plan
 from splitlap.lab.run import run_job
 
 

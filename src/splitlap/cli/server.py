@@ -1,11 +1,19 @@
 """`splitlap server`: run one server."""
 
 import argparse
+import logging
+import os
+import sys
+from contextlib import suppress
+from typing import NoReturn
+
+import psutil
 
 from splitlap.cli.node import add_node_arguments, node_cores, node_folder, run_node
 from splitlap.learning.threads import share_one_heap
 from splitlap.server.lanes import Lanes
 from splitlap.server.node import ServerOptions, run_server
+from splitlap.server.watch import JobChanged
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -23,6 +31,20 @@ def run(arguments: argparse.Namespace) -> int:
         arguments.model,
         Lanes(arguments.device, node_cores(arguments)),
         arguments.device,
+        node_cores(arguments),
     )
-    run_node(run_server(options))
+    try:
+        run_node(run_server(options))
+    except JobChanged:
+        _start_again(arguments.words)
     return 0
+
+
+def _start_again(words: list[str]) -> NoReturn:
+    """In the same process. Lanes must fork before any thread, and a model leaves memory behind."""
+    logging.getLogger(__name__).info("The cluster has moved to another job.")
+    for child in psutil.Process().children():  # the new program would never reap them
+        with suppress(psutil.NoSuchProcess):
+            child.kill()
+            child.wait()
+    os.execv(sys.executable, [sys.executable, "-P", "-m", "splitlap", *words])

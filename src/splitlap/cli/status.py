@@ -4,6 +4,7 @@ import argparse
 import json
 import sys
 import time
+from collections.abc import Callable
 from contextlib import ExitStack, closing, suppress
 from functools import partial
 from pathlib import Path
@@ -11,19 +12,23 @@ from pathlib import Path
 import msgspec
 from rich.console import Console
 
-from splitlap.cli.common import add_folder_argument
-from splitlap.lab.control import read_status
-from splitlap.lab.monitoring.curves import Curves
-from splitlap.lab.monitoring.live_page import parse_address, serve
-from splitlap.lab.monitoring.terminal import render
-from splitlap.lab.monitoring.words import NO_STATUS
+from splitlap.cli.common import add_folder_argument, add_job_number_argument
+from splitlap.job import job_number
+from splitlap.operator.control import list_jobs, read_status, supply_servers
+from splitlap.operator.monitoring.curves import Curves
+from splitlap.operator.monitoring.fleet import with_fleet
+from splitlap.operator.monitoring.live_page import Complete, parse_address, serve
+from splitlap.operator.monitoring.terminal import render
+from splitlap.operator.monitoring.words import NO_STATUS
 from splitlap.protocol.status import Status
+from splitlap.text import printable
 
 CURVE_SECONDS = 10
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_folder_argument(parser)
+    add_job_number_argument(parser)
     view = parser.add_mutually_exclusive_group()
     view.add_argument("--all", action="store_true", help="list every office")
     view.add_argument("--json", action="store_true", help="print the whole status as JSON")
@@ -41,20 +46,38 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(arguments: argparse.Namespace) -> int:
-    status = read_status(arguments.dir)
+    read = partial(read_status, arguments.dir, arguments.job)
+    complete = partial(with_fleet, arguments.dir, arguments.job)
+    status = read()
+    if lacking := supply_servers(arguments.dir):
+        print(printable(lacking), file=sys.stderr)
     with ExitStack() as stack:
         curves = None
         if arguments.tensorboard:
             curves = stack.enter_context(closing(Curves(arguments.tensorboard)))
         if arguments.serve is not None:
-            return _serve(arguments.dir, arguments.serve, curves)
+            return _serve(read, complete, arguments.serve, curves)
+        if not arguments.json:
+            _print_jobs(arguments.dir)
         if status is None:
             print(NO_STATUS, file=sys.stderr)
-            return 1
-        if curves:
+        elif curves:
             curves.add(status)
-    _print(status, arguments)
-    return 0
+    if (status or not arguments.json) and (whole := complete(status)):
+        _print(whole, arguments)
+    return 0 if status else 1
+
+
+def _print_jobs(folder: Path) -> None:
+    jobs = list_jobs(folder)
+    for each in sorted(jobs, key=lambda each: job_number(each.commit.job)) if jobs[1:] else ():
+        commit, final = each.commit, each.commit.final
+        words = [f"Job {job_number(commit.job)}: {printable(each.job.model.name)}"]
+        if final:
+            words.append(f"{final.ending} at checkpoint {final.checkpoint}")
+        if final and final.loss_before and final.loss_after:
+            words.append(f"held-out loss {final.loss_before:.3f} to {final.loss_after:.3f}")
+        print(", ".join(words) + " (current)" * (each is jobs[-1]))
 
 
 def _print(status: Status, arguments: argparse.Namespace) -> None:
@@ -65,9 +88,10 @@ def _print(status: Status, arguments: argparse.Namespace) -> None:
         Console().print(render(status, every_office=arguments.all))
 
 
-def _serve(folder: Path, address: str, curves: Curves | None) -> int:
-    read = partial(read_status, folder)
-    with serve(read, *parse_address(address)) as url, suppress(KeyboardInterrupt):
+def _serve(
+    read: Callable[[], Status | None], complete: Complete, address: str, curves: Curves | None
+) -> int:
+    with serve(read, *parse_address(address), complete) as url, suppress(KeyboardInterrupt):
         print(f"Live page: {url}\nMetrics:   {url}metrics\nCtrl-C ends this.", flush=True)
         while True:
             if curves and (status := read()):

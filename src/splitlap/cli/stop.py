@@ -2,19 +2,20 @@
 
 import argparse
 
-from splitlap.cli.common import add_folder_argument
-from splitlap.lab.control import read_status, request_stop
+from splitlap.cli.common import add_folder_argument, add_job_number_argument
+from splitlap.operator.control import read_status, request_stop
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_folder_argument(parser)
+    add_job_number_argument(parser)
 
 
 def run(arguments: argparse.Namespace) -> int:
-    status = read_status(arguments.dir)
+    status = read_status(arguments.dir, arguments.job)
     if status and status.ending:
         print(f"The job has already ended, at checkpoint {status.checkpoint}.")
         return 0
-    request_stop(arguments.dir)
+    request_stop(arguments.dir, arguments.job)
     print("The job ends at its next checkpoint. `splitlap status` shows when it has.")
     return 0

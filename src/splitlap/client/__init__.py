@@ -1,1 +1,1 @@
-"""One office: its records, its snapshot and its training loop."""
+"""One office: its way to the servers, and its training loop."""

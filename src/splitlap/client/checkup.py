@@ -6,42 +6,45 @@ import time
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
-from contextlib import suppress
-from dataclasses import dataclass
+from contextlib import closing, suppress
+from dataclasses import dataclass, replace
 from multiprocessing import get_context
 from pathlib import Path
-from tempfile import TemporaryDirectory
 from typing import Literal
 
 import psutil
 
 from splitlap.client.dialler import Dialler, OfficeOptions
-from splitlap.client.errands import REACH_CURE, open_dialler
-from splitlap.client.preparation import base_model
-from splitlap.client.snapshot import SNAPSHOT, open_snapshot
-from splitlap.client.spare_cores import SpareCores
+from splitlap.client.preparation import base_model, office_snapshot, outdated
+from splitlap.client.requests import REACH_CURE, ask_account, open_dialler
 from splitlap.client.trial import Trial, try_block
-from splitlap.errors import UserError
+from splitlap.errors import RunError, UserError
 from splitlap.job import Job
 from splitlap.learning.blocks import ClientBlock
 from splitlap.learning.model import describe
-from splitlap.learning.threads import use_cores
+from splitlap.learning.threads import SpareCores, use_cores
+from splitlap.protocol.leader.directory import OTHER_DATA
+from splitlap.protocol.ledger import Account
 from splitlap.protocol.messages import Settings
+from splitlap.records.snapshot import SNAPSHOT
 from splitlap.wire.channel import ChannelClosed
 from splitlap.wire.codec import Codec
-from splitlap.wire.probe import PROBE_PATH, measure_mbps
+from splitlap.wire.probe import measure_mbps
 
 LEAST_MBPS = 0.8  # the servers' deadlines allow for this much
 MEMORY_HEADROOM = 1.2
 LOG_BYTES = 2**28  # the event log with all its compressed parts
 MOMENT_BYTES = 32  # a weight: two fp32 moments, three copies kept and one being written
 GIB = 2**30
+MOST_REPLACED = 30  # of each kind; `preview` lists them all
 WATCH_SECONDS = 0.5  # to see how busy the box is
+
+Verdict = Literal["ok", "note", "STALE", "FAILED"]
 
 
 @dataclass(frozen=True)
 class Finding:
-    verdict: Literal["ok", "note", "FAILED"]
+    verdict: Verdict
     subject: str
     text: str
     details: str = ""
@@ -73,11 +76,11 @@ def examine(options: OfficeOptions) -> Iterator[Finding]:
 
 
 def _box_and_files(options: OfficeOptions, settings: Settings) -> Iterator[Finding]:
-    job = settings.job
+    job, options = settings.job, replace(options, job=settings.id)
     try:
         model = base_model(options, settings)
         shape = describe(model, job)
-    except UserError as error:
+    except (UserError, RunError) as error:
         yield Finding("FAILED", "base model", str(error))
         return
     yield Finding("ok", "base model", f"{model} is the one that the servers have.")
@@ -112,9 +115,9 @@ async def _link(dialler: Dialler, address: str) -> Finding:
     rates, rtt = [], 0.0
     try:
         for upload in (True, False):
-            channel = await dialler.dial(address, PROBE_PATH)
-            rtt = channel.rtt
-            rates.append(await measure_mbps(channel, upload=upload))
+            with closing((await dialler.greet(address))[0]) as channel:
+                rtt = channel.rtt
+                rates.append(await measure_mbps(channel, upload=upload, download=not upload))
     except ChannelClosed as closed:
         return Finding("FAILED", "link", f"The speed test broke off ({closed.reason}). {slow}")
     text = f"{rates[0]:,.1f} Mbit/s up, {rates[1]:,.1f} down, {1000 * rtt:.0f} ms there and back."
@@ -173,22 +176,29 @@ def _disk(folder: Path, needed: int) -> Finding:
 
 def _files(options: OfficeOptions, model: Path, job: Job, codec: Codec) -> tuple[Finding, int]:
     """Also returns the size of the snapshot that the client has yet to make."""
-    assert options.data is not None
-    kept = (options.folder / SNAPSHOT).exists()
-    try:
-        # A snapshot in the office's own folder would pin the text before its files are put right.
-        with TemporaryDirectory(prefix=".check-", dir=options.folder) as scratch:
-            folder = options.folder if kept else Path(scratch)
-            snapshot = open_snapshot(options.data, folder, model, job, options.cores)
-            size = 0 if kept else (folder / SNAPSHOT).stat().st_size
-    except OSError as error:
-        raise UserError(f"cannot write in {options.folder}: {error.strerror}.") from error
-    steps = snapshot.per_epoch * job.train.epochs
-    up, down = (steps * (codec.size(slot) + codec.size(slot + 2)) / 1e6 for slot in (1, 2))
+    kept = (options.job_folder / SNAPSHOT).exists()
+    # One that was kept would pin the text before its files are put right.
+    snapshot = office_snapshot(options, model, job, keep=False)
+    size = 0 if kept else snapshot.size
+    own = snapshot.account(job.train.epochs)
+    steps = own.size(job.train.epochs)
+    up, down = (steps * (codec.size(kind) + codec.size(kind + 2)) / 1e6 for kind in (1, 2))
     text = f"{steps:,} steps, which send about {up:,.1f} MB and receive {down:,.1f} MB."
-    if kept:
-        text += " This is the text as it was when the client first started: later edits stay out."
+    if changes := outdated(options, snapshot) if kept else "":
+        text = f"{changes} It has {text}"
     details = (
-        f"{snapshot.describe()}\n\nA sample, as it is trained on:\n{snapshot.sample_text(model)}"
+        f"{snapshot.describe()}\n\n{snapshot.describe_replaced(MOST_REPLACED)}"
+        f"A sample, as it is trained on:\n{snapshot.sample_text(model)}"
     )
-    return Finding("note" if snapshot.report.skipped else "ok", "files", text, details), size
+    leaves_out = snapshot.report.skipped or snapshot.manifest.is_blind
+    verdict: Verdict = "STALE" if changes else "note" if leaves_out else "ok"
+    if not kept and _joined_with_other_text(options, own):
+        verdict, text = "FAILED", f"`client` would be refused, because {OTHER_DATA}"
+    return Finding(verdict, "files", text, details), size
+
+
+def _joined_with_other_text(options: OfficeOptions, own: Account) -> bool:
+    with suppress(UserError):  # no server that has the checkpoint answers
+        if known := asyncio.run(ask_account(options)):
+            return not known.leads_to(own.digest, own.per_epoch, own.rereads)
+    return False

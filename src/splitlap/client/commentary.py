@@ -4,6 +4,8 @@ import logging
 import math
 import time
 
+from splitlap.protocol.ledger import UNTRAINED
+from splitlap.protocol.messages import Evaluate, Score
 from splitlap.text import printable
 
 PROGRESS_SECONDS = 60.0
@@ -11,6 +13,14 @@ REPEAT_SECONDS = 300.0
 _MOST_REMEMBERED = 100
 
 _log = logging.getLogger(__name__)
+
+
+def tell_score(order: Evaluate, score: Score) -> None:
+    if score.tokens and not order.brief:
+        when = "before training" if order.block == UNTRAINED else "now"
+        before = "" if order.before is None else f", from {order.before:.4f} before training"
+        loss = score.loss / score.tokens
+        _log.info("Loss on this office's held-out text %s: %.4f%s.", when, loss, before)
 
 
 class Commentary:
@@ -26,14 +36,14 @@ class Commentary:
             self._said_at[topic] = now
             _log.info("%s", printable(text))  # a server's words must not steer the terminal
 
-    def progress(self, saved: int, total: int, job_progress: float) -> None:
+    def progress(self, saved: int, total: int, job_progress: float | None) -> None:
         if saved >= total:
             self.say(
-                "All of this office's text is learnt and saved. Leave this running: it ends by "
-                "itself when the other offices are done.",
+                "All of this office's text is learnt and saved. Leave this running until the "
+                "other offices are done.",
                 gap=math.inf,
             )
-        elif saved:
+        elif saved and job_progress is not None:
             self.say(
                 f"Saved {saved:,} of this office's {total:,} steps ({100 * saved // total}%). "
                 f"The whole job is at {job_progress:.0%}.",

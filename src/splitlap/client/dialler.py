@@ -1,19 +1,31 @@
 """An office's way to the servers: finds one that answers, and learns the job from it."""
 
 import asyncio
+import dataclasses
 import random
 import time
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Literal
 
 import msgspec
 
 from splitlap.client.commentary import Commentary
-from splitlap.client.enrol import enrol, remember_servers, renew_if_due
+from splitlap.client.enrol import (
+    enrol,
+    judged,
+    note_release,
+    remember_servers,
+    renew_if_due,
+    upgrade_advice,
+)
 from splitlap.client.hours import Hours
 from splitlap.errors import UserError
+from splitlap.job import FIRST_JOB
 from splitlap.protocol import messages as m
+from splitlap.records.pseudonyms.options import PSEUDONYMS, Privacy
+from splitlap.storage.jobs import job_folder
 from splitlap.wire.channel import OFFICE_HEARTBEAT_SECONDS, Channel, ChannelClosed
 from splitlap.wire.connect import dial
 from splitlap.wire.credentials import Credentials
@@ -26,6 +38,21 @@ RENEWAL_SECONDS = 3600.0
 GREETING_SECONDS = 2.5  # at first, for about four round trips
 LONGEST_GREETING_SECONDS = 4 * SILENCE_SECONDS
 LONGEST_PAUSE_SECONDS = 5.0
+UPGRADE_SECONDS, UPGRADE_NEWS_SECONDS = 30.0, 3600.0
+
+
+class Refusal(UserError):
+    """In a server's words."""
+
+
+class TurnedAway(Refusal):
+    """By the cluster, and so from every job."""
+
+
+class OtherRelease(UserError):
+    def __init__(self, closed: ChannelClosed) -> None:
+        super().__init__(closed.reason)
+        self.release = closed.release
 
 
 @dataclass(frozen=True)
@@ -38,6 +65,16 @@ class OfficeOptions:
     max_mbps: float | None = None
     cores: int = 1
     hours: Hours = Hours()  # noqa: RUF009 (it is immutable)
+    privacy: Privacy = PSEUDONYMS
+    columns: tuple[str, ...] = ()  # of its tables, that hold the text
+    stay: bool = False
+    reread: Literal["", "changes", "all"] = ""
+    job: str = FIRST_JOB  # the one that a server has named
+
+    @property
+    def job_folder(self) -> Path:
+        """For that job's snapshot and event log."""
+        return job_folder(self.folder, self.job)
 
 
 class Dialler:
@@ -49,7 +86,9 @@ class Dialler:
         self.home = servers[0]  # tried first after a good session, so that the spread is kept
         self.address = self.home
         self.commentary = Commentary()
+        self.joined: str | None = None  # the job
         self._untried = [self.home]
+        self._channel: Channel | None = None
         self._failures = 0
         self._patience = GREETING_SECONDS
         self._replacement: tuple[Channel, m.Settings] | None = None
@@ -57,6 +96,14 @@ class Dialler:
     @classmethod
     async def open(cls, options: OfficeOptions) -> "Dialler":
         return cls(options, *await enrol(options.invite, options.folder, options.proxy))
+
+    def turn_to(self, job: str) -> None:
+        self.joined = job
+        self.options, self.commentary = dataclasses.replace(self.options, job=job), Commentary()
+
+    def put_back(self, channel: Channel, settings: m.Settings) -> None:
+        """For the next `connect` to return."""
+        self._replacement = channel, settings
 
     def served(self) -> None:
         """Call when a server has taken the office on. Otherwise the next call tries another."""
@@ -74,8 +121,17 @@ class Dialler:
         self.home = address
         self._untried = [self.address, address]
 
+    def hang_up(self) -> None:
+        """Closes what `connect` last returned."""
+        if self._channel:
+            self._channel.close()
+
     async def connect(self) -> tuple[Channel, m.Settings]:
         """Tries for as long as it takes. Raises `UserError` only if the office is refused."""
+        self._channel, settings = await self._keep_trying()
+        return self._channel, settings
+
+    async def _keep_trying(self) -> tuple[Channel, m.Settings]:
         replacement, self._replacement = self._replacement, None
         if replacement and not replacement[0].closed:
             return replacement
@@ -83,7 +139,14 @@ class Dialler:
         while True:
             attempts += 1
             try:
-                return await self._try_next()
+                greeted = await self._try_next()
+                note_release(self.options.folder, "")
+                return greeted
+            except OtherRelease as other:
+                note_release(self.options.folder, other.release)
+                self.commentary.say(upgrade_advice(other.release), gap=UPGRADE_NEWS_SECONDS)
+                if not self._untried:  # servers upgrade one by one
+                    await asyncio.sleep(UPGRADE_SECONDS * random.random())
             except ChannelClosed as closed:
                 if attempts >= 2 * len(self.servers):
                     self.commentary.say(
@@ -128,12 +191,17 @@ class Dialler:
                 path=path,
             )
         except ChannelClosed as closed:
-            if closed.refused:
-                raise UserError(closed.reason) from closed
-            raise
+            failure = judged(closed, self.credentials, address)
+            if failure.release:
+                raise OtherRelease(failure) from closed
+            if failure.refused:
+                raise TurnedAway(failure.reason) from closed
+            if failure.by_date:
+                self.commentary.say(f"Trying another server: {failure.reason}.")
+            raise failure from None
 
-    async def greet(self, address: str) -> tuple[Channel, m.Settings]:
-        channel = await self.dial(address)
+    async def greet(self, address: str, path: str = "/") -> tuple[Channel, m.Settings]:
+        channel = await self.dial(address, path)
         try:
             settings = await channel.receive(FROM_SERVER)
         except asyncio.CancelledError:
@@ -144,6 +212,8 @@ class Dialler:
             raise ChannelClosed("the server did not send the job's settings")
         if settings.servers and set(settings.servers) != set(self.servers):
             self.servers = settings.servers
+            if self.home not in self.servers:  # it was revoked, or has moved
+                self.home = address
             with suppress(UserError):  # a full disk must not stop the training
                 remember_servers(self.options.folder, settings.servers)
         return channel, settings
@@ -160,7 +230,8 @@ class Dialler:
         await renew_if_due(self.credentials, self.options.folder, self.options.proxy)
         began = time.monotonic()
         try:
-            greeted = await asyncio.wait_for(self.greet(self.address), self._patience)
+            async with asyncio.timeout(self._patience):  # wait_for may swallow a cancellation
+                greeted = await self.greet(self.address)
         except TimeoutError:
             # Another server will do as well, unless it is the link that is slow.
             self._patience = min(2 * self._patience, LONGEST_GREETING_SECONDS)

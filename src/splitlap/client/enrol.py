@@ -3,15 +3,16 @@
 import asyncio
 import logging
 import random
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 from msgspec.structs import replace
 
 from splitlap.errors import UserError
-from splitlap.storage.files import write_file
+from splitlap.storage.files import encode_sealed, read_sealed, write_file
 from splitlap.wire.channel import ChannelClosed
-from splitlap.wire.connect import dial
+from splitlap.wire.connect import RELEASE, dial
 from splitlap.wire.credentials import Credentials, key_from_text, key_to_text, new_key, public_bytes
 from splitlap.wire.invite import (
     ENROL_PATH,
@@ -22,6 +23,7 @@ from splitlap.wire.invite import (
 )
 
 CREDENTIALS_FILE = "credentials.json"
+RELEASE_FILE = "needed-release"
 _PATIENCE_SECONDS = 20.0
 _LONGEST_PAUSE_SECONDS = 30.0
 _REPLY = msgspec.msgpack.Decoder(CertificateReply)
@@ -79,6 +81,36 @@ def remember_servers(node_dir: Path, servers: list[str]) -> None:
         _save(node_dir / CREDENTIALS_FILE, _with_servers(kept, servers))
 
 
+def note_release(node_dir: Path, release: str) -> bool:
+    """For the upgrade timer. Empty once a server has let the office in. Says whether it is news."""
+    path, line = node_dir / RELEASE_FILE, f"{release}\n".encode()
+    with suppress(OSError):
+        if not release:
+            path.unlink(missing_ok=True)
+        elif not path.exists() or path.read_bytes() != line:
+            write_file(path, line)
+            return True
+    return False
+
+
+def upgrade_advice(release: str) -> str:
+    return (
+        f"The servers run release {release} of splitlap, and this box {RELEASE}. It needs theirs: "
+        "see Upgrading in docs/office.md. Nothing saved is lost. Waiting, and trying again."
+    )
+
+
+def judged(closed: ChannelClosed, credentials: Credentials, address: str) -> ChannelClosed:
+    """A server's clock may be wrong, so dates refuse an office only if its own clock agrees."""
+    if not closed.by_date or (closed.refused and credentials.expired):
+        return closed
+    return ChannelClosed(
+        f"the clocks of this box and of {address} are weeks apart. Check this box's, and tell the "
+        "operator if it is right",
+        by_date=True,
+    )
+
+
 async def _spend(invite: Invite, node_dir: Path, proxy: str | None, keep_trying: bool) -> _Kept:
     # The key is on disk before any server sees it, so a crash or a lost reply costs only a retry.
     pending_path = node_dir / f"enrolling-{invite.serial}.json"
@@ -94,11 +126,15 @@ async def _spend(invite: Invite, node_dir: Path, proxy: str | None, keep_trying:
             kept = await _certify(pending, bootstrap, proxy)
             break
         except ChannelClosed as closed:
-            if closed.refused:
+            if closed.refused and not (closed.release and keep_trying):
                 raise UserError(closed.reason) from closed
             if not keep_trying:
                 raise
-            if pause > 1 and not warned:
+            if closed.release:
+                if note_release(node_dir, closed.release) or not warned:
+                    log.warning("%s", upgrade_advice(closed.release))
+                warned = True
+            elif pause > 1 and not warned:
                 log.warning("No server has answered yet (%s). Still trying.", closed.reason)
                 warned = True
         await asyncio.sleep(pause * random.uniform(0.5, 1))
@@ -117,9 +153,9 @@ async def _certify(kept: _Kept, credentials: Credentials, proxy: str | None) -> 
         try:
             reply = await _ask(address, credentials, request, proxy)
         except ChannelClosed as closed:
-            if closed.refused:
+            failure = judged(closed, credentials, address)
+            if failure.refused and not failure.release:  # servers upgrade one by one
                 raise
-            failure = closed
         else:
             return _with_servers(replace(kept, chain=reply.chain), reply.servers)
     raise failure
@@ -150,10 +186,10 @@ def _with_servers(kept: _Kept, servers: list[str]) -> _Kept:
 
 def _load(path: Path) -> _Kept | None:
     try:
-        kept = msgspec.json.decode(path.read_bytes(), type=_Kept)
+        kept = read_sealed(path, _Kept)
         key_from_text(kept.key)
         if kept.chain:
-            Credentials(kept.root, kept.key, kept.chain)
+            Credentials(kept.root, kept.key, kept.chain).context(listening=False)
     except FileNotFoundError:
         return None
     except (OSError, ValueError, msgspec.DecodeError) as error:
@@ -166,7 +202,7 @@ def _load(path: Path) -> _Kept | None:
 
 def _save(path: Path, kept: _Kept) -> None:
     try:
-        write_file(path, msgspec.json.encode(kept))
+        write_file(path, encode_sealed(kept))
     except OSError as error:
         raise UserError(
             f"cannot write {path}: {error.strerror}. Make room, or choose another --dir."

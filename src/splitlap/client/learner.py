@@ -1,35 +1,35 @@
 """Carries out the client's decisions on its tensors. Nothing else makes a payload to send.
 
 That enforces *private*: the only things coded here are the block's output, the gradient at the
-server's output, and the block's summed updates. Token ids and labels stay in this object.
+server's output, and the block's summed gradient. Token ids and labels stay in this object.
 """
 
 import time
-from contextlib import suppress
 from dataclasses import dataclass, field
-from pathlib import Path
 
 import numpy as np
-import safetensors.torch
 import torch
 from msgspec.structs import replace
-from safetensors import SafetensorError
 from torch import Tensor
 
-from splitlap.client.snapshot import Snapshot
 from splitlap.job import Job
 from splitlap.learning.blocks import NO_LOSS, ClientBlock
-from splitlap.learning.optimizer import Optimizer, client_keeps_momentum, client_rate
+from splitlap.learning.layout import Learnt
+from splitlap.learning.optimizer import OwnSteps
 from splitlap.learning.stack import Graph
 from splitlap.protocol import client as c
 from splitlap.protocol import messages as m
 from splitlap.protocol.effects import Effect
-from splitlap.storage.files import write_file
-from splitlap.wire.codec import Codec, output_slot, pack, unpack
+from splitlap.protocol.ledger import BlockId, place
+from splitlap.protocol.ranges import Ranges
+from splitlap.records.snapshot import Snapshot
+from splitlap.wire.codec import Codec, decode_news, held_out_codec, output_kind
 from splitlap.wire.quantiser import LARGEST
 
-MOMENTS_KEPT = 3
+BRIEF_TOKENS = 256  # with a loss: enough that a rise of half a nat is not chance
 WORST_LOSS = 1e15
+ANSWER_EVERY = 16  # contributions
+LONGEST_GRADIENT = LARGEST / 1e3  # so that a sum of many can still be coded
 
 
 @dataclass(slots=True)
@@ -41,16 +41,18 @@ class Held:
 
 
 @dataclass(slots=True)
-class Change:
-    """Summed updates, and the tokens behind them."""
+class Gradients:
+    """A sum over micro-batches, for the part of the block that learns."""
 
-    delta: Tensor
-    tokens: int = 0
+    total: Tensor
+    tokens: int
 
 
 @dataclass(slots=True)
 class Scoring:
     shared: Tensor  # stays, though newer checkpoints may come meanwhile
+    order: m.Evaluate
+    brief: tuple[float, int] | None = None  # the sums at BRIEF_TOKENS
     index: int = 0
     loss: float = 0
     tokens: int = 0
@@ -60,19 +62,30 @@ class Scoring:
 class Learner:
     """Use it from one thread."""
 
-    def __init__(self, job: Job, block: ClientBlock, snapshot: Snapshot, folder: Path) -> None:
+    def __init__(self, job: Job, block: ClientBlock, snapshot: Snapshot) -> None:
         self.job, self.block, self.snapshot = job, block, snapshot
-        self.codec = Codec(job, block.width)
+        self.codec, self._held_out_codec = Codec(job, block.width), held_out_codec(job, block.width)
         self.size = block.layout.size
         self.busy_seconds = 0.0
-        self.shared = self.weights = torch.zeros(self.size)
-        self._moments = folder / "moments"
-        self._optimizer = Optimizer(block.layout, job)
-        self._unmerged = Change(torch.zeros(self.size))
-        self._offered: Change | None = None
-        self._gradient: Change | None = None
+        self.shared = torch.zeros(self.size)
+        self._kept: dict[BlockId, Tensor] = {}
+        self._learnt = Learnt(block.layout, job)
+        self._optimizer = OwnSteps(job, self._learnt.layout.size)
+        self._own_steps: dict[int, Tensor] = {}  # by contribution
+        self._weights: Tensor | None = None
+        self._next_update: Gradients | None = None
+        self._contribution = torch.empty(0)  # the summed gradient of the newest
+        self._overflowed = Ranges()  # since the last contribution
         self._held: dict[int, Held] = {}
-        self._scoring = Scoring(torch.empty(0))
+        self._scoring: Scoring | None = None
+
+    @property
+    def weights(self) -> Tensor:
+        """A new tensor after each change, since trips in flight hold the old."""
+        if self._weights is None:
+            own = sum(self._own_steps.values(), self._learnt.take(self.shared))
+            self._weights = self._learnt.put(self.shared, own)
+        return self._weights
 
     def carry_out(self, work: Effect | m.Evaluate | m.HeldOutOutput) -> m.Message | None:
         began = time.monotonic()
@@ -90,45 +103,35 @@ class Learner:
                 return self._loss(seq, payload, draft)
             case c.Backward(seq, payload):
                 self._backward(seq, payload)
-            case c.Update(delay, progress):
-                self._update(progress, delay)
+            case c.Update(number, progress):
+                self._update(number, progress)
             case c.Forget(seq):
                 del self._held[seq]
-            case c.SetAside(steps_saved_if_merged):
-                self._offered, self._unmerged = self._unmerged, Change(torch.zeros(self.size))
-                self._keep_moments(steps_saved_if_merged)
             case c.Contribute(message):
-                assert self._offered is not None
-                payload = self.codec.encode_change(self._offered.delta)
-                return replace(message, tokens=self._offered.tokens, payload=payload)
-            case c.Settle(merged):
-                offered, self._offered = self._offered, None
-                if offered is not None and not merged:
-                    self._unmerged.delta += offered.delta
-                    self._unmerged.tokens += offered.tokens
-            case c.Adopt(block, whole):
-                if whole:
-                    self.shared = self.codec.decode_block(block, self.size)
-                else:
-                    self.shared = self.codec.decode_news(self.shared, block)
-                self.weights = self.shared + self._unmerged.delta
-            case c.Discard(steps_saved):
-                self._unmerged, self._offered = Change(torch.zeros(self.size)), None
-                self.weights = self.shared
-                self._restore_moments(steps_saved)
-            case m.Evaluate():
-                self._scoring = Scoring(self.shared)
+                return self._contribute(message)
+            case c.Undo(numbers):
+                for number in numbers:
+                    del self._own_steps[number]
+                self._weights = None
+            case c.Adopt(block, kept):
+                self._adopt(block, kept)
+            case c.GoBack(earlier):
+                self.shared, self._weights = self._kept[earlier], None
+            case m.Evaluate(scored, payload):
+                whole = self.codec.decode_whole(payload, self.block.layout) if payload else None
+                self._scoring = Scoring(self._kept[scored] if whole is None else whole, work)
                 return self._score_next()
             case m.HeldOutOutput(payload):
                 scoring = self._scoring
-                output = unpack(payload, (*scoring.labels.shape, self.block.width))
+                assert scoring is not None
+                output = self._held_out_codec.decode(2, [payload])
                 scoring.loss += self.block.loss(output, scoring.labels)[0]
                 scoring.tokens += int((scoring.labels != NO_LOSS).sum())
                 return self._score_next()
         return None
 
     def _forward(self, seq: int) -> m.Activation:
-        input_ids, labels = self.snapshot.batch(*divmod(seq, self.snapshot.per_epoch))
+        input_ids, labels = self.snapshot.batch(*place(self.snapshot.per_epoch, seq))
         activation, tape = self.block.forward(self.weights, torch.from_numpy(input_ids))
         mask = np.packbits(labels != NO_LOSS).tobytes()
         tokens = int.from_bytes(mask).bit_count()
@@ -136,57 +139,66 @@ class Learner:
         return m.Activation(seq, self.codec.encode(1, activation)[0])
 
     def _loss(self, seq: int, payload: bytes, draft: bool) -> m.Gradient:
-        held, output = self._held[seq], self.codec.decode(output_slot(draft), [payload])
+        held, output = self._held[seq], self.codec.decode(output_kind(draft), [payload])
         gradient = self.block.answer(output, held.labels, draft)
         return m.Gradient(seq, held.mask, self.codec.encode(3, gradient)[0])
 
     def _backward(self, seq: int, payload: bytes) -> None:
         held = self._held.pop(seq)
-        gradient = self.block.backward(held.tape, self.codec.decode(4, [payload]))
-        if self._gradient is None:
-            self._gradient = Change(gradient, held.tokens)
+        whole = self.block.backward(held.tape, self.codec.decode(4, [payload]))
+        self._overflowed = self._overflowed.minus(seq)
+        if not whole.norm() <= LONGEST_GRADIENT:
+            self._overflowed, whole = self._overflowed.plus(seq), torch.zeros_like(whole)
+        if self._next_update is None:
+            self._next_update = Gradients(self._learnt.evened(whole), held.tokens)
         else:
-            self._gradient.delta += gradient
-            self._gradient.tokens += held.tokens
+            self._next_update.total += self._learnt.evened(whole)
+            self._next_update.tokens += held.tokens
 
-    def _update(self, progress: float, delay: int) -> None:
-        gradient, self._gradient = self._gradient, None
-        if gradient is not None and gradient.tokens:
-            change = self._optimizer.change(
-                gradient.delta.div_(gradient.tokens),
-                client_rate(self.job.train, progress, delay),
-                momentum=client_keeps_momentum(self.job.train, delay),
+    def _update(self, number: int, progress: float) -> None:
+        gradients, self._next_update = self._next_update, None
+        assert gradients is not None
+        step = self._optimizer.change(gradients.total / max(1, gradients.tokens), progress)
+        if number in self._own_steps:
+            self._own_steps[number] += step
+            self._contribution += gradients.total
+        else:
+            self._own_steps[number], self._contribution = step, gradients.total
+        self._weights = None
+
+    def _contribute(self, offer: m.Contribution) -> m.Contribution:
+        payload, answer = self.codec.encode_change(self._contribution), b""
+        overflowed, self._overflowed = self._overflowed & offer.seqs, Ranges()
+        if offer.number % ANSWER_EVERY == 0:
+            answer = self.block.renew_known_answer()
+        return replace(offer, payload=payload, overflowed=overflowed, known_answer=answer)
+
+    def _adopt(self, block: m.Block, kept: tuple[BlockId, ...]) -> None:
+        if block.whole:
+            self.shared = self.codec.decode_whole(block.payload, self.block.layout)
+        else:
+            part = decode_news(
+                self.codec, self._learnt.take(self.shared), block.payload, self.job.model.cut
             )
-            self._unmerged.delta += change
-            self.weights = change.add_(self.weights)  # new, since trips in flight hold the old
-            self._unmerged.tokens += gradient.tokens
+            self.shared = self._learnt.put(self.shared, part)
+        self._kept[block.id], self._weights = self.shared, None
+        self._kept = {each: self._kept[each] for each in kept}
 
     def _score_next(self) -> m.HeldOutActivation | m.Score:
         scoring = self._scoring
-        if scoring.index < min(self.snapshot.held_out, self.job.train.held_out_batches):
+        assert scoring is not None
+        if scoring.brief is None and scoring.tokens >= BRIEF_TOKENS:
+            scoring.brief = (min(WORST_LOSS, scoring.loss), scoring.tokens)
+        order, batches = scoring.order, min(self.snapshot.held_out, self.job.train.scored_batches)
+        if scoring.index < batches and not (order.brief and scoring.brief):
             batch = self.snapshot.held_out_batch(scoring.index)
             input_ids, scoring.labels = map(torch.tensor, batch)
             scoring.index += 1
-            activation = self.block.forward(scoring.shared, input_ids)[0]
-            if activation.abs().max() <= LARGEST:
-                return m.HeldOutActivation(pack(activation))
+            activation = self.block.run(scoring.shared, input_ids)
+            (payload,) = self._held_out_codec.encode(1, activation)
+            if self._held_out_codec.check(1, payload):
+                return m.HeldOutActivation(payload, order.number)
             # The shared block is ruined. A server would expel us for this tensor, and hear nothing.
-            scoring.loss, scoring.tokens = WORST_LOSS, max(1, scoring.tokens)
-        self._scoring = Scoring(torch.empty(0))
-        return m.Score(min(WORST_LOSS, scoring.loss), scoring.tokens)  # in this order, for a NaN
-
-    def _keep_moments(self, steps_saved: int) -> None:
-        """Under the number of saved steps that they go with. Losing them costs only a warm-up."""
-        with suppress(OSError):
-            state = safetensors.torch.save(self._optimizer.state())
-            write_file(self._moments / str(steps_saved), state, sync=False)
-            by_age = sorted(self._moments.iterdir(), key=lambda path: path.stat().st_mtime)
-            for path in by_age[:-MOMENTS_KEPT]:
-                path.unlink()
-
-    def _restore_moments(self, steps_saved: int) -> None:
-        self._optimizer = Optimizer(self.block.layout, self.job)
-        with suppress(OSError, SafetensorError):
-            state = safetensors.torch.load((self._moments / str(steps_saved)).read_bytes())
-            if len(state["momentum"]) == self.size and (state["variance"] >= 0).all():
-                self._optimizer.load(state)
+            scoring.loss, scoring.tokens, scoring.brief = WORST_LOSS, max(1, scoring.tokens), None
+        self._scoring, loss = None, min(WORST_LOSS, scoring.loss)  # in this order, for a NaN
+        return m.Score(loss, scoring.tokens, order.number, *scoring.brief or ())

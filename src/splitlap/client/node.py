@@ -1,107 +1,236 @@
 """One office's process: the event loop moves bytes while one thread computes."""
 
 import asyncio
+import gc
 import logging
 import time
 from collections.abc import Callable
 from concurrent.futures import Executor
+from contextlib import closing, suppress
 from functools import partial
 from typing import Any
 
 from msgspec.structs import replace
 
-from splitlap.client.dialler import FROM_SERVER, SILENCE_SECONDS, Dialler, OfficeOptions
+from splitlap.client.commentary import tell_score
+from splitlap.client.dialler import (
+    FROM_SERVER,
+    SILENCE_SECONDS,
+    Dialler,
+    OfficeOptions,
+    Refusal,
+    TurnedAway,
+)
 from splitlap.client.hours import Hours
+from splitlap.client.introduction import introduce
 from splitlap.client.learner import Learner
-from splitlap.client.preparation import prepare
-from splitlap.client.snapshot import SNAPSHOT
-from splitlap.client.spare_cores import SpareCores
+from splitlap.client.preparation import outdated, prepare
+from splitlap.client.requests import LEDGER_BYTES
 from splitlap.client.tracing import STAGES, Tracer
-from splitlap.errors import UserError
-from splitlap.learning.threads import executor, use_cores
+from splitlap.client.trouble import report
+from splitlap.errors import RunError, UserError
+from splitlap.job import job_number
+from splitlap.learning.threads import SpareCores, executor, use_cores
 from splitlap.protocol import client as c
 from splitlap.protocol import messages as m
 from splitlap.protocol.effects import Effect, Log, Send
+from splitlap.protocol.leader.directory import SUPERSEDED
+from splitlap.protocol.ledger import Account, place
 from splitlap.protocol.status import ClientLoad, Ending
-from splitlap.storage.events import EventLog
+from splitlap.records.snapshot import SNAPSHOT
+from splitlap.storage.events import LOG_NAME, EventLog
 from splitlap.storage.folder import occupy
-from splitlap.text import printable
+from splitlap.text import counted, printable
 from splitlap.wire.channel import Channel, ChannelClosed
 from splitlap.wire.codec import CodecError
 
 LOAD_SECONDS = 2.0
-WAIT_SECONDS = 15.0  # while the job is stopped
+WAIT_SECONDS = 15.0  # while the job is stopped, or has ended
+IDLE_NEWS_SECONDS = 24 * 3600.0
+RETRY_SECONDS = 600.0
+LAST_ENDINGS = ("complete", "incomplete", "limit")
 BAD_PAYLOAD_SECONDS = 5.0
 STUCK_SECONDS = 60.0
 RECONNECT_NEWS_SECONDS = 10.0
-LEDGER_BYTES = 2**24
+FIRST_PAUSE_SECONDS, LONGEST_PAUSE_SECONDS = 10.0, 900.0
+FOLDER_SECONDS = 3600.0  # between looks at whether the files have changed
+OTHER_TEXT = (
+    "This office joined with another snapshot, the rest of which is now withdrawn. Only files that "
+    "are known not to have been learnt are added. Any others wait for the next job."
+)
+OVERTAKEN = (
+    "another copy of this office went on training after this one replaced its lost snapshot, so "
+    "some text would be learnt twice. Stop that copy, and give --reread."
+)
 
 _log = logging.getLogger(__name__)
 
 
 async def run_client(options: OfficeOptions) -> Ending:
-    """Trains until the job is over, through any number of connections."""
+    """Trains until the job is over, or with `stay` for ever."""
     assert options.data is not None
-    with occupy(options.folder) as log:
-        dialler, office = await Dialler.open(options), None
-        compute = executor("compute", options.cores)
-        on_trial = not (options.folder / SNAPSHOT).exists()
+    with occupy(options.folder):
+        dialler, compute = await Dialler.open(options), executor("compute", options.cores)
+        just_ended = None  # a server may take a moment to hear of it
         while True:
-            await _wait_for_hours(options.hours)
-            channel, settings = await dialler.connect()
-            if not options.hours.are_now():  # it took that long to find a server
-                channel.close()
+            channel, settings = await _connect(dialler)
+            if options.stay and (settings.ending in LAST_ENDINGS or settings.id == just_ended):
+                just_ended = None
+                await _stand_by(dialler, channel, "The job has ended. Waiting for the next.")
                 continue
-            if office is None or office.settings != replace(settings, servers=[]):
-                office = None  # its memory is needed for the new one
-                office = await _set_up(dialler, settings, compute, log)
-            await office.catch_up()
+            dialler.turn_to(settings.id)
+            _log.info("Joining job %d.", job_number(settings.id))
+            dialler.put_back(channel, settings)
             try:
-                ending = await office.session(channel)
-            except UserError:
-                if on_trial and not office.core.generation:  # or it would hide the right --data
-                    (options.folder / SNAPSHOT).unlink(missing_ok=True)
-                raise
-            except CodecError as error:
-                _log.warning(
-                    "%s sent something unusable (%s). Going back to what is saved. "
-                    "If this happens again, tell the operator.",
-                    printable(dialler.address),
-                    error,
-                )
-                office, ending = None, None  # half of that message may have been acted on
-                dialler.avoid()
-                await asyncio.sleep(BAD_PAYLOAD_SECONDS)
-            if ending in ("complete", "incomplete", "limit"):
-                return ending
-            if ending is not None:
-                dialler.commentary.say(
-                    f"The job has {ending}. Waiting for the operator to resume it.", gap=3600
-                )
-                await asyncio.sleep(WAIT_SECONDS)
+                with closing(EventLog(dialler.options.job_folder / LOG_NAME)) as log:
+                    ending = await _train(dialler, compute, log)
+                if not options.stay:
+                    return ending
+                just_ended = settings.id if ending in LAST_ENDINGS else None
+            except Exception as error:
+                dialler.hang_up()
+                await report(dialler, error)
+                may_pass = isinstance(error, UserError | RunError)
+                if not (options.stay and may_pass) or isinstance(error, TurnedAway):
+                    raise
+                await _sit_out_job(dialler, error)
+            gc.collect()  # the model's memory, which the box may not need for months
+
+
+async def _connect(dialler: Dialler, to_train: bool = True) -> tuple[Channel, m.Settings]:
+    """Outside its hours it calls only to say so, or it would look broken."""
+    hours = dialler.options.hours
+    while True:
+        channel, settings = await dialler.connect()
+        if not settings.is_current and (settings.ending or settings.id != dialler.joined):
+            why = f"{dialler.address} cannot tell which job is current. Trying another server."
+            dialler.commentary.say(why)
+            channel.close()
+            dialler.avoid()
+            continue
+        if to_train:
+            channel.send(m.Arrive(hours.minutes, time.localtime().tm_gmtoff))
+        if hours.are_now():
+            return channel, settings
+        await channel.finish()
+        await _wait_for_hours(hours)
+
+
+async def _stand_by(dialler: Dialler, channel: Channel, why: str) -> None:
+    """A server that moves to another job hangs up, which ends the wait early."""
+    dialler.served()
+    dialler.commentary.say(why, gap=IDLE_NEWS_SECONDS)
+    with closing(channel), suppress(ChannelClosed):
+        try:
+            async with asyncio.timeout(WAIT_SECONDS):
+                await channel.receive(FROM_SERVER)
+        except TimeoutError:
+            dialler.worked()
+
+
+async def _sit_out_job(dialler: Dialler, error: Exception) -> None:
+    """What keeps an office out of one job need not keep it out of the next."""
+    _log.warning("%s", error)
+    until = time.monotonic() + RETRY_SECONDS
+    while time.monotonic() < until:
+        channel, settings = await _connect(dialler, to_train=False)
+        if settings.id != dialler.options.job:
+            dialler.put_back(channel, settings)
+            return
+        await _stand_by(dialler, channel, "This office cannot train now. It will try again.")
+
+
+async def _train(dialler: Dialler, compute: Executor, log: EventLog) -> Ending:
+    """Through any number of connections. "stopped" means that another job has taken its place."""
+    options, office = dialler.options, None
+    snapshot = options.job_folder / SNAPSHOT
+    on_trial = not snapshot.exists()
+    while True:
+        channel, settings = await _connect(dialler)
+        if settings.id != options.job:
+            channel.close()
+            return "stopped"
+        if not settings.resolved:
+            office, resolved = None, await introduce(dialler, channel, settings, compute)
+            if resolved is None:
+                continue
+            settings = resolved
+        if office is None or office.settings != _lasting(settings):
+            office = None  # its memory is needed for the new one
+            office = await _set_up(dialler, settings, compute, log)
+        await office.catch_up()
+        try:
+            ending = await office.session(channel)
+        except UserError:
+            if on_trial and not office.core.generation:  # or it would hide the right --data
+                snapshot.unlink(missing_ok=True)
+            raise
+        except CodecError as error:
+            _log.warning(
+                "%s sent something unusable (%s). Going back to what is saved. "
+                "If this happens again, tell the operator.",
+                printable(dialler.address),
+                error,
+            )
+            office, ending = None, None  # half of that message may have been acted on
+            dialler.avoid()
+            await asyncio.sleep(BAD_PAYLOAD_SECONDS)
+        if office is not None and (other := office.other_text):
+            _log.warning(OTHER_TEXT if options.reread == "changes" else "Adding the whole folder.")
+            office = None
+            office = await _set_up(dialler, settings, compute, log, other)
+        if office is not None:
+            await office.sit_out_pause()
+        if ending is not None and ending in LAST_ENDINGS:
+            return ending
+        if ending is not None:
+            channel, settings = await _connect(dialler)
+            if settings.ending and settings.id == options.job:
+                why = f"The job has {ending}. Waiting for the operator to resume it."
+                await _stand_by(dialler, channel, why)
+            else:
+                dialler.put_back(channel, settings)
+
+
+def _lasting(settings: m.Settings) -> m.Settings:
+    """Without what may change while the office goes on as it is."""
+    return replace(settings, servers=[], ending=None, is_current=True)
 
 
 async def _wait_for_hours(hours: Hours) -> None:
-    if not hours.are_now():
-        _log.info("Outside the hours given with --hours. Waiting until %s.", f"{hours.start:%H:%M}")
+    start = time.strftime("%H:%M on %A", time.localtime(hours.next_start(time.time())))
+    _log.info("Outside the hours given with --hours. Waiting until %s.", start)
     while not hours.are_now():  # the clock may be set, or the box may sleep
         await asyncio.sleep(LOAD_SECONDS)
 
 
 async def _set_up(
-    dialler: Dialler, settings: m.Settings, compute: Executor, log: EventLog
+    dialler: Dialler,
+    settings: m.Settings,
+    compute: Executor,
+    log: EventLog,
+    other: Account | None = None,
 ) -> "Office":
     options = dialler.options
-    if (options.folder / SNAPSHOT).exists():
-        _log.info("Loading the base model, and your text as it was at the first start.")
+    if (options.job_folder / SNAPSHOT).exists() and not options.reread:
+        _log.info("Loading the base model, and your text as it was when it was last read.")
     else:
         _log.info("Getting the base model and reading your files. This can take some minutes.")
-    learner = await asyncio.wrap_future(compute.submit(prepare, options, settings))
-    _log.info("%s", learner.snapshot.describe())
-    return Office(dialler, settings, learner, compute, log)
+    learner = await asyncio.wrap_future(compute.submit(prepare, options, settings, other))
+    is_blind = learner.snapshot.manifest.is_blind
+    _log.log(logging.WARNING if is_blind else logging.INFO, "%s", learner.snapshot.describe())
+    office = Office(dialler, settings, learner, compute, log)
+    if (rereads := office.core.account.rereads).digests:
+        added, withdrawn = rereads.added * settings.job.train.epochs, len(rereads.withdrawn)
+        steps = counted(added, "step")
+        _log.info("Rereading has added %s, and left %d with no text.", steps, withdrawn)
+    await office.look_at_folder()
+    return office
 
 
 class Office:
+    _evaluation: m.Evaluate  # the last that the compute thread began
+
     def __init__(
         self,
         dialler: Dialler,
@@ -111,24 +240,39 @@ class Office:
         log: EventLog,
     ) -> None:
         self.dialler, self.learner, self.compute, self.log = dialler, learner, compute, log
-        self.settings = replace(settings, servers=[])
+        self.settings = _lasting(settings)
         snapshot, train = learner.snapshot, settings.job.train
-        self.core = c.Client(
-            dialler.name,
-            train,
-            snapshot.digest,
-            snapshot.per_epoch,
-            snapshot.held_out,
-            settings.model,
-        )
+        text = snapshot.account(train.epochs)
+        self.core = c.Client(dialler.name, train, text, snapshot.held_out, settings.model)
+        self.other_text: Account | None = None  # the servers' account, if it is not of this text
         values = train.micro_batch * train.sequence_length * learner.block.width
         self._largest_message = LEDGER_BYTES + 4 * max(values, learner.size)
         self._loop = asyncio.get_running_loop()
         self._tracer = Tracer()
         self._failure: BaseException | None = None
         self._results = self._output_bytes = 0
-        self._job_progress = 0.0
-        self._measured = (0, 0.0)
+        self._job_progress: float | None = None
+        self._measured = (0, 0.0, time.monotonic())
+        self._looked_at = time.monotonic()
+        self._paused_for: str | None = None
+        self._pause_seconds = FIRST_PAUSE_SECONDS
+
+    async def look_at_folder(self) -> None:
+        self._looked_at = time.monotonic()
+        if news := await asyncio.to_thread(outdated, self.dialler.options, self.learner.snapshot):
+            self.dialler.commentary.say(news, gap=IDLE_NEWS_SECONDS)
+
+    async def sit_out_pause(self) -> None:
+        reason, self._paused_for = self._paused_for, None
+        if reason is not None:
+            _log.warning(
+                "The servers have paused this office, because %s. Trying again in %.0f s. If this "
+                "repeats, restart it, test the box's memory, and fetch the base model afresh.",
+                printable(reason),
+                self._pause_seconds,
+            )
+            await asyncio.sleep(self._pause_seconds)
+            self._pause_seconds = min(2 * self._pause_seconds, LONGEST_PAUSE_SECONDS)
 
     async def catch_up(self) -> None:
         """A box that hangs would otherwise take credit again, and hold up the others each time."""
@@ -142,7 +286,14 @@ class Office:
     async def session(self, channel: Channel) -> Ending | None:
         """One connection. Returns the job's ending, if that is what the server had to say."""
         channel.limit = self._largest_message
-        channel.send(replace(self.core.hello(), home=self.dialler.home))
+        channel.send(
+            replace(
+                self.core.hello(),
+                home=self.dialler.home,
+                may_reread=bool(self.dialler.options.reread),
+                known_answer=self.learner.block.known_answer,
+            )
+        )
         reporter = asyncio.create_task(self._keep_reporting(channel))
         renewer = asyncio.create_task(self.dialler.keep_renewed())
         watcher = asyncio.create_task(self.dialler.replace_if_dead(channel))
@@ -164,6 +315,7 @@ class Office:
                 raise self._failure
 
     async def _listen(self, channel: Channel) -> Ending | None:
+        manifest = self.learner.snapshot.manifest
         while True:
             match message := await channel.receive(FROM_SERVER):
                 case m.Output(seq, payload):
@@ -176,22 +328,43 @@ class Office:
                 case m.Credit(progress=progress):
                     self._job_progress = progress
                 case m.Saved(account=account):
+                    self._loop.run_in_executor(None, self.log.sync)  # for the audit
                     self.dialler.worked()
-                    total = account.per_epoch * self.core.train.epochs
+                    total = account.size(self.core.train.epochs)
                     self.dialler.commentary.progress(len(account.saved), total, self._job_progress)
                 case m.Evaluate() | m.HeldOutOutput():
                     self.compute.submit(self._compute, [message], channel)
                     continue
+                case m.Welcome(account=account) if manifest.is_overtaken(account):
+                    if not self.dialler.options.reread:
+                        raise UserError(OVERTAKEN)
+                    self.other_text = account
+                    return None
                 case m.Welcome(generation):
                     if generation < self.core.generation:
                         raise ChannelClosed("it is behind the other servers")
+                    if not self.core.generation:
+                        self.learner.snapshot.note_accepted(self.dialler.options.job_folder)
                     self.dialler.served()
                     self._say(f"Training with {self.dialler.address}.")
                 case m.Redirect(address):
                     self.dialler.redirect(address)
                     return None
+                case m.Declined(seq, reason, retired=True):
+                    _log.warning(
+                        "Micro-batch %d of epoch %d is left out of the job, because %s.",
+                        *reversed(place(self.core.account.per_epoch, seq)),
+                        printable(reason),
+                    )
+                case m.Paused(reason):
+                    self._paused_for = reason
+                    return None
+                case m.OtherText(account) if self.dialler.options.reread:
+                    self.other_text = account
+                    return None
                 case m.Refused(reason):
-                    raise UserError(printable(reason))
+                    # A copy that stayed, and tried again, would push the other out in its turn.
+                    raise (TurnedAway if reason == SUPERSEDED else Refusal)(printable(reason))
                 case m.Ended(ending):
                     return ending
             self._carry_out(self.core.receive(message), channel)
@@ -220,6 +393,10 @@ class Office:
                 if self._failure is None:
                     began = time.time()
                     message = self.learner.carry_out(each)
+                    if isinstance(each, m.Evaluate):
+                        self._evaluation = each
+                    if isinstance(message, m.Score):
+                        tell_score(self._evaluation, message)
                     on_flushed = self._trace(each, (began, time.time()))
                     if message is not None:
                         self._loop.call_soon_threadsafe(channel.send, message, on_flushed)
@@ -251,6 +428,8 @@ class Office:
         spare = SpareCores(cores)
         while self.dialler.options.hours.are_now():
             await asyncio.sleep(LOAD_SECONDS)
+            if time.monotonic() - self._looked_at > FOLDER_SECONDS:
+                await self.look_at_folder()
             if cores > 1:
                 self.compute.submit(use_cores, spare.count())
             results, busy = self._results, self.learner.busy_seconds
@@ -261,7 +440,8 @@ class Office:
                     up / channel.upload_rate if channel.upload_rate else 0,
                     down / channel.download_rate if channel.download_rate else 0,
                     channel.rtt,
+                    (time.monotonic() - self._measured[2]) / (results - self._measured[0]),
                 )
                 channel.send(m.Load(load))
-                self._measured = (results, busy)
+                self._measured = (results, busy, time.monotonic())
         channel.close("the office's working hours are over")

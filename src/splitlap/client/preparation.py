@@ -1,7 +1,11 @@
 """From the servers' settings to an office that is ready to train."""
 
+import asyncio
+import logging
 import os
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 from huggingface_hub.errors import HFValidationError
@@ -9,50 +13,136 @@ from huggingface_hub.utils import validate_repo_id  # type: ignore[attr-defined]
 
 from splitlap.client.dialler import OfficeOptions
 from splitlap.client.learner import Learner
-from splitlap.client.records import read_documents
-from splitlap.client.report import Report
-from splitlap.client.snapshot import SNAPSHOT, open_snapshot
-from splitlap.errors import UserError
+from splitlap.client.requests import ask_folder
+from splitlap.client.trouble import blaming
+from splitlap.errors import RunError, UserError
+from splitlap.job import FIRST_JOB, Job
 from splitlap.learning.blocks import ClientBlock
-from splitlap.learning.model_files import fingerprint, resolve_model
+from splitlap.learning.model_files import has_digest, resolve_model
+from splitlap.protocol.ledger import Account
 from splitlap.protocol.messages import Settings
+from splitlap.records.folder import read_documents
+from splitlap.records.pseudonyms.detector import (
+    detector_from_servers,
+    find_detector,
+    is_detector,
+    load_tagger,
+)
+from splitlap.records.report import Report
+from splitlap.records.snapshot import SNAPSHOT, Snapshot, open_snapshot
+from splitlap.storage.jobs import job_folders
+from splitlap.wire.transfer import DETECTOR, FILES_FOLDER
+
+SERVERS_SECONDS = 60.0  # they may still be getting it themselves
+
+_log = logging.getLogger(__name__)
 
 
 def require_data(options: OfficeOptions) -> None:
-    """Finds a wrong folder before anything is dialled. After the first start no file is read."""
+    """Finds a wrong folder, or no detector, before anything is dialled. Only at the first start."""
     assert options.data is not None
-    if not os.path.exists(options.folder / SNAPSHOT):
-        next(read_documents(options.data, Report(), bool, ignore=options.folder))
+    if not any(os.path.exists(each / SNAPSHOT) for each in job_folders(options.folder).values()):
+        next(read_documents(options.data, Report(), bool, options.folder, options.columns, 1))
+        require_detector(options)
 
 
+@blaming("detector")
+def require_detector(options: OfficeOptions) -> None:
+    """The digests are this release's own, so the servers cannot pass off a blind one."""
+    try:
+        if not options.privacy.keep_names:
+            find_detector(options.privacy.detector)
+    except UserError as error:
+        if options.privacy.detector is not None:
+            raise
+        _log.warning("The hub did not supply the detector of names. Asking the servers.")
+        try:
+            asyncio.run(ask_folder(options, DETECTOR, detector_from_servers(), is_detector))
+        except RunError as failure:
+            raise UserError(f"{error} Nor did the servers: {failure}") from error
+
+
+@blaming("model")
 def base_model(options: OfficeOptions, settings: Settings) -> Path:
-    """The office's own folder, or a hub model. Never a local path that a server has named."""
-    name = settings.job.model.name
+    """The office's own folder, the hub's, or the servers'. Never a path that a server has named."""
+    model, is_right = settings.job.model, partial(has_digest, settings.model)
+    kept = options.folder / FILES_FOLDER / settings.model
     if options.model is not None:
-        folder = options.model
-    elif _is_hub_name(name):
-        folder = resolve_model(name)
-    else:
-        raise UserError(
-            "this job's base model is not on the Hugging Face hub. Get its folder from the "
-            "operator, and give it with --model."
-        )
-    if fingerprint(folder) != settings.model:
-        raise UserError(
-            f"{folder} is another base model than the servers have. Get theirs from the operator, "
-            "and give it with --model."
-        )
-    return folder
+        if is_right(options.model):
+            return options.model
+        if settings.id == FIRST_JOB:  # later, it may be an earlier job's
+            raise UserError(
+                f"{options.model} is another base model than the servers have. Leave out --model, "
+                "and this box gets theirs."
+            )
+    if is_right(kept):
+        return kept
+    if _is_hub_name(model.name):
+        with suppress(UserError, RunError):
+            if is_right(folder := resolve_model(model.name, model.revision, patient=False)):
+                return folder
+    _log.warning("Getting the base model from the servers.")
+    try:
+        asyncio.run(ask_folder(options, settings.model, kept, is_right, SERVERS_SECONDS))
+    except RunError as error:
+        raise RunError(
+            f"neither the hub nor the servers supplied the base model: {error} Try again, or get "
+            "its folder from the operator and give it with --model."
+        ) from error
+    return kept
 
 
-def prepare(options: OfficeOptions, settings: Settings) -> Learner:
+@blaming("files")
+def office_snapshot(
+    options: OfficeOptions,
+    model: Path,
+    job: Job,
+    keep: bool = True,
+    on_estimate: Callable[[int], object] | None = None,
+    other: Account | None = None,
+) -> Snapshot:
+    """Pseudonyms follow the office's options alone. `job.local` is the operator's to write."""
     assert options.data is not None
-    folder, job = base_model(options, settings), settings.job
-    with ThreadPoolExecutor(1) as threads:
-        snapshot = threads.submit(
-            open_snapshot, options.data, options.folder, folder, job, options.cores
+    if not (options.job_folder / SNAPSHOT).exists():
+        require_detector(options)
+    try:
+        return open_snapshot(
+            options.data,
+            options.folder,
+            model,
+            job,
+            options.cores,
+            privacy=options.privacy,
+            columns=options.columns,
+            keep=keep,
+            job_dir=options.job_folder,
+            on_estimate=on_estimate,
+            reread=options.reread,
+            other=other,
         )
-        return Learner(job, ClientBlock(folder, job), snapshot.result(), options.folder)
+    finally:
+        load_tagger.cache_clear()  # training needs its memory
+
+
+def outdated(options: OfficeOptions, snapshot: Snapshot) -> str:
+    """What to tell an office whose folder has changed since it was read. Otherwise empty."""
+    assert options.data is not None
+    changes = snapshot.differences(options.data, options.folder)
+    cure = (
+        "To withdraw what is gone and add what is new"
+        if snapshot.manifest.contents
+        else "An earlier release made it, so it can only be withdrawn whole. To do that"
+    )
+    return changes and (
+        f"The folder differs from this job's snapshot: {changes}. The job goes on with the text as "
+        f"it was. {cure}, start `client` with --reread."
+    )
+
+
+def prepare(options: OfficeOptions, settings: Settings, other: Account | None = None) -> Learner:
+    folder, job = base_model(options, settings), settings.job
+    snapshot = office_snapshot(options, folder, job, other=other)
+    return Learner(job, ClientBlock(folder, job), snapshot)
 
 
 def _is_hub_name(name: str) -> bool:

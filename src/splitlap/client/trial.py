@@ -10,12 +10,13 @@ import torch
 
 from splitlap.job import Job
 from splitlap.learning.blocks import ClientBlock
-from splitlap.learning.optimizer import Optimizer
-from splitlap.wire.codec import Codec, output_slot
+from splitlap.learning.layout import Learnt
+from splitlap.learning.optimizer import OwnSteps
+from splitlap.learning.speed import made_up_tokens
+from splitlap.wire.codec import Codec, output_kind
 
 TIMING_SECONDS = 0.5
 MOST_TIMINGS = 25
-COMMON_TOKENS = 200  # every vocabulary has these
 
 
 @dataclass(frozen=True)
@@ -41,29 +42,25 @@ def usual_seconds(work: Callable[[], object]) -> float:
     return median(timings)
 
 
-def made_up_tokens(job: Job) -> torch.Tensor:
-    shape = (job.train.micro_batch, job.train.sequence_length)
-    return torch.randint(COMMON_TOKENS, shape, generator=torch.Generator().manual_seed(0))
-
-
 def try_block(block: ClientBlock, job: Job, draft: bool = False) -> Trial:
-    codec, optimizer = Codec(job, block.width), Optimizer(block.layout, job)
+    learnt = Learnt(block.layout, job)
+    codec, optimizer = Codec(job, block.width), OwnSteps(job, learnt.layout.size)
     tokens, weights = made_up_tokens(job), torch.full((block.layout.size,), 1e-3)
     window = [block.forward(weights, tokens) for _ in range(job.train.most_in_flight)]
     activation = window[0][0]
-    slot = output_slot(draft)
-    output, result = codec.encode(slot, activation), codec.encode(4, activation)
+    kind = output_kind(draft)
+    output, result = codec.encode(kind, activation), codec.encode(4, activation)
 
     def forward() -> None:
         codec.encode(1, block.forward(weights, tokens)[0])
 
     def loss() -> None:
-        codec.encode(3, block.answer(codec.decode(slot, output), tokens, draft))
+        codec.encode(3, block.answer(codec.decode(kind, output), tokens, draft))
 
     def forward_and_backward() -> None:
         activation, tape = block.forward(weights, tokens)
         codec.encode(1, activation)
-        optimizer.change(block.backward(tape, codec.decode(4, result)), 1e-4)
+        optimizer.change(learnt.take(block.backward(tape, codec.decode(4, result))), 0)
 
     first, second, both = map(usual_seconds, (forward, loss, forward_and_backward))
     return Trial(first, second, max(0, both - first), psutil.Process().memory_info().rss)

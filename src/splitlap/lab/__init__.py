@@ -1,1 +1,1 @@
-"""A whole cluster on one machine: shaped links, faults, the simulator and the audit."""
+"""A whole cluster on one machine: shaped links, faults, comparisons and the simulator."""

@@ -12,10 +12,10 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from splitlap.client.records import is_clutter, read_documents
-from splitlap.client.report import Report
 from splitlap.errors import UserError
 from splitlap.job import Job
+from splitlap.records.folder import is_clutter, read_documents
+from splitlap.records.report import Report
 from splitlap.storage.files import write_file
 from splitlap.text import counted, printable
 

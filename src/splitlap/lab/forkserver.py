@@ -36,7 +36,7 @@ class Launch(msgspec.Struct, tag=True):
 
     entry: str
     arguments: list[str]
-    log: str
+    log: str | None  # None shares the run's standard error
     cores: list[int] = []
     namespace: str | None = None
     environment: dict[str, str] = {}
@@ -126,10 +126,11 @@ def _set_up_child(launch: Launch, parent: int) -> None:
     signal.set_wakeup_fd(-1)
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     gc.enable()
-    log = os.open(launch.log, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
-    os.dup2(log, sys.stdout.fileno())
-    os.dup2(log, sys.stderr.fileno())
-    os.close(log)
+    if launch.log is not None:
+        log = os.open(launch.log, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
+        os.dup2(log, sys.stdout.fileno())
+        os.dup2(log, sys.stderr.fileno())
+        os.close(log)
     ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
     if launch.cores:
         os.sched_setaffinity(0, launch.cores)

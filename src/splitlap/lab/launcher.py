@@ -17,6 +17,7 @@ import msgspec
 from splitlap.errors import RunError
 from splitlap.lab import forkserver
 from splitlap.lab.forkserver import Exited, Launch, Preload, Started
+from splitlap.server.allocator import allocator_environment
 
 FORK_SAFE_ENVIRONMENT = {
     "OMP_NUM_THREADS": "1",  # each node sets its own count after the fork
@@ -58,7 +59,7 @@ class Launcher:
             stdin=subprocess.DEVNULL,
             stdout=subprocess.DEVNULL,
             pass_fds=[theirs.fileno()],
-            env=os.environ | FORK_SAFE_ENVIRONMENT,
+            env=os.environ | FORK_SAFE_ENVIRONMENT | allocator_environment(),
             start_new_session=True,  # Ctrl-C is for the run, which then stops at a checkpoint
         )
         theirs.close()

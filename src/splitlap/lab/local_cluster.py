@@ -6,21 +6,18 @@ import time
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
-import msgspec
-
 from splitlap.client.enrol import CREDENTIALS_FILE
 from splitlap.errors import UserError
 from splitlap.job import Job
 from splitlap.lab import forkserver
 from splitlap.lab.cores import CorePlan
-from splitlap.lab.early_enrolment import Enrolment, Invited
 from splitlap.lab.etcd import LocalEtcd
 from splitlap.lab.forkserver import Launch
 from splitlap.lab.launcher import Launcher
 from splitlap.lab.network import draw_links, open_network
 from splitlap.lab.nodes import LOG, Node, Role, Supervisor
-from splitlap.lab.operator import CLUSTER_FILE, Cluster, init_cluster
-from splitlap.storage.files import write_file
+from splitlap.operator.cluster import CLUSTER_FILE, Cluster, init_cluster
+from splitlap.records.pseudonyms.options import local_privacy
 from splitlap.storage.registry import RegistrySettings, RegistryUnavailable
 from splitlap.wire.invite import check_name
 from splitlap.wire.sockets import split_address
@@ -56,7 +53,7 @@ class LocalCluster:
         launcher: Launcher,
     ) -> None:
         self._out, self._offices, self._cores = out, offices, cores
-        self._device = job.local.device
+        self._device, self._privacy = job.local.device, local_privacy(job)
         roles = name_nodes(job, offices)
         self._servers = [name for name in roles if roles[name] == "server"]
         members = [name for name in roles if roles[name] == "etcd"]
@@ -90,18 +87,6 @@ class LocalCluster:
         self._operator.invite_clients(offices)
         self._invited.update(offices)
 
-    def enrolment(self, nodes: Path) -> Enrolment:
-        """Of those that `invite_all` invited. The offices' folders are to be in `nodes`."""
-        enrolment = Enrolment([], {})
-        for name in sorted(self._invited):
-            invite, namespace = str(self._invite_file(name)), self.network.namespace(name)
-            if name in self._offices:
-                proxy = self.network.proxy(name)
-                enrolment.offices[str(nodes / name)] = Invited(invite, namespace, proxy)
-            else:
-                enrolment.servers.append(Invited(invite, namespace))
-        return enrolment
-
     def use_model(self, folder: str) -> None:
         for node in self.supervisor.nodes.values():
             if node.role != "etcd":
@@ -120,6 +105,8 @@ class LocalCluster:
             cores, threads = self._cores.others, self._cores.client_threads(len(self._offices))
             words = ["client", str(self._invite_file(name)), "--data", str(self._offices[name])]
             words += ["--proxy", self.network.proxy(name) or "none"]
+            words += ["--keep-names"] * self._privacy.keep_names
+            words += ["--detector", str(self._privacy.detector)] * bool(self._privacy.detector)
         else:
             cores = self._cores.servers[self._servers.index(name)]
             threads = len(cores)
@@ -193,10 +180,8 @@ def _listens(address: str) -> bool:
 
 
 def _open_operator(folder: Path, job: Job, registry: RegistrySettings) -> Cluster:
-    file = folder / CLUSTER_FILE
-    if not file.exists():
+    if not (folder / CLUSTER_FILE).exists():
         return init_cluster(folder, job, registry)
     if registry.endpoints:  # this run's etcd has new addresses and a new certificate
-        kept = msgspec.json.decode(file.read_bytes())
-        write_file(file, msgspec.json.encode(kept | {"registry": registry}))
+        Cluster.open(folder, registry).keep_settings()
     return Cluster.open(folder)

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from splitlap.errors import RunError, UserError
 from splitlap.lab.forkserver import Launch
 from splitlap.lab.launcher import Launcher, Process
+from splitlap.protocol.leader.directory import LET_GO
 
 Role = Literal["server", "client", "etcd"]
 
@@ -75,8 +76,8 @@ class Node:
 class Supervisor:
     """`enrol` invites a node if need be, and says whether it can start now.
 
-    A node that is refused and no longer `invited` is let go. Any other gets one more try, since
-    its disk may only be older than its invite.
+    A node that is refused and no longer `invited` or awaited is let go. Any other gets one more
+    try, since its disk may only be older than its invite.
     """
 
     def __init__(self, enrol: Callable[[Node], bool], invited: Callable[[Node], bool]) -> None:
@@ -125,7 +126,7 @@ class Supervisor:
         if now - node.started_at > STEADY_SECONDS:
             node.crashes, node.kills, node.refused = 0, 0, False
         refused_before, node.refused = node.refused, code == REFUSED and node.role != "etcd"
-        if node.refused and not self._invited(node):
+        if node.refused and (LET_GO in last_words(log) or not self._invited(node)):
             node.held = True
             return
         if node.refused and refused_before:

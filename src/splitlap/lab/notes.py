@@ -5,7 +5,7 @@ from pathlib import Path
 
 import msgspec
 
-from splitlap.client.documents import Text
+from splitlap.records.documents import Text
 
 PARTIES = {
     "tenancy": ("the tenant", "the landlord", "the letting agent"),

@@ -9,20 +9,21 @@ from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
-from splitlap.job import Job
-from splitlap.lab import control
-from splitlap.lab.chores import check_model, export_model, start_chore
+from splitlap.job import Job, keeping_length
 from splitlap.lab.cores import plan_cores, usable_cores
 from splitlap.lab.deal import prepare_offices
-from splitlap.lab.fault_plan import FaultPlan
-from splitlap.lab.faults import Injector
-from splitlap.lab.head_start import HeadStart
+from splitlap.lab.faults.injector import Injector
+from splitlap.lab.faults.plan import FaultPlan
+from splitlap.lab.forked_steps import check_begun_model, check_model, export_model, start_step
 from splitlap.lab.launcher import Launcher
 from splitlap.lab.local_cluster import LocalCluster, name_nodes
-from splitlap.lab.monitoring.progress import Progress
 from splitlap.lab.nodes import Supervisor
-from splitlap.lab.run_folder import DRAFT_NODES, FAULTS, RunFolder, claim_folder
+from splitlap.lab.office_texts import prepare_texts
+from splitlap.lab.run_folder import FAULTS, RunFolder, claim_folder
 from splitlap.lab.summary import Summary, summarise
+from splitlap.learning.model_files import at_revision
+from splitlap.operator import control
+from splitlap.operator.monitoring.progress import Progress
 from splitlap.protocol.status import Status
 
 HEAVY_MODULES = ["splitlap.learning.model", "splitlap.wire.codec"]
@@ -43,6 +44,7 @@ def run_job(
     """
     started = time.time()
     with claim_folder(out.resolve()) as folder:
+        job = keeping_length(folder.record.job, job) if folder.record else job
         if summary := folder.finished(job):
             return summary
         folder.require_same_job(job)
@@ -66,43 +68,40 @@ def _run(
     # The imports and the model's check take longest, so all else is done while they run.
     launcher = cleanup.enter_context(Launcher())
     launcher.preload(HEAVY_MODULES)
-    checked_model = start_chore(cleanup, launcher, check_model, job)
+    check = check_begun_model if folder.record else check_model
+    checked_model = start_step(cleanup, launcher, check, at_revision(job, folder.revision(job)))
     launcher.preload(NODE_MODULES)
-    until_checked = cleanup.enter_context(ExitStack())
-    head_start = HeadStart(until_checked)
 
     offices = prepare_offices(job, out)
     names = name_nodes(job, offices)
     folder.require_same_nodes(names)
-    nodes = out / ("nodes" if folder.record else DRAFT_NODES)
-    if not folder.record:
-        head_start.tokenise(job, offices, nodes, len(usable_cores()))
     cluster = LocalCluster(cleanup, job, out, offices, cores, launcher)
     supervisor = cluster.supervisor
     injector = Injector(faults, supervisor.nodes, cluster.network, out / FAULTS)
     cluster.invite_all()
-    head_start.enrol(cluster.enrolment(nodes))
     reminder = threading.Timer(SLOW_CHECK_SECONDS, display.say, ["Getting and checking the model."])
-    until_checked.callback(reminder.cancel)
+    cleanup.callback(reminder.cancel)
     reminder.start()
     model = checked_model()
-    until_checked.close()
+    reminder.cancel()
     launcher.preload(model.modules)
     cluster.use_model(model.folder)
 
     verb = "Resuming" if folder.record else "Starting"
     display.say(f"{verb} {job.train.mode}: servers {job.local.servers}, clients {len(offices)}.")
-    record = folder.begin(job, names, started)
-    control.resume(out, job)
+    record = folder.begin(job, names, started, model.revision)
+    prepare_texts(launcher, job, model.folder, offices, out / "nodes")
+    control.resume(out, at_revision(job, model.revision))
+    control.note_checked(out, model.fingerprint)
     cluster.start_servers()
     with injector:
-        status = _watch(out, supervisor, injector, display)
+        status = _watch(folder, supervisor, injector, display)
         ended = time.time()
         exported = None
         if status.ending != "failed" and control.kept_checkpoints(out):
             here = f"/proc/{os.getpid()}/task/{threading.get_native_id()}/ns/net"
             namespace = here if job.local.shaper == "packet" else None
-            exported = start_chore(cleanup, launcher, export_model, str(out), namespace)
+            exported = start_step(cleanup, launcher, export_model, str(out), namespace)
         supervisor.stop("client", CLIENT_EXIT_SECONDS)
         supervisor.stop("server")
     summary = summarise(status, out / "nodes", record.starts, ended)
@@ -111,14 +110,17 @@ def _run(
     return summary
 
 
-def _watch(out: Path, supervisor: Supervisor, injector: Injector, display: Progress) -> Status:
-    status, status_due, stopping = None, 0.0, False
+def _watch(
+    folder: RunFolder, supervisor: Supervisor, injector: Injector, display: Progress
+) -> Status:
+    out, status, status_due, stopping = folder.path, None, 0.0, False
     with _first_interrupt_caught() as interrupted:
         while True:
             now = time.monotonic()
             if now >= status_due:
                 status, status_due = control.read_status(out) or status, now + STATUS_SECONDS
                 if status:
+                    folder.note_chosen(status.chosen)
                     display.show(status)
             if status and status.ending:
                 return status

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import msgspec
 
+from splitlap.choices import Choices, choices, with_choices
 from splitlap.errors import UserError
 from splitlap.job import Job, require_resumable
 from splitlap.lab.summary import Summary
@@ -17,8 +18,7 @@ FAULTS = "faults.jsonl"
 LOCK = "run.lock"
 RECORD = "run.json"
 SUMMARY = "summary.json"
-DRAFT_NODES = ".nodes.draft"  # becomes `nodes` once every check has passed
-MADE_BEFORE_NODES = ("cluster", "etcd", DRAFT_NODES)
+MADE_BEFORE_NODES = ("cluster", "etcd")
 MADE_BY_A_RUN = (*MADE_BEFORE_NODES, "nodes", "model", "dealt", RECORD, SUMMARY)
 
 
@@ -28,6 +28,16 @@ class Record(msgspec.Struct):
     job: Job
     nodes: list[str]
     starts: list[float]
+    revision: str | None = None  # the commit that `job.model.revision` meant at the first start
+    chosen: Choices = {}  # for the keys that `job` leaves unset, once that is known
+
+    @property
+    def resolved(self) -> Job:
+        return with_choices(self.job, self.chosen)
+
+    def is_for(self, job: Job) -> bool:
+        """A derived key that `job` leaves out keeps its value, and so is no change."""
+        return with_choices(job, choices(self.resolved)) == self.resolved
 
 
 class RunFolder:
@@ -49,7 +59,7 @@ class RunFolder:
 
     def finished(self, job: Job) -> Summary | None:
         """The summary, if this very job has nothing left to do."""
-        if self.record is None or self.record.job != job or not (self.path / "model").exists():
+        if not (self.record and self.record.is_for(job) and (self.path / "model").exists()):
             return None
         try:
             summary = msgspec.json.decode((self.path / SUMMARY).read_bytes(), type=Summary)
@@ -60,7 +70,7 @@ class RunFolder:
     def require_same_job(self, job: Job) -> None:
         if self.record is None:
             return
-        require_resumable(self.record.job, job)
+        require_resumable(self.record.resolved, job)
         if (registry := self.record.job.local.registry) != job.local.registry:
             raise UserError(
                 f"the job in {self.path} is recorded in {registry}, so local.registry cannot "
@@ -76,15 +86,27 @@ class RunFolder:
                     "leaves out. Put it back, or use a new folder."
                 )
 
-    def begin(self, job: Job, names: Collection[str], started: float) -> Record:
+    def revision(self, job: Job) -> str | None:
+        """A job that has begun keeps its commit, unless its file now names another."""
+        if self.record and job.model.revision in (None, self.record.job.model.revision):
+            return self.record.revision
+        return job.model.revision
+
+    def begin(
+        self, job: Job, names: Collection[str], started: float, revision: str | None = None
+    ) -> Record:
         earlier = self.record.starts if self.record else []
-        self.record = Record(job, list(names), [*earlier, started])
+        chosen = choices(self.record.resolved) if self.record else {}
+        self.record = Record(job, list(names), [*earlier, started], revision, chosen)
         (self.path / SUMMARY).unlink(missing_ok=True)
         self._write(RECORD, self.record)
-        if not earlier and (self.path / DRAFT_NODES).exists():
-            (self.path / DRAFT_NODES).rename(self.path / "nodes")
         make_folder(self.path / "nodes")
         return self.record
+
+    def note_chosen(self, chosen: Choices) -> None:
+        if self.record and chosen and chosen != self.record.chosen:
+            self.record.chosen = chosen
+            self._write(RECORD, self.record)
 
     def end(self, summary: Summary) -> None:
         self._write(SUMMARY, summary)

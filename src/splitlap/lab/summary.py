@@ -8,14 +8,24 @@ from typing import Any
 
 import msgspec
 
+from splitlap.choices import Choices
+from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.status import Ending, LossPoint, Status
 from splitlap.storage.events import is_complete, read_events
+
+
+class OfficeSummary(msgspec.Struct):
+    saved: int
+    micro_batches: int
+    loss_before: float | None  # on its own held-out text
+    loss_after: float | None
 
 
 class Summary(msgspec.Struct, kw_only=True):
     """Counts and times cover every run in the folder, but not the pauses between them."""
 
     mode: str
+    chosen: Choices = {}
     ending: Ending
     notice: str = ""
     started: float  # Unix time of the last run's start
@@ -27,16 +37,20 @@ class Summary(msgspec.Struct, kw_only=True):
     loss_after: float | None
     micro_batches: int
     saved: int
+    retired: int = 0
+    paused: dict[str, str] = {}  # each office that was last seen to be faulty, and why
     checkpoint: int
     version: int
     dropped_stale: int
     refused: int
     max_age_applied: int
+    max_merge_age: int = 0  # of a contribution to the shared client block, in merges
     rollbacks: int
     wire_bytes: int
     peak_server_rss_mib: float
     peak_held_bytes: int
     losses: list[LossPoint] = []
+    offices: dict[str, OfficeSummary] = {}
 
     @property
     def succeeded(self) -> bool:
@@ -61,6 +75,10 @@ class Summary(msgspec.Struct, kw_only=True):
             lines.append(
                 f"Held-out loss went from {self.loss_before:.3f} to {self.loss_after:.3f}."
             )
+        scores = [(each.loss_before, each.loss_after) for each in self.offices.values()]
+        fell = [after < before for before, after in scores if before and after]
+        if fell:
+            lines.append(f"It fell at {sum(fell):,} of the {len(fell):,} offices that scored both.")
         return "\n".join(lines)
 
 
@@ -74,7 +92,7 @@ class _Tally:
         self.first_update: dict[int, float] = {}
         self.last_update: dict[int, float] = {}
         self.counts: Counter[str] = Counter()
-        self.max_age = self.wire_bytes = self.peak_rss = self.peak_held = 0
+        self.max_age = self.max_merge_age = self.wire_bytes = self.peak_rss = self.peak_held = 0
 
     def add_node(self, events: Iterable[dict[str, Any]]) -> None:
         wire_so_far = (0, 0)
@@ -87,6 +105,10 @@ class _Tally:
             match event["event"]:
                 case "apply":
                     self.max_age = max(self.max_age, event["applied_at"] - event["computed_at"])
+                case "fold":
+                    self.max_merge_age = max(self.max_merge_age, event["merge"] - 1 - event["base"])
+                case "reject" if event["reason"] == "stale":
+                    self.counts["stale"] += len(Ranges(tuple(event["seqs"])))
                 case "drop":
                     self.counts[event["reason"]] += 1
                 case "refuse":
@@ -119,6 +141,7 @@ def summarise(status: Status, nodes: Path, starts: Sequence[float], ended: float
     first = tally.first_update.get(len(starts) - 1)
     return Summary(
         mode=status.mode,
+        chosen=status.chosen,
         ending=status.ending or "failed",
         notice=status.notice,
         started=starts[-1],
@@ -130,14 +153,23 @@ def summarise(status: Status, nodes: Path, starts: Sequence[float], ended: float
         loss_after=status.loss_after,
         micro_batches=status.micro_batches,
         saved=status.saved,
+        retired=sum(office.retired for office in status.clients),
+        paused={office.name: office.fault for office in status.clients if office.fault},
         checkpoint=status.checkpoint,
         version=status.version,
         dropped_stale=tally.counts["stale"],
         refused=tally.counts["refused"],
         max_age_applied=tally.max_age,
+        max_merge_age=tally.max_merge_age,
         rollbacks=status.rollbacks,
         wire_bytes=tally.wire_bytes,
         peak_server_rss_mib=tally.peak_rss / 2**20,
         peak_held_bytes=tally.peak_held,
         losses=status.losses,
+        offices={
+            each.name: OfficeSummary(
+                each.saved, each.micro_batches, each.loss_before, each.loss_after
+            )
+            for each in status.clients
+        },
     )

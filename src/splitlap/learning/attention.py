@@ -6,7 +6,7 @@ from torch import Tensor, nn
 from transformers import AttentionInterface
 from transformers.integrations.sdpa_attention import sdpa_attention_forward
 
-from splitlap.learning import causal
+from splitlap.learning.kernels import causal
 
 NAME = "splitlap"
 

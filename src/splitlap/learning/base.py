@@ -1,14 +1,17 @@
 """A base model's folder: its modules without weights, and its weights mapped but not read."""
 
+import math
 import threading
 from pathlib import Path
 from typing import Any
+from unittest.mock import patch
 
 import torch
 from accelerate import init_empty_weights  # type: ignore[import-untyped]
 from safetensors import SafetensorError, safe_open
 from torch import Tensor, nn
 from transformers import AutoConfig, AutoModelForCausalLM
+from transformers.conversion_mapping import get_model_conversion_mapping
 from transformers.initialization import no_init_weights
 from transformers.pytorch_utils import Conv1D
 
@@ -17,12 +20,11 @@ from splitlap.job import Job
 from splitlap.learning.layout import Layout
 from splitlap.learning.model_files import weight_files
 
-FAMILIES = "GPT-NeoX, Llama, GPT-2, Phi or Qwen2"
+OTHERS = "docs/models.md lists the families that work"
 FINAL_NORMS = ("norm", "final_layer_norm", "final_layernorm", "ln_f")
 STORED_HEADS = ("lm_head", "embed_out")
 INEXACT_SETTINGS = {
-    "final_logit_softcapping": "soft-caps its logits",
-    "logits_soft_cap": "soft-caps its logits",
+    "vision_config": "also reads images",
     "quantization_config": "is quantised",
     "is_encoder_decoder": "is an encoder-decoder",
 }
@@ -40,8 +42,13 @@ def open_weights(folder: Path) -> dict[str, Any]:
     return files
 
 
+def backbone_of(model: Any) -> Any:
+    """The module that holds the embedding, the layers and the final norm."""
+    return getattr(model.base_model, "decoder", model.base_model)
+
+
 def projections(layer: nn.Module) -> dict[str, tuple[int, int]]:
-    """The name, output width and input width of each matrix that LoRA adapts."""
+    """The name, output width and input width of each matrix that LoRA can adapt."""
     found = {}
     for name, module in layer.named_modules():
         if isinstance(module, nn.Linear):
@@ -49,6 +56,17 @@ def projections(layer: nn.Module) -> dict[str, tuple[int, int]]:
         elif isinstance(module, Conv1D):
             found[name] = (module.weight.shape[1], module.weight.shape[0])
     return found
+
+
+def _is_called(name: str, target: str) -> bool:
+    return f".{name}".endswith(f".{target}")
+
+
+class _Hidden(tuple[Tensor]):
+    """Stands for the output of any model's backbone."""
+
+    def __getattr__(self, name: str) -> Tensor | None:
+        return self[0] if name == "last_hidden_state" else None
 
 
 # `init_empty_weights` patches torch for the whole process. Two at once would leave it patched.
@@ -69,25 +87,32 @@ class Base:
         except ValueError as error:
             raise self.refusal("is not a causal language model in transformers") from error
         self.model.eval().requires_grad_(False)
-        self.backbone = self.model.base_model
+        self.backbone = backbone_of(self.model)
         self.names = {module: name for name, module in self.model.named_modules()}
         children = dict(self.backbone.named_children())
         lists = [name for name, child in children.items() if isinstance(child, nn.ModuleList)]
         norms = [name for name in FINAL_NORMS if name in children]
         self.head = self.model.get_output_embeddings()
-        if len(lists) != 1 or len(norms) != 1 or not isinstance(self.head, nn.Linear):
-            raise self.refusal("is not one stack of layers under a final norm and a linear head")
+        if len(lists) != 1 or not isinstance(self.head, nn.Linear):
+            raise self.refusal("is not one stack of layers under a linear head")
+        if any("expert" in name and p.numel() for name, p in self.model.named_parameters()):
+            raise self.refusal("is a mixture of experts, and the adapter cannot cover experts")
+        if len(norms) != 1:
+            raise self.refusal("has no final norm that splitlap knows of")
         self.layers_key, self.norm_key = lists[0], norms[0]
         self.layers: list[nn.Module] = list(children[self.layers_key])
         self.norm: nn.Module = children[self.norm_key]
         self.width: int = self.head.in_features
+        if getattr(self.backbone, "project_out", None):
+            raise self.refusal("projects its last layer to another width, under its head")
+        self.logit_scale = self._measure_logit_scale()
         self._check_job()
         self._files: dict[str, Any] = {}
 
     def refusal(self, reason: str) -> UserError:
         return UserError(
-            f"{self.job.model.name} ({self.config.model_type}) {reason}, so it cannot be split "
-            f"and refreshed exactly. Choose a model of the {FAMILIES} family."
+            f"{self.job.model.name} ({self.config.model_type}) cannot be trained: it {reason}. "
+            f"Choose another: {OTHERS}."
         )
 
     def stored(self, module: nn.Module, parameter: str) -> Tensor:
@@ -101,11 +126,12 @@ class Base:
         tensor: Tensor | None = next(found, None)
         if tensor is None and module is self.head and self.config.tie_word_embeddings:
             return self.stored(self.model.get_input_embeddings(), parameter)
+        if tensor is None and get_model_conversion_mapping(self.model, add_legacy=False):
+            raise self.refusal(f"stores {name} in a form that transformers converts as it loads")
         if tensor is None or tensor.shape != getattr(module, parameter).shape:
             raise UserError(
                 f"the weights in {self.folder} have no {name} of the shape that config.json "
-                f"({self.config.model_type}) calls for. Copy the whole model again, or choose "
-                f"one of the {FAMILIES} family."
+                f"({self.config.model_type}) calls for. Copy the whole model again."
             )
         return tensor
 
@@ -115,46 +141,81 @@ class Base:
 
     def layouts(self) -> tuple[Layout, Layout]:
         """The client's and the server's. Names are those of transformers and peft."""
-        cut = self.job.model.client_layers
+        cut = self.job.model.cut
         return self._layout(self.layers[:cut]), self._layout([*self.layers[cut:], self.norm])
 
+    def layer_layout(self, index: int) -> Layout:
+        return self._layout([self.layers[index]])
+
+    def targets(self, layer: nn.Module) -> dict[str, tuple[int, int]]:
+        """The projections that the job adapts. As in peft, a target is the end of a name."""
+        wanted = self.job.model.lora_targets
+        return {
+            name: shape
+            for name, shape in projections(layer).items()
+            if wanted is None or any(_is_called(name, each) for each in wanted)
+        }
+
     def _layout(self, modules: list[nn.Module]) -> Layout:
-        rank = self.job.model.lora_rank
+        rank = self.job.model.rank
         shapes: dict[str, tuple[int, ...]] = {}
         for module in modules:
             prefix = self.names[module]
             if self.job.model.adapter == "full":
                 shapes |= {name: tuple(p.shape) for name, p in module.named_parameters(prefix)}
                 continue
-            for name, (outputs, inputs) in projections(module).items():
+            for name, (outputs, inputs) in self.targets(module).items():
                 shapes[f"{prefix}.{name}.lora_A.weight"] = (rank, inputs)
                 shapes[f"{prefix}.{name}.lora_B.weight"] = (outputs, rank)
         return Layout(tuple(shapes), tuple(shapes.values()))
+
+    def _measure_logit_scale(self) -> float:
+        """Families name it differently, and some divide by it. So the model is asked."""
+        hidden = torch.tensor([1.0, 1e3])[None, :, None].expand(1, 2, self.width)
+        try:
+            with (
+                patch.object(self.backbone, "forward", lambda *_, **__: _Hidden([hidden])),
+                patch.object(self.head, "forward", lambda rows: rows),
+            ):
+                logits = self.model(input_ids=torch.ones(1, 2, dtype=torch.long)).logits
+            small, large = (logits[0, :, 0] / hidden[0, :, 0]).tolist()
+        except Exception as error:  # weights that are not loaded can fail in any way
+            raise self.refusal("has more than a linear head above its layers") from error
+        if not math.isclose(small, large, rel_tol=1e-5):
+            raise self.refusal("soft-caps its logits, so no refresh would be exact")
+        return float(small)
 
     def _read_config(self, depth: int | None) -> Any:
         try:
             self.config = config = AutoConfig.from_pretrained(self.folder, trust_remote_code=False)
         except Exception as error:  # a config can fail in any of several libraries' ways
             raise UserError(
-                f"cannot use {self.job.model.name}: {str(error).splitlines()[0]} Choose a model "
-                f"of the {FAMILIES} family; code that comes with a model is never run."
+                f"cannot use {self.job.model.name}: {str(error).splitlines()[0]} Code that comes "
+                f"with a model is never run, and {OTHERS}."
             ) from error
         for setting, reason in INEXACT_SETTINGS.items():
             if getattr(config, setting, None):
                 raise self.refusal(reason)
         if depth is not None:
             config.num_hidden_layers = depth
-            if getattr(config, "layer_types", None):
+            if vars(config).get("layer_types"):
                 config.layer_types = config.layer_types[:depth]
         return config
 
     def _check_job(self) -> None:
         model, length = self.job.model, self.job.train.sequence_length
-        if model.client_layers >= len(self.layers):
+        if model.cut >= len(self.layers):
             raise UserError(
-                f"model.client_layers is {model.client_layers}, but {model.name} has "
+                f"model.client_layers is {model.cut}, but {model.name} has "
                 f"{len(self.layers)} layers and the server needs one. Lower model.client_layers."
             )
+        names = sorted({name for layer in self.layers for name in projections(layer)})
+        for target in model.lora_targets or ():
+            if not any(_is_called(name, target) for name in names):
+                raise UserError(
+                    f"model.lora_targets has {target!r}, but the layers of {model.name} have "
+                    f"{', '.join(names)}. Choose among those."
+                )
         longest = getattr(self.config, "max_position_embeddings", None) or length
         if length > longest:
             raise UserError(

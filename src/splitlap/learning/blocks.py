@@ -8,6 +8,7 @@ from torch import Tensor
 from splitlap.job import Job
 from splitlap.learning.base import Base
 from splitlap.learning.head import Head, allows_16_bits
+from splitlap.learning.known_answer import Answerer
 from splitlap.learning.precision import layer_dtype
 from splitlap.learning.stack import Graph, Stack, Stem
 
@@ -15,12 +16,13 @@ NO_LOSS = -100
 
 
 def _load(base: Base, server: bool, device: torch.device) -> tuple[Stem, Stack, Head]:
-    cut = base.job.model.client_layers
+    cut = base.job.model.cut
     span = range(cut, len(base.layers)) if server else range(cut)
     stem = Stem(base)
     base.forget_read_pages()  # the stem keeps its mapping, which must stay untouched
     dtype = layer_dtype(base, stem, span.stop, device)
-    stack = Stack(base, stem, span, base.layouts()[server], dtype, device, final_norm=server)
+    layout = base.layouts()[server]
+    stack = Stack(base, stem, span, layout, dtype, device, final_norm=server, learns_a=server)
     bias = None if base.head.bias is None else base.stored(base.head, "bias")
     head = Head(base.stored(base.head, "weight"), bias, device, allows_16_bits(base.job, device))
     base.forget_read_pages()
@@ -41,12 +43,23 @@ class ClientBlock:
     def __init__(self, folder: Path, job: Job, *, depth: int | None = None) -> None:
         base = Base(folder, job, depth)
         self.layout, self.width = base.layouts()[0], base.width
+        self.vocabulary: int = base.head.out_features
         self._stem, self._stack, self._head = _load(base, False, torch.device("cpu"))
         self.dtype, self._draft_head = self._stack.dtype, self._head.draft()
+        self._answerer = Answerer(base, self._stem, self._stack, self.layout)
+        self.known_answer = self._answerer.answer
+
+    def renew_known_answer(self) -> bytes:
+        self.known_answer = self._answerer.answer_afresh()
+        return self.known_answer
 
     def forward(self, weights: Tensor, input_ids: Tensor) -> tuple[Tensor, Graph]:
-        tape = self._stack.trace(weights, self._stem.embed(torch.as_tensor(input_ids)))
+        tape = self._stack.trace(weights, self._stem.embed(torch.as_tensor(input_ids)), kept=True)
         return tape.outputs.detach(), tape
+
+    def run(self, weights: Tensor, input_ids: Tensor) -> Tensor:
+        """Keeps no graph, for which a full window would leave no room."""
+        return self._stack.run(weights, self._stem.embed(torch.as_tensor(input_ids)))
 
     def backward(self, tape: Graph, gradient: Tensor) -> Tensor:
         """The flat gradient, through the weights of the tape's own forward pass."""
@@ -67,7 +80,11 @@ class ClientBlock:
 
 
 class ServerBlock:
-    """The other layers, the final norm, and the frozen head for refreshing gradients."""
+    """The other layers, the final norm, and the frozen head for refreshing gradients.
+
+    To rehearse, or for an office with a lower cut, it also runs layers of the client block. Its
+    weights and gradients are then the client block's followed by its own.
+    """
 
     def __init__(
         self, folder: Path, job: Job, device: str = "cpu", *, depth: int | None = None
@@ -75,22 +92,34 @@ class ServerBlock:
         base = Base(folder, job, depth)
         self.layout, self.width = base.layouts()[1], base.width
         self._device = torch.device(device)
-        _, self._stack, self._head = _load(base, True, self._device)
-        self.dtype, self.gradient_limit = self._stack.dtype, self._head.gradient_limit
-        self._draft_head = self._head.draft()
+        stem, self._stack, self.head = _load(base, True, self._device)
+        self.dtype, self._draft_head = self._stack.dtype, self.head.draft()
+        self._cut, self._lower = job.model.cut, {}
+        self.folder, self.embed = folder, stem.embed
+        for index in range(job.model.lowest_served, self._cut):
+            span, layout = range(index, index + 1), base.layer_layout(index)
+            self._lower[index] = Stack(
+                base, stem, span, layout, self.dtype, self._device, learns_a=False
+            )
+        layers = range(self._cut if job.model.serves_shared_block else 0)
+        self._sizes = [*(base.layer_layout(index).size for index in layers), self.layout.size]
+        self._weights, self._pieces = torch.empty(0), (torch.empty(0),)
 
     def forward(
-        self, weights: Tensor, activations: Tensor, keep: bool = False
+        self, weights: Tensor, activations: Tensor, keep: bool = False, cut: int | None = None
     ) -> tuple[Tensor, Graph | None]:
         if keep:
-            graph = self._trace(weights, activations)
+            graph = self.trace(weights, activations, cut, kept=True)
             return graph.outputs.detach(), graph
-        return self._stack.run(weights, activations.to(self._device)), None
+        hidden = activations.to(self._device)
+        for stack, piece in self._above(cut, weights):
+            hidden = stack.run(piece, hidden)
+        return hidden, None
 
     @torch.no_grad()
     def expected(self, outputs: Tensor, draft: bool = False) -> Tensor:
         """m(h), less the head's mean row: a constant, which cancels in a refresh."""
-        head = self._draft_head if draft else self._head
+        head = self._draft_head if draft else self.head
         return head.expected(outputs.to(self._device).flatten(0, -2))[0].view(outputs.shape)
 
     def backward(
@@ -108,9 +137,19 @@ class ServerBlock:
         With `expected_sent`, m of the outputs as the client decoded them, `gradients` is first
         refreshed to what the client would have returned for this pass's own outputs.
         """
-        graph = graph or self._trace(weights, activations)
-        outputs, mask = graph.outputs.detach(), mask.to(self._device)
-        gradients = gradients.to(self._device)
+        graph = graph or self.trace(weights, activations)
+        gradients = self.refresh(graph.outputs.detach(), gradients, mask, expected_sent)
+        flat, returned = graph.backward(gradients, need_weights)
+        assert returned is not None
+        if flat is not None and len(flat) < len(weights):
+            flat = torch.constant_pad_nd(flat, (len(weights) - len(flat), 0))
+        return flat, returned
+
+    def refresh(
+        self, outputs: Tensor, gradients: Tensor, mask: Tensor, expected_sent: Tensor | None
+    ) -> Tensor:
+        """g + m(h') - m(h), or g itself if there is no m(h). It is 0 outside the mask."""
+        gradients, mask = gradients.to(self._device), mask.to(self._device)
         whole = outputs.is_cpu and bool(mask.all())
         if expected_sent is not None:
             if whole or outputs.is_cuda:  # picking rows would wait for the GPU
@@ -118,11 +157,23 @@ class ServerBlock:
             else:
                 now = torch.zeros_like(outputs).index_put_((mask,), self.expected(outputs[mask]))
             gradients = now.sub_(expected_sent.to(self._device)).add_(gradients)
-        if not whole:
-            gradients = gradients * mask.unsqueeze(-1)
-        flat, returned = graph.backward(gradients, need_weights)
-        assert returned is not None
-        return flat, returned
+        return gradients if whole else gradients * mask.unsqueeze(-1)
 
-    def _trace(self, weights: Tensor, activations: Tensor) -> Graph:
-        return self._stack.trace(weights, activations.detach().to(self._device).requires_grad_())
+    def trace(
+        self, weights: Tensor, activations: Tensor, cut: int | None = None, kept: bool = False
+    ) -> Graph:
+        inputs = activations.detach().to(self._device).requires_grad_()
+        whole = Graph(inputs, inputs, [], 0)
+        for stack, piece in self._above(cut, weights):
+            part = stack.trace(piece, whole.outputs, kept)
+            whole = Graph(
+                inputs, part.outputs, whole.leaves + part.leaves, whole.nbytes + part.nbytes
+            )
+        return whole
+
+    def _above(self, cut: int | None, weights: Tensor) -> list[tuple[Stack, Tensor]]:
+        if weights is not self._weights:  # a stack knows its weights by their identity
+            self._weights, self._pieces = weights, weights.split(self._sizes)
+        span = range(self._cut if cut is None else cut, self._cut)
+        lower = [(self._lower[i], self._pieces[i]) for i in span]
+        return [*lower, (self._stack, self._pieces[-1])]

@@ -1,5 +1,6 @@
 """Writes both blocks as one folder that stock transformers and peft load."""
 
+import json
 import shutil
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -7,15 +8,21 @@ from tempfile import TemporaryDirectory
 from safetensors import SafetensorError
 from safetensors.torch import save_file
 from torch import Tensor
-from transformers import AutoTokenizer
+from transformers import GenerationConfig
 
 from splitlap.errors import UserError
 from splitlap.job import Job
 from splitlap.learning import stock
 from splitlap.learning.base import Base
+from splitlap.learning.card import PROVENANCE_FILE, Provenance, settings_of, write_card
+from splitlap.learning.model_files import ADAPTER_FILES, fingerprint
+from splitlap.learning.tokenizer import ModelTokenizer
 
-ADAPTER_FILES = ("adapter_config.json", "adapter_model.safetensors")
 MODEL_FILES = ("config.json", "generation_config.json", "model*.safetensors*")
+TOKENIZER_FILES = (
+    *("chat_template.*", "additional_chat_templates/*.jinja", "special_tokens_map.json"),
+    *("added_tokens.json", "tokenizer.model", "vocab.json", "merges.txt"),
+)
 
 
 def export(
@@ -25,6 +32,8 @@ def export(
     server_flat: Tensor,
     out: Path,
     merged: bool = False,
+    checkpoint: int = 0,
+    steps: dict[str, int] | None = None,
 ) -> None:
     """A PEFT adapter, or a whole fp32 model if `merged` or the job trained in full.
 
@@ -32,17 +41,29 @@ def export(
     """
     if out.resolve() == folder.resolve():
         raise UserError(f"{out} holds the base model. Export to another folder.")
-    base = Base(folder, job)
+    base, tokenizer = Base(folder, job), ModelTokenizer(folder)
+    model, is_adapter = job.model, job.model.adapter == "lora" and not merged
+    facts = Provenance(
+        model.name, model.revision, fingerprint(folder), checkpoint, steps or {}, settings_of(job)
+    )
     try:
         out.mkdir(parents=True, exist_ok=True)
         with TemporaryDirectory(prefix=".export-", dir=out) as scratch, stock.quiet():
-            if job.model.adapter == "lora" and not merged:
+            if is_adapter:
                 _write_adapter(base, client_flat, server_flat, scratch)
             else:
-                _write_model(base, client_flat, server_flat, scratch)
-            AutoTokenizer.from_pretrained(folder, trust_remote_code=False).save_pretrained(scratch)
-            # transformers would load a leftover adapter in place of, or on top of, a whole model.
-            for pattern in ADAPTER_FILES + MODEL_FILES:
+                _write_model(base, client_flat, server_flat, tokenizer.stops, scratch)
+            _generation_config(folder, tokenizer).to_json_file(
+                Path(scratch, "generation_config.json")
+            )
+            tokenizer.save(scratch)
+            write_card(facts, is_adapter, Path(scratch), out)
+            for file in filter(Path.is_file, Path(scratch).rglob("*")):
+                shutil.copymode(
+                    Path(scratch, PROVENANCE_FILE), file
+                )  # safetensors ignores the umask
+            # transformers would load a leftover adapter or template in place of the new files.
+            for pattern in ADAPTER_FILES + MODEL_FILES + TOKENIZER_FILES:
                 for old in out.glob(pattern):
                     old.unlink()
             for new in Path(scratch).iterdir():
@@ -55,18 +76,37 @@ def export(
         ) from error
 
 
+def _generation_config(folder: Path, tokenizer: ModelTokenizer) -> GenerationConfig:
+    """The base model's own, but for stopping where training ended its answers and documents."""
+    has_own = (folder / "generation_config.json").exists()
+    config = GenerationConfig.from_pretrained(folder) if has_own else GenerationConfig()
+    config._from_model_config = False  # or transformers may make it afresh from config.json
+    config.eos_token_id = tokenizer.stops
+    if config.pad_token_id is None:
+        config.pad_token_id = tokenizer.end_of_text
+    return config
+
+
 def _write_adapter(base: Base, client: Tensor, server: Tensor, out: str) -> None:
     config = stock.lora_config(base)
     config.inference_mode, config.base_model_name_or_path = True, base.job.model.name
+    config.revision = base.job.model.revision
     config.save_pretrained(out)
     tensors = stock.named_weights(base, client, server)
     tensors = {stock.PEFT_PREFIX + name: tensor.clone() for name, tensor in tensors.items()}
     save_file(tensors, Path(out, "adapter_model.safetensors"), metadata={"format": "pt"})
 
 
-def _write_model(base: Base, client: Tensor, server: Tensor, out: str) -> None:
+def _write_model(base: Base, client: Tensor, server: Tensor, stops: list[int], out: str) -> None:
     model = stock.load_unsplit(base)
     stock.set_weights(base, model, client, server)
     if base.job.model.adapter == "lora":
         model = model.merge_and_unload()
+    model.generation_config = GenerationConfig()  # it refuses to save some that it loads
     model.save_pretrained(out)
+    # The base's own file: transformers renames settings in ways that other programs misread.
+    config = json.loads((base.folder / "config.json").read_bytes())
+    config.pop("auto_map", None)  # names code that is not exported
+    config |= {"dtype": "float32", "torch_dtype": "float32"}
+    config["eos_token_id"] = stops if len(stops) > 1 else stops[0]  # some read only this file
+    Path(out, "config.json").write_text(json.dumps(config, indent=2))

@@ -10,8 +10,8 @@ import torch
 from torch import Tensor
 
 from splitlap.job import Job
-from splitlap.learning import fused_head
-from splitlap.learning.fused_head import CHUNK
+from splitlap.learning.kernels import fused_head
+from splitlap.learning.kernels.fused_head import CHUNK
 from splitlap.learning.precision import allows_bf16
 from splitlap.learning.projection import linear
 
@@ -19,6 +19,7 @@ ROWS_A_BLOCK = 2048
 TOKENS_A_CORE, TOKENS_A_GPU = 128, 2048
 DRAFT_ROWS = 2048  # a tokenizer numbers its commonest tokens first
 IMPOSSIBLE = -1e30  # the bias of a row that only pads the vocabulary
+SHARPNESS = 1e4  # at which a softmax tells apart rows that differ by 2% of their length
 
 
 def allows_16_bits(job: Job, device: torch.device) -> bool:
@@ -47,15 +48,17 @@ class Head:
 
         # Piece by piece: a second whole copy in fp32 would not fit a small client.
         pieces, targets = weight.split(CHUNK), self._weight[:vocabulary].split(CHUNK)
-        centre, longest = torch.zeros(width), 0.0
+        centre, squares = torch.zeros(width), []
         for piece in pieces:
             centre += piece.float().sum(0) / vocabulary
         for index, (piece, target) in enumerate(zip(pieces, targets, strict=True)):
             centred = piece - centre
-            longest = max(longest, float(centred.norm(dim=1).max()))
+            squares.append(centred.square().sum(1))
             target[:] = self._counting.count(index, centred) if dtype == torch.int16 else centred
+        self._squares = torch.cat(squares).to(device)
+        self.mean_square = float(self._squares.mean())  # of a row's length
         # g is a mean of rows less one row. The margin covers rounding.
-        self.gradient_limit = 2.02 * longest
+        self.gradient_limit = 2.02 * float(self._squares.max().sqrt())
 
     def draft(self) -> "Head":
         """A view whose softmax has only the first rows, for gradients that will be refreshed."""
@@ -77,6 +80,12 @@ class Head:
             parts = [_on_gpu(weight, bias, each) for each in hidden.split(TOKENS_A_GPU)]
         means, log_totals = zip(*parts, strict=True)
         return torch.cat(means), torch.cat(log_totals)
+
+    def nearest(self, points: Tensor) -> Tensor:
+        """The row nearest to each point: m of a head so cold that one row has all the odds."""
+        ruler, cold = copy(self), SHARPNESS / self.mean_square
+        ruler._bias = torch.cat([-cold / 2 * self._squares, self._bias[len(self._squares) :]])
+        return ruler.expected(cold * points)[0]
 
     def loss(self, hidden: Tensor, labels: Tensor) -> tuple[Tensor, Tensor]:
         """Each token's cross-entropy and its gradient."""

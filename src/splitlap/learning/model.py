@@ -12,6 +12,7 @@ from splitlap.learning import stock
 from splitlap.learning.base import Base
 from splitlap.learning.blocks import NO_LOSS, ClientBlock, ServerBlock
 from splitlap.learning.layout import Layout
+from splitlap.learning.start import put_start
 
 # An exact split differs by fp32 rounding alone: under 1e-4 on every pretrained model measured.
 TOLERANCE = 0.02
@@ -28,23 +29,25 @@ def describe(folder: Path, job: Job) -> Shape:
     return Shape(base.width, *base.layouts())
 
 
-def initial_weights(folder: Path, job: Job) -> tuple[Tensor, Tensor]:
-    """The client's and the server's flat vectors, which together compute the base model."""
-    return _initial_weights(Base(folder, job))
+def initial_weights(folder: Path, job: Job, start: Path | None = None) -> tuple[Tensor, Tensor]:
+    """The client's and the server's flat vectors. They compute the base model, or `start`."""
+    base = Base(folder, job)
+    client, server = _initial_weights(base)
+    if start is not None:
+        put_start(start, stock.named_weights(base, client, server))
+    return client, server
 
 
 def _initial_weights(base: Base) -> tuple[Tensor, Tensor]:
     generator = torch.Generator().manual_seed(base.job.seed)
 
     def filled(layout: Layout) -> Tensor:
+        if base.job.model.adapter == "lora":
+            return layout.untrained_adapter(generator)
         flat = torch.zeros(layout.size)
         for name, view in layout.views(flat).items():
-            if base.job.model.adapter == "full":
-                module, _, parameter = name.rpartition(".")
-                view.copy_(base.stored(base.model.get_submodule(module), parameter))
-            elif name.endswith("lora_A.weight"):
-                bound = view.shape[1] ** -0.5  # peft's default: Kaiming-uniform A, zero B
-                view.uniform_(-bound, bound, generator=generator)
+            module, _, parameter = name.rpartition(".")
+            view.copy_(base.stored(base.model.get_submodule(module), parameter))
         return flat
 
     client, server = base.layouts()
@@ -61,7 +64,8 @@ def check_split(folder: Path, job: Job) -> None:
     for module in whole.names:
         for parameter, _ in module.named_parameters(recurse=False):
             whole.stored(module, parameter)
-    job = replace(job, model=replace(job.model, client_layers=1, precision="fp32"))
+    plain = replace(job.model, client_layers=1, cuts=None, rehearsal=None, precision="fp32")
+    job = replace(job, model=plain)
     try:
         error = _split_error(Base(folder, job, depth=2))
     except (TypeError, ValueError, AttributeError, IndexError, KeyError, RuntimeError) as failure:

@@ -4,9 +4,11 @@ import hashlib
 import json
 from pathlib import Path
 
-from huggingface_hub import snapshot_download
+from msgspec.structs import replace
 
 from splitlap.errors import UserError
+from splitlap.job import Job
+from splitlap.learning import hub
 
 TEXT_FILES = (
     "config.json",
@@ -20,6 +22,8 @@ TEXT_FILES = (
     "chat_template.jinja",
 )
 DOWNLOADS = [*TEXT_FILES, "generation_config.json", "model*.safetensors", "model*.index.json"]
+DOWNLOADS += ["adapter_config.json"]  # so that an adapter is refused as one
+ADAPTER_FILES = ("adapter_config.json", "adapter_model.safetensors")
 SAMPLES, SAMPLE_BYTES = 4096, 4096
 
 
@@ -37,32 +41,60 @@ def weight_files(folder: Path) -> list[Path]:
         ) from error
 
 
-def resolve_model(name: str, *, download: bool = True) -> Path:
+def resolve_model(
+    name: str, revision: str | None = None, *, download: bool = True, patient: bool = True
+) -> Path:
     """A folder as it is; a hub model from the cache if it is whole there, else downloaded."""
     if (folder := Path(name).expanduser()).is_dir():
         return folder.resolve()
-    for local in (True, False) if download else (True,):
-        try:
-            folder = Path(snapshot_download(name, allow_patterns=DOWNLOADS, local_files_only=local))
-        except Exception as error:  # the hub's client raises its HTTP library's errors too
-            problem = str(error).strip().partition("\n")[0]
-            continue
-        if not local or _is_whole(folder):
-            return folder
-    raise UserError(
-        f"model.name {name!r} is not a folder, and the Hugging Face hub did not supply it "
-        f"({problem}). Check the name and the connection, or give the model's folder."
-    )
+    if whole := hub.cached(name, revision, DOWNLOADS):
+        return whole
+    if not download:
+        raise UserError(f"{name!r} has not been downloaded yet.")
+    return hub.download(name, revision, DOWNLOADS, patient)
 
 
-def _is_whole(folder: Path) -> bool:
-    """A cache may hold only what another program asked for, such as the tokenizer."""
+def base_folder(job: Job, given: Path | None = None, *, patient: bool = True) -> Path:
+    """The job's base model, unless `--model` has given a folder."""
+    if given is None:
+        return resolve_model(job.model.name, job.model.revision, patient=patient)
+    return resolve_model(str(given))
+
+
+def pinned(job: Job) -> Job:
+    """With `model.revision` as a commit, so that an edit on the hub reaches no node."""
+    if Path(job.model.name).expanduser().is_dir():
+        return job
+    return at_revision(job, hub.current_commit(job.model.name, job.model.revision))
+
+
+def at_revision(job: Job, revision: str | None) -> Job:
+    return replace(job, model=replace(job.model, revision=revision))
+
+
+def shared_files(folder: Path) -> list[Path]:
+    """All that another node needs of a model or an adapter, and nothing else that lies there."""
+    if (folder / ADAPTER_FILES[0]).exists():
+        return [folder / name for name in ADAPTER_FILES]
+    patterns = [*DOWNLOADS, "vocab.txt"]
+    return sorted({*weight_files(folder), *(x for each in patterns for x in folder.glob(each))})
+
+
+def adapter_digest(folder: Path) -> str:
+    digest = hashlib.sha256()
+    for name in ADAPTER_FILES:
+        with (folder / name).open("rb") as file:
+            hashlib.file_digest(file, lambda: digest)
+    return digest.hexdigest()
+
+
+def has_digest(digest: str, folder: Path) -> bool:
+    """An adapter's digest, or a model's fingerprint."""
     try:
-        needed = [folder / "config.json", *weight_files(folder)]
-    except UserError:
+        is_adapter = (folder / ADAPTER_FILES[0]).exists()
+        return digest == (adapter_digest if is_adapter else fingerprint)(folder)
+    except (OSError, UserError):
         return False
-    vocabularies = ("tokenizer.json", "tokenizer.model", "vocab.json")
-    return all(map(Path.is_file, needed)) and any((folder / v).is_file() for v in vocabularies)
 
 
 def fingerprint(folder: Path) -> str:

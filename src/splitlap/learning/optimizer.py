@@ -1,161 +1,348 @@
-"""How a gradient becomes a change of a block's flat weights, and how large that step is."""
+"""How a gradient becomes a change of a block's weights.
+
+The server block takes fresh gradients, by the job's optimizer. The shared client block takes sums
+of gradients that arrive late and that no refresh can mend, so its rule differs:
+
+- SOAP whatever the optimizer, unless that is plain SGD, and no momentum, which is more lateness.
+- A micro-batch has the same weight in a merge of any size.
+- Lateness makes a step overshoot only where the loss curves sharply. So age damps those
+  directions, and the flat ones keep a long step.
+- Every office is sent the change, so it must not list another's words. See `levelled`.
+"""
 
 import logging
 import math
-from itertools import accumulate
+import os
+from collections import defaultdict
+from dataclasses import dataclass
+from itertools import accumulate, pairwise
+from typing import Any
 
 import torch
 from torch import Tensor
 
+from splitlap import parts
+from splitlap.errors import UserError
 from splitlap.job import Job, Train
 from splitlap.learning.layout import Layout
+from splitlap.learning.soap import EPSILON, TURN_EVERY, Soap
+from splitlap.learning.threads import executor
 
-WARM_UP_STEPS = 10
+WARM_UP_STEPS, SOAP_WARM_UP_STEPS = 10, 3
 BETAS = (0.9, 0.999)
-EPSILON = 1e-8
+SOAP_MOMENTUM = 0.6
 CLIP_NORM = 1.0
-LARGEST_STEP = 7  # in learning rates: what momentum allows, and so what a merge finds plausible
-# How far a client's weight may move while a gradient is in flight: in full steps, and at most.
-# Twice that distance made training unstable, whatever the delay.
-BLIND_STEPS, BLIND_DISTANCE = 4, 2.5e-3
-# Adam divides by the gradient's noise, so below this many tokens a weight may move further.
-QUIET_TOKENS, LARGEST_ALLOWANCE, LARGEST_NOISY_RATE = 2048, 3.5, 5e-4
+LARGEST_STEP = 7  # in rates, for Adam without momentum: what momentum would allow
+OWN_SHARE = 0.05  # of the rate, for an office's provisional step
+SHARED_SHARE = 2.5  # of the rate: B makes up for A, which stays as it is
+SPARSE_RANK = 1 / 8  # of the width. An A that sees more of its input leaves less to make up for
+UNDECAYED_SHARE = 0.2  # with no decay, the noise of a long step stays in the model
+# The loss's curvature over one token's variance. It is far above 1 because many tensors move the
+# model's output the same way at once.
+STIFFNESS = 150
+NOISY_TOKENS = 16384  # a larger batch's variance is mostly the gradient's drift, and not its noise
+SHARED_STIFFNESS = 1.5  # for each unit of rank, and each version that a step goes unseen
+STIFFNESS_NORM = 2  # the longest gradient, before clipping, that those two allow for
+LARGE_BLOCK = 2**20  # weights: from here a step's time is in its arithmetic and its bytes
+MOST_THREADS = 8
+STACKED_WEIGHTS = 2**18
 
 _log = logging.getLogger(__name__)
 
 
-class Optimizer:
-    """Adam, or Muon on the matrices when preconditioning, or plain SGD.
+@dataclass(frozen=True)
+class Step:
+    """How to take one step, from a sum of gradients."""
 
-    With `span` it steps only that part of the block, which `spans` chose.
-    """
+    scale: float  # of that sum
+    rate: float
+    damping: float = 0
 
-    def __init__(
-        self, layout: Layout, job: Job, span: slice | None = None, device: str = "cpu"
-    ) -> None:
-        self._span = span or slice(0, layout.size)
-        self._plain = job.train.optimizer == "sgd"
-        start, stop = self._span.start, self._span.stop
-        self._matrices = [
-            (slice(offset - start, offset - start + math.prod(shape)), shape)
-            for offset, shape in zip(_offsets(layout), layout.shapes, strict=False)
-            if _orthogonalises(job.train) and len(shape) == 2 and start <= offset < stop
-        ]
-        self.betas = BETAS
-        self._steps = 0
-        self._momentum = torch.zeros(stop - start, device=device)
-        self._variance = torch.zeros(stop - start, device=device)
 
-    def change(
-        self, mean_gradient: Tensor, rate: float, norm: float | None = None, momentum: bool = True
-    ) -> Tensor:
-        """What to add to the weights. `norm` is the whole block's, if this is only a span of it."""
-        if norm is None:
-            norm = math.sqrt(squared_norm(mean_gradient))
-        if not math.isfinite(norm):
-            _log.warning("A gradient overflowed, so this update leaves the weights as they are.")
-            return torch.zeros_like(mean_gradient)
-        if self._plain:
-            return mean_gradient * -rate
-        self._steps += 1
-        gradient = mean_gradient * clip_factor(norm)
-        # New tensors each step, so a copy, or a state that was handed out, stays as it was.
-        self._momentum = self._momentum.lerp(gradient, 1 - self.betas[0])
-        self._variance = self._variance.lerp(gradient.square(), 1 - self.betas[1])
-        first, second = (1 - beta**self._steps for beta in self.betas)
-        scale = self._variance.sqrt().div_(second**0.5).add_(EPSILON)
-        if momentum:
-            direction = (self._momentum / scale).div_(first)
-        else:
-            direction = (gradient / scale).clamp_(-LARGEST_STEP, LARGEST_STEP)
-        for part, shape in self._matrices:
-            ahead = gradient[part].lerp(self._momentum[part], self.betas[0])
-            direction[part] = _orthogonalised(ahead.view(shape)).flatten()
-        return direction.mul_(-rate * min(1.0, self._steps / WARM_UP_STEPS))
+def server_step(job: Job, progress: float, tokens: float, batches: float) -> Step:
+    """The sum has `tokens`, and is `batches` of a batch. A short version takes a step as short."""
+    own = job.train.server_learning_rate
+    rate = job.rate if own is None else own
+    noisy = min(tokens / batches, NOISY_TOKENS)
+    damping = STIFFNESS * rate * noisy if job.train.optimizer == "soap" else 0
+    return Step(1 / tokens, rate * schedule(job.train, progress) * min(1, batches), damping)
 
+
+def shared_step(
+    job: Job, progress: float, tokens: float, batches: float, age: float, width: float = math.inf
+) -> Step:
+    """`age` is the mean of the merge's micro-batches, in versions. `width` is the model's."""
+    rate = job.rate * schedule(job.train, progress)
+    if job.train.optimizer == "sgd":
+        return Step(batches / tokens, rate)
+    rank = max(16, job.model.rank)
+    if job.model.adapter == "lora":
+        rate *= SHARED_SHARE * math.sqrt(min(rank, max(16, SPARSE_RANK * width)) / rank)
+    if job.train.schedule in (None, "constant"):
+        rate *= UNDECAYED_SHARE
+    damping = SHARED_STIFFNESS * rank * (2 + age) * rate * tokens / batches
+    # One root keeps the gradient's noise that of a batch, and the other makes up the weight.
+    return Step(math.sqrt(batches) / tokens, rate * math.sqrt(batches), damping)
+
+
+def schedule(train: Train, progress: float) -> float:
+    """None ends at zero, so that text which arrives after the expected end still counts."""
+    progress = min(1.0, max(0.0, progress))
+    if train.schedule == "linear":
+        return min(1.0, max(0.02, (1 - progress) / 0.8))
+    if train.schedule == "cosine":
+        return 0.55 + 0.45 * math.cos(math.pi * progress)
+    return 1.0
+
+
+class Adam:
+    """For one tensor."""
+
+    def __init__(self, shape: tuple[int, ...], momentum: float, phase: int, device: str) -> None:
+        self._beta = momentum
+        keys = ("variance", "momentum") if momentum else ("variance",)
+        self.state = {key: torch.zeros(shape, device=device) for key in keys}
+
+    def direction(self, gradient: Tensor, steps: int, damping: float) -> Tensor:
+        variance = self.state["variance"].lerp_(gradient.square(), 1 - BETAS[1])
+        scale = variance.sqrt().div_((1 - BETAS[1] ** steps) ** 0.5)
+        scale.addcmul_(scale, scale, value=damping).add_(EPSILON)
+        if not self._beta:
+            return (gradient / scale).clamp_(-LARGEST_STEP, LARGEST_STEP)
+        momentum = self.state["momentum"].lerp_(gradient, 1 - self._beta)
+        return (momentum / scale).div_(1 - self._beta**steps)
+
+
+class Muon:
+    """For one matrix. torch.optim.Muon runs in bf16, which most processors only emulate."""
+
+    def __init__(self, shape: tuple[int, ...], momentum: float, phase: int, device: str) -> None:
+        self.state = {"momentum": torch.zeros(shape, device=device)}
+
+    def direction(self, gradient: Tensor, steps: int, damping: float) -> Tensor:
+        """Newton-Schulz's iteration, scaled to the size of an Adam step."""
+        matrix = gradient.lerp(self.state["momentum"].lerp_(gradient, 1 - BETAS[0]), BETAS[0])
+        tall = matrix.shape[0] > matrix.shape[1]
+        wide = matrix.T if tall else matrix
+        wide = wide / wide.norm().clamp_min(1e-12)
+        for _ in range(5):
+            gram = wide @ wide.T
+            wide = 3.4445 * wide + (-4.775 * gram + 2.0315 * gram @ gram) @ wide
+        return torch.mul(wide.T if tall else wide, 0.2 * math.sqrt(max(matrix.shape)))
+
+
+class FromTorch:
+    """Any torch optimizer, for one tensor. Its step at a rate of 1 is the direction."""
+
+    PREFIX = "torch."
+
+    def __init__(self, kind: type, shape: tuple[int, ...], device: str) -> None:
+        self.weights = torch.zeros(shape, device=device)
+        self._optimizer = kind([self.weights], lr=1.0)
+
+    @property
     def state(self) -> dict[str, Tensor]:
-        steps = torch.tensor(self._steps)
-        return {"steps": steps, "momentum": self._momentum.cpu(), "variance": self._variance.cpu()}
+        own = self._optimizer.state[self.weights]
+        return {self.PREFIX + key: torch.as_tensor(x) for key, x in own.items() if x is not None}
 
     def load(self, state: dict[str, Tensor]) -> None:
-        """Takes its own span from the whole block's state."""
+        own = {key.removeprefix(self.PREFIX): tensor.clone() for key, tensor in state.items()}
+        self._optimizer.load_state_dict(self._optimizer.state_dict() | {"state": {0: own}})
+
+    def direction(self, gradient: Tensor, steps: int, damping: float) -> Tensor:
+        before, self.weights.grad = self.weights.clone(), gradient.clone()
+        self._optimizer.step()
+        return before - self.weights
+
+
+def levelled(change: Tensor) -> Tensor:
+    """The nearest change of B that is as long, and equally long in every direction of its rank.
+
+    A gradient of B is longest along A times the layer's inputs, and so along the micro-batch's
+    tokens. Anyone with the public model could try each token of the vocabulary against that.
+    """
+    left, lengths, right = torch.linalg.svd(change, full_matrices=False)
+    return torch.matmul(left, right * lengths.square().mean(-1).sqrt()[..., None, None])
+
+
+Rule = Adam | Muon | Soap | FromTorch
+
+
+def _rules(
+    layout: Layout, owned: range, train: Train, shared: bool, device: str
+) -> dict[tuple[str, ...], Rule]:
+    """By their tensors' names. SOAP stacks small matrices, to make fewer calls."""
+    momentum = 0 if shared else SOAP_MOMENTUM if train.optimizer == "soap" else BETAS[0]
+    kind = Soap if shared else _rule_for_matrices(train)
+    rules: dict[tuple[str, ...], Rule] = {}
+    alike = defaultdict(list)
+    for index in owned:
+        name, shape = layout.names[index], layout.shapes[index]
+        if len(shape) != 2:
+            rules[name,] = Adam(shape, momentum, index, device)
+        elif kind is Soap:
+            alike[shape, index % TURN_EVERY].append(name)
+        elif kind in (Adam, Muon):
+            rules[name,] = kind(shape, momentum, index, device)
+        else:
+            rules[name,] = FromTorch(kind, shape, device)
+    for (shape, phase), names in alike.items():
+        most = max(1, STACKED_WEIGHTS // math.prod(shape))
+        for stack in (tuple(names[at : at + most]) for at in range(0, len(names), most)):
+            rules[stack] = Soap((len(stack), *shape), momentum, phase, device)
+    return rules
+
+
+def _rule_for_matrices(train: Train) -> Any:
+    instead = parts.correction(train.correction).optimizer if train.mode == "async" else None
+    name = instead or train.optimizer or "adam"
+    kind = parts.load("optimizer", name)
+    is_torchs = isinstance(kind, type) and issubclass(kind, torch.optim.Optimizer)
+    if not (is_torchs or kind in (Adam, Muon, Soap)):
+        raise UserError(f"the optimizer {name!r} must be a subclass of torch.optim.Optimizer.")
+    return kind
+
+
+def _fits(rule: Rule, saved: dict[str, Tensor]) -> bool:
+    if isinstance(rule, FromTorch):
+        return all(key.startswith(rule.PREFIX) for key in saved)
+    soap = isinstance(rule, Soap)
+    return soap == ("left" in saved) and (soap or rule.state.keys() <= saved.keys())
+
+
+class BlockOptimizer:
+    """Steps the tensors `owned` of a block. `shared` says that it is the shared client block."""
+
+    def __init__(
+        self,
+        layout: Layout,
+        job: Job,
+        shared: bool = False,
+        owned: range | None = None,
+        device: str = "cpu",
+    ) -> None:
+        owned = range(len(layout.names)) if owned is None else owned
+        part = slice(owned.start, owned.stop)
+        self._whole, self.layout = layout, Layout(layout.names[part], layout.shapes[part])
+        self._plain, self._exact = job.train.optimizer == "sgd", job.wire.codec == "fp32"
+        self._rules = {} if self._plain else _rules(layout, owned, job.train, shared, device)
+        self._threaded = device == "cpu" and len(owned) > 1 and self.layout.size >= LARGE_BLOCK
+        self._decay = job.train.weight_decay
+        self._levels = shared and job.model.adapter == "lora"
+        soap = shared or job.train.optimizer == "soap"
+        self._steps, self._warm_up = 0, SOAP_WARM_UP_STEPS if soap else WARM_UP_STEPS
+
+    def change(
+        self,
+        gradient_sum: Tensor,
+        step: Step,
+        norm: float | None = None,
+        weights: Tensor | None = None,
+    ) -> Tensor:
+        """What to add to the owned `weights`. `norm` is the whole sum's, if that is more."""
+        if weights is None:
+            return self._descent(gradient_sum, step, norm)
+        for name, view in self.layout.views(weights).items():
+            if isinstance(rule := self._rules.get((name,)), FromTorch):
+                rule.weights.copy_(view)
+        change = self._descent(gradient_sum, step, norm)
+        if self._decay:  # decoupled, and not of norms and biases, as is usual for AdamW
+            pairs = zip(*(self.layout.views(x).values() for x in (change, weights)), strict=True)
+            for moved, view in pairs:
+                moved.sub_(view, alpha=step.rate * self._decay * (view.dim() == 2))
+        return change
+
+    def _descent(self, gradient_sum: Tensor, step: Step, norm: float | None) -> Tensor:
+        if norm is None:
+            norm = math.sqrt(squared_norm(gradient_sum))
+        if not math.isfinite(norm):
+            _log.warning("A gradient overflowed, so this update leaves the weights as they are.")
+            return torch.zeros_like(gradient_sum)
+        if self._plain or not step.rate:
+            return gradient_sum * (-step.rate * step.scale)
+        self._steps += 1
+        change = gradient_sum * (step.scale * min(1.0, CLIP_NORM / (norm * step.scale + 1e-6)))
+        # Clipping shrinks the variances, but not the curvature that they stand for.
+        damping = step.damping * max(1, norm * step.scale / STIFFNESS_NORM)
+
+        views = self.layout.views(change)
+
+        def direct(names: tuple[str, ...], rule: Rule) -> None:
+            stack = torch.stack([views[name] for name in names])
+            given = stack if isinstance(rule, Soap) else stack[0]
+            stack = rule.direction(given, self._steps, damping).reshape(stack.shape)
+            stack = levelled(stack) if self._levels and stack.dim() == 3 else stack
+            for name, direction in zip(names, stack, strict=True):
+                views[name].copy_(direction)
+
+        if self._threaded:  # the passes wait for this step, so their cores are free
+            with executor("step", 1, min(MOST_THREADS, len(os.sched_getaffinity(0)))) as pool:
+                list(pool.map(direct, self._rules, self._rules.values()))
+        else:
+            list(map(direct, self._rules, self._rules.values()))
+        return change.mul_(-step.rate * min(1.0, self._steps / self._warm_up))
+
+    def state(self) -> dict[str, Tensor]:
+        """By tensor name. SOAP's is rounded, unless the job's codec is exact."""
+        state = {"steps": torch.tensor(self._steps)}
+        for names, rule in self._rules.items():
+            own = rule.packed() if isinstance(rule, Soap) and not self._exact else rule.state
+            for key, tensor in own.items():
+                pieces = tensor.chunk(len(names)) if isinstance(rule, Soap) else [tensor]
+                for name, piece in zip(names, pieces, strict=True):
+                    state[f"{name}/{key}"] = piece.to("cpu", copy=True)
+        return state
+
+    def load(self, state: dict[str, Tensor]) -> None:
+        """Takes its own tensors from the whole block's state.
+
+        State that another rule left, before a change of mode, is given up for a new warm-up.
+        """
+        saved: dict[str, dict[str, Tensor]] = defaultdict(dict)
+        for label, tensor in state.items():
+            name, _, key = label.rpartition("/")
+            if name:
+                saved[name][key] = tensor
+            elif key in ("momentum", "variance"):  # flat, in format 1
+                for name, view in self._whole.views(tensor).items():
+                    saved[name][key] = view
+        if not all(_fits(rule, saved[x]) for names, rule in self._rules.items() for x in names):
+            return
         self._steps = int(state["steps"])
-        self._momentum = state["momentum"][self._span].to(self._momentum.device, copy=True)
-        self._variance = state["variance"][self._span].to(self._variance.device, copy=True)
+        for names, rule in self._rules.items():
+            own = saved[names[0]]
+            if isinstance(rule, Soap):
+                own = {key: torch.cat([saved[name][key] for name in names]) for key in own}
+            if isinstance(rule, FromTorch):
+                rule.load(own)
+            elif isinstance(rule, Soap) and "left_gram" not in own:
+                rule.unpack(own)
+            else:
+                for key, tensor in rule.state.items():
+                    tensor.copy_(own[key])
 
 
-def spans(layout: Layout, train: Train, parts: int) -> list[slice]:
-    """Cuts a block into near-equal spans that can be stepped apart from each other."""
-    cuts = [layout.size * part // parts for part in range(parts + 1)]
-    if _orthogonalises(train):
-        offsets = _offsets(layout)
-        cuts = [min((abs(offset - cut), offset) for offset in offsets)[1] for cut in cuts]
-    return [slice(cuts[part], cuts[part + 1]) for part in range(parts)]
+class OwnSteps:
+    """An office's provisional steps on its own copy of the client block, until the next merge."""
+
+    def __init__(self, job: Job, size: int) -> None:
+        flat = Layout(("block",), ((size,),))
+        self._job, self._optimizer = job, BlockOptimizer(flat, job, shared=True)
+
+    def change(self, mean_gradient: Tensor, progress: float) -> Tensor:
+        rate = self._job.rate * schedule(self._job.train, progress) * OWN_SHARE
+        return self._optimizer.change(mean_gradient, Step(1, rate))
+
+
+def owners(layout: Layout, servers: int) -> list[range]:
+    """Deals out whole tensors, in runs of near-equal size."""
+    offsets = list(accumulate(map(math.prod, layout.shapes), initial=0))
+    cuts = [
+        min(range(len(offsets)), key=lambda at: abs(offsets[at] * servers - offsets[-1] * server))
+        for server in range(servers + 1)
+    ]
+    return [range(*pair) for pair in pairwise(cuts)]
 
 
 def squared_norm(gradient: Tensor) -> float:
     return gradient.square().sum().item()
-
-
-def clip_factor(norm: float) -> float:
-    return min(1.0, CLIP_NORM / (norm + 1e-6))
-
-
-def server_rate(train: Train, progress: float, fill: float) -> float:
-    """A version that closed short takes a step as short."""
-    rate = train.learning_rate if train.server_learning_rate is None else train.server_learning_rate
-    return rate * _schedule(train, progress) * fill
-
-
-def client_rate(train: Train, progress: float, delay: float) -> float:
-    """`delay` is the update's age in the client's own versions."""
-    rate = max(min(train.learning_rate, _blind_rate(train, delay)), _noisy_rate(train, delay))
-    return rate * _schedule(train, progress)
-
-
-def client_keeps_momentum(train: Train, delay: float) -> bool:
-    """Momentum is more delay, so a step that uses the allowance for noise goes without."""
-    return _noisy_rate(train, delay) <= _blind_rate(train, delay)
-
-
-def _blind_rate(train: Train, delay: float) -> float:
-    if not delay or train.optimizer == "sgd":
-        return math.inf
-    return min(BLIND_STEPS * train.learning_rate, BLIND_DISTANCE) / delay
-
-
-def _noisy_rate(train: Train, delay: float) -> float:
-    if _orthogonalises(train):
-        return 0.0
-    noise = math.sqrt(QUIET_TOKENS / (train.micro_batch * train.sequence_length))
-    allowed = min(noise, LARGEST_ALLOWANCE) * _blind_rate(train, delay)
-    return min(allowed, train.learning_rate, LARGEST_NOISY_RATE)
-
-
-def _schedule(train: Train, progress: float) -> float:
-    if train.schedule == "constant":
-        return 1.0
-    # It ends at a tenth, so that text which arrives after the expected end still counts.
-    return 0.55 + 0.45 * math.cos(math.pi * min(1.0, max(0.0, progress)))
-
-
-def _orthogonalises(train: Train) -> bool:
-    return train.mode == "async" and train.correction == "precondition"
-
-
-def _offsets(layout: Layout) -> list[int]:
-    return list(accumulate(map(math.prod, layout.shapes), initial=0))
-
-
-def _orthogonalised(matrix: Tensor) -> Tensor:
-    """Muon's Newton-Schulz iteration, scaled to the size of an Adam step.
-
-    torch.optim.Muon runs it in bf16, which most office processors only emulate.
-    """
-    tall = matrix.shape[0] > matrix.shape[1]
-    wide = matrix.T if tall else matrix
-    wide = wide / wide.norm().clamp_min(1e-12)
-    for _ in range(5):
-        gram = wide @ wide.T
-        wide = 3.4445 * wide + (-4.775 * gram + 2.0315 * gram @ gram) @ wide
-    return torch.mul(wide.T if tall else wide, 0.2 * math.sqrt(max(matrix.shape)))

@@ -2,13 +2,14 @@
 
 from functools import cached_property
 from itertools import pairwise
+from pathlib import Path
 
 import torch
 from torch import Tensor
 
 from splitlap.job import Job
-from splitlap.learning import wide
 from splitlap.learning.base import Base, projections
+from splitlap.learning.kernels import wide
 from splitlap.learning.layout import Layout
 from splitlap.learning.stack import Stack, Stem
 
@@ -43,29 +44,41 @@ def allows_integers(base: Base, device: torch.device, dtype: torch.dtype) -> boo
 
 
 def layer_dtype(base: Base, stem: Stem, depth: int, device: torch.device) -> torch.dtype:
-    """For a block whose last layer is number `depth`, counted from 1."""
+    """For the block whose last layer is number `depth`, counted from 1."""
     if base.job.model.precision == "bf16":
         return torch.bfloat16
     if base.width < NARROWEST_FOR_16_BITS:
         return torch.float32
 
-    probe = _Probe(base, stem, depth, device)
+    lowest_cut = base.job.model.lowest_served
+    probe = _Probe(base, stem, range(lowest_cut if depth == len(base.layers) else 0, depth), device)
     int16, bf16 = allows_integers(base, device, torch.int16), allows_bf16(base.job, device)
     # int16 ruins small Pythias' gradients too, but only bf16's coarser rounding shows them up.
     if not (int16 or bf16) or not probe.spares_layers(torch.bfloat16):
         return torch.float32
-    if allows_integers(base, device, torch.int8) and probe.spares_predictions(torch.int8):
+    # An office with one layer would not win back the time that it takes to run all the others.
+    int8 = depth > 1 and allows_integers(base, device, torch.int8)
+    if int8 and probe.spares_predictions(torch.int8):
         return torch.int8
     if int16 and probe.spares_layers(torch.int16):
         return torch.int16
     return torch.bfloat16 if bf16 else torch.float32
 
 
-class _Probe:
-    """Runs a few tokens through the base model's first layers, holding one layer at a time."""
+def is_delicate(folder: Path, job: Job) -> bool:
+    """Whether some layer's attention is so sharp that noise in tensor 1 biases its gradient."""
+    base = Base(folder, job)
+    if base.width < NARROWEST_FOR_16_BITS:
+        return False
+    probe = _Probe(base, Stem(base), range(len(base.layers)), torch.device("cpu"))
+    return not probe.spares_layers(torch.bfloat16)
 
-    def __init__(self, base: Base, stem: Stem, depth: int, device: torch.device) -> None:
-        self._base, self._stem, self._depth, self._device = base, stem, depth, device
+
+class _Probe:
+    """Runs a few tokens through the base model, one layer at a time, and rounds those in `span`."""
+
+    def __init__(self, base: Base, stem: Stem, span: range, device: torch.device) -> None:
+        self._base, self._stem, self._span, self._device = base, stem, span, device
         size = (1, min(PROBE_TOKENS, base.job.train.sequence_length))
         vocabulary = min(COMMON_TOKENS, base.head.out_features)
         tokens = torch.randint(vocabulary, size, generator=torch.Generator().manual_seed(0))
@@ -73,9 +86,10 @@ class _Probe:
 
     @cached_property
     def _exact(self) -> list[Tensor]:
-        return self._states(torch.float32)
+        return self._states(range(self._span.stop), torch.float32, self._inputs)
 
     def spares_layers(self, dtype: torch.dtype) -> bool:
+        """Those below the span too: made-up tokens show up only some of a model's sharp layers."""
         for index, (inputs, outputs) in enumerate(pairwise(self._exact)):
             error = self._run(range(index, index + 1), dtype, inputs) - outputs
             # The median, because one token often carries activations a thousand times the others'.
@@ -85,11 +99,13 @@ class _Probe:
         return True
 
     def spares_predictions(self, dtype: torch.dtype) -> bool:
-        """Only a server can tell, because it takes all the layers."""
-        if self._depth < len(self._base.layers):
-            return False
-        exact, rounded = self._predict(self._exact[-1]), self._predict(self._states(dtype)[-1])
-        return bool((exact.exp() * (exact - rounded)).sum(-1).mean() <= LARGEST_DIVERGENCE)
+        """The two blocks share the allowance, by their layers."""
+        layers, inputs = len(self._base.layers), self._exact[self._span.start]
+        both = torch.cat([self._exact[-1], self._states(self._span, dtype, inputs)[-1]])
+        above = range(self._span.stop, layers)
+        exact, rounded = self._predict(self._states(above, torch.float32, both)[-1])
+        divergence = (exact.exp() * (exact - rounded)).sum(-1).mean()
+        return bool(divergence <= LARGEST_DIVERGENCE * len(self._span) / layers)
 
     def _predict(self, hidden: Tensor) -> Tensor:
         """Log-probabilities among the common tokens."""
@@ -99,9 +115,9 @@ class _Probe:
             logits += base.stored(base.head, "bias")[:COMMON_TOKENS]
         return logits.log_softmax(-1)
 
-    def _states(self, dtype: torch.dtype) -> list[Tensor]:
-        states = [self._inputs]
-        for index in range(self._depth):
+    def _states(self, span: range, dtype: torch.dtype, hidden: Tensor) -> list[Tensor]:
+        states = [hidden]
+        for index in span:
             states.append(self._run(range(index, index + 1), dtype, states[-1]))
         return states
 

@@ -5,11 +5,12 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 
-from splitlap.learning import narrow, wide
+from splitlap.learning.kernels import narrow, wide
 
 # torch gives fp32 products to MKL, which runs at a third of oneDNN's speed on AMD processors.
 ONEDNN = torch.backends.mkldnn.is_available() and torch.backends.mkl.is_available()
 FEWEST_ONEDNN_PRODUCTS = 2**21  # below this its set-up costs more than it saves
+CACHED_VALUES = 2**18
 
 
 def linear(rows: Tensor, weight: Tensor, bias: Tensor | None = None) -> Tensor:
@@ -23,6 +24,12 @@ def linear(rows: Tensor, weight: Tensor, bias: Tensor | None = None) -> Tensor:
 def _suits_onednn(rows: Tensor, weight: Tensor) -> bool:
     large = len(rows) * weight.numel() >= FEWEST_ONEDNN_PRODUCTS
     return ONEDNN and large and rows.is_cpu and rows.dtype == torch.float32
+
+
+def _linear_in_pieces(rows: Tensor, weight: Tensor, bias: Tensor | None) -> Tensor:
+    pieces = weight.split(max(1, CACHED_VALUES // weight.shape[1]))
+    outputs = torch.cat([linear(rows, piece.to(rows).contiguous()) for piece in pieces], 1)
+    return outputs if bias is None else outputs.add_(bias.to(rows))
 
 
 class _Linear(torch.autograd.Function):
@@ -51,6 +58,7 @@ class Projection(nn.Module):
     up: Tensor
     _narrow: tuple[Tensor, Tensor, Tensor | None] | None = None
     _wide: wide.Frozen | None = None
+    _mapped_as: torch.dtype | None = None
 
     def __init__(self, transposed: bool, widen: bool) -> None:
         """`transposed`: the weight is [inputs, outputs], as in GPT-2. `widen`: return fp32."""
@@ -59,14 +67,22 @@ class Projection(nn.Module):
 
     def use_narrow_kernel(self) -> None:
         """For a frozen weight, which the kernel wants both ways round."""
-        weight = self.weight.T if self._transposed else self.weight
+        weight = self._matrix
         if narrow.whole_lanes(*weight.shape):
             self._narrow = weight.contiguous(), weight.T.contiguous(), self.bias
 
-    def use_wide_kernel(self, dtype: torch.dtype) -> None:
+    def use_wide_kernel(self, dtype: torch.dtype, backward: bool) -> None:
         """For a frozen weight, which it replaces with one in int16 or int8."""
-        self._wide = wide.Frozen(self.weight.T if self._transposed else self.weight, dtype)
+        self._wide = wide.Frozen(self._matrix, dtype, backward)
         del self.weight
+
+    def leave_mapped(self, dtype: torch.dtype) -> None:
+        """For one forward pass: a whole copy of the file's weight would cost more than that."""
+        self._mapped_as = dtype
+
+    @property
+    def _matrix(self) -> Tensor:
+        return self.weight.T if self._transposed else self.weight
 
     def forward(self, inputs: Tensor) -> Tensor:
         if self._wide:
@@ -79,9 +95,10 @@ class Projection(nn.Module):
             and torch.get_num_threads() == 1
         ):
             return narrow.project(inputs, self.down, self.up, self._narrow)
-        rows = inputs.flatten(0, -2).to(self.weight.dtype)
-        weight = self.weight.T if self._transposed else self.weight
+        rows, weight = inputs.flatten(0, -2).to(self._mapped_as or self.weight.dtype), self._matrix
         product = _Linear.apply if _suits_onednn(rows, weight) else nn.functional.linear
+        if self._mapped_as:
+            product = _linear_in_pieces
         outputs: Tensor = product(rows, weight, self.bias)
         if self.down is not None:
             outputs.addmm_(nn.functional.linear(rows, self.down), self.up.T)

@@ -7,7 +7,7 @@ import torch
 from torch import Tensor
 
 from splitlap.job import Job
-from splitlap.learning.base import Base
+from splitlap.learning.base import Base, backbone_of
 from splitlap.learning.blocks import NO_LOSS
 from splitlap.learning.projection import linear
 from splitlap.learning.stock import load_unsplit, set_weights
@@ -24,7 +24,7 @@ class Scorer:
         self._base = Base(folder, job)
         self._model = load_unsplit(self._base)
         whole = self._model.get_base_model() if job.model.adapter == "lora" else self._model
-        self._backbone, head = whole.base_model, whole.get_output_embeddings()
+        self._backbone, head = backbone_of(whole), whole.get_output_embeddings()
         self._head = head.weight, torch.zeros(len(head.weight)) if head.bias is None else head.bias
 
     def use(self, client_flat: Tensor, server_flat: Tensor) -> None:
@@ -46,6 +46,7 @@ class Scorer:
     def _sums(self, input_ids: Tensor, labels: Tensor) -> Tensor:
         labelled, losses = labels != NO_LOSS, torch.zeros(labels.shape, dtype=torch.float64)
         hidden = self._backbone(input_ids=input_ids, use_cache=False).last_hidden_state[labelled]
+        hidden *= self._base.logit_scale
         weight, bias = self._head
         chosen = (hidden * weight[labels[labelled]]).sum(1) + bias[labels[labelled]]
         losses[labelled] = (_log_totals(hidden, weight, bias) - chosen).double()

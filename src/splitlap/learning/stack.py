@@ -7,15 +7,19 @@ from typing import Any
 
 import torch
 from torch import Tensor, nn
+from torch.utils.weak import WeakTensorKeyDictionary
 from transformers.activations import FastGELUActivation, NewGELUActivation
 from transformers.pytorch_utils import Conv1D
 
-from splitlap.learning import attention, narrow
+from splitlap.learning import attention
 from splitlap.learning.base import Base, projections
+from splitlap.learning.kernels import narrow
 from splitlap.learning.layout import Layout
 from splitlap.learning.projection import Projection
+from splitlap.learning.rounding import rounded
 
 Call = tuple[tuple[Any, ...], dict[str, Any]]
+LEAST_HALVED_BYTES = 2**20  # smaller tensors cost more time than they save memory
 
 
 class Recorder(nn.Module):
@@ -42,7 +46,7 @@ class Stem:
                 # An embedding stays mapped: only the rows in use are read, and nodes share them.
                 _set(module, name, stored if isinstance(module, nn.Embedding) else stored.float())
             if isinstance(module, nn.Embedding):
-                module.register_forward_hook(lambda _module, _ids, rows: rows.float())
+                _look_up_in_fp32(module)
         # Most models only look rows up here. Their masks and positions are the same every time.
         lookup, probe = self._backbone.get_input_embeddings(), torch.arange(2).view(1, -1)
         self._embed = lookup if torch.equal(lookup(probe), self._run(probe)) else self._run
@@ -82,13 +86,17 @@ class Graph:
         """The flat gradient of the weights, and the gradient of the inputs if they want one."""
         leaves = self.leaves if need_weights else []
         inputs = [self.inputs] if self.inputs.requires_grad else []
-        found = torch.autograd.grad(self.outputs, leaves + inputs, gradient)
-        parts = [part.reshape(-1) for part in found[: len(leaves)]]
-        return torch.cat(parts).float() if parts else None, found[-1] if inputs else None
+        wanted = [leaf for leaf in leaves if leaf.requires_grad]
+        found = iter(torch.autograd.grad(self.outputs, wanted + inputs, gradient))
+        parts = [(next(found) if x.requires_grad else torch.zeros_like(x)).ravel() for x in leaves]
+        return torch.cat(parts).float() if parts else None, next(found, None)
 
 
 class Stack:
-    """Layers `span` of the model, and its final norm if asked for. For one thread at a time."""
+    """Layers `span` of the model, and its final norm if asked for. For one thread at a time.
+
+    With an empty layout it only runs forward, and loads as little as it can.
+    """
 
     def __init__(
         self,
@@ -99,8 +107,11 @@ class Stack:
         dtype: torch.dtype,
         device: torch.device,
         final_norm: bool = False,
+        learns_a: bool = True,
     ) -> None:
+        """Without `learns_a`, integer layers keep no inputs, and A's gradient is left at 0."""
         self.dtype, self._device = dtype, device
+        self._skipped = "" if learns_a or dtype.is_floating_point else "down"
         self._stem, self._span, self._layout = stem, span, layout
         self._slots: dict[str, tuple[nn.Module, str]] = {}
         self._resident: set[int] = set()
@@ -110,6 +121,8 @@ class Stack:
             self._config._attn_implementation = attention.NAME
         self._layers = [self._load(base, base.layers[index]) for index in span]
         self._norm = self._load(base, base.norm) if final_norm else nn.Identity()
+        # Scaled here, h gives the model's logits with a plain head, and the refresh stays exact.
+        self._scale = base.logit_scale if final_norm else 1
         self._bound: Tensor | None = None
         self._leaves: list[Tensor] = []
         self._calls: dict[int, list[Call]] = {}
@@ -121,13 +134,21 @@ class Stack:
         return self._forward(inputs)
 
     @torch.enable_grad()
-    def trace(self, weights: Tensor, inputs: Tensor) -> Graph:
+    def trace(self, weights: Tensor, inputs: Tensor, kept: bool = False) -> Graph:
+        """A graph that is `kept` for a while holds integer layers' activations in bf16."""
         self._bind(weights)
-        if inputs.shape in self._graph_bytes:
+        lean = kept and not self.dtype.is_floating_point
+        if not lean and inputs.shape in self._graph_bytes:
+            return Graph(
+                inputs, self._forward(inputs), self._leaves, self._graph_bytes[inputs.shape]
+            )
+        saved = _Saved(self._resident | set(map(_address, [inputs, *self._leaves])), lean)
+        with torch.autograd.graph.saved_tensors_hooks(saved.pack, _unpack):
             outputs = self._forward(inputs)
-        else:
-            outputs = self._forward_and_weigh(inputs)
-        return Graph(inputs, outputs, self._leaves, self._graph_bytes[inputs.shape])
+        nbytes = sum(saved.sizes.values()) + inputs.nbytes + outputs.nbytes
+        if not lean:
+            self._graph_bytes[inputs.shape] = nbytes
+        return Graph(inputs, outputs, self._leaves, nbytes)
 
     def _forward(self, hidden: Tensor) -> Tensor:
         length = hidden.shape[1]
@@ -140,21 +161,7 @@ class Stack:
             for layer, (args, kwargs) in zip(self._layers, calls, strict=True):
                 hidden = layer(hidden, *args, **kwargs)
         outputs: Tensor = self._norm(hidden)
-        return outputs
-
-    def _forward_and_weigh(self, inputs: Tensor) -> Tensor:
-        held: dict[int, int] = {}
-
-        def note(tensor: Tensor) -> Tensor:
-            held[_address(tensor)] = tensor.untyped_storage().nbytes()
-            return tensor.detach()
-
-        with torch.autograd.graph.saved_tensors_hooks(note, lambda tensor: tensor):
-            outputs = self._forward(inputs)
-        shared = self._resident | {_address(tensor) for tensor in [inputs, *self._leaves]}
-        saved = sum(size for address, size in held.items() if address not in shared)
-        self._graph_bytes[inputs.shape] = saved + inputs.nbytes + outputs.nbytes
-        return outputs
+        return outputs if self._scale == 1 else outputs * self._scale
 
     def _bind(self, weights: Tensor) -> None:
         """Points the modules at a version. Earlier graphs keep the leaves of their own."""
@@ -163,7 +170,8 @@ class Stack:
         self._leaves = []
         for key, view in self._layout.views(weights.detach().contiguous().to(self._device)).items():
             module, name = self._slots[key]
-            leaf = view.to(self._dtype_for(module)).detach().requires_grad_()
+            leaf = rounded(view, self._dtype_for(module)).detach()
+            leaf.requires_grad_(name != self._skipped)
             _set(module, name, leaf)
             self._leaves.append(leaf)
         self._bound = weights
@@ -175,7 +183,8 @@ class Stack:
     def _load(self, base: Base, weightless: nn.Module) -> nn.Module:
         """A copy of the module with its frozen weights, and slots for the trainable ones."""
         root = deepcopy(weightless, memo={id(base.model.config): self._config})
-        adapted = projections(root)
+        adapted, trains = projections(root), bool(self._layout.names)
+        in_integers = not self.dtype.is_floating_point
         for path, original in weightless.named_modules():
             module = root.get_submodule(path)
             if path in adapted:
@@ -190,17 +199,54 @@ class Stack:
                 key = f"{base.names[original]}.{name}"
                 self._slots[key] = (module, name)
                 if key not in self._layout.names:
-                    frozen = base.stored(original, name).to(self._device, self._dtype_for(module))
+                    frozen = base.stored(original, name)
+                    # An integer kernel, or a single pass, converts a matrix piece by piece.
+                    if path not in adapted or name != "weight" or (trains and not in_integers):
+                        frozen = frozen.to(self._device, self._dtype_for(module))
                     _set(module, name, frozen)
-            if isinstance(module, Projection) and self._narrow and base.job.model.adapter == "lora":
-                module.use_narrow_kernel()
-            if isinstance(module, Projection) and not self.dtype.is_floating_point:
-                module.use_wide_kernel(self.dtype)
+            if isinstance(module, Projection):
+                if in_integers:
+                    module.use_wide_kernel(self.dtype, backward=trains)
+                elif not trains:
+                    module.leave_mapped(self.dtype)
+                elif self._narrow and base.job.model.adapter == "lora":
+                    module.use_narrow_kernel()
             self._resident |= {_address(x) for x in vars(module).values() if isinstance(x, Tensor)}
             if path:
                 root.set_submodule(path, module)
         base.forget_read_pages()
         return root
+
+
+def _look_up_in_fp32(embedding: nn.Embedding) -> None:
+    scale = 1.0
+    if isinstance(own := getattr(embedding, "embed_scale", None), Tensor):
+        scale = float(own)  # Gemma would apply it in the file's precision
+        own.fill_(1)
+    embedding.register_forward_hook(lambda _module, _ids, rows: rows.float().mul_(scale))
+
+
+class _Saved:
+    """Weighs what a forward pass saves, apart from the storage that is `shared` with others."""
+
+    def __init__(self, shared: set[int], lean: bool) -> None:
+        self._shared, self._lean = shared, lean
+        self._halved = WeakTensorKeyDictionary()  # some are saved twice
+        self.sizes: dict[int, int] = {}
+
+    def pack(self, tensor: Tensor) -> tuple[Tensor, torch.dtype]:
+        if _address(tensor) in self._shared:
+            return tensor.detach(), tensor.dtype
+        held = tensor.detach()
+        if self._lean and tensor.dtype == torch.float32 and tensor.nbytes >= LEAST_HALVED_BYTES:
+            held = self._halved[tensor] if tensor in self._halved else held.bfloat16()
+            self._halved[tensor] = held
+        self.sizes[_address(held)] = held.untyped_storage().nbytes()
+        return held, tensor.dtype
+
+
+def _unpack(packed: tuple[Tensor, torch.dtype]) -> Tensor:
+    return packed[0].to(packed[1])
 
 
 def _set(module: nn.Module, name: str, tensor: Tensor) -> None:

@@ -11,9 +11,8 @@ from transformers import AutoModelForCausalLM
 from transformers.pytorch_utils import Conv1D
 from transformers.utils import logging
 
-from splitlap.learning.base import Base, projections
-
-PEFT_PREFIX = "base_model.model."
+from splitlap.learning.base import Base
+from splitlap.learning.start import PEFT_PREFIX as PEFT_PREFIX
 
 
 @contextmanager
@@ -31,12 +30,12 @@ def quiet() -> Iterator[None]:
 
 
 def lora_config(base: Base) -> LoraConfig:
-    rank = base.job.model.lora_rank
+    rank = base.job.model.rank
     return LoraConfig(
         task_type="CAUSAL_LM",
         r=rank,
         lora_alpha=rank,
-        target_modules=sorted({name for layer in base.layers for name in projections(layer)}),
+        target_modules=sorted({name for layer in base.layers for name in base.targets(layer)}),
         fan_in_fan_out=any(isinstance(module, Conv1D) for module in base.names),
     )
 

@@ -1,11 +1,16 @@
 """Threads that each have their own number of cores for torch, and the memory that they reuse."""
 
 import ctypes
+import os
+import time
 from concurrent.futures import ThreadPoolExecutor
 
+import psutil
 import torch
 
 M_TRIM_THRESHOLD, M_TOP_PAD, M_MMAP_THRESHOLD, M_ARENA_MAX = -1, -2, -3, -8  # glibc's malloc.h
+
+NEGLIGIBLE = 0.25  # of a core
 
 
 def use_cores(cores: int) -> None:
@@ -32,3 +37,25 @@ def share_one_heap() -> None:
     Else each generation's new threads take other heaps, and every heap keeps its own peak.
     """
     ctypes.CDLL(None).mallopt(M_ARENA_MAX, 1)
+
+
+class SpareCores:
+    """Threads wait for each other at every operation, so one without a core stalls them all."""
+
+    def __init__(self, most: int) -> None:
+        self._most, self._cores = most, os.sched_getaffinity(0)
+        self._last = self._read()
+
+    def count(self) -> int:
+        """Those that other programs have left alone since the last call."""
+        (then, before), (now, after) = self._last, self._read()
+        self._last = (now, after)
+        return max(1, min(self._most, int((after - before) / (now - then) + NEGLIGIBLE)))
+
+    def _read(self) -> tuple[float, float]:
+        """The time, and the seconds for which the cores have been idle or ours."""
+        times = psutil.cpu_times(percpu=True)
+        if len(times) > len(self._cores):  # else all are ours, but a container renumbers them
+            times = [each for core, each in enumerate(times) if core in self._cores]
+        idle = sum(each.idle + each.iowait for each in times)
+        return time.monotonic(), idle + time.process_time()

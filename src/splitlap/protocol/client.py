@@ -1,16 +1,27 @@
 """One client's rules.
 
-Its weights are the shared block of the newest checkpoint plus its own unmerged updates. The shell
-runs the effects strictly in order, so each decision here is final when it is emitted.
+1. Its weights are a shared block plus its own steps, one for each trip. Those are provisional:
+   it hands in the sum of the gradients, and undoes the steps when it gets a block that has them.
+2. What no server has taken when a session ends is undone and sent again. So a server knows every
+   gradient that a client holds, and the client needs nothing on disk.
+3. A gradient more than K of its own versions or K merges old is dropped, reported and sent again.
+4. A micro-batch that a server declines waits until the rest are done, unless it is retired.
+
+The shell runs the effects strictly in order, so each decision here is final when it is emitted.
 """
 
+from bisect import bisect_left
+from collections import deque
 from dataclasses import dataclass, field
 
 from splitlap.job import Train
 from splitlap.protocol import ledger
 from splitlap.protocol import messages as m
 from splitlap.protocol.effects import Core, Effect, Send
+from splitlap.protocol.ledger import BlockId
 from splitlap.protocol.ranges import Ranges
+
+FIRST_TEXT = Ranges.below(ledger.ADDED_FROM)
 
 
 @dataclass(slots=True)
@@ -44,53 +55,48 @@ class Forget(Effect):
 
 @dataclass(slots=True)
 class Update(Effect):
-    delay: int
+    """Step the client's own copy, and add the gradient to the contribution of this number."""
+
+    number: int
     progress: float
 
 
 @dataclass(slots=True)
-class SetAside(Effect):
-    """The unmerged updates so far are to be the next contribution."""
-
-    steps_saved_if_merged: int
-
-
-@dataclass(slots=True)
 class Contribute(Effect):
-    """Send the updates set aside, with their token count, in this message."""
+    """Send the summed gradient in this message."""
 
     message: m.Contribution
 
 
 @dataclass(slots=True)
-class Settle(Effect):
-    """The updates set aside are now in the shared block, or else return to the unmerged ones."""
+class Undo(Effect):
+    """Take back the own steps of these contributions."""
 
-    merged: bool
-
-
-@dataclass(slots=True)
-class Discard(Effect):
-    """Undo every unmerged update, and return the optimizer to its state at the last merge."""
-
-    steps_saved: int
+    numbers: list[int]
 
 
 @dataclass(slots=True)
 class Adopt(Effect):
-    block: bytes
-    whole: bool  # or else the news since the last one
+    """Move to this shared block. Of those before, only `kept` may be needed again."""
+
+    block: m.Block
+    kept: tuple[BlockId, ...]
+
+
+@dataclass(slots=True)
+class GoBack(Effect):
+    """To a shared block that was kept."""
+
+    block: BlockId
 
 
 @dataclass(slots=True)
 class Updates:
-    seqs: Ranges = field(default_factory=Ranges)
-    steps: int = 0
-    base: int | None = None  # the oldest merge that one of them was computed against
+    """The micro-batches of one contribution."""
 
-    def __add__(self, other: "Updates") -> "Updates":
-        bases = [base for base in (self.base, other.base) if base is not None]
-        return Updates(self.seqs | other.seqs, self.steps + other.steps, min(bases, default=None))
+    base: int  # the oldest merge that one of them was computed against
+    seqs: Ranges = field(default_factory=Ranges)
+    merge: int | None = None  # that it joins, once a server has taken it
 
 
 @dataclass(slots=True, frozen=True)
@@ -101,61 +107,65 @@ class Flight:
 
 class Client(Core):
     def __init__(
-        self, name: str, train: Train, digest: str, per_epoch: int, held_out: int, model: str
+        self, name: str, train: Train, text: ledger.Account, held_out: int, model: str
     ) -> None:
+        """`text` is an account of its snapshot, with nothing in either block."""
         super().__init__()
         self.name, self.train, self.held_out, self.model = name, train, held_out, model
-        self.account = ledger.Account(digest, per_epoch)
-        self.generation = self.incarnation = self.checkpoint = self.merges = self.version = 0
-        self.unmerged = Updates()
-        self.offered: Updates | None = None  # the contribution whose fate is not known yet
+        self.account, self._rereads = text, text.rereads
+        self._added_share = 0.0  # of the work left, when the session began
+        self.generation = self.incarnation = self.version = 0
+        self.block: BlockId | None = None
         self.flights: dict[int, Flight] = {}
+        self._kept: deque[BlockId] = deque(maxlen=m.BLOCKS_KEPT)
         self._gathered: dict[int, Flight] = {}  # gradients that wait for the next update
-        self._todo = Ranges()
+        self._unmerged: dict[int, Updates] = {}
+        self._collects = 0
+        self._todo = self._declined = self._retired = Ranges()
         self._credit = m.Credit(0, 0, 0)
         self._sent = 0
         self._wanted: int | None = None
-        self._block: m.Block | None = None
 
     @property
-    def has_unsaved_work(self) -> bool:
-        return bool(self.flights or self._gathered or self._held().seqs.edges)
+    def merges(self) -> int:
+        return self.block[1] if self.block else 0
 
     def hello(self) -> m.Hello:
         return m.Hello(
             self.incarnation,
-            self.generation,
-            self.checkpoint,
-            self.has_unsaved_work,
+            self.block,
+            tuple(self._kept),
             self.account.digest,
             self.account.per_epoch,
             self.held_out,
             self.model,
+            rereads=self._rereads,
         )
 
     def receive(self, message: m.Message) -> list[Effect]:
         match message:
             case m.Output(seq, payload, draft) if seq in self.flights:
                 self.emit(Loss(seq, payload, draft))
-            case m.Result(seq, payload) if seq in self.flights:
-                self._take_result(seq, payload)
+            case m.Result(seq, payload, merges) if seq in self.flights:
+                self._take_result(seq, payload, merges)
             case m.Credit():
                 self._take_credit(message)
             case m.Drop(seq, age) if seq in self.flights:
                 self._send_again(seq, "server", "stale", age)
-            case m.Cut(checkpoint):
-                self._cut(checkpoint)
-            case m.Collect(checkpoint):
-                offer = self.offered or Updates()
-                message = m.Contribution(checkpoint, offer.seqs, offer.steps, 0, offer.base or 0)
-                self.emit(Contribute(message) if offer.steps else Send(message))
-            case m.Rejected(reason):
-                self._discard(reason)
+            case m.Declined():
+                self._take_declined(message)
+            case m.Collect(number):
+                self._update()
+                self._collects, held = number, self._unmerged.get(number)
+                offer = m.Contribution(number, held.seqs if held else Ranges())
+                self.emit(Contribute(offer) if held else Send(offer))
+            case m.Taken(number, merge) if held := self._unmerged.get(number):
+                held.merge = merge
+                self.log("contribute", merge=merge, seqs=held.seqs.edges, base=held.base)
+            case m.Rejected(number, reason):
+                self._discard([number], reason)
             case m.Block():
-                self._block = message
-                return []
-            case m.Saved(checkpoint, merges, account):
-                self._move_to(checkpoint, merges, account)
+                self._adopt(message)
             case m.Welcome():
                 self._begin_session(message)
         wanted = self._sent + len(self._todo)
@@ -165,38 +175,51 @@ class Client(Core):
         return self.take_effects()
 
     def disconnected(self) -> list[Effect]:
-        self._block = None
         for seq in list(self.flights):
             self._send_again(seq, "client", "abandoned", 0)
         self._update()
+        self._discard([n for n, held in self._unmerged.items() if not held.merge], "abandoned")
+        self._undo(list(self._unmerged))
         return self.take_effects()
 
     def _begin_session(self, welcome: m.Welcome) -> None:
-        rolled_back = welcome.generation != self.generation
         self.generation, self.incarnation = welcome.generation, welcome.incarnation
-        self._credit, self._sent, self._wanted = m.Credit(0, 0, 0), 0, None
-        if rolled_back:
-            self.account, self.checkpoint = welcome.account, welcome.checkpoint
-            self._discard("new generation")
-        self._move_to(welcome.checkpoint, welcome.merges, welcome.account)
+        self._credit, self._sent, self._wanted, self._collects = m.Credit(0, 0, 0), 0, None, 0
+        if welcome.block in self._kept and welcome.block is not None:
+            self.block = welcome.block
+            self.emit(GoBack(welcome.block))
+        self.account = welcome.account
+        self._todo = ledger.unsent(self.account, self.train.epochs)
+        self._added_share = len(self._todo - FIRST_TEXT) / max(1, len(self._todo))
+        self._declined, self._retired = Ranges(), self.account.retired
+        self.log("resume", checkpoint=welcome.checkpoint, merges=self.merges)
+        if self._rereads.digests:
+            self.log("withdraw", client=self.name, seqs=self._rereads.withdrawn.edges)
 
     def _take_credit(self, credit: m.Credit) -> None:
         if credit.version != self._credit.version:
             self._update()
         self._credit = credit
         while self._sent < credit.total and self._todo.edges:
-            seq = self._todo.edges[0]
+            seq = self._next()
             self._todo = self._todo.minus(seq)
             self._sent += 1
             self.flights[seq] = Flight(self.version, self.merges)
             self.emit(Forward(seq))
 
-    def _take_result(self, seq: int, payload: bytes) -> None:
+    def _next(self) -> int:
+        """Added text is mixed in evenly, since a model forgets what it has not seen lately."""
+        edges = (self._todo - self._declined).edges or self._todo.edges
+        added = edges[bisect_left(edges, ledger.ADDED_FROM) :]
+        is_turn = added and len(Ranges(added)) >= self._added_share * len(self._todo)
+        return added[0] if is_turn else edges[0]
+
+    def _take_result(self, seq: int, payload: bytes, merges: int) -> None:
         flight, bound = self.flights[seq], self.train.bound
         if not ledger.is_fresh(flight.version, self.version, bound):
             self._send_again(seq, "client", "stale", self.version - flight.version)
-        elif not ledger.is_fresh(flight.merges, self.merges, bound):
-            self._send_again(seq, "client", "stale", self.merges - flight.merges)
+        elif not ledger.is_fresh(flight.merges, merges, bound):
+            self._send_again(seq, "client", "stale", merges - flight.merges)
         else:
             self._gathered[seq] = self.flights.pop(seq)
             self.emit(Backward(seq, payload))
@@ -204,16 +227,25 @@ class Client(Core):
             if bound:
                 self._update()
 
+    def _take_declined(self, declined: m.Declined) -> None:
+        seq = declined.seq
+        self._declined = self._declined.plus(seq)
+        if seq in self.flights:
+            self._send_again(seq, "server", "invalid", 0)
+        if declined.retired:
+            self._retired, self._todo = self._retired.plus(seq), self._todo.minus(seq)
+
     def _update(self) -> None:
         if not self._gathered:
             return
-        flights, self._gathered = self._gathered, {}
+        flights, self._gathered, number = self._gathered, {}, self._collects + 1
         for seq, flight in flights.items():
             self._log("apply", seq, "client", computed_at=flight.version, applied_at=self.version)
-        delay = self.version - min(flight.version for flight in flights.values())
-        self.emit(Update(delay, self._credit.progress))
+        self.emit(Update(number, self._credit.progress))
         self.version += 1
-        self.unmerged += Updates(Ranges.of(flights), 1, min(f.merges for f in flights.values()))
+        base = min(flight.merges for flight in flights.values())
+        held = self._unmerged.setdefault(number, Updates(base))
+        held.base, held.seqs = min(held.base, base), held.seqs | Ranges.of(flights)
 
     def _send_again(self, seq: int, side: str, reason: str, age: int) -> None:
         del self.flights[seq]
@@ -221,52 +253,27 @@ class Client(Core):
         self.emit(Forget(seq))
         self._log("drop" if side == "client" else "resend", seq, side, reason=reason, age=age)
 
-    def _cut(self, checkpoint: int) -> None:
-        self._update()
-        offer = self.unmerged
-        if not offer.steps:
-            return
-        self.offered, self.unmerged = offer, Updates()
-        self.emit(SetAside(len(self.account.client_set) + len(offer.seqs)))
-        seqs = offer.seqs.edges
-        self.log("contribute", checkpoint=checkpoint, seqs=seqs, steps=offer.steps, base=offer.base)
+    def _adopt(self, block: m.Block) -> None:
+        self.block = block.id
+        if block.keep:
+            self._kept.append(block.id)
+        merges = self.merges
+        self._undo([n for n, held in self._unmerged.items() if held.merge and held.merge <= merges])
+        self.emit(Adopt(block, tuple(self._kept)))
+        self.log_block("adopt", block)
 
-    def _move_to(self, checkpoint: int, merges: int, account: ledger.Account) -> None:
-        """Every checkpoint that this client was cut for has been decided by now."""
-        self.checkpoint, self.merges, self.account = checkpoint, merges, account
-        if self.offered is not None:
-            merged = not (self.offered.seqs - account.client_set).edges
-            if not merged:
-                self.unmerged += self.offered
-            self.offered = None
-            self.emit(Settle(merged))
-        if self._block is not None:
-            block, whole, self._block = self._block.payload, self._block.whole, None
-            self.emit(Adopt(block, whole))
-            self.log_block("adopt", block, checkpoint=checkpoint, merges=merges, whole=whole)
-        base = self.unmerged.base
-        if not ledger.is_new(account.client_set, self.unmerged.seqs):
-            self._discard("already merged")
-        elif base is not None and not ledger.is_fresh(base, merges, self.train.bound):
-            self._discard("stale")
-        self._plan()
+    def _discard(self, numbers: list[int], reason: str) -> None:
+        for number in numbers:
+            if held := self._unmerged.get(number):
+                self.log("discard", reason=reason, seqs=held.seqs.edges)
+                self._todo |= held.seqs - self._retired
+                self._undo([number])
 
-    def _discard(self, reason: str) -> None:
-        self._update()
-        undone = self._held().seqs - self.account.client_set
-        if undone.edges:
-            self.log("discard", reason=reason, seqs=undone.edges, checkpoint=self.checkpoint)
-        self.log("resume", checkpoint=self.checkpoint, reason=reason)
-        self.unmerged, self.offered = Updates(), None
-        self.emit(Discard(len(self.account.client_set)))
-        self._plan()
-
-    def _held(self) -> Updates:
-        return self.unmerged + (self.offered or Updates())
-
-    def _plan(self) -> None:
-        held = self._held().seqs | Ranges.of([*self.flights, *self._gathered])
-        self._todo = ledger.unsent(self.account, self.train.epochs, held)
+    def _undo(self, numbers: list[int]) -> None:
+        for number in numbers:
+            del self._unmerged[number]
+        if numbers:
+            self.emit(Undo(numbers))
 
     def _log(self, event: str, seq: int, side: str, **fields: object) -> None:
         self.log_trip(event, self.name, self.account.per_epoch, seq, side=side, **fields)

@@ -4,7 +4,8 @@ import hashlib
 from dataclasses import dataclass
 from typing import Any
 
-from splitlap.protocol.messages import Message
+from splitlap.protocol.ledger import place
+from splitlap.protocol.messages import Block, Message
 
 
 @dataclass(slots=True)
@@ -36,11 +37,13 @@ class Core:
         self._effects.append(Log(event, fields))
 
     def log_trip(self, event: str, client: str, per_epoch: int, seq: int, **fields: Any) -> None:
-        epoch, index = divmod(seq, per_epoch)
+        epoch, index = place(per_epoch, seq)
         self.log(event, client=client, epoch=epoch, index=index, **fields)
 
-    def log_block(self, event: str, block: bytes, **fields: Any) -> None:
-        self.log(event, size=len(block), digest=hashlib.sha256(block).hexdigest()[:16], **fields)
+    def log_block(self, event: str, block: Block) -> None:
+        (made_in, merges), size = block.id, len(block.payload)
+        digest = hashlib.sha256(block.payload).hexdigest()[:16]
+        self.log(event, made_in=made_in, merges=merges, whole=block.whole, size=size, digest=digest)
 
     def take_effects(self) -> list[Effect]:
         effects, self._effects = self._effects, []

@@ -1,12 +1,31 @@
 """The ledger: which micro-batches each block has taken in, and what a checkpoint records.
 
-A micro-batch is (client, seq), where seq = epoch * per_epoch + index.
+A micro-batch is (client, seq), where seq = epoch * per_epoch + index. Text that an office adds
+later has the indices from per_epoch on, and numbers of its own, so that no number ever changes.
 """
 
-from msgspec import Struct, field
+from typing import Annotated
+
+from msgspec import Meta, Struct, field
+from msgspec.structs import replace
 
 from splitlap.protocol.evaluation import History
 from splitlap.protocol.ranges import Ranges
+
+BlockId = tuple[int, int]  # a shared client block: the generation that made it, and its merges
+UNTRAINED: BlockId = (0, 0)
+ADDED_FROM, MOST_ADDED = 2**48, 2**30
+MOST_REREADS = 500  # so that a Hello stays small
+
+
+class Rereads(Struct, frozen=True):
+    """What an office has changed in its text since it joined."""
+
+    digests: Annotated[
+        tuple[Annotated[str, Meta(max_length=16)], ...], Meta(max_length=MOST_REREADS)
+    ] = ()  # of its snapshot after each, so that an older copy cannot bring deleted text back
+    added: Annotated[int, Meta(ge=0, lt=MOST_ADDED)] = 0  # micro-batches an epoch
+    withdrawn: Ranges = Ranges()
 
 
 class Account(Struct, frozen=True):
@@ -14,10 +33,41 @@ class Account(Struct, frozen=True):
     per_epoch: int
     server_set: Ranges = Ranges()
     client_set: Ranges = Ranges()
+    retired: Ranges = Ranges()  # declined too often, and not to be sent again
+
+    rebuildable: bool = False  # a snapshot of release 0.1.0 cannot be made again from its files
+    rereads: Rereads = Rereads()
 
     @property
     def saved(self) -> Ranges:
         return self.server_set & self.client_set
+
+    def due(self, epochs: int) -> Ranges:
+        numbers = all_numbers(self.per_epoch, self.rereads.added, epochs)
+        return numbers - self.rereads.withdrawn if self.rereads.digests else numbers
+
+    def size(self, epochs: int) -> int:
+        """The length of `due`, quickly."""
+        return (self.per_epoch + self.rereads.added) * epochs - len(self.rereads.withdrawn)
+
+    def has(self, seq: int, epochs: int) -> bool:
+        epoch, index = place(self.per_epoch, seq)
+        exists = epoch < epochs and index < self.per_epoch + self.rereads.added
+        return exists and seq not in self.rereads.withdrawn
+
+    def leads_to(self, digest: str, per_epoch: int, rereads: Rereads) -> bool:
+        """Whether every number in this account means the same to an office with that text."""
+        own = self.rereads
+        follows = rereads.digests[: len(own.digests)] == own.digests and rereads.added >= own.added
+        return (digest, per_epoch) == (self.digest, self.per_epoch) and follows
+
+    def after(self, rereads: Rereads, epochs: int) -> "Account":
+        """What is saved or retired already cannot be withdrawn."""
+        if not rereads.digests:
+            return self
+        offered = rereads.withdrawn & all_numbers(self.per_epoch, rereads.added, epochs)
+        withdrawn = offered - self.client_set - self.retired
+        return replace(self, rereads=replace(rereads, withdrawn=withdrawn))
 
 
 class Record(Struct, frozen=True, kw_only=True):
@@ -30,13 +80,42 @@ class Record(Struct, frozen=True, kw_only=True):
     tokens_saved: int = 0
     seconds: float = 0
     accounts: dict[str, Account] = {}
-    merged: dict[str, Ranges] = {}  # the contributions that this checkpoint took in
+    merged: dict[str, Ranges] = {}  # what the client block took in since the checkpoint before
     absent_seconds: dict[str, float] = {}
     history: History = field(default_factory=History)
 
     @property
+    def block(self) -> BlockId:
+        """A checkpoint is a merge that is also written."""
+        return self.generation, self.merges
+
+    @property
+    def steps(self) -> dict[str, int]:
+        return {client: len(account.saved) for client, account in self.accounts.items()}
+
+    @property
     def saved(self) -> int:
         return sum(len(account.saved) for account in self.accounts.values())
+
+
+def number(per_epoch: int, epoch: int, index: int) -> int:
+    if index < per_epoch:
+        return epoch * per_epoch + index
+    return ADDED_FROM + epoch * MOST_ADDED + index - per_epoch
+
+
+def place(per_epoch: int, seq: int) -> tuple[int, int]:
+    """Its epoch and index."""
+    if seq < ADDED_FROM:
+        return divmod(seq, per_epoch)
+    epoch, index = divmod(seq - ADDED_FROM, MOST_ADDED)
+    return epoch, per_epoch + index
+
+
+def all_numbers(per_epoch: int, added: int, epochs: int) -> Ranges:
+    starts = range(ADDED_FROM, ADDED_FROM + epochs * MOST_ADDED, MOST_ADDED) if added else ()
+    first = Ranges.below(min(per_epoch * epochs, ADDED_FROM - 1))
+    return Ranges((*first.edges, *(edge for start in starts for edge in (start, start + added))))
 
 
 def is_new(applied: Ranges, offered: Ranges) -> bool:
@@ -44,14 +123,19 @@ def is_new(applied: Ranges, offered: Ranges) -> bool:
     return not (applied & offered).edges
 
 
-def unsent(account: Account, epochs: int, held_locally: Ranges) -> Ranges:
-    """Enforces *complete*: what is neither saved nor on its way to being saved is sent again."""
-    return Ranges.below(account.per_epoch * epochs) - account.saved - held_locally
+def unsent(account: Account, epochs: int) -> Ranges:
+    """Enforces *complete*: what is not in both blocks, retired or withdrawn is sent again."""
+    return account.due(epochs) - account.saved - account.retired
 
 
 def is_fresh(computed_at: int, applied_at: int, bound: int) -> bool:
     """Enforces *fresh*, for the versions of either block and for merges."""
     return 0 <= applied_at - computed_at <= bound
+
+
+def oldest_before_merge(bound: int) -> int:
+    """The age in merges at which a micro-batch holds up the next. The rest is for checkpoints."""
+    return bound - bound // 3
 
 
 def has_server_half(server_set: Ranges, offered: Ranges) -> bool:

@@ -1,21 +1,28 @@
 """What passes between a client and its server, in order, on one connection.
 
-A session begins with Settings, Hello and Welcome, and ends with the connection. Work in flight then
-is abandoned, and the ledger in the next Welcome says what to send again. A trip is Activation,
-Output, Gradient and Result: tensors 1 to 4.
+A session begins with Settings, Hello and Welcome, and ends with the connection. Work that no server
+has taken by then is abandoned, and the ledger in the next Welcome says what to send again. A trip
+is Activation, Output, Gradient and Result: tensors 1 to 4. Now and then the server sends Collect,
+the client answers with a Contribution, and the server with Taken or Rejected.
 """
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
-from splitlap.job import Job
-from splitlap.protocol.ledger import Account
+from splitlap.job import FIRST_JOB, Job, JobId
+from splitlap.profiles import OfficeProfile
+from splitlap.protocol.ledger import Account, BlockId, Rereads
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.status import ClientLoad, Ending
 
 Number = Annotated[int, Meta(ge=0, le=2**56)]
 Digest = Annotated[str, Meta(max_length=128)]
+Loss = Annotated[float, Meta(ge=0, le=1e15)]
+Answer = Annotated[bytes, Meta(max_length=2**14)]  # see learning/known_answer.py
+TroubleKind = Literal["files", "model", "detector", "disk", "memory", "other"]
+PROBE_BYTES = 16 * 1024
+BLOCKS_KEPT = 2  # by a client: the committed checkpoint's, and that of one being written
 
 
 class Message(Struct, tag=True, frozen=True, array_like=True):
@@ -25,16 +32,29 @@ class Message(Struct, tag=True, frozen=True, array_like=True):
 # From the client.
 
 
+class Arrive(Message, frozen=True):
+    """Answers Settings first, if the office has come to train, now or when its hours begin."""
+
+    hours: Ranges  # minutes from Monday 00:00
+    utc_offset: Annotated[int, Meta(ge=-86400, le=86400)]
+
+    def __post_init__(self) -> None:
+        if not (self.hours.edges and self.hours.edges[-1] <= 7 * 24 * 60):
+            raise ValueError("hours must lie within a week")
+
+
 class Hello(Message, frozen=True):
     incarnation: Number  # 0 from a new process
-    generation: Number
-    checkpoint: Number  # with `generation`, names the shared block that it holds
-    has_unsaved_work: bool
+    block: BlockId | None  # the shared block that it trains on
+    kept: Annotated[tuple[BlockId, ...], Meta(max_length=BLOCKS_KEPT)]  # those of checkpoints
     digest: Digest
     per_epoch: Annotated[int, Meta(ge=1, le=2**36)]
     held_out: Number
     model: Digest
     home: Annotated[str, Meta(max_length=512)] = ""  # the address of its last server
+    known_answer: Answer = b""
+    rereads: Rereads = Rereads()
+    may_reread: bool = False  # if its text is not what the ledger has, it wants that account
 
 
 class Want(Message, frozen=True):
@@ -57,21 +77,40 @@ class Gradient(Message, frozen=True):
 
 
 class Contribution(Message, frozen=True):
-    checkpoint: Number
+    """The sum of the client block's gradients, for the Results that came before the Collect."""
+
+    number: Number  # of that Collect
     seqs: Ranges
-    steps: Number
-    tokens: Number
-    base: Number  # the oldest merge that any of these updates was computed against
     payload: bytes = b""
+    overflowed: Ranges = Ranges()  # those whose gradient was not finite, which voids the sum
+    known_answer: Answer = b""  # now and then
 
 
 class HeldOutActivation(Message, frozen=True):
     payload: bytes
+    number: Number = 0  # of its Evaluate
 
 
 class Score(Message, frozen=True):
-    loss: Annotated[float, Meta(ge=0, le=1e15)]
+    loss: Loss
     tokens: Number
+    number: Number = 0  # of its Evaluate
+    # Of the first few micro-batches, which are all that a brief evaluation has. Or else the same.
+    brief_loss: Loss = 0
+    brief_tokens: Number = 0
+
+
+class Probe(Message, frozen=True):
+    """Times the link, before any other answer to Settings. Each has an Echo."""
+
+    payload: Annotated[bytes, Meta(max_length=PROBE_BYTES)]
+    wanted: Annotated[int, Meta(ge=0, le=PROBE_BYTES)]
+
+
+class Introduce(Message, frozen=True):
+    """Answers Settings that are not resolved yet. Resolved ones follow, when all have gathered."""
+
+    profile: OfficeProfile
 
 
 class Load(Message, frozen=True):
@@ -79,10 +118,20 @@ class Load(Message, frozen=True):
 
 
 class Fetch(Message, frozen=True):
-    pass
+    job: JobId = FIRST_JOB
 
 
 class Leave(Message, frozen=True):
+    pass
+
+
+class Trouble(Message, frozen=True):
+    """The office has stopped by itself. One word of a fixed few cannot hold its text."""
+
+    kind: TroubleKind
+
+
+class AskAccount(Message, frozen=True):
     pass
 
 
@@ -91,24 +140,39 @@ class Leave(Message, frozen=True):
 
 class Settings(Message, frozen=True):
     job: Job
-    model: str
+    model: Annotated[str, Meta(pattern=r"\A\w{0,128}\Z")]  # it names a folder
     servers: list[str]
     resumed_at: float = 0  # when this changes, the office forgets what it was told before
+    resolved: bool = True
+    id: JobId = FIRST_JOB  # all that follows on this connection belongs to that job
+    ending: Ending | None = None
+    is_current: bool = True  # not from a server that is cut off, and may have missed a new job
+
+
+class TellAccount(Message, frozen=True):
+    account: Account | None  # the office's, in the newest checkpoint of a job that is not over
+
+
+class Echo(Message, frozen=True):
+    payload: bytes
+    at: float  # when the Probe arrived, by a clock of the server's
 
 
 class Block(Message, frozen=True):
-    """The shared block of the Welcome or Saved that follows, unless the client has it already."""
+    """A version of the shared client block."""
 
+    id: BlockId
     payload: bytes
-    whole: bool  # or else the news since the last one
+    whole: bool  # or else the news since the merge before
+    keep: bool  # it is in a checkpoint, so a rollback or an evaluation may need it
 
 
 class Welcome(Message, frozen=True):
     generation: int
     incarnation: int
     checkpoint: int
-    merges: int
-    account: Account
+    block: BlockId | None  # which of those in the Hello to go on from
+    account: Account  # with work that is not saved yet
 
 
 class Credit(Message, frozen=True):
@@ -130,6 +194,7 @@ class Output(Message, frozen=True):
 class Result(Message, frozen=True):
     seq: int
     payload: bytes
+    merges: int  # so far, which the client may not have heard of
 
 
 class Drop(Message, frozen=True):
@@ -139,28 +204,49 @@ class Drop(Message, frozen=True):
     age: int
 
 
-class Cut(Message, frozen=True):
-    checkpoint: int
+class Declined(Message, frozen=True):
+    """The micro-batch failed a check. Unless it is retired, it is to be sent again."""
+
+    seq: int
+    reason: str
+    retired: bool
+
+
+class Paused(Message, frozen=True):
+    """The client seems faulty. It may try again after a while."""
+
+    reason: str
 
 
 class Collect(Message, frozen=True):
-    """Credit for the Contribution to the last Cut."""
+    """Credit for one Contribution."""
 
-    checkpoint: int
+    number: int  # counted from 1 in each session
+
+
+class Taken(Message, frozen=True):
+    number: int
+    merge: int  # the one that it joins
 
 
 class Rejected(Message, frozen=True):
+    number: int
     reason: str
 
 
 class Saved(Message, frozen=True):
     checkpoint: int
-    merges: int
     account: Account
 
 
 class Evaluate(Message, frozen=True):
-    """Credit for one held-out micro-batch at a time, on the newest checkpoint."""
+    """Credit for one held-out micro-batch at a time, on a checkpoint."""
+
+    block: BlockId
+    payload: bytes = b""  # that block whole, if the client has not kept it
+    number: int = 0  # rises when the server has given up waiting for an answer
+    brief: bool = False
+    before: float | None = None  # its own loss before training
 
 
 class HeldOutOutput(Message, frozen=True):
@@ -177,6 +263,12 @@ class Refused(Message, frozen=True):
     reason: str
 
 
+class OtherText(Message, frozen=True):
+    """The office may withdraw all that this account has left, add its own text, and come again."""
+
+    account: Account
+
+
 class Ended(Message, frozen=True):
     ending: Ending
 
@@ -184,10 +276,14 @@ class Ended(Message, frozen=True):
 class Weights(Message, frozen=True):
     checkpoint: int
     payload: bytes
+    steps: dict[str, int] = {}  # with the last piece. Other offices are numbered, not named
 
 
 FromClient = (
-    Hello
+    Probe
+    | Arrive
+    | Introduce
+    | Hello
     | Want
     | Activation
     | Gradient
@@ -197,9 +293,12 @@ FromClient = (
     | Load
     | Fetch
     | Leave
+    | Trouble
+    | AskAccount
 )
 FromServer = (
     Settings
+    | TellAccount
     | Block
     | Welcome
     | Credit
@@ -207,14 +306,17 @@ FromServer = (
     | Output
     | Result
     | Drop
-    | Cut
+    | Declined
+    | Paused
     | Collect
+    | Taken
     | Rejected
     | Saved
     | Evaluate
     | HeldOutOutput
     | Redirect
     | Refused
+    | OtherText
     | Ended
     | Weights
 )

@@ -4,6 +4,9 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
+from splitlap.choices import Choices
+from splitlap.protocol.ranges import Ranges
+
 Seconds = Annotated[float, Meta(ge=0, le=1e12)]  # JSON has no NaN, and an office may send one
 Ending = Literal["complete", "incomplete", "limit", "stopped", "diverged", "failed"]
 # "data plan" is only in the status files of release 0.1.0.
@@ -17,6 +20,7 @@ class ClientLoad(Struct, frozen=True):
     upload_seconds: Seconds = 0
     download_seconds: Seconds = 0
     rtt_seconds: Seconds = 0
+    trip_seconds: Seconds = 0  # from one finished trip to the next
 
 
 class ServerLoad(Struct, frozen=True):
@@ -33,15 +37,49 @@ class ServerLoad(Struct, frozen=True):
     dropped_stale: int = 0
     abandoned: int = 0
     ages: dict[int, int] = {}  # age of an applied update: how many
+    merge_ages: dict[int, int] = {}  # the same for the shared client block, in merges
+
+
+class Sighting(Struct, frozen=True):
+    """What a server last saw of an office or a server. Times are Unix seconds."""
+
+    at: float = 0
+    release: str = ""
+    address: str = ""
+    enrolled_at: float | None = None
+    enrolled_from: str = ""
+    serial: str = ""  # of the invite that the enrolment and the certificate stem from
+    expires_at: float | None = None
+    event: Literal["", "starting", "came", "left", "refused", "failed"] = ""  # the last
+    process: str = ""  # the server's, that it came to
+    reason: str = ""  # why it last left, failed or was refused
+    hours: Ranges | None = None  # minutes from Monday 00:00
+    utc_offset: int = 0
+
+
+# The leader knows the first nine. The rest are from the roster and the sightings.
+OfficeState = Literal[
+    "invited", "training", "waiting", "absent", "done", "departed", "paused", "removed", "ready",
+    "preparing", "sleeping", "refused", "failed", "expired", "revoked", "left",
+]  # fmt: skip
 
 
 class ClientStatus(Struct):
     name: str
-    state: Literal["invited", "training", "absent", "done", "departed"]
+    state: OfficeState
     server: str | None
     saved: int
     micro_batches: int
     load: ClientLoad
+    grace_seconds_left: float | None = None  # while the job waits for it
+    retired: int = 0  # micro-batches that were declined too often
+    fault: str = ""  # why it was paused, until a checkpoint has new work of its own
+    loss_before: float | None = None  # on its own held-out text
+    loss_after: float | None = None
+    seen: Sighting | None = None
+    why: str = ""  # it is not training
+    expires_at: float | None = None  # its invite, or else its certificate
+    returns_at: float | None = None  # while it sleeps
 
 
 class ServerStatus(Struct):
@@ -49,6 +87,9 @@ class ServerStatus(Struct):
     clients: int
     slow: bool
     load: ServerLoad
+    state: Literal["serving", "idle", "starting", "invited", "dead", "revoked"] = "serving"
+    seen: Sighting | None = None
+    why: str = ""  # it is not serving
 
 
 class LossPoint(Struct):
@@ -60,6 +101,11 @@ class LossPoint(Struct):
 
 class Status(Struct, kw_only=True):
     mode: str
+    model: str = ""
+    data: str = ""  # the name of a run's file or folder
+    began_at: float | None = None
+    has_limit: bool = False
+    chosen: Choices = {}  # empty until the job has begun
     time: float = 0  # Unix seconds, when the leader made it
     ending: Ending | None = None
     notice: str = ""  # why nothing is being saved, whom the job waits for, or why it ended
@@ -81,3 +127,15 @@ class Status(Struct, kw_only=True):
     losses: list[LossPoint] = []
     clients: list[ClientStatus] = []
     servers: list[ServerStatus] = []
+
+    @property
+    def curve_start(self) -> float | None:
+        """What the newest point compares with. `loss_before` covers only those who scored last."""
+        return self.losses[0].loss if self.losses else self.loss_before
+
+    @property
+    def loss_span(self) -> tuple[float | None, float | None]:
+        """The curve is chained from samples, so an ended job's whole scores take its place."""
+        if (self.ending and self.loss_after is not None) or not self.losses:
+            return self.loss_before, self.loss_after
+        return self.losses[0].loss, self.losses[-1].loss

@@ -3,13 +3,14 @@
 These links are ordered and lose nothing: if one breaks, the generation ends.
 """
 
-from msgspec import Struct
+from msgspec import field
 
 from splitlap.protocol.evaluation import Scores
 from splitlap.protocol.ledger import Account
 from splitlap.protocol.messages import Hello, Message
-from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.status import ClientLoad, ServerLoad
+
+Sketch = tuple[float, ...]  # a few channels of a trip's mean output, if the job has a limit
 
 # From a server.
 
@@ -18,6 +19,7 @@ class Claim(Message, frozen=True):
     client: str
     link: int
     hello: Hello
+    fault: str = ""  # what was wrong with its known answer
 
 
 class Confirm(Message, frozen=True):
@@ -29,20 +31,22 @@ class Confirm(Message, frozen=True):
 
 class Release(Message, frozen=True):
     client: str
-    server_set: Ranges
+    account: Account
     offence: str = ""
-    unsound: bool = False  # the offence was a bad tensor, which may be the model's fault
+    fault: str = ""  # why it was paused
     lead: float = 0  # over the data plan's clock, as a share of it
 
 
 class Tally(Message, frozen=True):
-    """A server's part in the open version. A seat is a place in a version's batch."""
+    """A server's part in the open version. A slot is a place in a version's batch."""
 
-    seats_received: int = 0  # in this generation
-    done: int = 0  # seats whose gradient has joined the open version
-    seated: int = 0  # seats taken by unfinished work
-    seats_wanted: int = 0
+    slots_received: int = 0  # in this generation
+    done: int = 0  # slots whose gradient has joined the open version
+    scheduled: int = 0  # slots taken by unfinished work
+    slots_wanted: int = 0
+    merging: bool = False  # so it cannot ask for slots yet
     expiring: int = 0  # accepted micro-batches that closing this version would make stale
+    insisting: int = 0  # of those, the ones to wait for even at a slow server
     open_trips: int = 0
     waiting_clients: int = 0  # those that will get credit when the plan or the budget allows
     active_clients: int = 0
@@ -50,34 +54,39 @@ class Tally(Message, frozen=True):
     results: int = 0  # in this generation
     result_tokens: int = 0
     most_left: float | None = None  # of the client furthest behind in the data plan
+    most_work: int = 0  # micro-batches that the largest client has left
+    # The open merge. Clients that have fallen silent are not counted.
+    oldest: int = -1  # the age in merges of the oldest micro-batch that has yet to join one
+    contributors: int = 0
+    could_contribute: int = 0  # other clients with micro-batches under way
+    uncollected: int = 0  # clients with gradients that they have not handed in
+    uncollected_trips: int = 0
+    uncollected_tokens: int = 0
+    folded: int = 0  # micro-batches in this generation's contributions, or retired
+    folded_tokens: int = 0
 
 
 class Closed(Message, frozen=True):
     tally: Tally
-    server_sets: dict[str, Ranges]  # only at a cut
+    accounts: dict[str, Account]  # only at a cut
 
 
-class Merged(Struct, frozen=True, array_like=True):
-    seqs: Ranges
-    tokens: int
+class Copied(Message, frozen=True):
+    """The server has stepped both blocks to the cut, and its event log is on disk."""
 
-
-class Collected(Message, frozen=True):
-    contributions: dict[str, Merged]
-    missed: bool  # a connected client's work is still unsaved
-    too_old: bool
-    partial_merge: bytes = b""
-    weights_digest: str = ""
+    weights_digest: str
 
 
 class Scored(Message, frozen=True):
     scores: Scores
+    briefs: Scores
     sampled: bool = False
 
 
 class Report(Message, frozen=True):
     load: ServerLoad
     clients: dict[str, ClientLoad]  # those with work left
+    sketches: dict[str, list[Sketch]] = field(default_factory=dict)  # of their trips since the last
 
 
 # From the leader.
@@ -95,6 +104,8 @@ class Deny(Message, frozen=True):
     link: int
     reason: str
     for_good: bool
+    paused: bool = False
+    account: Account | None = None  # for an office that may reread its folder
 
 
 class Evict(Message, frozen=True):
@@ -109,35 +120,51 @@ class Move(Message, frozen=True):
 
 class Plan(Message, frozen=True):
     admitting: bool = False
+    collecting: bool = False  # the open version waits for every contribution
     left: float = 1  # the data plan's clock, which runs down to 0
     progress: float = 0
     batch: int = 1
     active_clients: int = 0
+    keep: float = 0  # the share of each client's work that is held back for absent ones
+    servers_limit: bool = True  # the offices could send more than the tier can take
     most_credit: int | None = None  # for each server until the next plan, near `max_tokens`
+    most_work: int = 0  # as in a Tally, of the whole tier
+    draining: bool = False  # training has stopped, so scoring may have the whole budget
 
 
-class Seats(Message, frozen=True):
+class Weigh(Message, frozen=True):
+    """What each client's gradients are multiplied by, once they are refreshed and screened."""
+
+    raised: dict[str, float] = field(default_factory=dict)
+    others: float = 1
+
+
+class Slots(Message, frozen=True):
     count: int
 
 
 class Close(Message, frozen=True):
     batch: int
     progress: float
-    cut: int | None
+    merge: bool  # step the shared client block too
+    cut: int | None  # and write both blocks as the checkpoint of this number
+    share: float = 1  # of the rate
 
 
 class Committed(Message, frozen=True):
     checkpoint: int
-    merges: int
-    accounts: dict[str, Account]  # of this server's clients
-    block: bytes | None  # whole, for clients that join later; None if nothing was merged
-    news: bytes | None  # for those that hold the one before
+    accounts: dict[str, Account]  # of this server's clients, as it has them
 
 
 class StartEvaluation(Message, frozen=True):
-    enough: int | None = None  # clients, if the budget cannot hold all at once; None: every one
+    enough: int | None = None  # clients; None: every one
+    brief: bool = False
     last: bool = False  # training is over, so it may have the whole budget
+    before: dict[str, float] = field(default_factory=dict)  # each client's loss, for its own log
+    latecomers: tuple[str, ...] = ()  # if any, only they score, and the weights before training
 
 
-ToLeaderMessage = Claim | Confirm | Release | Tally | Closed | Collected | Scored | Report
-ToShardMessage = Admit | Deny | Evict | Move | Plan | Seats | Close | Committed | StartEvaluation
+ToLeaderMessage = Claim | Confirm | Release | Tally | Closed | Copied | Scored | Report
+ToShardMessage = (
+    Admit | Deny | Evict | Move | Plan | Weigh | Slots | Close | Committed | StartEvaluation
+)

@@ -1,144 +1,174 @@
-"""The servers' group in `torch.distributed`. It has no TLS, so it binds only to the given address.
+"""The exchange of tensors between the servers of one generation, over mutual TLS.
 
-Its one operation is a direct exchange between all servers: one network hop, where a ring takes
-as many as there are servers. A group that has failed once is closed, and never used again.
-A GPU's tensors go through host memory, so that this holds for every kind of server.
+- Every two servers share a connection of their own, so a step takes one hop where a ring takes as
+  many as there are servers, and no control message waits behind a tensor.
+- The thread that steps moves the bytes itself, so a step never waits for the event loop.
+- Only silence times out: an exchange of any size goes on for as long as its bytes flow.
+- A group that has failed once is closed, so that the others learn of it at once.
+- A GPU's tensors go through host memory, so all this holds for every kind of server.
 """
 
-import atexit
+import asyncio
+import select
+import struct
 import threading
-from collections.abc import Callable, Sequence
-from contextlib import suppress
-from datetime import timedelta
-from functools import partial
-from queue import Empty, SimpleQueue
-from typing import Any
+from collections.abc import Mapping, Sequence
+from contextlib import ExitStack
 
 import torch
-import torch.distributed as dist
 from torch import Tensor
 
-from splitlap.server.address_book import AddressBook, RemoteAddressBook
+from splitlap.job import FIRST_JOB
+from splitlap.wire.channel import Channel, ChannelClosed
+from splitlap.wire.connect import dial_pipe
+from splitlap.wire.credentials import Credentials
+from splitlap.wire.pipe import Pipe
 
-_DATA, _NEVER_SENT = 0, 1  # message tags
-_AT_ONCE = timedelta(milliseconds=1)
-_PARTING_SECONDS = 0.25
-_LATE_SECONDS = 1.0  # lets gloo's timeout come first, since it says more
+EXCHANGE_PATH = "/exchange/"  # and the job and the generation
+DIAL_SECONDS = 6.0
+
+_LENGTH = struct.Struct("<Q")
 
 
 class CollectiveError(Exception):
     """A server died, stalled or was cut off, or the group was closed."""
 
 
-class Rendezvous:
-    """Where the members of one group learn each other's addresses."""
-
-    def __init__(self, host: str) -> None:
-        try:
-            self._book = AddressBook(host)
-        except OSError as error:
-            raise CollectiveError(f"cannot listen on {host}: {error.strerror}") from error
-        self.port: int = self._book.server_address[1]
-
-    def close(self) -> None:
-        self._book.close()
-
-
 class Collective:
-    """One generation's group. The constructor blocks until every member has joined."""
-
-    def __init__(
-        self,
-        rank: int,
-        size: int,
-        host: str,
-        leader_host: str,
-        port: int,
-        device: str,
-        timeout: float,
-    ) -> None:
-        self.rank, self.size, self.device = rank, size, device
-        self._peers = [(rank + step) % size for step in range(1, size)]
+    def __init__(self, rank: int, pipes: Mapping[int, Pipe], device: str, silence: float) -> None:
+        """`pipes` lead to all the other ranks."""
+        self.rank, self.size, self.device = rank, len(pipes) + 1, device
+        # Each begins with its next neighbour, so that they do not all send to one at first.
+        self._pipes = dict(sorted(pipes.items(), key=lambda each: (each[0] - rank) % self.size))
+        self._silence = silence
         self._closed = False
-        self._closing = threading.Lock()
-        self._group: Any = None  # torch's stubs leave out the methods of a gloo group
-        self._calls: SimpleQueue[Callable[[], None] | None] = SimpleQueue()
-        self._replies: SimpleQueue[CollectiveError | None] = SimpleQueue()
-        # Some of gloo's waits cannot be interrupted, so they happen on a thread that can be left.
-        self._thread = threading.Thread(target=self._serve, name="collective", daemon=True)
-        if size > 1:
-            self._thread.start()
-            atexit.register(self.close)
-            join = partial(self._join, host, leader_host, port, timeout)
-            self._call(join, timeout + _LATE_SECONDS)
+        self._in_use = threading.Lock()
+
+    @classmethod
+    def alone(cls, device: str) -> "Collective":
+        return cls(0, {}, device, 0)
 
     def exchange(self, outgoing: Sequence[Tensor], sizes: list[int]) -> Tensor:
         """Sends `outgoing[r]` to rank r. Returns the `sizes[r]` numbers of each rank, in turn."""
         if self._closed:
             raise CollectiveError("the group is closed")
-        if not self._peers:
+        if not self._pipes:
             return outgoing[0].to(self.device)
-        received = torch.empty(sum(sizes), dtype=outgoing[0].dtype)
+        pinned = self.device != "cpu"
+        outgoing = _on_host(outgoing, pinned)
+        received = torch.empty(sum(sizes), dtype=outgoing[0].dtype, pin_memory=pinned)
         parts = received.split_with_sizes(sizes)
         parts[self.rank].copy_(outgoing[self.rank])
-        self._call(partial(self._transfer, outgoing, parts))
-        return received.to(self.device)
+        try:
+            with self._in_use:
+                self._transfer(outgoing, parts)
+        except CollectiveError:
+            self.close()
+            raise
+        return received.to(self.device, non_blocking=True)
 
     def close(self) -> None:
         """Fails the exchange under way, and cuts the other members off. For any thread."""
-        with self._closing:
-            if self._closed:
-                return
-            self._closed = True
-            self._replies.put(CollectiveError("the group is closed"))
-            self._cut()
-            self._calls.put(None)
-            if self._peers:
-                # A thread that comes back from gloo while Python exits aborts the process.
-                self._thread.join(_PARTING_SECONDS)
-            atexit.unregister(self.close)
+        self._closed = True
+        for pipe in self._pipes.values():
+            pipe.cut()
+        with self._in_use:  # or a new connection could get the number of one that is being polled
+            for pipe in self._pipes.values():
+                pipe.socket.close()
 
-    def _call(self, call: Callable[[], None], timeout: float | None = None) -> None:
-        self._calls.put(call)
+    def _transfer(self, outgoing: Sequence[Tensor], parts: Sequence[Tensor]) -> None:
+        lengths = {rank: memoryview(bytearray(_LENGTH.size)) for rank in self._pipes}
+        poller, busy = select.poll(), {}
+
+        def watch(rank: int, pipe: Pipe) -> None:
+            number = pipe.socket.fileno()
+            if events := select.POLLIN * pipe.is_receiving | select.POLLOUT * pipe.is_sending:
+                poller.register(number, events)
+                busy[number] = rank, pipe
+            elif busy.pop(number, None):
+                poller.unregister(number)
+            if not pipe.is_receiving and lengths[rank] != _LENGTH.pack(parts[rank].nbytes):
+                raise ConnectionError("it is at another exchange")
+
         try:
-            error = self._replies.get(timeout=timeout)
-        except Empty:
-            error = CollectiveError("the servers did not all meet in time")
-        if error:
-            self.close()  # the others learn of it now, and not at their own timeout
-            raise error
+            for rank, pipe in self._pipes.items():
+                data = _bytes(outgoing[rank])
+                pipe.send(memoryview(_LENGTH.pack(len(data))), data)
+                pipe.fill(lengths[rank], _bytes(parts[rank]))
+                watch(rank, pipe)
+            while busy:
+                if not (ready := poller.poll(1000 * self._silence)):
+                    names = ", ".join(pipe.peer.name for _, pipe in busy.values())
+                    raise CollectiveError(f"no gradients from {names} for {self._silence:.0f} s")
+                for number, events in ready:
+                    rank, pipe = busy[number]
+                    pipe.advance(events != select.POLLOUT, events != select.POLLIN)
+                    watch(rank, pipe)
+        except OSError as error:
+            raise CollectiveError(f"{pipe.peer.name} is missing: {error}") from error
 
-    def _serve(self) -> None:
-        while call := self._calls.get():
+
+class Meeting:
+    """Connects a server to the others of each generation. It dials those of lower rank."""
+
+    def __init__(self, credentials: Credentials, job: str = FIRST_JOB) -> None:
+        self._credentials, self._job = credentials, job
+        self._arrived: dict[tuple[str, str], Pipe] = {}  # by path and name
+        self._arrival = asyncio.Event()
+
+    def admit(self, channel: Channel) -> None:
+        """Another server may dial before this one has heard of the generation."""
+        key = (channel.path, channel.peer.name)
+        if key not in self._arrived:
+            self._arrived[key] = channel.detach()
+            self._arrival.set()
+
+    async def meet(
+        self, generation: int, members: Mapping[str, str], device: str, silence: float
+    ) -> Collective:
+        """`members` are names with addresses, in rank order.
+
+        It waits for the higher ranks until it is cancelled, since one may still be downloading.
+        """
+        names, path = list(members), f"{EXCHANGE_PATH}{self._job}/{generation}"
+        rank = names.index(self._credentials.identity.name)
+
+        async def call(name: str) -> None:
+            pipe = await dial_pipe(members[name], self._credentials, DIAL_SECONDS, path)
+            self._arrived[path, name] = pipe
+            if pipe.peer.name != name:
+                raise ChannelClosed(f"{pipe.peer.name} answers at the address of {name}")
+
+        with ExitStack() as cleanup:
+            cleanup.callback(self.clear)
             try:
-                self._replies.put(call())
-            except Exception as error:
-                self._replies.put(CollectiveError(f"a server is missing: {_first_line(error)}"))
-        self._group = None
+                async with asyncio.TaskGroup() as calls:
+                    for name in names[:rank]:
+                        calls.create_task(call(name))
+            except* ChannelClosed as errors:
+                raise CollectiveError(f"the servers cannot meet: {errors.exceptions[0]}") from None
+            while any((path, name) not in self._arrived for name in names[rank + 1 :]):
+                self._arrival.clear()
+                await self._arrival.wait()
+            others = (other for other in range(len(names)) if other != rank)
+            pipes = {other: self._arrived.pop((path, names[other])) for other in others}
+        return Collective(rank, pipes, device, silence)
 
-    def _join(self, host: str, leader_host: str, port: int, timeout: float) -> None:
-        store = RemoteAddressBook(leader_host, port, timeout)
-        options = dist.ProcessGroupGloo._Options()  # type: ignore[attr-defined]
-        options._devices = [dist.ProcessGroupGloo.create_device(hostname=host)]
-        options._timeout = timedelta(seconds=timeout)
-        options._threads = 1
-        self._group = dist.ProcessGroupGloo(store, self.rank, self.size, options)
-
-    def _transfer(self, outgoing: Sequence[Tensor], received: Sequence[Tensor]) -> None:
-        sent = [part if part.is_cpu else part.cpu() for part in outgoing]
-        # Receives first: gloo's own all-to-all queues its "ready" behind its data, and the two
-        # directions of a link then take turns.
-        pending = [self._group.recv([received[peer]], peer, _DATA) for peer in self._peers]
-        pending += [self._group.send([sent[peer]], peer, _DATA) for peer in self._peers]
-        for work in pending:
-            work.wait()
-
-    def _cut(self) -> None:
-        """gloo has no abort, but a receive that times out cuts every connection of its group."""
-        for peer in self._peers if self._group else ():
-            with suppress(RuntimeError):
-                self._group.recv([torch.empty(1)], peer, _NEVER_SENT).wait(_AT_ONCE)
+    def clear(self) -> None:
+        while self._arrived:
+            self._arrived.popitem()[1].socket.close()
 
 
-def _first_line(error: Exception) -> str:
-    return str(error).partition("\n")[0]
+def _on_host(tensors: Sequence[Tensor], from_gpu: bool) -> Sequence[Tensor]:
+    """One copy of each, however many peers get it, and one wait for them all."""
+    if not from_gpu:
+        return tensors
+    distinct = {id(tensor): tensor for tensor in tensors}
+    copies = {key: each.to("cpu", non_blocking=True) for key, each in distinct.items()}  # pinned
+    torch.cuda.current_stream().synchronize()
+    return [copies[id(tensor)] for tensor in tensors]
+
+
+def _bytes(tensor: Tensor) -> memoryview:
+    flat = tensor.contiguous().as_strided((tensor.numel(),), (1,))  # even of one number
+    return flat.view(torch.uint8).numpy().data

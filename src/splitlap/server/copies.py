@@ -1,95 +1,253 @@
-"""Keeps checkpoint copies on several servers: stores them, finds them and repairs them."""
+"""One server's copies of checkpoints: in its memory, on its disk, or fetched from another server.
+
+- Every member has a checkpoint's tensors from the cut. It builds the files from those, so neither a
+  save nor a rollback sends them over the network. It fetches only a file whose digest is wrong,
+  as when another kind of processor has rounded a last bit differently.
+- A search for a checkpoint belongs to the server and not to a generation, and gives up no source.
+  When one is quiet, another is tried beside it, and so again is any that could not be reached.
+- The disk has threads of its own, so a disk that hangs holds up nothing but its own copy.
+"""
 
 import asyncio
+import hashlib
 import time
-from collections.abc import Callable, Sequence
+from collections import deque
+from collections.abc import Callable, Coroutine, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from dataclasses import dataclass, field
+from functools import partial
+from typing import Any, TypeVar
 from weakref import WeakValueDictionary
 
-from splitlap.errors import UserError
-from splitlap.server.peers import Answer, Get, Peer, Store
-from splitlap.storage.checkpoints import BadCopy, CheckpointStore, Reference, verify
-from splitlap.storage.head import Kept
+import msgspec
 
-COPIES = 3
+from splitlap.errors import UserError
+from splitlap.server import peers
+from splitlap.storage.checkpoints import (
+    MANIFEST,
+    BadCopy,
+    CheckpointStore,
+    Manifest,
+    Reference,
+    verify,
+)
+from splitlap.storage.commit import Kept
+from splitlap.storage.contents import Contents
+from splitlap.wire.channel import Channel, ChannelClosed
+from splitlap.wire.credentials import Credentials
+
+PATIENCE_SECONDS = 5.0  # with a source that sends nothing
+REMEMBERED = 2  # the committed checkpoint and the open one
 SCRUBBED = 3  # the newest checkpoints, besides the oldest, which may be kept as the best
 LEAST_SCRUB_GAP_SECONDS = 10
 
+T = TypeVar("T")
 
-class _Files(dict[str, bytes]):
+
+class Files(dict[str, bytes]):
     """Unlike a plain dict, it can be referred to weakly."""
 
 
+@dataclass
+class Search:
+    files: Files | None = None
+    lacking: set[str] = field(default_factory=set)  # servers that said that they have no good copy
+    had: dict[str, bytes] = field(default_factory=dict)  # files that need no download
+    heard_at: float = 0
+    unreached: deque[str] = field(default_factory=deque)
+
+
+def without_tensors(files: Mapping[str, bytes]) -> dict[str, bytes]:
+    return {name: data for name, data in files.items() if not name.endswith(".safetensors")}
+
+
 class Copies:
-    def __init__(self, name: str, store: CheckpointStore, log: Callable[..., None]) -> None:
-        self.name, self.store, self._log = name, store, log
+    def __init__(
+        self, credentials: Credentials, store: CheckpointStore, log: Callable[..., None]
+    ) -> None:
+        self.name, self.store = credentials.identity.name, store
+        self._credentials, self._log = credentials, log
+        self._remembered: dict[Reference, Callable[[], Mapping[str, bytes]]] = {}
+        self._in_use: WeakValueDictionary[Reference, Files] = WeakValueDictionary()
+        self._loads: dict[Reference, asyncio.Task[Files | None]] = {}
+        self._searches: dict[Reference, asyncio.Task[Search]] = {}
+        self._readers, self._writer = ThreadPoolExecutor(2, "disk"), ThreadPoolExecutor(1, "disk")
+        self._keeping = asyncio.Lock()
+        self._to_keep: Reference | None = None
         self._scrub_after = 0.0
-        self._lent: WeakValueDictionary[Reference, _Files] = WeakValueDictionary()
-        self._lending = asyncio.Lock()
+        self.download_seconds = 0.0  # of the last one
 
-    async def serve(self, request: Get | Store, others: Sequence[Peer] = ()) -> Answer:
-        if isinstance(request, Store):
-            return Answer(
-                request.request, problem=await self._write(request.reference, request.files)
-            )
-        try:
-            files = await self.lend(request.reference, others)
-        except UserError as error:  # a newer format
-            return Answer(request.request, problem=str(error))
-        return Answer(request.request, files or {}, "" if files else "it has no good copy")
+    def remembers(self, reference: Reference) -> bool:
+        return reference in self._remembered
 
-    async def lend(self, reference: Reference, peers: Sequence[Peer]) -> dict[str, bytes] | None:
-        """Like `obtain`, but all who download it at the same time share one copy in memory."""
-        async with self._lending:
-            lent = self._lent.get(reference)
-            if lent is None and (files := await self.obtain(reference, peers)):
-                lent = self._lent[reference] = _Files(files)
-            return lent
+    def remember(self, reference: Reference, tensors: Contents, rest: dict[str, bytes]) -> None:
+        """`rest` are its files `without_tensors`. Any newer checkpoint is one that was undone."""
+        self._remember(reference, lambda: tensors.to_files() | rest)
 
-    async def obtain(self, reference: Reference, peers: Sequence[Peer]) -> dict[str, bytes] | None:
-        """This server's copy if it is good. Otherwise a peer's, which then replaces it."""
-        with suppress(BadCopy):
-            return await asyncio.to_thread(self.store.read, reference)
-        for peer in peers:
-            files = (await peer.get(reference)).files
-            with suppress(BadCopy):
-                await asyncio.to_thread(verify, reference, files)
-                problem = await self._write(reference, files)
-                self._log("repair", checkpoint=reference.number, source=peer.name, problem=problem)
-                return files
-        return None
+    def share(self, reference: Reference, files: Mapping[str, bytes]) -> Files:
+        """For as long as the result is held, all who need the files use it."""
+        return self._in_use.setdefault(reference, Files(files))
 
-    async def spread(
-        self, reference: Reference, files: dict[str, bytes], peers: Sequence[Peer], needed: int
-    ) -> dict[str, str]:
-        """Tries servers until `needed` more have fsynced it. Returns each one's problem, or ""."""
+    async def lend(self, reference: Reference) -> Files | None:
+        """From this server's memory or disk."""
 
-        async def store(peer: Peer | None) -> tuple[str, str]:
-            if peer is None:
-                return self.name, await self._write(reference, files)
-            return peer.name, (await peer.store(reference, files)).problem
+        async def load() -> Files | None:
+            return (await self._recall(reference)).files or await self._read(reference)
 
-        untried: list[Peer | None] = [None, *peers]
-        problems: dict[str, str] = {}
-        while untried and (lacking := needed - list(problems.values()).count("")) > 0:
-            batch, untried = untried[:lacking], untried[lacking:]
-            problems.update(await asyncio.gather(*map(store, batch)))
-        return problems
+        return await _joined(self._loads, reference, load)
 
-    async def tend(self, kept: Sequence[Kept], peers: Sequence[Peer]) -> None:
+    async def serve(self, channel: Channel, request: peers.Get) -> None:
+        files = None
+        with suppress(UserError):  # of a newer format, which this server cannot vouch for
+            files = await self.lend(request.reference)
+        wanted = {name: data for name, data in (files or {}).items() if name not in request.but}
+        await peers.send_files(channel, wanted)
+
+    async def find(self, reference: Reference, sources: Mapping[str, str]) -> Search:
+        """Here, or at `sources`: names with addresses, the best first. Safe to cancel."""
+        return await _joined(self._searches, reference, partial(self._search, reference, sources))
+
+    async def keep(
+        self,
+        reference: Reference,
+        sources: Mapping[str, str],
+        first: Callable[[], None] | None = None,
+    ) -> str:
+        """Returns once it is on the disk, after whatever `first` writes, or with the problem."""
+        self._to_keep = reference
+        async with self._keeping:  # so that checkpoints do not pile up behind a slow disk
+            if reference != self._to_keep:
+                return "a newer checkpoint has come"
+            files = (await self.find(reference, sources)).files
+            if files is None:
+                return "no good copy reached it"
+            writing = self._writer.submit(self._write, reference, files, first)
+            return await asyncio.wrap_future(writing)
+
+    async def tend(self, kept: Sequence[Kept], servers: Mapping[str, str]) -> None:
         """Prunes, and now and then checks the copies that this server answers for."""
-        await asyncio.to_thread(self.store.prune, [each.reference for each in kept])
+        references = [each.reference for each in kept]
+        newest = references[-1].number if references else 0
+        self._remembered = {k: v for k, v in self._remembered.items() if k.number >= newest}
+        await asyncio.wrap_future(self._writer.submit(self.store.prune, references))
         if (began := time.monotonic()) < self._scrub_after:
             return
         for each in dict.fromkeys([*kept[-SCRUBBED:], *kept[:1]]):
-            if self.name in each.holders:
-                await self.obtain(each.reference, peers)
+            if self.name in each.holders and not await self._read(each.reference):
+                if files := (await self._recall(each.reference)).files:
+                    self._repair(each.reference, files, self.name)
+                else:
+                    await self.find(each.reference, servers)
         now = time.monotonic()
         self._scrub_after = now + max(LEAST_SCRUB_GAP_SECONDS, 100 * (now - began))
 
-    async def _write(self, reference: Reference, files: dict[str, bytes]) -> str:
+    def _remember(self, reference: Reference, build: Callable[[], Mapping[str, bytes]]) -> None:
+        older = [each for each in self._remembered.items() if each[0].number < reference.number]
+        self._remembered = dict([*older, (reference, build)][-REMEMBERED:])
+
+    async def _recall(self, reference: Reference) -> Search:
+        def rebuild(build: Callable[[], Mapping[str, bytes]]) -> tuple[dict[str, bytes], bool]:
+            files = build()
+            listed = msgspec.json.decode(files[MANIFEST], type=Manifest).files
+            right = {
+                name: files[name]
+                for name in listed.keys() & files.keys()
+                if hashlib.sha256(files[name]).hexdigest() == listed[name].sha256
+            }
+            return right | {MANIFEST: files[MANIFEST]}, len(right) == len(listed)
+
+        if files := self._in_use.get(reference):
+            return Search(files)
+        if reference not in self._remembered:
+            return Search()
+        had, whole = await asyncio.to_thread(rebuild, self._remembered[reference])
+        return Search(self.share(reference, had)) if whole else Search(had=had)
+
+    async def _read(self, reference: Reference) -> Files | None:
+        with suppress(BadCopy):
+            reading = self._readers.submit(self.store.read, reference)
+            return self.share(reference, await asyncio.wrap_future(reading))
+        return None
+
+    async def _search(self, reference: Reference, sources: Mapping[str, str]) -> Search:
+        search = await self._recall(reference)
+        untried: deque[Callable[[], Coroutine[Any, Any, Files | None]]] = deque()
+        untried.append(partial(self._read, reference))
+        download = partial(self._download, reference, search)
+        untried += (partial(download, *each) for each in sources.items())
+        trying: set[asyncio.Task[Files | None]] = set()
+        last_hopes = None  # first tries only, or retries could keep each other going for ever
         try:
-            await asyncio.to_thread(self.store.write, reference, files)
+            while search.files is None and (untried or trying):
+                quiet = time.monotonic() - search.heard_at > PATIENCE_SECONDS
+                if last_hopes is None and not untried:
+                    last_hopes = set(trying)
+                if quiet and search.unreached and last_hopes and last_hopes & trying:
+                    again = search.unreached.popleft()
+                    untried.append(partial(download, again, sources[again]))
+                if untried and (quiet or not trying):
+                    search.heard_at = time.monotonic()
+                    trying.add(asyncio.create_task(untried.popleft()()))
+                done, trying = await asyncio.wait(
+                    trying, timeout=PATIENCE_SECONDS / 10, return_when=asyncio.FIRST_COMPLETED
+                )
+                search.files = next(filter(None, (task.result() for task in done)), None)
+        finally:
+            for task in trying:
+                task.cancel()
+        files = search.files
+        if files and all(each.number < reference.number for each in self._remembered):
+            self._remember(reference, lambda: files)  # whoever asked may have gone, for now
+        return Search(search.files, search.lacking)
+
+    async def _download(
+        self, reference: Reference, search: Search, source: str, address: str
+    ) -> Files | None:
+        def on_piece() -> None:
+            search.heard_at = time.monotonic()
+
+        try:
+            but, began = tuple(search.had), time.monotonic()
+            answer = await peers.download(address, self._credentials, reference, but, on_piece)
+            await asyncio.to_thread(verify, reference, whole := search.had | answer.files)
+        except ChannelClosed:
+            search.unreached.append(source)
+            return None
+        except BadCopy:
+            search.lacking.add(source)
+            return None
+        files = self.share(reference, whole)
+        self.download_seconds = time.monotonic() - began
+        self._repair(reference, files, source)
+        return files
+
+    def _repair(self, reference: Reference, files: Files, source: str) -> None:
+        def write() -> None:
+            problem = self._write(reference, files)
+            self._log("repair", checkpoint=reference.number, source=source, problem=problem)
+
+        self._writer.submit(write)
+
+    def _write(
+        self, reference: Reference, files: Files, first: Callable[[], None] | None = None
+    ) -> str:
+        try:
+            if first:
+                first()
+            self.store.write(reference, files)
         except (OSError, BadCopy, UserError) as error:
             return getattr(error, "strerror", None) or str(error)
         return ""
+
+
+async def _joined(
+    under_way: dict[Reference, asyncio.Task[T]],
+    reference: Reference,
+    start: Callable[[], Coroutine[Any, Any, T]],
+) -> T:
+    """The result of one task for all who ask, which goes on if they stop waiting."""
+    if reference not in under_way:
+        under_way[reference] = asyncio.create_task(start())
+        under_way[reference].add_done_callback(lambda _: under_way.pop(reference))
+    return await asyncio.shield(under_way[reference])

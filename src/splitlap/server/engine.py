@@ -2,6 +2,10 @@
 
 import asyncio
 import gc
+import logging
+import time
+from collections.abc import Awaitable, Callable
+from functools import partial
 from pathlib import Path
 
 import torch
@@ -10,43 +14,65 @@ from splitlap.errors import UserError
 from splitlap.job import Job, require_resumable
 from splitlap.learning.model import describe, initial_weights
 from splitlap.protocol.ledger import Record
+from splitlap.protocol.messages import Message
 from splitlap.server.collective import Collective
-from splitlap.server.lanes import Lanes
+from splitlap.server.lanes import SHARE_OF_TRIP, Lanes
+from splitlap.server.member import Member
+from splitlap.server.peers import Begin
 from splitlap.server.replica import Replica
-from splitlap.server.worker import Sizes
-from splitlap.storage.contents import Saved
-from splitlap.storage.head import Head
+from splitlap.server.worker import Item, Sizes, Task
+from splitlap.storage.commit import Commit
+from splitlap.storage.contents import Contents
+from splitlap.storage.events import EventLog
+from splitlap.text import counted
+
+TIMING_SECONDS = 1.0
+
+_log = logging.getLogger(__name__)
 
 
 class Engine:
-    def __init__(self, folder: Path, fingerprint: str, job: Job, device: str, lanes: Lanes) -> None:
-        if device != "cpu" and not torch.cuda.is_available():
-            raise UserError("this machine's torch sees no GPU. Use --device cpu, or a CUDA build.")
+    sizes: Sizes  # for the job that was loaded last
+
+    def __init__(
+        self,
+        folder: Path,
+        fingerprint: str,
+        job: Job,
+        device: str,
+        lanes: Lanes,
+        start: Callable[[], Awaitable[Path | None]],
+    ) -> None:
         self.folder, self.fingerprint, self.device = folder, fingerprint, device
-        self.lanes = lanes
+        self.lanes, self._start = lanes, start
         self.shape = describe(folder, job)
         self._loaded_for = job
+        self._took_part_in = 0
 
-    def require_model(self, head: Head) -> None:
-        if head.model not in ("", self.fingerprint):
+    def require_model(self, commit: Commit) -> None:
+        if commit.model not in ("", self.fingerprint):
             raise UserError(
                 f"{self.folder} is not the base model that this job began with. "
                 "Give that one with --model."
             )
 
-    async def starting_point(self, job: Job, files: dict[str, bytes] | None) -> Saved:
+    async def starting_point(self, job: Job, files: dict[str, bytes] | None) -> Contents:
         require_resumable(self._loaded_for, job)
         gc.collect()  # the last generation is a cycle, and the collector cannot see its size
         layouts = (self.shape.client, self.shape.server)
         if files is not None:
-            saved = await asyncio.to_thread(Saved.from_files, files)
+            saved = await asyncio.to_thread(Contents.from_files, files)
             saved.require_layouts(*layouts)
             return saved
-        client, server = await asyncio.to_thread(initial_weights, self.folder, job)
-        return Saved(Record(), job, client, server, {}, layouts)
+        client, server = await asyncio.to_thread(
+            initial_weights, self.folder, job, await self._start()
+        )
+        return Contents(Record(), job, client, server, {}, layouts)
 
-    async def load(self, job: Job) -> Sizes:
-        sizes = await asyncio.to_thread(Sizes, job, self.shape.width, self.device)
+    async def load(self, job: Job) -> None:
+        sizes = self.sizes = await asyncio.to_thread(Sizes, job, self.shape.width, self.device)
+        shared = self.shape.client.size * job.model.serves_shared_block
+        self._pass_weights = shared + self.shape.server.size
         await self.lanes.load(self.folder, job, sizes)
         costs = await asyncio.to_thread(sizes.costs, self.shape.client.size, 1)
         needed = max(costs.trip_bytes, costs.evaluation_bytes, costs.contribution_bytes) / 2**20
@@ -54,7 +80,63 @@ class Engine:
             raise UserError(
                 f"one message needs {needed:.3g} MiB, more than server.memory_mib. Raise it."
             )
-        return sizes
 
-    def replica(self, job: Job, collective: Collective, start: Saved) -> Replica:
-        return Replica(self.shape.server, job, collective, start.server, start.optimizer)
+    async def member(
+        self,
+        begin: Begin,
+        start: Contents,
+        collective: Collective,
+        log: EventLog,
+        to_leader: Callable[[Message], None],
+    ) -> Member:
+        job, record = begin.job, start.record
+        if begin.generation != self._took_part_in + 1:
+            self.lanes.forget_pace()  # it was paused or slow then, and may not be now
+        self._took_part_in = begin.generation
+        replica = await asyncio.to_thread(
+            Replica, self.shape.server, job, collective, start.server, start.optimizer
+        )
+        untrained = partial(self.starting_point, job, None)
+        member = Member(begin, start, self.sizes, replica, self.lanes, log, to_leader, untrained)
+        log.write(
+            "resume",
+            begin.generation,
+            checkpoint=record.number,
+            version=record.version,
+            rollback=begin.rollback,
+            members=list(begin.members),
+            bound=job.train.bound,
+            budget_bytes=member.shard.budget.total,
+        )
+        _log.info(
+            "Generation %d begins at checkpoint %d with %s, led by %s.",
+            begin.generation,
+            record.number,
+            counted(len(begin.members), "server"),
+            next(iter(begin.members)),
+        )
+        return member
+
+    def at_cut(self, member: Member, record: Record) -> Contents:
+        assert member.at_cut is not None
+        cut, layouts = member.at_cut.result(), (self.shape.client, self.shape.server)
+        return Contents(
+            record,
+            member.job,
+            cut.client,
+            cut.weights,
+            cut.optimizer,
+            layouts,
+            cut.client_optimizer,
+        )
+
+    async def seconds_a_micro_batch(self) -> float:
+        """With every lane busy on made-up passes, as a measure for a server that has no offices."""
+        sizes, weights = self.sizes, torch.zeros(self._pass_weights, device=self.device)
+        (payload,) = sizes.held_out_codec.encode(1, torch.randn(sizes.shape))
+        task = Task("held out", [Item(payload)] * sizes.pass_size)
+        began, trips = time.monotonic(), 0.0
+        while not trips or time.monotonic() - began < TIMING_SECONDS:
+            await asyncio.gather(*(self.lanes.run(task, weights) for _ in range(self.lanes.count)))
+            trips += self.lanes.count * sizes.pass_size * SHARE_OF_TRIP[task.kind]
+        return (time.monotonic() - began) / trips

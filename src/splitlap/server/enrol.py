@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import logging
+import time
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import msgspec
@@ -12,8 +14,10 @@ from msgspec.structs import replace
 from splitlap.errors import UserError
 from splitlap.storage.registry import Registry, RegistrySettings, RegistryUnavailable, open_registry
 from splitlap.storage.roster import Roster
+from splitlap.storage.sightings import Sightings
+from splitlap.text import printable
 from splitlap.wire.channel import Channel, ChannelClosed
-from splitlap.wire.connect import HANDSHAKE_SECONDS, Handler, Listener, listen
+from splitlap.wire.connect import HANDSHAKE_SECONDS, RELEASE, Caller, Handler, Listener, listen
 from splitlap.wire.credentials import (
     Authority,
     Identity,
@@ -25,6 +29,10 @@ from splitlap.wire.invite import ENROL_PATH, CertificateReply, CertificateReques
 
 _REQUEST = msgspec.msgpack.Decoder(CertificateRequest)
 _NO_REGISTRY = "the server cannot reach its registry just now"
+REPEAT_SECONDS = 600  # before the same refusal is logged again
+MOST_REMEMBERED = 4096
+
+_log = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -34,6 +42,39 @@ class ServerIdentity:
     credentials: SelfIssuedCredentials
     registry: Registry
     roster: Roster
+    sightings: Sightings
+    _logged: dict[str, float] = field(default_factory=dict)
+
+    def note_start(self) -> None:
+        self.sightings.note(
+            self.name,
+            event="starting",
+            process=self.sightings.process,
+            release=RELEASE,
+            address=self.address,
+            serial=self.credentials.identity.serial,
+            enrolled_at=time.time(),
+            enrolled_from=self.address,
+        )
+
+    def note_caller(self, caller: Caller, refusal: str) -> None:
+        peer = caller.peer
+        if peer and (peer.role in ("client", "invite") or (refusal and peer.role == "server")):
+            self.sightings.note(peer.name, release=caller.release, address=caller.address)
+        if refusal:
+            self.note_refusal(peer, caller.address, refusal)
+        elif peer and peer.role == "client":
+            self.sightings.note(peer.name, serial=peer.serial, expires_at=caller.expires_at)
+
+    def note_refusal(self, peer: Identity | None, address: str, reason: str) -> None:
+        if peer and peer.role != "operator":
+            self.sightings.note(peer.name, event="refused", reason=reason)
+        line = f"Refused {peer.name if peer else 'a node'} at {address}: {reason}"
+        if time.monotonic() > self._logged.get(line, 0):
+            if len(self._logged) >= MOST_REMEMBERED:
+                self._logged.clear()
+            self._logged[line] = time.monotonic() + REPEAT_SECONDS
+            _log.warning("%s", printable(line))
 
 
 def open_server(invite_path: Path) -> ServerIdentity:
@@ -45,9 +86,11 @@ def open_server(invite_path: Path) -> ServerIdentity:
     registry = open_registry(msgspec.convert(invite.registry, RegistrySettings))
     roster = Roster(registry)
     with contextlib.suppress(RegistryUnavailable):  # after a power cut, etcd may come up last
-        if objection := roster.objection(identity):
+        # Any other objection may come from an outdated registry, so `Watch` judges those.
+        if objection := roster.ending(identity):
             raise UserError(objection)
-    return ServerIdentity(invite.name, invite.address, credentials, registry, roster)
+    sightings = Sightings(registry, invite.name)
+    return ServerIdentity(invite.name, invite.address, credentials, registry, roster, sightings)
 
 
 async def serve(
@@ -74,7 +117,9 @@ async def serve(
     def patience(peer: Identity) -> float:
         return HANDSHAKE_SECONDS if peer.role == "invite" else silence(peer)
 
-    return await listen(host, port, server.credentials, dispatch, patience, admit)
+    return await listen(
+        host, port, server.credentials, dispatch, patience, admit, server.note_caller
+    )
 
 
 async def _objection(roster: Roster, identity: Identity) -> str | None:
@@ -92,7 +137,13 @@ async def _serve_enrolment(channel: Channel, server: ServerIdentity) -> None:
     try:
         async with asyncio.timeout(HANDSHAKE_SECONDS):
             request = await channel.receive(_REQUEST)
-        channel.send(await asyncio.to_thread(_certify, server, channel.peer, request))
+        peer, reply = channel.peer, await asyncio.to_thread(_certify, server, channel.peer, request)
+        channel.send(reply)
+        if reply.refusal:
+            server.note_refusal(peer, channel.address, reply.refusal)
+        elif peer.role == "invite":
+            where = {"enrolled_at": time.time(), "enrolled_from": channel.address}
+            server.sightings.note(peer.name, serial=peer.serial, expires_at=None, event="", **where)
     except RegistryUnavailable:
         channel.close(_NO_REGISTRY)
     except (TimeoutError, ValueError):

@@ -1,31 +1,44 @@
-"""Where a server's passes run: on all its cores together, or on one core each, side by side.
+"""Where a server's passes run: side by side, in lanes that each have a copy of the model.
 
-A narrow model's operations are too small to share between threads, and Python threads would queue
-for the interpreter, so such a model gets a process on each core.
+Threads that share a pass wait for each other at every operation, so the fewer the better. A narrow
+model's lanes would queue for the interpreter, so it gets a process on each core.
 """
 
 import asyncio
 import concurrent.futures
+import io
 import math
+import multiprocessing
 import os
 import resource
+import signal
 import threading
 import time
 from contextlib import suppress
+from multiprocessing.connection import Connection
 from pathlib import Path
 from queue import LifoQueue
+from typing import Any, cast
 
+import msgspec
 import psutil
+import torch
 from torch import Tensor
 
-from splitlap.job import Job
+from splitlap.job import Job, Model
+from splitlap.learning.blocks import ServerBlock
+from splitlap.learning.known_answer import KnownAnswer
 from splitlap.learning.model_files import weight_files
-from splitlap.learning.threads import executor
-from splitlap.protocol.placement import SLOW_FACTOR
-from splitlap.server.lane import NARROW_VALUES, ForkedLane, Lane
-from splitlap.server.worker import Done, Sizes, Task
+from splitlap.learning.threads import executor, keep_freed_memory, use_cores
+from splitlap.protocol.leader.placement import SLOW_FACTOR
+from splitlap.server.gpu import GpuWorker
+from splitlap.server.worker import Done, Sizes, Task, Worker
+
+NARROW_VALUES = 2**17  # tokens times width, in one micro-batch
 
 SHARE_OF_MEMORY = 0.25  # for the lanes' copies of the model
+MOST_LANES = 4  # in one process
+FEWEST_CORES = 4  # of a wide lane: with fewer, passes and loading take too long for a small batch
 PACE_SECONDS = 2.0
 SUDDEN_PACE_SECONDS = 0.5  # after a very slow pass: every version waits until the leader knows
 LONGEST_LULL_SECONDS = 0.15
@@ -36,7 +49,127 @@ SHARE_WITH_GRAPH = 0.5  # of either pass
 WARM_UP_KIB = 2**18
 
 
+def count_lanes(folder: Path, values: int, cores: int) -> int:
+    """On processors, for micro-batches of that many values."""
+    is_narrow, size = values <= NARROW_VALUES, sum(x.stat().st_size for x in weight_files(folder))
+    fitting = int(SHARE_OF_MEMORY * psutil.virtual_memory().total / size)
+    if is_narrow:  # it is held in fp32
+        return cores if 2 * cores <= fitting else 1
+    most = max(1, min(MOST_LANES, fitting, cores // FEWEST_CORES))
+    return max(n for n in range(1, 1 + most) if cores % n == 0)
+
+
+class Lane:
+    """One model, in this process."""
+
+    def __init__(self, device: str = "cpu") -> None:
+        self._device = device
+        self._block: ServerBlock | None = None
+        self._worker: Worker | None = None
+        self._loaded_for: tuple[Model, bool] | None = None
+
+    def load(self, folder: Path, job: Job) -> None:
+        wanted = (job.model, job.wire.codec == "fp32")
+        if self._block is None or wanted != self._loaded_for:
+            self._block = self._worker = None  # their memory is needed
+            self._block, self._loaded_for = ServerBlock(folder, job, self._device), wanted
+        kind = Worker if self._device == "cpu" else GpuWorker
+        self._worker = kind(self._block, job, self._device)
+        if self._device == "cpu" or self._worker.values <= NARROW_VALUES:
+            keep_freed_memory()
+
+    def run(self, task: Task, weights: Tensor) -> Done:
+        assert self._worker is not None
+        return self._worker.run(task, weights)
+
+
+class _Load(msgspec.Struct, tag=True):
+    folder: str
+    job: Job
+
+
+class _Run(msgspec.Struct, tag=True):
+    task: Task
+    weights: Any  # None if they are those of the last task
+
+
+class _Line:
+    """One end of a lane's pipe. A message's one tensor goes round it, through a file in memory."""
+
+    def __init__(self, pipe: Connection, file: io.FileIO, kind: Any) -> None:
+        self._pipe, self._file = pipe, file
+        self._decoder = msgspec.msgpack.Decoder(kind, ext_hook=self._take)
+
+    def send(self, message: msgspec.Struct) -> None:
+        self._pipe.send_bytes(msgspec.msgpack.encode(message, enc_hook=self._put))
+
+    def receive(self) -> Any:
+        return self._decoder.decode(self._pipe.recv_bytes())
+
+    def close(self) -> None:
+        self._pipe.close()
+        self._file.close()
+
+    def _put(self, tensor: Tensor) -> msgspec.msgpack.Ext:
+        if os.pwrite(self._file.fileno(), tensor.contiguous().numpy().data, 0) != tensor.nbytes:
+            raise MemoryError
+        return msgspec.msgpack.Ext(0, len(tensor).to_bytes(8))
+
+    def _take(self, _code: int, length: memoryview) -> Tensor:
+        tensor = torch.empty(int.from_bytes(length))
+        os.preadv(self._file.fileno(), [tensor.numpy().data], 0)
+        return tensor
+
+
+class ForkedLane(Lane):
+    """One model, in a child process that ends when this one does."""
+
+    def __init__(self, siblings: "list[ForkedLane]") -> None:
+        (near, far), file = multiprocessing.Pipe(), io.FileIO(os.memfd_create("lane"), "r+")
+        self.line, theirs = _Line(near, file, Done), _Line(far, file, _Load | _Run)
+        ours = [near, *(lane.line for lane in siblings)]
+        context = multiprocessing.get_context("fork")
+        self.process = context.Process(target=_serve, args=(theirs, ours), daemon=True)
+        self.process.start()
+        far.close()
+        self._weights: Tensor | None = None
+
+    def load(self, folder: Path, job: Job) -> None:
+        self._call(_Load(str(folder), job))
+
+    def run(self, task: Task, weights: Tensor) -> Done:
+        changed, self._weights = weights is not self._weights, weights
+        return self._call(_Run(task, weights if changed else None))
+
+    def _call(self, request: _Load | _Run) -> Done:
+        try:
+            self.line.send(request)
+            return cast(Done, self.line.receive())
+        except (EOFError, OSError) as error:
+            raise RuntimeError("a process that computes for this server has died") from error
+
+
+def _serve(line: _Line, inherited: list[Connection | _Line]) -> None:
+    for other in inherited:
+        other.close()
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    use_cores(1)
+    lane, weights = Lane(), torch.empty(0)
+    with suppress(EOFError, ConnectionError):
+        while True:
+            request = line.receive()
+            if isinstance(request, _Load):
+                lane.load(Path(request.folder), request.job)
+                done = Done([])
+            else:
+                weights = weights if request.weights is None else request.weights
+                done = lane.run(request.task, weights)
+            line.send(done)
+
+
 class Lanes:
+    known_answer: KnownAnswer  # once they are loaded
+
     def __init__(self, device: str, cores: int) -> None:
         """Forks, so make it before any thread starts."""
         self._device, self._cores = device, cores
@@ -99,12 +232,11 @@ class Lanes:
         return await asyncio.wrap_future(running)
 
     def _choose(self, folder: Path, sizes: Sizes) -> None:
-        in_fp32 = 2 * sum(path.stat().st_size for path in weight_files(folder))
-        fits = in_fp32 * len(self._forked) <= SHARE_OF_MEMORY * psutil.virtual_memory().total
-        if not (fits and sizes.values <= NARROW_VALUES):
+        count = count_lanes(folder, sizes.values, self._cores) if self._forked else 1
+        if count == 1 or sizes.values > NARROW_VALUES:  # a graph cannot leave its process
             while self._forked:
-                self._forked.pop().pipe.close()
-        self._all = [*self._forked] or [Lane(self._device)]
+                self._forked.pop().line.close()
+        self._all = [*self._forked] or [Lane(self._device) for _ in range(count)]
         self._cores_a_lane = self._cores // self.count
         self._threads = executor("compute", self._cores_a_lane, self.count)
         for lane in self._all:
@@ -118,6 +250,8 @@ class Lanes:
             try:
                 with executor("loading", self._cores_a_lane, len(lanes)) as threads:
                     list(threads.map(lambda lane: lane.load(folder, job), lanes))
+                # Not beside them: two teams of threads on the same cores take many times as long.
+                self.known_answer = KnownAnswer(folder, job)
                 self._job = job
             finally:
                 for lane in lanes:
@@ -138,7 +272,7 @@ class Lanes:
         if _peak_kib() - peak < WARM_UP_KIB:
             has_graph = task.items[0].graph or any(each.graph for each in done.outcomes)
             share = SHARE_WITH_GRAPH if has_graph else SHARE_OF_TRIP[task.kind]
-            self._note_pace(done.seconds / self.count, len(task.items) * share)
+            self._note_pace(done.seconds / self.count, sum(x.cost for x in task.items) * share)
         return done
 
     def _note_pace(self, seconds: float, trips: float) -> None:

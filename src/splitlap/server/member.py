@@ -4,38 +4,46 @@ import asyncio
 import hashlib
 import itertools
 import time
-from collections.abc import Callable
-from concurrent.futures import Executor
+from collections.abc import Awaitable, Callable
+from concurrent.futures import Executor, Future
 from dataclasses import dataclass
-from functools import partial
+from functools import cache, partial
 from typing import Any, cast
 
 import msgspec
+import torch
 from msgspec.structs import replace
 from torch import Tensor
 
-from splitlap.learning.merge import Merge, plausible_change
+from splitlap import parts
+from splitlap.learning.layout import Learnt
+from splitlap.learning.screening import ContributionScreen
 from splitlap.learning.threads import executor
 from splitlap.protocol import messages as m
-from splitlap.protocol import shard_effects as s
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Effect, Log, Send
-from splitlap.protocol.pipeline import Pass
-from splitlap.protocol.shard import Shard
+from splitlap.protocol.ledger import BlockId, place
+from splitlap.protocol.shard import effects as s
+from splitlap.protocol.shard.conduct import OVERFLOW, WRONG_ANSWER
+from splitlap.protocol.shard.core import Shard
+from splitlap.protocol.shard.pipeline import Pass
+from splitlap.protocol.shard.session import Session
 from splitlap.protocol.status import ServerLoad
 from splitlap.server.lanes import Lanes
 from splitlap.server.peers import Begin
 from splitlap.server.poller import Poller
 from splitlap.server.replica import Replica
+from splitlap.server.shared_block import PartialMerge, SharedBlock
 from splitlap.server.worker import Done, Item, Sizes, Task
-from splitlap.storage.contents import Saved
+from splitlap.storage.contents import Contents
 from splitlap.storage.events import EventLog
 from splitlap.wire.channel import Channel, ChannelClosed
-from splitlap.wire.codec import CodecError, unpack
+from splitlap.wire.codec import CodecError, first_layers
 
 FROM_CLIENT: msgspec.msgpack.Decoder[m.Message] = msgspec.msgpack.Decoder(m.FromClient)
 LEDGER_BYTES = 2**20  # the ranges in a contribution
 MOST_EDGES = 10_000  # of those ranges; an honest office has a few windows' worth
+BLOCKS_ENCODED = 10  # about as many news as are shorter than the whole block
 MALFORMED = "it sent a tensor of the wrong size, or one that is not finite"
 
 
@@ -43,6 +51,8 @@ MALFORMED = "it sent a tensor of the wrong size, or one that is not finite"
 class AtCut:
     weights: Tensor
     optimizer: dict[str, Tensor]
+    client: Tensor
+    client_optimizer: dict[str, Tensor]
     digest: str
 
 
@@ -50,40 +60,52 @@ class Member:
     def __init__(
         self,
         begin: Begin,
-        start: Saved,
+        start: Contents,
         sizes: Sizes,
         replica: Replica,
         lanes: Lanes,
         log: EventLog,
         to_leader: Callable[[m.Message], None],
+        untrained: Callable[[], Awaitable[Contents]],
     ) -> None:
         self.generation, self.job = begin.generation, begin.job
         self.sizes, self.replica, self.lanes = sizes, replica, lanes
-        self.costs = sizes.costs(len(start.client), lanes.count)
-        self.log, self.to_leader = log, to_leader
-        block = sizes.codec.encode_block(start.client)
+        self._learnt = Learnt(start.layouts[0], begin.job)
+        self._learnt_size, self._cut_of = self._learnt.layout.size, cache(begin.job.cut_of)
+        self.costs = sizes.costs(self._learnt_size, lanes.count)
+        self.log, self.to_leader, self._untrained = log, to_leader, untrained
+        codec = sizes.codec
+        block = (codec.encode_block if start.record.number else codec.encode_untrained)(
+            start.client
+        )
         self.shard = Shard(
             begin.job, self.costs, begin.generation, start.record, block, begin.members
         )
         self.shard.set_pace(lanes.seconds_per_micro_batch)
         self.poller = Poller(self._poll)
         self.at_cut: asyncio.Future[AtCut] | None = None
-        self._client_size = len(start.client)
-        self._weights = {start.record.version: replica.weights}
-        self._saved_weights = self._scored_weights = replica.weights
-        self._encoded: dict[bool, tuple[m.Block, msgspec.Raw]] = {}
+        self._saved_weights = self._scored_weights = self._for_passes(start.client, replica.weights)
+        self._weights = {start.record.version: self._saved_weights}
+        self._encoded: dict[tuple[BlockId | None, int], tuple[m.Block, msgspec.Raw]] = {}
         self._decoding = asyncio.Lock()
         self._gradient: Tensor | None = None
-        self._merge = Merge(self._client_size)
-        self._change: Tensor | None = None
+        self._merge = PartialMerge.empty(self._learnt_size)
+        self._contribution: tuple[Tensor, int | None] | None = None  # and its epoch
+        self._screen = ContributionScreen(sizes.codec_errors()[1])
         self._channels: dict[int, Channel] = {}
+        self._carried: dict[int, int] = {}  # bytes on each link, at the last report
+        self._hang_ups: dict[int, s.HangUp] = {}
         self._links = itertools.count()
         # Apart from compute, so that a slow pass does not hold up the other servers.
         self._tier = executor("tier", 1)
         self._merger = executor("merge", 1)
+        self._shared = self._tier.submit(
+            SharedBlock, begin.job, start, replica._collective, sizes.shape[2]
+        )
         self._measured_at = (time.monotonic(), lanes.busy_seconds)
 
-    async def serve(self, channel: Channel, hello: m.Hello) -> None:
+    async def serve(self, channel: Channel, hello: m.Hello) -> s.HangUp | None:
+        """Returns why, if it was this server that ended the session."""
         link, name, costs = next(self._links), channel.peer.name, self.costs
         self._channels[link] = channel
         self._set_limit(link)
@@ -93,8 +115,18 @@ class Member:
                 if isinstance(message, m.Contribution):
                     await self._take_contribution(link, name, message)
                     self._set_limit(link)
-                elif self._is_sound(message):
-                    self.shard.from_client(link, name, message, time.monotonic())
+                elif isinstance(message, m.Hello):
+                    right = self.lanes.known_answer.accepts(
+                        message.known_answer, self._cut_of(name).layers
+                    )
+                    message, refusal = (
+                        replace(message, known_answer=b""),
+                        WRONG_ANSWER * (not right),
+                    )
+                    self.shard.from_client(link, name, message, time.monotonic(), refusal)
+                elif self._is_well_formed(message):
+                    refusal = "" if self._is_finite(message) else OVERFLOW
+                    self.shard.from_client(link, name, message, time.monotonic(), refusal)
                 else:
                     self.shard.expel(link, MALFORMED)
                 # A tensor can wait for the end of a pass, which a poll would only slow down.
@@ -109,14 +141,25 @@ class Member:
             self._channels.pop(link, None)
             self.shard.disconnected(link)
             self.poller.soon()
+        return self._hang_ups.pop(link, None)
 
     def from_leader(self, message: m.Message) -> None:
         if isinstance(message, t.Committed):
             assert self.at_cut is not None
-            self._saved_weights, self.at_cut = self.at_cut.result().weights, None
+            cut, self.at_cut = self.at_cut.result(), None
+            self._saved_weights = self._for_passes(cut.client, cut.weights)
+        elif isinstance(message, t.StartEvaluation) and message.latecomers:
+            self.poller.spawn(self._score_untrained(message))
+            return
         elif isinstance(message, t.StartEvaluation):
             self._scored_weights = self._saved_weights
         self.shard.from_leader(cast(t.ToShardMessage, message), time.monotonic())
+        self.poller.soon()
+
+    async def _score_untrained(self, order: t.StartEvaluation) -> None:
+        start = await self._untrained()
+        self._scored_weights = self._for_passes(start.client, start.server.to(self.replica.weights))
+        self.shard.start_scoring(order, self.sizes.codec.encode_untrained(start.client))
         self.poller.soon()
 
     def report(self, wire_bytes: int, rss_bytes: int) -> ServerLoad:
@@ -128,9 +171,20 @@ class Member:
             busy_share=min(1, (busy - busy_then) / max(now - then, 1e-3)),
             seconds_per_micro_batch=self.lanes.seconds_per_micro_batch,
         )
+        before = self._carried
+        self._carried = {
+            link: x.bytes_sent + x.bytes_received for link, x in self._channels.items()
+        }
+        for link, total in self._carried.items():
+            self.shard.carried(link, (total - before.get(link, 0)) / max(now - then, 1e-3), now)
         report = self.shard.report(measured)
         self.to_leader(report)
         return report.load
+
+    def release_offices(self) -> list[Channel]:
+        """Their connections then outlive the generation."""
+        channels, self._channels = list(self._channels.values()), {}
+        return channels
 
     def close(self) -> None:
         self.poller.stop()
@@ -147,52 +201,69 @@ class Member:
     def _set_limit(self, link: int) -> None:
         """A message as large as a contribution is read only while it has credit."""
         session, costs = self.shard.sessions.get(link), self.costs
-        owed = costs.contribution_bytes if session and session.owes_contribution else 0
+        owed = costs.contribution_bytes if session and session.asked else 0
         if link in self._channels:
             self._channels[link].limit = LEDGER_BYTES + max(costs.evaluation_bytes, owed)
 
-    def _is_sound(self, message: m.Message) -> bool:
+    def _is_well_formed(self, message: m.Message) -> bool:
         sizes = self.sizes
         match message:
             case m.Activation(_, payload):
-                return sizes.codec.check(1, payload)
+                return len(payload) == sizes.codec.size(1)
             case m.Gradient(_, mask, payload):
                 positions = sizes.shape[0] * sizes.shape[1]
                 padding = int.from_bytes(mask) % 2 ** (-positions % 8)
                 sized = len(mask) == sizes.mask_bytes and not padding
-                return sized and sizes.codec.check(3, payload)
+                return sized and len(payload) == sizes.codec.size(3)
             case m.HeldOutActivation(payload):
-                try:
-                    unpack(payload, sizes.shape)
-                except CodecError:
-                    return False
+                return sizes.held_out_codec.check(1, payload)
         return True
 
+    def _is_finite(self, message: m.Message) -> bool:
+        match message:
+            case m.Activation(_, payload):
+                return self.sizes.codec.check(1, payload)
+            case m.Gradient(_, _, payload):
+                return self.sizes.codec.check(3, payload)
+        return True
+
+    def _epoch_of(self, link: int, offer: m.Contribution) -> int | None:
+        per_epoch, edges = self.shard.sessions[link].account.per_epoch, offer.seqs.edges
+        epochs = {place(per_epoch, edge - at % 2)[0] for at, edge in enumerate(edges)}
+        return epochs.pop() if len(epochs) == 1 else None
+
     async def _take_contribution(self, link: int, name: str, offer: m.Contribution) -> None:
-        def decode() -> Tensor | None:
+        cut = self._cut_of(name).layers
+
+        def decode(epoch: int | None) -> tuple[Tensor | None, str]:
             if len(offer.seqs.edges) > MOST_EDGES:
-                return None
+                return None, ""
             try:
-                change = self.sizes.codec.decode_change(offer.payload, self._client_size)
+                gradient = self.sizes.codec.decode_change(
+                    offer.payload, self._learnt_size * cut // self.job.model.cut
+                )
             except CodecError:
-                return None
-            return change if plausible_change(change, offer.steps, self.job.train) else None
+                return None, ""
+            if offer.known_answer and not self.lanes.known_answer.accepts(offer.known_answer, cut):
+                return gradient, WRONG_ANSWER
+            return gradient, self._screen.refusal(name, gradient, epoch, len(offer.seqs))
 
         if not offer.seqs.edges:
             self.shard.from_client(link, name, offer, time.monotonic())
             return
-        # One at a time, on the thread that folds them: a decoded change is eight times as large.
+        # One at a time, on the thread that folds them: decoded, each is eight times as large.
         async with self._decoding:
-            if link not in self._channels:
+            if link not in self.shard.sessions or link not in self._channels:
                 return
-            self._change = await asyncio.wrap_future(self._merger.submit(decode))
-            if self._change is None:
-                offence = "its block's change was not finite, or absurdly large"
-                self.shard.expel(link, offence, m.Rejected("invalid"))
+            epoch = self._epoch_of(link, offer)
+            gradient, refusal = await asyncio.wrap_future(self._merger.submit(decode, epoch))
+            if gradient is None:
+                self.shard.expel(link, MALFORMED)
             else:
-                self.shard.from_client(link, name, offer, time.monotonic())
-            self.poller.now()  # a Fold refers to this change
-            self._change = None
+                self._contribution = gradient, epoch
+                self.shard.from_client(link, name, offer, time.monotonic(), refusal)
+            self.poller.now()  # a Fold refers to this contribution
+            self._contribution = None
 
     def _poll(self, now: float) -> float | None:
         for effect in self.shard.poll(now):
@@ -205,7 +276,10 @@ class Member:
             case Log(event, fields):
                 self.log.write(event, self.generation, **fields)
             case s.ToClient(link, m.Block() as block) if link in self._channels:
-                self._channels[link].send(self._encode_once(block))
+                self._channels[link].send(self._encode_once(block, self._layers_at(link)))
+            case s.ToClient(link, m.Evaluate() as order) if link in self._channels:
+                payload = first_layers(order.payload, self._layers_at(link), self.job.model.cut)
+                self._channels[link].send(replace(order, payload=payload))
             case s.ToClient(link, message, report_flush) if link in self._channels:
                 if isinstance(message, m.Collect):
                     self._set_limit(link)
@@ -214,37 +288,82 @@ class Member:
             case Send(message):
                 self.to_leader(message)
             case Pass():
-                self._start(effect, _task(effect), self._weights[effect.version])
+                self._start(effect, self._task(effect), self._weights[effect.version])
             case s.Accumulate(tokens, count):
                 gradient, self._gradient = self._gradient, None
-                self._run(self._tier, None, self.replica.accumulate, gradient, tokens, count)
-            case s.Step(close):
-                self._run(self._tier, self._stepped, self.replica.step, close.batch, close.progress)
-                if close.cut is not None:
-                    self.at_cut = self._run(self._tier, None, self._copy_state)
+                assert gradient is not None
+                lower, own = gradient.tensor_split([len(gradient) - len(self.replica.weights)])
+                self._run(self._tier, None, self.replica.accumulate, own, tokens, count)
+                if len(lower):  # the office's contribution will bring the counts
+                    self._run(self._merger, None, self._fold_own, self._merge, lower)
+            case s.Step(close, ages):
+                self._step(close, ages)
             case s.HeldOutPass(requests):
-                task = Task("held out", [Item(payload) for _, payload in requests])
+                task = Task("held out", [self._item(*request) for request in requests])
                 self._start(effect, task, self._scored_weights)
-            case s.Fold(offer):
+            case s.Fold(client):
+                assert self._contribution is not None
+                folded_in = partial(self._folded, client)
                 self._run(
-                    self._merger, None, self._merge.add, self._change, offer.steps, offer.tokens
+                    self._merger, folded_in, self._fold, self._merge, effect, *self._contribution
                 )
-            case s.Deliver(collected):
-                merge, self._merge = self._merge, Merge(self._client_size)
-                self.poller.spawn(self._deliver(collected, merge))
             case s.HangUp(link, reason, last_words) if link in self._channels:
-                channel = self._channels.pop(link)
+                channel, self._hang_ups[link] = self._channels.pop(link), effect
                 if last_words is None:
                     channel.close(reason)
                 else:
                     channel.send(last_words)
                     self.poller.spawn(channel.finish())
 
-    def _encode_once(self, block: m.Block) -> msgspec.Raw:
+    def _step(self, close: t.Close, ages: int) -> None:
+        # Passes wait for a merge that they may run on, or one so large that it would stall them.
+        waits = self.job.model.serves_shared_block or self.job.model.cut > 1
+        rates = close.batch, close.progress, close.share
+        self._run(self._tier, None if waits else self._stepped, self.replica.step, *rates)
+        if close.merge:
+            part, self._merge = self._merge, PartialMerge.empty(self._learnt_size)
+            folded = self._merger.submit(lambda: part)  # after the folds before it
+            self._run(self._tier, self._merged, self._merge_shared, folded, ages, close)
+        if waits:
+            self._run(self._tier, self._stepped, self._newest_for_passes)
+        if close.cut is not None:
+            self.at_cut = self._run(self._tier, None, self._copy_state)
+            self.poller.spawn(self._report_copied(self.at_cut))
+
+    def _for_passes(self, client: Tensor, server: Tensor) -> Tensor:
+        has_both = self.job.model.serves_shared_block
+        return torch.cat([client.to(server.device), server]) if has_both else server
+
+    def _newest_for_passes(self) -> Tensor:
+        return self._for_passes(self._shared.result().held, self.replica.weights)
+
+    def _layers_at(self, link: int) -> int:
+        return self._cut_of(self._channels[link].peer.name).layers
+
+    def _item(self, session: Session, activation: bytes) -> Item:
+        own, weights = self._cut_of(session.client), self.shard.weights
+        weight = weights.raised.get(session.client, weights.others)
+        return Item(activation, cut=own.layers, cost=own.cost, weight=weight)
+
+    def _task(self, work: Pass) -> Task:
+        trips = work.trips
+        items = [self._item(trip.session, trip.activation) for trip in trips]
+        if work.kind == "forward":
+            return Task("forward", items, work.spare_bytes)
+        for item, trip in zip(items, trips, strict=True):
+            item.output, item.gradient, item.mask = trip.output, trip.gradient or b"", trip.mask
+            item.graph, item.examine = trip.graph, trip.examine
+        return Task("backward", items, replay=trips[0].replay, aged=work.aged, draft=trips[0].draft)
+
+    def _encode_once(self, block: m.Block, cut: int) -> msgspec.Raw:
         """So that the offices' queues share one copy."""
-        if block.whole not in self._encoded or self._encoded[block.whole][0] is not block:
-            self._encoded[block.whole] = (block, msgspec.Raw(msgspec.msgpack.encode(block)))
-        return self._encoded[block.whole][1]
+        key, encoded = (None if block.whole else block.id, cut), self._encoded
+        if key not in encoded or encoded[key][0] is not block:
+            if len(encoded) >= BLOCKS_ENCODED:
+                del encoded[next(iter(encoded))]
+            part = replace(block, payload=first_layers(block.payload, cut, self.job.model.cut))
+            encoded[key] = (block, msgspec.Raw(msgspec.msgpack.encode(part)))
+        return encoded[key][1]
 
     def _run(
         self,
@@ -260,9 +379,19 @@ class Member:
 
     def _pass_finished(self, effect: Pass | s.HeldOutPass, done: Done) -> None:
         self._gradient = done.gradient
+        if isinstance(effect, Pass) and done.gradient is not None:
+            self._gradient = self._corrected(done.gradient, effect.version)
+        self._screen.note_pass(done.length)
         self.shard.set_pace(self.lanes.seconds_per_micro_batch)
         self.shard.pass_finished(effect, done.outcomes, time.monotonic())
         self.poller.now()  # an Accumulate refers to this gradient
+
+    def _corrected(self, gradient: Tensor, version: int) -> Tensor:
+        newest, correction = self.shard.pipeline.weights_version, self.job.train.correction
+        if self.job.train.refreshes or version not in self._weights:  # that one is too old to apply
+            return gradient
+        then, now = self._weights[version], self._weights[newest]
+        return parts.correction(correction).correct(gradient, then, now, newest - version)
 
     def _stepped(self, weights: Tensor) -> None:
         self.shard.stepped()
@@ -276,22 +405,38 @@ class Member:
         self.shard.flushed(link)
         self.poller.soon()
 
+    def _fold(self, merge: PartialMerge, fold: s.Fold, gradient: Tensor, epoch: int | None) -> bool:
+        """Returns whether it had to be shortened."""
+        count, cut = len(fold.contribution.seqs), self._cut_of(fold.client).layers
+        share = self._screen.take(fold.client, gradient, epoch, cut * count, cut * fold.tokens)
+        merge.add(gradient if share == 1 else share * gradient, fold.tokens, count)
+        return share < 1
+
+    def _fold_own(self, merge: PartialMerge, gradient: Tensor) -> None:
+        """For the layers of the shared block that this server ran."""
+        merge.add(self._learnt.evened(gradient), 0, 0)
+
+    def _folded(self, client: str, shortened: bool) -> None:
+        if shortened:
+            self.log.write("shorten", self.generation, client=client)
+
+    def _merge_shared(
+        self, folded: Future[PartialMerge], ages: int, close: t.Close
+    ) -> tuple[bytes, bytes]:
+        return self._shared.result().merge(folded.result(), ages, close)
+
+    def _merged(self, coded: tuple[bytes, bytes]) -> None:
+        self.shard.merged(*coded)
+        self.poller.now()
+
     def _copy_state(self) -> AtCut:
-        weights = self.replica.weights
-        digest = hashlib.sha256(weights.cpu().numpy().data).hexdigest()
-        return AtCut(weights, self.replica.optimizer_state(), digest)
+        server, shared, digest = self.replica, self._shared.result(), hashlib.sha256()
+        for replica in (server, shared.replica):
+            digest.update(replica.weights.cpu().numpy().data)
+        states = server.optimizer_state(), shared.replica.optimizer_state()
+        return AtCut(server.weights, states[0], shared.held, states[1], digest.hexdigest())
 
-    async def _deliver(self, collected: t.Collected, merge: Merge) -> None:
-        assert self.at_cut is not None
-        digest = (await self.at_cut).digest
-        partial_merge = await asyncio.wrap_future(self._merger.submit(merge.to_bytes))
+    async def _report_copied(self, at_cut: asyncio.Future[AtCut]) -> None:
+        digest = (await at_cut).digest
         await asyncio.to_thread(self.log.sync)  # so that the audit can account for what commits
-        self.to_leader(replace(collected, partial_merge=partial_merge, weights_digest=digest))
-
-
-def _task(work: Pass) -> Task:
-    trips = work.trips
-    if work.kind == "forward":
-        return Task("forward", [Item(trip.activation) for trip in trips], work.spare_bytes)
-    items = [Item(t.activation, t.output, t.gradient or b"", t.mask, t.graph) for t in trips]
-    return Task("backward", items, replay=trips[0].replay, aged=work.aged, draft=trips[0].draft)
+        self.to_leader(t.Copied(digest))

@@ -1,49 +1,67 @@
-"""One server process: its door, and the chores that go on across generations."""
+"""One server process: its door, and the tasks that go on across generations."""
 
 import asyncio
 import gc
 import logging
-import socket
 import time
-from contextlib import suppress
+from contextlib import closing, suppress
 from dataclasses import dataclass
-from ipaddress import ip_address
 from pathlib import Path
 from typing import NoReturn
 
+import msgspec
 import psutil
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from splitlap.errors import UserError
-from splitlap.job import Job, Local
-from splitlap.learning.model_files import fingerprint, resolve_model
+from splitlap.job import Job, Local, job_number
 from splitlap.learning.threads import executor, use_cores
 from splitlap.protocol import messages as m
+from splitlap.protocol.ledger import Record
 from splitlap.protocol.status import ServerLoad
 from splitlap.server import peers
+from splitlap.server.archive import Archive
+from splitlap.server.collective import EXCHANGE_PATH
 from splitlap.server.copies import Copies
 from splitlap.server.engine import Engine
 from splitlap.server.enrol import ServerIdentity, open_server, serve
+from splitlap.server.gathering import Gathering
+from splitlap.server.gpu import require_gpu
 from splitlap.server.lanes import Lanes
 from splitlap.server.member import FROM_CLIENT
+from splitlap.server.model_check import require_checked
 from splitlap.server.poller import first_of
+from splitlap.server.supplies import Supplies
 from splitlap.server.tier import Tier
-from splitlap.server.watch import Watch
-from splitlap.storage.checkpoints import CheckpointStore
+from splitlap.server.watch import JobChanged, Watch
+from splitlap.storage.checkpoints import RECORD_FILE, CheckpointStore
+from splitlap.storage.commit import CHECKPOINTS_FOLDER, Commit, is_approved, read_commit
 from splitlap.storage.contents import WEIGHTS_FILE
-from splitlap.storage.events import EventLog
+from splitlap.storage.events import LOG_NAME, BackgroundLog
 from splitlap.storage.folder import occupy
-from splitlap.storage.head import CHECKPOINTS_FOLDER
+from splitlap.storage.jobs import JobRegistry, job_path
 from splitlap.storage.registry import RegistryUnavailable
 from splitlap.wire.channel import PIECE_BYTES, Channel, ChannelClosed
 from splitlap.wire.credentials import Identity
-from splitlap.wire.probe import PROBE_PATH, answer_probes
+from splitlap.wire.probe import after_probes
 from splitlap.wire.sockets import split_address
+from splitlap.wire.transfer import FILES_PATH
 
 CLIENT_SILENCE_SECONDS = 10.0
 HELLO_WAITS_SECONDS = 8.0  # for a generation; then the office tries another server
+CUT_OFF_WAITS_SECONDS = 0.5
+CUT_OFF_SECONDS = 3.0  # since the registry last answered
 MOST_CONNECTIONS_A_PEER = 4
 LOAD_EVENT_SECONDS = 5.0
+UNPREPARED = "it was not ready to train, and its own log says why"
+TROUBLES: dict[m.TroubleKind, str] = {
+    "files": "it could not prepare its files",
+    "model": "it could not get the base model",
+    "detector": "it has no detector of names",
+    "disk": "its disk is full",
+    "memory": "it ran out of memory",
+    "other": "of an error on its box",
+}
 
 _log = logging.getLogger(__name__)
 
@@ -56,47 +74,74 @@ class ServerOptions:
     model: Path | None
     lanes: Lanes
     device: str
+    cores: int = 1
 
 
 async def run_server(options: ServerOptions) -> None:
-    """Serves until it is cancelled."""
+    """Serves one job, until it is cancelled or raises `JobChanged`."""
     use_cores(1)
-    asyncio.get_running_loop().set_default_executor(executor("chores", 1, threads=8))
+    asyncio.get_running_loop().set_default_executor(executor("tasks", 1, threads=8))
     identity = open_server(options.invite)
-    _require_private(split_address(identity.address)[0])
-    with occupy(options.folder) as log:
+    with occupy(options.folder):
         watch = await _first_look(identity, options.folder)
-        folder = resolve_model(str(options.model or watch.job.model.name))
-        node = Node(watch, log, fingerprint(folder), options.lanes)
-        host, port = split_address(options.listen or identity.address)
-        listener = await serve(identity, host, port, node.handle, _silence)
-        _log.info("%s is listening on %s:%d.", identity.name, host, port)
-
-        async def train() -> None:
-            engine = await asyncio.to_thread(
-                Engine, folder, node.model, watch.job, options.device, options.lanes
-            )
-            await engine.load(watch.job)
-            gc.freeze()  # a collection would otherwise stop the loop to walk all of torch
-            await node.tier.run(engine)
-
+        identity.note_start()
+        await _write_sightings(watch)
         try:
-            await first_of(train(), node.keep_looking(), node.keep_reporting(), node.keep_copies())
-        finally:
-            listener.close()
-            node.log_load()
+            with closing(BackgroundLog(watch.folder / LOG_NAME)) as log:
+                await _serve_job(options, watch, log)
+        except (UserError, asyncio.CancelledError) as error:
+            reason = str(error) or "it was told to stop"
+            identity.sightings.note(identity.name, event="left", reason=reason)
+            await _write_sightings(watch)
+            raise
 
 
-def _require_private(host: str) -> None:
-    try:
-        address = ip_address(socket.getaddrinfo(host, None)[0][4][0])
-    except OSError as error:
-        raise UserError(f"{host} has no address here ({error}). Add it to /etc/hosts.") from error
-    if address.is_global:
-        raise UserError(
-            f"{host} is the public address {address} here, and servers exchange gradient sums "
-            "without TLS. Give that name this machine's private address in /etc/hosts."
+async def _write_sightings(watch: Watch) -> None:
+    if not watch.obstacle:
+        with suppress(RegistryUnavailable):
+            await asyncio.to_thread(watch.server.sightings.write)
+
+
+async def _serve_job(options: ServerOptions, watch: Watch, log: BackgroundLog) -> None:
+    identity, supplies = watch.server, Supplies(watch, options.folder, options.model)
+    node = Node(watch, log, supplies, options.lanes, options.folder)
+    host, port = split_address(options.listen or identity.address)
+    listener = await serve(identity, host, port, node.handle, _silence)
+    _log.info(
+        "%s is listening on %s:%d, for job %d.",
+        identity.name,
+        host,
+        port,
+        job_number(watch.commit.job),
+    )
+
+    async def train() -> None:
+        if options.device != "cpu":  # before the job is resolved for a GPU's speed
+            await asyncio.to_thread(require_gpu)
+        folder = await supplies.base()
+        if not watch.commit.checkpoints:
+            await supplies.start()
+        await asyncio.to_thread(require_checked, watch.registry, folder, node.model, watch.job)
+        await node.gathering.run(folder, options.cores, options.device)
+        engine = await asyncio.to_thread(
+            Engine, folder, node.model, watch.job, options.device, options.lanes, supplies.start
         )
+        await engine.load(watch.job)
+        gc.freeze()  # a collection would otherwise stop the loop to walk all of torch
+        await node.tier.run(engine)
+
+    try:
+        await first_of(
+            train(),
+            node.keep_looking(),
+            node.keep_reporting(),
+            node.keep_noting(),
+            node.keep_copies(),
+            node.archive.keep_filled(),
+        )
+    finally:
+        listener.close()
+        node.log_load()
 
 
 async def _first_look(identity: ServerIdentity, folder: Path) -> Watch:
@@ -104,7 +149,7 @@ async def _first_look(identity: ServerIdentity, folder: Path) -> Watch:
     while True:
         try:
             return await asyncio.to_thread(Watch, identity, folder)
-        except RegistryUnavailable as error:
+        except (RegistryUnavailable, JobChanged) as error:
             if attempt % 60 == 0:
                 _log.warning("Waiting for the registry: %s", error)
             attempt += 1
@@ -116,45 +161,90 @@ def _silence(peer: Identity) -> float:
 
 
 class Node:
-    def __init__(self, watch: Watch, log: EventLog, model: str, lanes: Lanes) -> None:
-        self.watch, self.log, self.model, self._lanes = watch, log, model, lanes
+    def __init__(
+        self, watch: Watch, log: BackgroundLog, supplies: Supplies, lanes: Lanes, folder: Path
+    ) -> None:
+        self.watch, self.log, self.model, self._lanes = watch, log, supplies.model, lanes
+        self._supplies = supplies
         self._lanes_memory = 0
+        self.gathering = Gathering(watch)
         store = CheckpointStore(watch.folder / CHECKPOINTS_FOLDER)
-        self.copies = Copies(watch.server.name, store, self._write_event)
+        self.copies = Copies(watch.server.credentials, store, self._write_event)
+        self.archive = Archive(watch, folder)
         self.tier = Tier(watch, self.copies, log, self._track)
-        self.membership = self.tier.membership
         self._channels: dict[Channel, float] = {}  # with the time at which each was let in
+        self._sightings = watch.server.sightings
+        self._arrived: dict[Channel, str] = {}  # offices that came to train, and why each may leave
         self._client_bytes = 0  # of connections that have closed
         self._load = ServerLoad()
 
     async def handle(self, channel: Channel) -> None:
+        if channel.peer.role == "server" and channel.path.startswith(EXCHANGE_PATH):
+            self.tier.meeting.admit(channel)
+            return
         theirs = [each for each in self._channels if each.peer == channel.peer and not each.closed]
         for oldest in theirs[: max(0, len(theirs) + 1 - MOST_CONNECTIONS_A_PEER)]:
             oldest.close("too many connections")
         self._track(channel)
         with suppress(ChannelClosed):
+            if channel.path == FILES_PATH:
+                await self._supplies.serve(channel)
+                return
             if channel.peer.role == "client":
-                await (answer_probes if channel.path == PROBE_PATH else self._serve_office)(channel)
+                try:
+                    await self._serve_office(channel)
+                finally:
+                    self._note_departure(channel)
                 return
             match await channel.receive(peers.DECODER):
                 case peers.Join() as join if channel.peer.role == "server":
                     await self.tier.welcome(channel, join)
+                case peers.Get(reference) if self.archive.lists(reference):
+                    await peers.send_files(channel, await self.archive.lend(reference) or {})
                 case peers.Get() as request:
-                    await peers.send_files(channel, await self.copies.serve(request))
+                    await self.copies.serve(channel, request)
                 case peers.AskStatus():
                     channel.send(peers.TellStatus(self.tier.notices.status))
 
-    async def _serve_office(self, channel: Channel) -> None:
-        job, servers = self.watch.job, list(self.watch.roster.servers.values())
+    def _greet(self, channel: Channel, job: Job, commit: Commit, resolved: bool = True) -> None:
         # An office is never told a path to read.
         name = "" if Path(job.model.name).is_absolute() else job.model.name
-        told = replace(job, model=replace(job.model, name=name), local=Local())
-        channel.send(m.Settings(told, self.model, servers, self.watch.head.resumed_at))
-        match await channel.receive(FROM_CLIENT):
-            case m.Hello() as hello:
+        own, servers = job.for_client(channel.peer.name), list(self.watch.roster.servers.values())
+        told = replace(own, model=replace(own.model, name=name, start_from=None), local=Local())
+        model, ending = commit.model or self.model, commit.final.ending if commit.final else None
+        settings = m.Settings(told, model, servers, commit.resumed_at, resolved, commit.job, ending)
+        in_touch = time.monotonic() < self.watch.seen_at + CUT_OFF_SECONDS
+        channel.send(replace(settings, is_current=in_touch or self.tier.member is not None))
+
+    async def _serve_office(self, channel: Channel) -> None:
+        for earlier in self.watch.other_jobs:
+            if channel.path == job_path(job_number(earlier.commit.job)):
+                self._greet(channel, earlier.job, earlier.commit)
+                if await channel.receive(FROM_CLIENT) == m.Fetch(earlier.commit.job):
+                    await self._send_weights(channel, earlier.job, earlier.commit)
+                return
+        job, commit, resolved = self.watch.job, self.watch.commit, self.gathering.over.is_set()
+        self._greet(channel, job, commit, resolved)
+        while isinstance(request := await after_probes(channel, FROM_CLIENT), m.Arrive):
+            self._note_arrival(channel, request)
+        if channel in self._arrived:
+            self._arrived[channel] = ""
+        match request:
+            case m.Introduce(profile) if not resolved:
+                with suppress(RegistryUnavailable):
+                    await self.gathering.introduce(channel.peer.name, profile)
+                    await self._serve_office(channel)
+            case m.Hello() as hello if resolved:
                 await self._take_on(channel, hello, job)
-            case m.Fetch():
-                await self._send_weights(channel)
+            case m.Fetch(commit.job):
+                await self._send_weights(channel, job, self.watch.commit)
+            case m.AskAccount():
+                with suppress(RegistryUnavailable):
+                    await self._send_account(channel)
+            case m.Trouble(kind):
+                # With no process, a late word of its departure from another server is passed over.
+                fields = {"event": "failed", "reason": TROUBLES[kind], "process": ""}
+                self._sightings.note(channel.peer.name, **fields)
             case m.Leave():
                 with suppress(RegistryUnavailable):
                     await asyncio.to_thread(self.watch.server.roster.leave, channel.peer.name)
@@ -163,29 +253,87 @@ class Node:
 
     async def _take_on(self, channel: Channel, hello: m.Hello, job: Job) -> None:
         """With no answer, the office tries another server."""
-        came_early = self.membership.member is None
-        with suppress(TimeoutError):
-            await asyncio.wait_for(self.membership.wait(), HELLO_WAITS_SECONDS)
-        member, final = self.membership.member, self.watch.head.final
+        came_early = self.tier.member is None
+        # Without the registry no generation can begin here, and another server may have one.
+        # A call that hangs shows that long before it fails.
+        until = time.monotonic() + HELLO_WAITS_SECONDS
+        while True:
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self.tier.wait(), CUT_OFF_WAITS_SECONDS)
+                break
+            if time.monotonic() > min(until, self.watch.seen_at + CUT_OFF_SECONDS):
+                break
+        member, final = self.tier.member, self.watch.commit.final
         if member is None:
+            if final is not None:  # the office will exit, and a resume may be a second old
+                with suppress(RegistryUnavailable):
+                    final = (await asyncio.to_thread(read_commit, self.watch.registry))[0].final
             if final is not None and final.ending:
                 channel.send(m.Ended(final.ending))
-        elif came_early and hello.home in self.membership.other_addresses:
+        elif came_early and hello.home in self.tier.other_addresses:
             # After an outage, the offices wait at whichever servers were first to listen.
             channel.send(m.Redirect(hello.home))
-        elif member.job == job:
-            await member.serve(channel, hello)
+        elif member.job == job and (hang_up := await member.serve(channel, hello)):
+            if isinstance(hang_up.last_words, m.Refused):
+                self._arrived.pop(channel, None)
+                self.watch.server.note_refusal(channel.peer, channel.address, hang_up.reason)
+            elif channel in self._arrived:
+                self._arrived[channel] = hang_up.reason
 
-    async def _send_weights(self, channel: Channel) -> None:
-        head = self.watch.head
-        if head.final is None or not head.checkpoints:
+    def _note_arrival(self, channel: Channel, arrival: m.Arrive) -> None:
+        self._arrived[channel] = UNPREPARED
+        fields = {"event": "came", "process": self._sightings.process, **asdict(arrival)}
+        self._sightings.note(channel.peer.name, **fields)
+
+    def _note_departure(self, channel: Channel) -> None:
+        reason, name = self._arrived.pop(channel, None), channel.peer.name
+        is_back = any(each.peer.name == name for each in self._arrived)
+        # Between jobs, each office comes and goes every few seconds.
+        if not (reason is None or is_back or self.watch.commit.final):
+            reason = (
+                reason or channel.why_closed.replace("the peer", "it") or "no server took it on"
+            )
+            self._sightings.note(name, event="left", reason=reason)
+
+    async def keep_noting(self) -> NoReturn:
+        name = self.watch.server.name
+        self._sightings.note(name, event="came")
+        while True:
+            for channel in self._arrived:
+                self._sightings.note(channel.peer.name)
+            self._sightings.note(name)
+            await _write_sightings(self.watch)
+            await asyncio.sleep(1)
+
+    async def _send_account(self, channel: Channel) -> None:
+        """With no answer, the office asks another server."""
+        commit = (await asyncio.to_thread(read_commit, self.watch.registry))[0]
+        is_over = commit.final and commit.final.ending != "stopped"
+        if is_over or not commit.checkpoints:
+            channel.send(m.TellAccount(None))
+        elif files := await self.copies.lend(commit.checkpoints[-1].reference):
+            record = msgspec.json.decode(files[RECORD_FILE], type=Record)
+            channel.send(m.TellAccount(record.accounts.get(channel.peer.name)))
+
+    async def _send_weights(self, channel: Channel, job: Job, commit: Commit) -> None:
+        if commit.final is None or not commit.checkpoints:
             channel.send(
                 m.Refused("the job has no finished model yet. Try again when it has ended.")
             )
-        elif files := await self.copies.lend(head.checkpoints[-1].reference, ()):
-            number, data = head.checkpoints[-1].reference.number, files[WEIGHTS_FILE]
-            for start in range(0, len(data) + 1, PIECE_BYTES):  # a short piece marks the end
-                await channel.send_and_wait(m.Weights(number, data[start : start + PIECE_BYTES]))
+            return
+        reference = commit.checkpoints[-1].reference
+        registry = JobRegistry(self.watch.server.registry, commit.job)
+        source = self.archive if self.archive.lists(reference) else self.copies
+        try:
+            held = job.clients.fetch == "approved"
+            held = held and not await asyncio.to_thread(is_approved, registry, reference)
+        except RegistryUnavailable:
+            return
+        if held:
+            channel.send(m.Refused("the operator has yet to approve this model. Try again later."))
+        elif files := await source.lend(reference):
+            steps = _steps_for(channel.peer.name, files[RECORD_FILE])
+            await send_in_pieces(channel, m.Weights(reference.number, files[WEIGHTS_FILE], steps))
 
     async def keep_looking(self) -> NoReturn:
         """Follows the registry, and ends the connections of anyone who has been revoked."""
@@ -194,7 +342,7 @@ class Node:
             began = time.monotonic()
             with suppress(RegistryUnavailable):
                 await self.watch.look()
-                self.membership.announce()
+                self.tier.announce()
                 roster = self.watch.roster
                 if not roster.allows(self.watch.server.credentials.identity):
                     raise UserError(
@@ -211,9 +359,12 @@ class Node:
             for channel in [each for each in self._channels if each.closed]:
                 del self._channels[channel]
                 self._client_bytes += _client_traffic(channel)
-            if self.membership.member is not None:
-                self._load = self.membership.member.report(self._wire_bytes(), self._memory())
-            if time.monotonic() - logged_at > LOAD_EVENT_SECONDS and self.watch.head.final is None:
+            if self.tier.member is not None:
+                self._load = self.tier.member.report(self._wire_bytes(), self._memory())
+            if (
+                time.monotonic() - logged_at > LOAD_EVENT_SECONDS
+                and self.watch.commit.final is None
+            ):
                 logged_at = time.monotonic()
                 self._lanes_memory = await asyncio.to_thread(lambda: self._lanes.own_memory)
                 self.log_load()
@@ -221,7 +372,7 @@ class Node:
     async def keep_copies(self) -> NoReturn:
         while True:
             await asyncio.sleep(2)
-            await self.copies.tend(self.watch.head.checkpoints, list(self.tier.links.values()))
+            await self.copies.tend(self.watch.commit.checkpoints, self.tier.sources(None, ()))
 
     def log_load(self) -> None:
         self._write_event(
@@ -244,8 +395,22 @@ class Node:
         self._channels[channel] = time.monotonic()
 
     def _write_event(self, event: str, **fields: object) -> None:
-        self.log.write(event, self.watch.head.generation, **fields)
+        self.log.write(event, self.watch.commit.generation, **fields)
         self.log.flush()
+
+
+async def send_in_pieces(channel: Channel, whole: m.Weights) -> None:
+    for start in range(0, len(whole.payload) + 1, PIECE_BYTES):  # a short piece marks the end
+        piece = whole.payload[start : start + PIECE_BYTES]
+        steps = whole.steps if len(piece) < PIECE_BYTES else {}
+        await channel.send_and_wait(m.Weights(whole.checkpoint, piece, steps))
+
+
+def _steps_for(office: str, record: bytes) -> dict[str, int]:
+    steps = msgspec.json.decode(record, type=Record).steps
+    others = sorted((count for name, count in steps.items() if name != office), reverse=True)
+    numbered = {f"another office ({at})": count for at, count in enumerate(others, 1)}
+    return {office: steps.get(office, 0)} | numbered
 
 
 def _client_traffic(channel: Channel) -> int:

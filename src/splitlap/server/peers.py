@@ -1,31 +1,32 @@
-"""Links between servers, and from the operator: who is in a generation, and checkpoint copies."""
+"""What servers and the operator say about checkpoints and status, and how files travel.
+
+A checkpoint has a connection of its own, so it keeps no other message waiting, and outlives the
+generation in which it was asked for.
+"""
 
 import asyncio
 import io
-import itertools
 from collections import defaultdict
-from collections.abc import Awaitable, Callable
-from contextlib import suppress
+from collections.abc import Callable, Mapping
+from contextlib import closing
 
 import msgspec
-from msgspec.structs import replace
 
 from splitlap.job import Job
+from splitlap.protocol import failover_messages as f
+from splitlap.protocol.failover_messages import SILENCE_SECONDS as SILENCE_SECONDS
+from splitlap.protocol.failover_messages import Join as Join
 from splitlap.protocol.messages import Message
-from splitlap.protocol.status import Status
+from splitlap.protocol.status import Ending, Status
 from splitlap.protocol.tier_messages import ToLeaderMessage, ToShardMessage
-from splitlap.server.reach import unreachable
 from splitlap.storage.checkpoints import Reference
 from splitlap.wire.channel import PIECE_BYTES, Channel, ChannelClosed
+from splitlap.wire.connect import dial
+from splitlap.wire.credentials import Credentials
+from splitlap.wire.sockets import split_address
 
-SILENCE_SECONDS = 6.0
 LARGEST_MESSAGE = 2**40  # from a peer that the operator vouches for
-
-
-class Join(Message, frozen=True):
-    model: str
-    was_member: bool  # of an earlier generation, so the other servers are probably up too
-    sits_out_seconds: float = 0  # it found itself too slow while it led
+KNOCK_SECONDS = 1.5  # time for TCP to send a lost SYN once more
 
 
 class Begin(Message, frozen=True):
@@ -34,45 +35,53 @@ class Begin(Message, frozen=True):
     members: dict[str, str]  # name: address, in rank order, the leader first
     start: Reference | None
     rollback: bool
-    rendezvous_port: int
 
 
-class Ready(Message, frozen=True):
-    pass
+class Sealed(Message, frozen=True):
+    """The open checkpoint, but for its tensors, which every member has from the cut."""
 
-
-class Get(Message, frozen=True):
-    request: int
-    reference: Reference
-
-
-class Store(Message, frozen=True):
-    request: int
     reference: Reference
     files: dict[str, bytes]
 
 
 class Knock(Message, frozen=True):
-    """Try the door of each of these servers."""
+    """Try the door of each of these servers, and get this checkpoint."""
 
-    request: int
-    addresses: dict[str, str]
+    servers: tuple[str, ...]
+    newest: Reference | None
 
 
-class Answer(Message, frozen=True):
-    request: int
-    files: dict[str, bytes] = msgspec.field(default_factory=dict)
-    problem: str = ""
-    unreached: tuple[str, ...] = ()
+class Stranded(Message, frozen=True):
+    """Lines of a member's log from before the cut, which its own disk has not taken."""
+
+    lines: bytes
+
+
+class Store(Message, frozen=True):
+    reference: Reference
+    stranded: dict[str, bytes]  # by server
+
+
+class Over(Message, frozen=True):
+    """The job's ending is committed."""
+
+    ending: Ending
+
+
+class Get(Message, frozen=True):
+    reference: Reference
+    but: tuple[str, ...] = ()  # the files that are not needed
 
 
 class Piece(Message, frozen=True):
-    """Part of a file. The `Store` or `Answer` follows, and has the last part of each."""
-
-    request: int
-    of_answer: bool  # each end numbers its own requests
     name: str
     data: bytes
+
+
+class Answer(Message, frozen=True):
+    """To a `Get`. On the wire it follows the pieces, and has no files itself."""
+
+    files: dict[str, bytes] = msgspec.field(default_factory=dict)
 
 
 class AskStatus(Message, frozen=True):
@@ -84,113 +93,61 @@ class TellStatus(Message, frozen=True):
 
 
 DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
-    ToLeaderMessage | ToShardMessage | Join | Begin | Ready | Get | Store | Knock | Answer
-    | Piece | AskStatus | TellStatus
+    ToLeaderMessage | ToShardMessage | Join | Knock | f.Knocked | f.TooSlow | f.Stored
+    | Begin | Sealed | Stranded | Store | Over | Get | Piece | Answer | AskStatus | TellStatus
 )  # fmt: skip
 
 
-async def send_files(channel: Channel, message: Store | Answer) -> None:
-    """Other messages pass between the pieces. A `Reader` puts them together."""
-    last_parts, of_answer = {}, isinstance(message, Answer)
-    for name, data in message.files.items():
-        last = max(0, len(data) - PIECE_BYTES)
-        for start in range(0, last, PIECE_BYTES):
-            part = data[start : min(start + PIECE_BYTES, last)]
-            await channel.send_and_wait(Piece(message.request, of_answer, name, part))
-        last_parts[name] = data[last:]
-    channel.send(replace(message, files=last_parts))
+async def send_files(channel: Channel, files: Mapping[str, bytes]) -> None:
+    for name, data in files.items():
+        for start in range(0, len(data) or 1, PIECE_BYTES):
+            await channel.send_and_wait(Piece(name, data[start : start + PIECE_BYTES]))
+    channel.send(Answer())
 
 
 class Reader:
-    def __init__(self, channel: Channel) -> None:
+    def __init__(self, channel: Channel, on_piece: Callable[[], None] = lambda: None) -> None:
         channel.limit = LARGEST_MESSAGE
-        self._channel = channel
-        self._begun: defaultdict[tuple[int, bool, str], io.BytesIO] = defaultdict(io.BytesIO)
+        self._channel, self._on_piece = channel, on_piece
 
     async def receive(self) -> Message:
         """The next message, with its files whole."""
+        files: defaultdict[str, io.BytesIO] = defaultdict(io.BytesIO)
         while isinstance(message := await self._channel.receive(DECODER), Piece):
-            self._begun[message.request, message.of_answer, message.name].write(message.data)
-        if isinstance(message, Store | Answer):
-            for name, last_part in message.files.items():
-                key = message.request, isinstance(message, Answer), name
-                if file := self._begun.pop(key, None):
-                    file.write(last_part)
-                    message.files[name] = file.getvalue()  # copies nothing
+            files[message.name].write(message.data)
+            self._on_piece()
+        if isinstance(message, Answer):
+            return Answer({name: file.getvalue() for name, file in files.items()})  # no copy
         return message
 
 
-class Peer:
-    """Answers requests by itself, and passes every other message to `on_message`."""
+async def download(
+    address: str,
+    credentials: Credentials,
+    reference: Reference,
+    but: tuple[str, ...] = (),
+    on_piece: Callable[[], None] = lambda: None,
+) -> Answer:
+    """It has no files if that server has no good copy. Raises `ChannelClosed`."""
+    with closing(await dial(address, credentials, silence=SILENCE_SECONDS)) as channel:
+        channel.send(Get(reference, but))
+        answer = await Reader(channel, on_piece).receive()
+    if not isinstance(answer, Answer):
+        raise ChannelClosed(f"{address} did not answer with a checkpoint")
+    return answer
 
-    def __init__(self, channel: Channel, serve: Callable[[Get | Store], Awaitable[Answer]]) -> None:
-        self.channel, self.name = channel, channel.peer.name
-        self.inbox: asyncio.Queue[Message] = asyncio.Queue()
-        self.on_message: Callable[[Message], None] = self.inbox.put_nowait
-        self.ready = asyncio.Event()
-        self._serve = serve
-        self._requests = itertools.count()
-        self._answers: dict[int, asyncio.Future[Answer]] = {}
-        self._serving: set[asyncio.Task[None]] = set()
-        self.reader = asyncio.create_task(self._read(Reader(channel)))
 
-    def deliver_to(self, on_message: Callable[[Message], None]) -> None:
-        self.on_message = on_message
-        while not self.inbox.empty():
-            on_message(self.inbox.get_nowait())
+async def unreachable(addresses: Mapping[str, str]) -> tuple[str, ...]:
+    """The names of the servers that do not take a connection from this one."""
 
-    async def get(self, reference: Reference) -> Answer:
-        return await self._ask(Get(next(self._requests), reference))
-
-    async def store(self, reference: Reference, files: dict[str, bytes]) -> Answer:
-        return await self._ask(Store(next(self._requests), reference, files))
-
-    async def knock(self, addresses: dict[str, str]) -> Answer:
-        return await self._ask(Knock(next(self._requests), addresses))
-
-    async def lost(self) -> None:
-        """Raises when the link breaks."""
-        raise ChannelClosed(f"{self.name}: {await asyncio.shield(self.reader)}")
-
-    async def _ask(self, request: Get | Store | Knock) -> Answer:
-        answer = self._answers[request.request] = asyncio.get_running_loop().create_future()
+    async def answers(address: str) -> bool:
         try:
-            await self._send(request)
-            await asyncio.wait([answer, self.reader], return_when=asyncio.FIRST_COMPLETED)
-        finally:
-            del self._answers[request.request]
-        return answer.result() if answer.done() else Answer(0, problem="its link broke")
+            async with asyncio.timeout(KNOCK_SECONDS):
+                _, writer = await asyncio.open_connection(*split_address(address))
+        except OSError:
+            return False
+        writer.close()
+        return True
 
-    async def _send(self, message: Get | Store | Knock | Answer) -> None:
-        if isinstance(message, Get | Knock):
-            self.channel.send(message)
-        else:
-            with suppress(ChannelClosed):  # `reader` reports it
-                await send_files(self.channel, message)
-
-    async def _read(self, messages: Reader) -> str:
-        try:
-            while True:
-                match await messages.receive():
-                    case Answer() as answer:
-                        with suppress(KeyError):
-                            self._answers[answer.request].set_result(answer)
-                    case Get() | Store() | Knock() as request:
-                        task = asyncio.create_task(self._reply(request))
-                        self._serving.add(task)
-                        task.add_done_callback(self._serving.discard)
-                    case Ready():
-                        self.ready.set()
-                    case message:
-                        self.on_message(message)
-        except ChannelClosed as closed:
-            return closed.reason
-        finally:
-            self.on_message = self.inbox.put_nowait  # or it keeps a past generation's tensors
-
-    async def _reply(self, request: Get | Store | Knock) -> None:
-        if isinstance(request, Knock):
-            answer = Answer(request.request, unreached=await unreachable(request.addresses))
-        else:
-            answer = await self._serve(request)
-        await self._send(answer)
+    answered = await asyncio.gather(*map(answers, addresses.values()))
+    return tuple(name for name, reached in zip(addresses, answered, strict=True) if not reached)

@@ -34,7 +34,7 @@ class Poller:
         try:
             wake_at = self._poll(now) or now + TICK_SECONDS
         except Exception as error:
-            self._fail(error)
+            self.fail(error)
             return
         if wake_at < self._rings_at:
             self._timer.cancel()
@@ -54,7 +54,7 @@ class Poller:
                     if then is not None and not self._stopped:
                         then(result)
             except Exception as error:
-                self._fail(error)
+                self.fail(error)
 
         self._watched.add(future)
         future.add_done_callback(finished)
@@ -63,6 +63,11 @@ class Poller:
     async def failure(self) -> None:
         """Raises the first error of `poll`, or of anything spawned or watched."""
         raise await asyncio.shield(self._failure)
+
+    def fail(self, error: BaseException) -> None:
+        if not self._failure.done():
+            self._failure.set_result(error)
+        self.stop()
 
     def stop(self) -> None:
         self._stopped = True
@@ -77,11 +82,6 @@ class Poller:
     def _ring(self) -> None:
         self._rings_at = float("inf")
         self.now()
-
-    def _fail(self, error: BaseException) -> None:
-        if not self._failure.done():
-            self._failure.set_result(error)
-        self.stop()
 
 
 async def first_of(*work: Coroutine[Any, Any, Any]) -> None:

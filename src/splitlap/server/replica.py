@@ -1,33 +1,66 @@
-"""One server's copy of the server block, stepped together with all the others.
+"""One server's copy of a block, stepped together with all the others.
 
-Each server sums and steps only its own span, and then everyone adds all the spans' changes. Only
+Each server sums and steps only its own tensors, and then everyone adds all the changes. Only
 that addition is done twice, so replicas stay bit-identical even on different processors.
 """
 
 import math
-from copy import copy
+from dataclasses import replace
+from typing import NamedTuple
 
+import numpy as np
 import torch
 from torch import Tensor
 from torch.nn.functional import hardshrink
 
 from splitlap.job import Job
 from splitlap.learning.layout import Layout
-from splitlap.learning.optimizer import Optimizer, clip_factor, server_rate, spans, squared_norm
+from splitlap.learning.optimizer import (
+    BlockOptimizer,
+    owners,
+    server_step,
+    shared_step,
+    squared_norm,
+)
 from splitlap.server.collective import Collective
+from splitlap.storage.contents import read_sealed, to_file
 
-LARGE_BLOCK = 2**20  # weights: from here the tier waits for a step's bytes, and not for its hops
+WAITING = "waiting"
+ROUNDED_FROM = 2**16  # weights. Every server sends at once, and such bursts lose packets
 SMALLEST_CHANGE = 1e-30  # processors differ in what they make of subnormal numbers
 
 
 def exchanged_dtype(job: Job, layout: Layout, servers: int) -> torch.dtype:
     """For the gradients and changes between servers. Sums and weights are always fp32."""
-    rounds = job.wire.codec != "fp32" and layout.size >= LARGE_BLOCK and servers > 1
+    rounds = job.wire.codec != "fp32" and layout.size >= ROUNDED_FROM and servers > 1
     return torch.bfloat16 if rounds else torch.float32
 
 
+class Total(NamedTuple):
+    """The tier's sums for one step, over one server's tensors."""
+
+    gradient: Tensor
+    tokens: float
+    micro_batches: float
+    age_sum: float
+
+    def joined_by(self, other: "Total", batch: int) -> "Total":
+        """This one has aged by about as many versions as the other has batches."""
+        waited = self.micro_batches * other.micro_batches / batch
+        return Total(
+            self.gradient + other.gradient,
+            self.tokens + other.tokens,
+            self.micro_batches + other.micro_batches,
+            self.age_sum + other.age_sum + waited,
+        )
+
+
 class Replica:
-    """Use it from one thread. After a `CollectiveError`, build a new one from a checkpoint."""
+    """Use it from one thread. After a `CollectiveError`, build a new one from a checkpoint.
+
+    With `shared` it is the shared client block, and a step is a merge. Every office is sent that
+    step, so gradients too few to hide each other's words wait, in the optimizer's state, for more.
+    """
 
     def __init__(
         self,
@@ -36,80 +69,94 @@ class Replica:
         collective: Collective,
         weights: Tensor,
         optimizer_state: dict[str, Tensor] | None,
+        shared: bool = False,
+        width: float = math.inf,
     ) -> None:
-        self._train, self._collective = job.train, collective
-        shares = spans(layout, job.train, collective.size)
-        self._sizes = [span.stop - span.start for span in shares]
+        self._job, self._collective, self._shared, self._width = job, collective, shared, width
+        owned = owners(layout, collective.size)
+        self._sizes = [sum(math.prod(layout.shapes[index]) for index in run) for run in owned]
         self._dtype = exchanged_dtype(job, layout, collective.size)
-        self._optimizer = Optimizer(layout, job, shares[collective.rank], collective.device)
+        own, device = owned[collective.rank], collective.device
+        self._optimizer = BlockOptimizer(layout, job, shared, own, device)
+        self._waiting: Total | None = None
         if optimizer_state:
             self._optimizer.load(optimizer_state)
-        self.weights = weights.to(collective.device)
+        if optimizer_state and WAITING in optimizer_state:
+            parts = [optimizer_state[f"{WAITING}/{layout.names[at]}"].flatten() for at in own]
+            gradient = torch.cat([torch.empty(0), *parts]).to(device)
+            self._waiting = Total(gradient, *optimizer_state[WAITING].tolist())
+        self.weights = weights.to(device)
         self._gradient = torch.zeros_like(self.weights)
         self._tokens = self._count = 0
-        self._clipped = False
+        self._age_sum = 0.0
 
-    def accumulate(self, gradient_sum: Tensor, tokens: int, count: int) -> None:
-        """Adds the summed gradient of `count` micro-batches with `tokens` labelled tokens."""
+    def accumulate(self, gradient_sum: Tensor, tokens: int, count: int, age_sum: float = 0) -> None:
+        """Adds the summed gradient of `count` micro-batches with `tokens` labelled tokens.
+
+        `age_sum` is the sum of their ages in server versions, which only a merge heeds.
+        """
         self._gradient += gradient_sum.to(self._gradient.device)
         self._tokens += tokens
         self._count += count
+        self._age_sum += age_sum
 
-    def step(self, batch: int, progress: float) -> Tensor:
-        """Closes a version on every server, and returns the new weights as a new tensor."""
-        gradient, tokens, count = self._reduce()
-        if not tokens:
+    def step(self, batch: int, progress: float, share: float = 1) -> Tensor:
+        """Steps on every server, by `share` of the rate. Returns the weights as a new tensor."""
+        total = self._reduce()
+        if self._waiting:
+            total, self._waiting = self._waiting.joined_by(total, batch), None
+        gradient, tokens, count, age_sum = total
+        if not (tokens or self._shared):
             return self.weights
-        gradient /= tokens
-        rate = server_rate(self._train, progress, min(1.0, count / batch))
-        # Clipping needs the whole norm, but is rare: a guess that it is not needed saves a hop.
-        guesser = None if self._clipped else copy(self._optimizer)
-        guess = None if guesser is None else guesser.change(gradient, rate, 0)
-        changes, squares = self._share(guess, squared_norm(gradient))
-        norm = math.sqrt(math.fsum(squares))
-        self._clipped = not (math.isfinite(norm) and clip_factor(norm) == 1)
-        if guesser and not self._clipped:
-            self._optimizer = guesser
+        if not self._shared:
+            step = server_step(self._job, progress, tokens, count / batch)
+        elif count < self._job.fewest_merged or not tokens:  # a server may have run some layers
+            self._waiting = total
+            return self.weights
         else:
-            changes, _ = self._share(self._optimizer.change(gradient, rate, norm), 0)
-        self.weights = self.weights + changes
+            age = age_sum / count
+            step = shared_step(self._job, progress, tokens, count / batch, age, self._width)
+        squares = self._gather(
+            gradient.new_tensor([squared_norm(gradient)]), [1] * len(self._sizes)
+        )
+        norm = math.sqrt(math.fsum(squares.tolist()))
+        own = self.weights.split(self._sizes)[self._collective.rank]
+        change = self._optimizer.change(gradient, replace(step, rate=step.rate * share), norm, own)
+        change = hardshrink(change, SMALLEST_CHANGE).to(self._dtype)
+        self.weights = self.weights + self._gather(change, self._sizes)
         return self.weights
 
     def optimizer_state(self) -> dict[str, Tensor]:
         """The whole block's state, on every server. All of them must call it together."""
-        exchange, sizes = self._collective.exchange, self._sizes
-        return {
-            name: exchange([part] * len(sizes), sizes).cpu() if part.dim() else part
-            for name, part in self._optimizer.state().items()
-        }
+        state = self._optimizer.state()
+        if self._waiting:
+            state[WAITING] = torch.tensor(self._waiting[1:])
+            views = self._optimizer.layout.views(self._waiting.gradient.cpu())
+            state |= {f"{WAITING}/{name}": view for name, view in views.items()}
+        if self._collective.size > 1:
+            own = torch.from_numpy(np.frombuffer(to_file(state), np.uint8).copy())
+            sizes = self._gather(torch.tensor([len(own)]), [1] * len(self._sizes)).tolist()
+            for part in self._gather(own, sizes).cpu().split(sizes):
+                state |= read_sealed(part.numpy().tobytes())
+        return state
 
-    def _reduce(self) -> tuple[Tensor, float, float]:
-        """The tier's sum over this server's span, with its tokens and micro-batches."""
-        counts, gradient = self._note(self._tokens, self._count), self._gradient.to(self._dtype)
-        pieces, sizes = gradient.split(self._sizes), [size + len(counts) for size in self._sizes]
+    def _reduce(self) -> Total:
+        counts = self._note(self._tokens, self._count, self._age_sum)
+        pieces = self._gradient.to(self._dtype).split(self._sizes)
+        sizes = [size + len(counts) for size in self._sizes]
         outgoing = torch.cat([part for piece in pieces for part in (piece, counts)]).split(sizes)
         length = sizes[self._collective.rank]
         parts = self._collective.exchange(outgoing, [length] * len(sizes)).view(-1, length)
         self._gradient.zero_()
         self._tokens = self._count = 0
+        self._age_sum = 0.0
         sums, notes = parts.tensor_split([-len(counts)], dim=1)
-        tokens, count = _read((notes.flatten(),)).view(-1, 2).sum(0).tolist()
-        return sums.sum(0, dtype=torch.float32), tokens, count
+        totals = notes.flatten().clone().view(torch.float32).view(-1, 3).sum(0).tolist()
+        return Total(sums.sum(0, dtype=torch.float32), *totals)
 
-    def _share(self, change: Tensor | None, number: float) -> tuple[Tensor, list[float]]:
-        """Every span's change, or none, and a number from each server."""
-        own = note = self._note(number)
-        if change is not None:
-            own = torch.cat([hardshrink(change, SMALLEST_CHANGE).to(self._dtype), note])
-        pairs = [(0 if change is None else size, len(note)) for size in self._sizes]
-        received = self._collective.exchange([own] * len(pairs), [sum(pair) for pair in pairs])
-        parts = received.split([size for pair in pairs for size in pair])
-        return torch.cat(parts[::2]), _read(parts[1::2]).tolist()
+    def _gather(self, own: Tensor, sizes: list[int]) -> Tensor:
+        return self._collective.exchange([own] * len(sizes), sizes)
 
     def _note(self, *numbers: float) -> Tensor:
         """The bytes of fp32 numbers, to travel unrounded at the end of a message."""
         return self._gradient.new_tensor(numbers).view(self._dtype)
-
-
-def _read(notes: tuple[Tensor, ...]) -> Tensor:
-    return torch.cat(notes).view(torch.float32)

@@ -1,79 +1,444 @@
-"""Forms generations, one after another. The holder of the lease presides, and the others follow.
-
-Any broken link between members ends the generation.
-"""
+"""One server across generations: carries out what the rules in `protocol/generation.py` decide."""
 
 import asyncio
 import logging
+import random
 import time
-from collections.abc import Callable
-from typing import NoReturn
+from collections import deque
+from collections.abc import Awaitable, Callable, Collection, Coroutine
+from contextlib import ExitStack, closing, suppress
+from functools import partial
+from typing import Any
 
-from splitlap.server.collective import CollectiveError
-from splitlap.server.copies import Copies
+from splitlap.job import Job
+from splitlap.protocol import failover_messages as f
+from splitlap.protocol.effects import Effect, Log
+from splitlap.protocol.generation import Failover
+from splitlap.protocol.ledger import Record
+from splitlap.protocol.messages import Ended, Message
+from splitlap.protocol.tier_messages import Copied
+from splitlap.server import peers
+from splitlap.server.collective import CollectiveError, Meeting
+from splitlap.server.committer import Committer, newest_files, open_generation, waiting_status
+from splitlap.server.copies import Copies, Files, without_tensors
 from splitlap.server.engine import Engine
-from splitlap.server.following import Following
-from splitlap.server.membership import Membership
-from splitlap.server.notices import Notices
-from splitlap.server.peers import Join, Peer
-from splitlap.server.presiding import Presiding
-from splitlap.server.watch import GenerationOver, Watch
-from splitlap.storage.events import EventLog
-from splitlap.storage.head import STATUS_FILE
+from splitlap.server.member import Member
+from splitlap.server.peers import Begin
+from splitlap.server.poller import Poller, first_of
+from splitlap.server.watch import GenerationOver, Notices, Watch
+from splitlap.storage.checkpoints import Reference
+from splitlap.storage.commit import HEAD_FILE, LEADER_LEASE, STATUS_FILE, Commit
+from splitlap.storage.contents import Contents
+from splitlap.storage.events import BackgroundLog, keep_stranded
+from splitlap.storage.profiles import read_offices
 from splitlap.storage.registry import RegistryUnavailable
+from splitlap.text import printable
 from splitlap.wire.channel import Channel, ChannelClosed
+from splitlap.wire.connect import dial
+
+DIAL_SECONDS = 2.0
+SLOWEST_STEP_BYTES_A_SECOND = 5e6  # of weights: how long a server may compute between exchanges
 
 _log = logging.getLogger(__name__)
 
 
 class Tier:
+    _engine: Engine
+    _poller: Poller
+
     def __init__(
-        self, watch: Watch, copies: Copies, log: EventLog, track: Callable[[Channel], None]
+        self, watch: Watch, copies: Copies, log: BackgroundLog, track: Callable[[Channel], None]
     ) -> None:
         self.watch, self.copies, self.log, self._track = watch, copies, log, track
-        self.membership = Membership(watch, log)
+        self.name, self.meeting = (
+            watch.server.name,
+            Meeting(watch.server.credentials, watch.commit.job),
+        )
+        self._path = f"/{watch.commit.job}"  # so that a server of another job cannot join
+        self.member: Member | None = None
+        self.other_addresses: set[str] = set()  # of its fellow members
         self.notices = Notices(watch)
-        self.links: dict[str, Peer] = {}  # the leader's to all the others, or the one to the leader
-        self._presiding: Presiding | None = None  # until the model is loaded
+        self._rules = Failover(self.name, "", self._view(), time.monotonic())
+        self._invited_to = watch.commit.generation  # at first, the one that it came too late for
+        self._change = asyncio.Event()
+        # What lasts until the next `End`.
+        self._links: dict[str, Channel] = {}  # the leader's to the others, or the one to the leader
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._cleanup = ExitStack()
+        self._committer: Committer | None = None
+        self._prepared: tuple[Job, Contents] | None = None
+        self._early: deque[tuple[str, Message]] = deque()  # came before all had met
+        self._stranded: dict[str, bytes] = {}  # members' log lines, for the open checkpoint
 
-    async def run(self, engine: Engine) -> NoReturn:
-        watch, membership = self.watch, self.membership
-        parts = (watch, engine, self.copies, membership, self.links)
-        following = Following(*parts, self._track)
-        presiding = self._presiding = Presiding(*parts, self.notices)
-        followed = ""
-        while True:
-            pause, predecessor, followed = 0.1, followed, ""
-            try:
-                await watch.look()
-                if (final := watch.head.final) is not None:
-                    watch.publish(STATUS_FILE, final)
-                    pause = 1
-                elif (leader := await watch.campaign()) == watch.server.name:
-                    await presiding.run(predecessor)
-                else:
-                    followed = leader
-                    await following.run(leader)
-            except (GenerationOver, CollectiveError, ChannelClosed, RegistryUnavailable) as error:
-                if membership.begun:
-                    self.log.write("regroup", watch.head.generation, reason=str(error))
-                    _log.info("The generation is over: %s.", str(error).rstrip("."))
-                elif isinstance(error, ChannelClosed) and error.refused:
-                    self.notices.say(str(error))
-                elif watch.obstacle:
-                    self.notices.say(watch.obstacle)
-            finally:
-                self._clear_away()
-            await asyncio.sleep(max(pause, presiding.rest_until - time.monotonic()))
+    async def run(self, engine: Engine) -> None:
+        """Until it is cancelled, or meets an error that no new generation would mend."""
+        self._engine, self._rules.model = engine, engine.fingerprint
+        self._poller = Poller(self._poll)
+        try:
+            await self._poller.failure()
+        finally:
+            self._poller.stop()
+            self._rules.end("", time.monotonic())  # so that it takes nobody on
+            self._clear_away()
 
-    async def welcome(self, channel: Channel, join: Join) -> None:
+    async def welcome(self, channel: Channel, join: f.Join) -> None:
         """Serves another server that has dialled this one as its leader."""
-        if self._presiding is not None:
-            await self._presiding.welcome(channel, join)
+        name = channel.peer.name
+        if channel.path != self._path:
+            return
+        if name in self._links:
+            self._lose(name, "it connected again")
+        if not self._rules.joined(name, join, time.monotonic()):
+            return
+        self._links[name], channel.limit = channel, peers.LARGEST_MESSAGE
+        self._poller.soon()
+        try:
+            while True:  # a link that is closed here gives no more messages
+                self._from_server(name, await channel.receive(peers.DECODER))
+        except ChannelClosed as closed:
+            if self._links.get(name) is channel:
+                self._lose(name, closed.reason)
+
+    async def wait(self) -> None:
+        """Until this server is a member, the job has ended, or the others have begun without it."""
+        while (
+            self.member is None
+            and self.watch.commit.final is None
+            and self.watch.commit.generation <= self._invited_to
+        ):
+            await self._change.wait()
+
+    def announce(self) -> None:
+        self._change.set()
+        self._change = asyncio.Event()
+
+    def sources(self, reference: Reference | None, near: Collection[str]) -> dict[str, str]:
+        """Where to look for it. Holders come in any order, so that they share a crowd."""
+        servers, kept = self.watch.roster.servers, self.watch.commit.checkpoints
+        holders = {name for each in kept if each.reference == reference for name in each.holders}
+        others = servers.keys() - {self.name}
+        order = sorted(others, key=lambda x: (x not in near, x not in holders, random.random()))
+        return {name: servers[name] for name in order}
+
+    # The rules.
+
+    def _view(self) -> f.View:
+        watch, commit, roster = self.watch, self.watch.commit, self.watch.roster
+        return f.View(
+            servers=roster.servers,
+            clients=roster.clients,
+            dismissed=watch.not_awaited,
+            alive=watch.alive,
+            generation=commit.generation,
+            leader=commit.leader,
+            job=watch.job,
+            stop_requested=watch.stop_requested,
+            ended=commit.final is not None,
+            seen_at=watch.seen_at,
+            obstacle=watch.obstacle,
+        )
+
+    def _poll(self, now: float) -> None:
+        self._rules.view = self._view()
+        for effect in self._rules.poll(now):
+            self._carry_out(effect)
+
+    def _carry_out(self, effect: Effect) -> None:
+        match effect:
+            case Log(event, fields):
+                self.log.write(event, self.watch.commit.generation, **fields)
+            case f.Campaign(stands):
+                self._spawn(self._campaign(stands))
+            case f.Renew():
+                self._spawn(self._renew())
+            case f.Release(holder):
+                self._poller.spawn(self.watch.resign(holder))
+            case f.Follow(leader, join):
+                self._spawn(self._follow(leader, join))
+            case f.Prepare():
+                self._spawn(self._prepare())
+            case f.Open(members) if self._prepared:
+                self._spawn(self._lead(members, *self._prepared))
+                self._prepared = None
+            case f.Tell(server, message):
+                self._send(server, message)
+            case f.AskToKnock(server, others):
+                self._send(server, peers.Knock(others, _newest(self.watch.own_commit)))
+            case f.AskToStore(server) if self._committer:
+                self._send(server, peers.Store(self._committer.reference, self._stranded))
+            case f.Replicated(holders) if self._committer:
+                self._stranded = {}
+                self._committer.replicated(holders)
+            case f.TimePasses():
+                self._spawn(self._time_passes())
+            case f.End(reason, was_member):
+                self._clear_away()
+                if reason and was_member:
+                    self.log.write("regroup", self.watch.commit.generation, reason=reason)
+                    _log.info("The generation is over: %s.", printable(reason.rstrip(".")))
+                elif self.watch.obstacle:
+                    self.notices.say(self.watch.obstacle)
+                self.log.flush()
+
+    def _spawn(self, work: Coroutine[Any, Any, None]) -> None:
+        def finished(task: asyncio.Task[None]) -> None:
+            if task not in self._tasks:
+                if not task.cancelled():
+                    task.exception()  # of a generation that is over, so asyncio need not print it
+                return
+            self._tasks.remove(task)
+            try:
+                task.result()
+            except (GenerationOver, CollectiveError, ChannelClosed, RegistryUnavailable) as error:
+                if isinstance(error, ChannelClosed) and (error.refused or error.by_date):
+                    self.notices.say(str(error))
+                self._rules.end(str(error), time.monotonic())
+            except Exception as error:
+                self._poller.fail(error)
+            self._poller.now()
+
+        self._tasks.add(task := asyncio.create_task(work))
+        task.add_done_callback(finished)
 
     def _clear_away(self) -> None:
-        self.membership.begun = False
-        self.notices.status = None
-        for peer in self.links.values():
-            peer.channel.close("the generation is over")
-        self.links.clear()
+        while self._tasks:
+            self._tasks.pop().cancel()
+        self.member = self.notices.status = self._committer = self._prepared = None
+        self._cleanup.close()
+        self.meeting.clear()
+        self._early.clear()
+        self._stranded = {}
+        while self._links:
+            self._links.popitem()[1].close("the generation is over")
+
+    async def _campaign(self, stands: bool) -> None:
+        watch, holder = self.watch, None
+        with suppress(RegistryUnavailable):
+            await watch.look()
+            if watch.commit.final is not None:
+                watch.publish(HEAD_FILE, watch.commit)  # the leader's disk may be slow
+                watch.publish(STATUS_FILE, watch.commit.final)
+            elif stands:
+                holder = await watch.campaign()
+            else:
+                leases = await asyncio.to_thread(watch.registry.holders, LEADER_LEASE)
+                holder = leases.get(LEADER_LEASE)
+        self._rules.view = self._view()
+        self._rules.elected(holder, time.monotonic())
+
+    async def _renew(self) -> None:
+        holder = None
+        with suppress(RegistryUnavailable):
+            holder = await self.watch.campaign()
+        self._rules.elected(holder, time.monotonic())
+
+    async def _time_passes(self) -> None:
+        self._rules.timed(await self._engine.seconds_a_micro_batch(), time.monotonic())
+
+    # Messages. The leader is one of its own members, and talks to itself in the same words.
+
+    def _send(self, server: str, message: Message) -> None:
+        if server in self._links:
+            self._links[server].send(message)
+        elif server == self.name:
+            self._from_leader(server, message)
+
+    def _to_leader(self, leader: str, message: Message) -> None:
+        if isinstance(message, Copied) and self.log.stranded:
+            self._to_leader(leader, peers.Stranded(self.log.stranded))
+        if leader == self.name:
+            self._from_server(leader, message)
+        else:
+            self._send(leader, message)
+
+    def _lose(self, server: str, reason: str) -> None:
+        self._links.pop(server).close(reason)
+        self._rules.lost(server, reason, time.monotonic())
+        self._poller.now()
+
+    def _from_server(self, server: str, message: Message) -> None:
+        self._rules.heard(server, message, time.monotonic())
+        if isinstance(message, f.Knocked | f.Stored):
+            self._poller.soon()
+        elif isinstance(message, peers.Stranded):
+            self._stranded[server] = message.lines
+        elif self._committer:
+            self._committer.from_shard(server, message)
+        else:
+            self._early.append((server, message))
+
+    def _from_leader(self, leader: str, message: Message) -> None:
+        match message:
+            case Begin():
+                self._rules.invited()
+                self._spawn(self._serve_under(leader, message))
+            case peers.Knock(servers, newest):
+                self._spawn(self._knock(leader, servers, newest))
+            case f.TooSlow(usual_seconds):
+                self._rules.too_slow(usual_seconds, time.monotonic())
+            case peers.Store(reference, stranded):
+                self._spawn(self._store(leader, reference, stranded))
+            case peers.Over(ending) if self.member:
+                for channel in self.member.release_offices():
+                    channel.send(Ended(ending))
+                    self._poller.spawn(channel.finish())
+                if leader != self.name:
+                    self._rules.end("", time.monotonic())
+                    self._poller.soon()
+            case peers.Sealed(reference, files) if self.member:
+                self.copies.remember(reference, self._engine.at_cut(self.member, Record()), files)
+            case _ if self.member:
+                self.member.from_leader(message)
+            case _:
+                self._early.append((leader, message))
+
+    async def _knock(self, leader: str, servers: Collection[str], newest: Reference | None) -> None:
+        if newest and not (self.member or self.copies.remembers(newest)):
+            await self._fetch([leader, *servers], newest)
+        if not self.watch.roster.servers.keys() >= set(servers):
+            await self.watch.look()
+        addresses = {name: at for name, at in self.watch.roster.servers.items() if name in servers}
+        seconds = 0 if self.member else self.copies.download_seconds
+        self._to_leader(leader, f.Knocked(await peers.unreachable(addresses), seconds))
+
+    async def _store(self, leader: str, reference: Reference, stranded: dict[str, bytes]) -> None:
+        number, sources = reference.number, self.sources(reference, [leader])
+        lines = partial(keep_stranded, self.watch.folder, reference.generation, number, stranded)
+        problem = await self.copies.keep(reference, sources, lines if stranded else None)
+        self._to_leader(leader, f.Stored(reference.number, problem))
+
+    # Following.
+
+    async def _follow(self, leader: str, join: f.Join) -> None:
+        self._engine.require_model(self.watch.commit)
+        if (address := self.watch.roster.servers.get(leader)) is None:
+            raise GenerationOver(f"{leader} is not in the roster")
+        try:
+            async with asyncio.timeout(DIAL_SECONDS):
+                credentials = self.watch.server.credentials
+                channel = await dial(
+                    address, credentials, silence=f.SILENCE_SECONDS, path=self._path
+                )
+        except TimeoutError:
+            raise GenerationOver(f"{leader} does not answer") from None
+        except ChannelClosed as closed:
+            if not isinstance(closed.__cause__, ConnectionRefusedError):
+                raise
+            self._rules.turned_away(closed.reason, time.monotonic())
+            return
+        self._track(channel)
+        self._links[leader], channel.limit = channel, peers.LARGEST_MESSAGE
+        channel.send(join)
+        while True:
+            self._from_leader(leader, await channel.receive(peers.DECODER))
+
+    async def _serve_under(self, leader: str, begin: Begin) -> None:
+        self._invited_to = begin.generation
+        start = await self._load(begin.job, begin.start, partial(self._fetch, begin.members))
+        member = await self._take_part(leader, begin, start)
+        while self._early:
+            member.from_leader(self._early.popleft()[1])
+
+    async def _fetch(self, members: Collection[str], reference: Reference) -> Files:
+        search = await self.copies.find(reference, self.sources(reference, members))
+        if search.files is None:
+            raise GenerationOver(f"no good copy of checkpoint {reference.number} arrived")
+        return search.files
+
+    # Leading.
+
+    async def _prepare(self) -> None:
+        async def fetch(reference: Reference) -> Files:
+            while True:
+                sources = self.sources(reference, self._links)
+                if files := await newest_files(job, self.watch, self.copies, sources, self.notices):
+                    return files
+                await asyncio.sleep(1)
+
+        commit, job = await self.watch.take_commit(), self.watch.job
+        self._engine.require_model(commit)
+        if commit.final is not None:
+            raise GenerationOver("the job has ended")
+        self._prepared = job, await self._load(job, _newest(commit), fetch)
+        self._rules.prepared()
+        while self._rules.phase == "knocking":
+            if notice := self._rules.notice:
+                self.notices.publish(waiting_status(job, commit, notice))
+            await asyncio.sleep(1)
+
+    async def _lead(self, members: list[str], job: Job, start: Contents) -> None:
+        watch, engine = self.watch, self._engine
+        self._invited_to = watch.own_commit.generation + 1
+        gathered = (
+            {} if start.record.number else await asyncio.to_thread(read_offices, watch.registry)
+        )
+        begin = await open_generation(job, start, members, watch, engine.fingerprint)
+        for server in members[1:]:
+            self._send(server, begin)
+        member = await self._take_part(self.name, begin, start)
+        committer = self._committer = Committer(
+            begin, start, member, watch, engine, self.copies, self._send, self._replicate
+        )
+        committer.leader.gathered = frozenset(gathered)
+        self._spawn(self._see_through(committer))
+        self._cleanup.callback(committer.poller.stop)
+        self._rules.leads(committer.leader, time.monotonic())
+        while self._early:
+            committer.from_shard(*self._early.popleft())
+
+    async def _see_through(self, committer: Committer) -> None:
+        await first_of(committer.finished.wait(), committer.poller.failure(), self._report())
+        if (final := self.watch.own_commit.final) is not None:
+            self.notices.publish(final)
+            assert final.ending
+            for server in committer.leader.servers:
+                self._send(server, peers.Over(final.ending))
+        self._rules.finished(final is not None, time.monotonic())
+
+    def _replicate(self, checkpoint: int) -> None:
+        self._rules.replicate(checkpoint, time.monotonic())
+        self._poller.now()
+
+    async def _report(self) -> None:
+        while self._committer:
+            status = self._committer.status()
+            status.notice = " ".join(filter(None, [self._rules.notice, status.notice]))
+            self.notices.publish(status)
+            await asyncio.sleep(1)
+
+    # Either.
+
+    async def _load(
+        self, job: Job, reference: Reference | None, fetch: Callable[[Reference], Awaitable[Files]]
+    ) -> Contents:
+        if reference is None:
+            return await self._engine.starting_point(job, None)
+        files = await fetch(reference)
+        start = await self._engine.starting_point(job, files)
+        self.copies.remember(reference, start, without_tensors(files))
+        return start
+
+    async def _take_part(self, leader: str, begin: Begin, start: Contents) -> Member:
+        engine, to_leader = self._engine, partial(self._to_leader, leader)
+        await engine.load(begin.job)
+        stepped_bytes = start.server.nbytes + start.client.nbytes
+        silence = f.SILENCE_SECONDS + stepped_bytes / SLOWEST_STEP_BYTES_A_SECOND
+        try:
+            met = await self.meeting.meet(begin.generation, begin.members, engine.device, silence)
+        except CollectiveError as error:
+            self._rules.could_not_meet(str(error), time.monotonic())
+            self._poller.now()
+            raise
+        self._cleanup.enter_context(closing(met))
+        member = self.member = await engine.member(begin, start, met, self.log, to_leader)
+        self._cleanup.callback(member.close)
+        self._spawn(member.poller.failure())
+        self.other_addresses = {*begin.members.values()} - {begin.members[self.name]}
+        self._rules.met()
+        self.copies.download_seconds = 0
+        self.announce()
+        return member
+
+
+def _newest(commit: Commit) -> Reference | None:
+    return commit.checkpoints[-1].reference if commit.checkpoints else None

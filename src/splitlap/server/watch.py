@@ -1,23 +1,175 @@
 """A server's view of the registry, and the only place where it writes the commit record."""
 
 import asyncio
+import logging
+import math
+import threading
 import time
-from concurrent.futures import Future, ThreadPoolExecutor, wait
-from contextlib import suppress
+from collections.abc import Iterator
+from concurrent.futures import Executor, Future, ThreadPoolExecutor, wait
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import msgspec
 
+from splitlap.errors import UserError
+from splitlap.job import Job
+from splitlap.protocol.generation import LEASE_SECONDS
+from splitlap.protocol.status import Sighting, Status
 from splitlap.server.enrol import ServerIdentity
-from splitlap.storage import head as keys
-from splitlap.storage.files import write_file
-from splitlap.storage.head import Head, read_head, read_job, swap_head
+from splitlap.storage import commit as keys
+from splitlap.storage.checkpoints import CheckpointStore
+from splitlap.storage.commit import (
+    AHEAD_LEASES,
+    CHECKPOINTS_FOLDER,
+    RECOVER,
+    STATUS_FILE,
+    Ahead,
+    Commit,
+    RegistryLost,
+    read_commit,
+    read_job,
+    swap_commit,
+)
+from splitlap.storage.files import encode_sealed, write_file
+from splitlap.storage.jobs import JobRegistry, job_folder, job_folders, other_jobs
 from splitlap.storage.registry import RegistryUnavailable
+from splitlap.storage.registry_copy import (
+    REGISTRY_FILE,
+    RegistryCopy,
+    cluster_id,
+    read_copy,
+    write_copy,
+)
+from splitlap.storage.roster import RosterView
+from splitlap.storage.sightings import expiry, read_sightings
+from splitlap.text import printable
 
-# The lease only keeps servers from competing, so it can be short. The commit record fences.
-LEASE_SECONDS = 3.0
+AHEAD_SECONDS = 6.0
+LEARN_SECONDS = 3.0
+
+_log = logging.getLogger(__name__)
+
 ALIVE_SECONDS = 6.0
 RETRY_SECONDS = 0.5
+SIGHTINGS_SECONDS = 30.0
+
+NOTICE_GAP_SECONDS = 15.0
+
+
+class JobChanged(Exception):
+    """The cluster has moved to another job. A server's process serves only one."""
+
+
+class Witness:
+    """Remembers what the registry has said, and does not follow it back in time.
+
+    A registry that was restored from a snapshot would undo saved steps, have their copies pruned,
+    and let revoked members in. So the roster is merged with the remembered one, and an older commit
+    is treated as no answer at all, until `splitlap recover` has put it right.
+    """
+
+    def __init__(self, server: ServerIdentity, folder: Path, disk: Executor) -> None:
+        self._server, self._folder, self._disk = server, folder, disk
+        self._cluster = cluster_id(server.credentials.root)
+        self._invite = server.credentials.identity.serial
+        self._written = self._latest = copy = _load(folder)
+        self._newest = Commit()
+        self._endpoints: tuple[str, ...] = ()
+        if copy and copy.cluster == self._cluster:
+            self._newest = copy.commit
+            self._endpoints = copy.endpoints if copy.invite == self._invite else ()
+            server.roster.remember(copy.members.values())
+        self._learnt_at = -LEARN_SECONDS
+        self._noting = threading.Lock()
+        self.learn_endpoints()
+        self.registry = JobRegistry(server.registry, self._read_any_commit()[0].job)
+        with _unless_lost():
+            self.other_jobs = other_jobs(server.registry, self.registry.job)
+
+    def learn_endpoints(self) -> None:
+        if time.monotonic() > self._learnt_at + LEARN_SECONDS:
+            self._learnt_at = math.inf  # one look at a time
+            self._endpoints = self._server.registry.learn_endpoints(self._endpoints)
+            self._learnt_at = time.monotonic()
+
+    def read_job(self) -> Job:
+        with _unless_lost():
+            return read_job(self.registry)
+
+    def read_commit(self) -> tuple[Commit, int]:
+        commit, revision = self._read_any_commit()
+        if commit.job != self.registry.job:
+            raise JobChanged
+        self.note_commit(commit)
+        return commit, revision
+
+    def _read_any_commit(self) -> tuple[Commit, int]:
+        """Raises `RegistryUnavailable` if it is older than one that this server has seen."""
+        registry = self._server.registry
+        seen = self._newest  # before the read, so that a commit made meanwhile is no alarm
+        commit, revision = read_commit(registry)
+        if commit.position < seen.position:
+            ahead = Ahead(seen.position, seen.checkpoints[-1:], seen.job)
+            newest = msgspec.json.encode(ahead).decode()
+            registry.hold(AHEAD_LEASES + self._server.name, newest, AHEAD_SECONDS)
+            raise RegistryUnavailable(f"it is older than this server's copy of it. {RECOVER}")
+        return commit, revision
+
+    def note_commit(self, commit: Commit) -> None:
+        with self._noting:
+            if commit.position >= self._newest.position:
+                self._newest = commit
+
+    def keep(self, job: Job, roster: RosterView, dismissed: frozenset[str]) -> None:
+        """Returns at once."""
+        self._latest = RegistryCopy(
+            cluster=self._cluster,
+            commit=self._newest,
+            job=job,
+            members=roster.members,
+            dismissed=dismissed,
+            other_jobs=self.other_jobs,
+            endpoints=self._endpoints,
+            invite=self._invite,
+        )
+        self._disk.submit(self._write)
+
+    def _write(self) -> None:
+        old, new = self._written, self._latest
+        assert new is not None
+        with suppress(OSError):  # the next look tries again
+            if old:
+                strays = old.strays
+                if (old.cluster, old.commit.recovered_at) != (new.cluster, new.commit.recovered_at):
+                    commits = [new.commit, *(each.commit for each in new.other_jobs)]
+                    kept = [each.reference for commit in commits for each in commit.checkpoints]
+                    strays = tuple(
+                        each
+                        for folder in job_folders(self._folder).values()
+                        for each in CheckpointStore(folder / CHECKPOINTS_FOLDER).references()
+                        if each not in kept
+                    )
+                new = msgspec.structs.replace(new, strays=strays)
+            if new != old:
+                write_copy(self._folder, new)
+                self._written = new
+
+
+@contextmanager
+def _unless_lost() -> Iterator[None]:
+    try:
+        yield
+    except RegistryLost as error:
+        raise RegistryUnavailable(f"it has lost its data. {RECOVER}") from error
+
+
+def _load(folder: Path) -> RegistryCopy | None:
+    try:
+        return read_copy(folder)
+    except (OSError, ValueError) as error:
+        _log.warning("%s is damaged (%s), and will be written anew.", folder / REGISTRY_FILE, error)
+        return None
 
 
 class GenerationOver(Exception):
@@ -29,10 +181,18 @@ class Watch:
         """Blocks, and raises `RegistryUnavailable`."""
         self.server, self.registry, self.folder = server, server.registry, folder
         self.obstacle = ""
-        self.own_head, self._own_revision = Head(), 0  # as this server last read it to change it
+        self.own_commit, self._own_revision = (
+            Commit(),
+            0,
+        )  # as this server last read it to change it
         self._threads = ThreadPoolExecutor(3, "registry")
+        self._disk = ThreadPoolExecutor(1, "registry-copy")  # a slow disk delays nothing else
+        self._unpublished: dict[str, bytes] = {}
+        self._publishing = threading.Lock()
         self._hold: Future[str] | None = None
-        self._look()
+        self._sightings: dict[str, Sighting] = {}
+        self._sightings_at = -math.inf
+        self._first_look()
 
     async def look(self) -> None:
         await asyncio.wrap_future(self._threads.submit(self._look))
@@ -44,45 +204,104 @@ class Watch:
         )
         return await asyncio.wrap_future(self._hold)
 
-    async def resign(self) -> None:
+    async def resign(self, holder: str = "") -> None:
+        """Frees the lease, if this server has it, or else `holder`."""
         if self._hold:  # or a renewal that is under way would take the lease again
             await asyncio.to_thread(wait, [self._hold])
         with suppress(RegistryUnavailable):
-            await asyncio.to_thread(self.registry.release, keys.LEADER_LEASE, self.server.name)
+            await asyncio.to_thread(
+                self.registry.release, keys.LEADER_LEASE, holder or self.server.name
+            )
 
-    async def take_head(self) -> Head:
+    async def take_commit(self) -> Commit:
         """Reads the record afresh, as the base of the next `swap`."""
-        self.own_head, self._own_revision = await asyncio.to_thread(read_head, self.registry)
-        return self.own_head
+        self.own_commit, self._own_revision = await asyncio.to_thread(self._witness.read_commit)
+        return self.own_commit
 
-    async def swap(self, head: Head) -> None:
+    async def swap(self, commit: Commit) -> None:
         """The commit. It fails if anyone else has written since this server last did."""
         while True:
             try:
-                swapping = self._threads.submit(swap_head, self.registry, self._own_revision, head)
+                swapping = self._threads.submit(
+                    swap_commit, self.registry, self._own_revision, commit
+                )
                 revision = await asyncio.wrap_future(swapping)
                 break
             except RegistryUnavailable:
                 await asyncio.sleep(RETRY_SECONDS)
         if revision is None:
             raise GenerationOver("another server has become the leader")
-        self.own_head = self.head = head
+        self.own_commit = self.commit = commit
         self._own_revision = revision
-        self.publish(keys.HEAD_FILE, head)
+        self._witness.note_commit(commit)
+        self._witness.keep(self.job, self.roster, self.dismissed)
+        self.publish(keys.HEAD_FILE, commit)
 
     def publish(self, name: str, value: msgspec.Struct) -> None:
-        with suppress(OSError):  # only a convenience, and the disk may be full
-            write_file(self.folder / name, msgspec.json.encode(value), sync=False)
+        """Returns at once. Of values that are still waiting for the disk, the last one wins."""
+        with self._publishing:
+            self._unpublished[name] = encode_sealed(value)
+        self._disk.submit(self._write_published)
+
+    def _write_published(self) -> None:
+        with self._publishing:
+            files, self._unpublished = self._unpublished, {}
+        # The status comes last, so that no ending is seen before the commit that goes with it.
+        for name in sorted(files, key=lambda name: name == keys.STATUS_FILE):
+            with suppress(OSError):  # only a convenience, and the disk may be full
+                write_file(self.folder / name, files[name], sync=False)
+
+    def _first_look(self) -> None:
+        self._witness = witness = Witness(self.server, self.folder, self._disk)
+        # From here on, the keys and the folder are those of the job that is current now.
+        self.registry, self.other_jobs = witness.registry, witness.other_jobs
+        self.folder = job_folder(self.folder, witness.registry.job)
+        self._look()
+        identity = self.server.credentials.identity
+        if not self.roster.allows(identity):
+            raise UserError(self.server.roster.objection(identity))
 
     def _look(self) -> None:
         try:
+            self._witness.learn_endpoints()
             self.registry.hold(keys.ALIVE_LEASES + self.server.name, "alive", ALIVE_SECONDS)
-            self.head = read_head(self.registry)[0]
-            self.roster = self.server.roster.read()
-            self.job = read_job(self.registry)
+            commit, job = self._witness.read_commit()[0], self._witness.read_job()
+            self.commit, self.job, self.roster = commit, job, self.server.roster.read()
+            self.dismissed = keys.read_dismissed(self.registry)
+            self.not_awaited = self.dismissed | self._expired()
             self.stop_requested = self.registry.get(keys.STOP_KEY) is not None
             self.alive = len(self.registry.holders(keys.ALIVE_LEASES))
         except RegistryUnavailable as error:
-            self.obstacle = f"Nothing is being saved: the registry does not answer ({error})."
+            self.obstacle = f"Nothing is being saved: the registry cannot be used ({error})."
             raise
         self.obstacle, self.seen_at = "", time.monotonic()
+        self._witness.keep(self.job, self.roster, self.dismissed)
+
+    def _expired(self) -> set[str]:
+        """The offices that cannot come without a new invite."""
+        if time.monotonic() > self._sightings_at + SIGHTINGS_SECONDS:
+            self._sightings_at = time.monotonic()
+            self._sightings = read_sightings(self.server.registry)
+        roster, now = self.roster, time.time()
+        ends = {x: expiry(roster.members[x], self._sightings.get(x)) for x in roster.clients}
+        return {name for name, end in ends.items() if end and end < now}
+
+
+class Notices:
+    """What the operator is told: the status while leading, and a line when that has news."""
+
+    def __init__(self, watch: Watch) -> None:
+        self.watch = watch
+        self.status: Status | None = None  # only while leading
+        self._notice, self._said_at = "", float("-inf")
+
+    def publish(self, status: Status) -> None:
+        status.time = time.time()
+        self.say(status.notice)
+        self.status = status
+        self.watch.publish(STATUS_FILE, status)
+
+    def say(self, notice: str) -> None:
+        if notice != self._notice and time.monotonic() > self._said_at + NOTICE_GAP_SECONDS:
+            self._notice, self._said_at = notice, time.monotonic()
+            _log.info("%s", printable(notice) or "All is well.")

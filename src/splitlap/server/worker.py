@@ -7,18 +7,24 @@ from typing import Any, Literal
 import numpy as np
 import torch
 from msgspec import Struct
+from msgspec.structs import replace
 from torch import Tensor
 
 from splitlap.job import Job
 from splitlap.learning.blocks import ServerBlock
-from splitlap.protocol.admission import Costs
-from splitlap.protocol.pipeline import Outcome
-from splitlap.wire.codec import Codec, output_slot, pack, unpack
+from splitlap.learning.rehearsal import Rehearsal
+from splitlap.learning.screening import MISFIT, SURPRISE, TripScreen, tokens_to_fit
+from splitlap.protocol.shard.admission import Costs
+from splitlap.protocol.shard.conduct import OVERFLOW
+from splitlap.protocol.shard.pipeline import Outcome
+from splitlap.wire.codec import Codec, held_out_codec, output_kind
 
 FRAMING_BYTES = 1024
+LARGEST_OUTPUT = 1e6  # of a ruined model, which must still be scored
+SKETCH_CHANNELS = 16
+CHANGE_SAMPLE = 2**16
 PASS_VALUES = {"cpu": 2**18, "cuda": 2**23}  # tokens times width: past this, batching gains nothing
 LARGEST_PASS = {"cpu": 8, "cuda": 32}  # micro-batches: other servers wait for a longer one's end
-OUTLIER_FACTOR = 100
 
 
 class Item(Struct, array_like=True):
@@ -29,6 +35,10 @@ class Item(Struct, array_like=True):
     gradient: bytes = b""
     mask: bytes = b""
     graph: Any = None
+    examine: bool = False  # whether its gradient must be shown to fit, however harmless it looks
+    cut: int | None = None  # its office's, if offices have their own
+    cost: float = 1
+    weight: float = 1  # of its gradient, and so of tensor 4 and the office's half too
 
 
 class Task(Struct, array_like=True):
@@ -38,12 +48,14 @@ class Task(Struct, array_like=True):
     replay: bool = False
     aged: bool = False  # the weights have changed since a forward pass
     draft: bool = False
+    screened: bool = True  # all but the made-up tensors of a timing
 
 
 class Done(Struct, array_like=True):
     outcomes: list[Outcome]
     gradient: Any = None
     seconds: float = 0
+    length: float = 0  # of the gradient
 
 
 class Sizes:
@@ -51,13 +63,13 @@ class Sizes:
 
     def __init__(self, job: Job, width: int, device: str) -> None:
         train = job.train
-        self.codec = Codec(job, width)
+        self.codec, self.held_out_codec = Codec(job, width), held_out_codec(job, width)
         self.shape = (train.micro_batch, train.sequence_length, width)
         self.values = math.prod(self.shape)
         self.mask_bytes = math.ceil(train.micro_batch * train.sequence_length / 8)
         kind = torch.device(device).type
         self.pass_size = min(max(1, PASS_VALUES[kind] // self.values), LARGEST_PASS[kind])
-        may_age = train.correction == "refresh" and train.bound > 0
+        may_age = train.refreshes and train.bound > 0
         self.refreshes = may_age or self.codec.cancels_output_error
 
     @property
@@ -66,13 +78,26 @@ class Sizes:
         return self.pass_size == 1
 
     def sends_drafts(self, has_room_for_graph: bool = True) -> bool:
-        return self.refreshes and not (self.keeps_graphs and has_room_for_graph)
+        """Whether a refresh is sure to follow."""
+        keeps = self.keeps_graphs and has_room_for_graph
+        return self.codec.cancels_output_error or (self.refreshes and not keeps)
+
+    def codec_errors(self) -> tuple[float, float]:
+        """Squared error over squared length, for tensor 3 and for a contribution."""
+        codec, noise = self.codec, torch.randn(self.shape, generator=torch.Generator())
+        flat = torch.randn(CHANGE_SAMPLE, generator=torch.Generator())
+        gradient = codec.decode(3, codec.encode(3, noise))
+        change = codec.decode_change(codec.encode_change(flat), len(flat))
+        return (
+            float((gradient - noise).norm() / gradient.norm()) ** 2,
+            float((change - flat).norm() / change.norm()) ** 2,
+        )
 
     def costs(self, client_size: int, lanes: int) -> Costs:
         size = self.codec.size
         return Costs(
             trip_bytes=size(1) + size(2) + max(size(3), size(4)) + self.mask_bytes + FRAMING_BYTES,
-            evaluation_bytes=2 * 4 * self.values + FRAMING_BYTES,
+            evaluation_bytes=2 * self.held_out_codec.size(1) + FRAMING_BYTES,
             gradient_bytes=size(3),
             contribution_bytes=len(self.codec.encode_change(torch.zeros(client_size))),
             pass_size=self.pass_size,
@@ -86,85 +111,164 @@ class Worker(Sizes):
     def __init__(self, block: ServerBlock, job: Job, device: str) -> None:
         super().__init__(job, block.width, device)
         self.block, self.job, self.device = block, job, device
-        self._usual_norm = math.inf
+        self._screen = TripScreen(block.head, self.codec_errors()[0])
         self._graph_bytes = 0
+        # Many sequences go back a few at a time: large graphs would leave large holes in the heap.
+        share = PASS_VALUES[torch.device(device).type] / self.values
+        self._rows_a_piece = math.ceil(share * job.train.micro_batch)
+        self._rehearsal = Rehearsal(block, job) if job.model.rehearsal else None
 
     def run(self, task: Task, weights: Tensor) -> Done:
-        began, gradient = time.monotonic(), None
-        if task.kind == "forward":
-            outcomes = self._forward(task, weights)
-        elif task.kind == "backward":
-            outcomes, gradient = self._backward(task, task.items, weights)
-        else:
-            outcomes = self._evaluate([item.activation for item in task.items], weights)
-        return Done(outcomes, gradient, time.monotonic() - began)
+        began, outcomes, gradient = time.monotonic(), dict[int, Outcome](), None
+        for cut in {item.cut for item in task.items}:
+            items = {at: item for at, item in enumerate(task.items) if item.cut == cut}
+            found, part = self._run_at_one_cut(replace(task, items=[*items.values()]), weights)
+            outcomes.update(zip(items, found, strict=True))
+            if part is not None:
+                gradient = part if gradient is None else gradient.add_(part)
+        in_order = [outcomes[at] for at in range(len(task.items))]
+        if self._rehearsal and gradient is not None:
+            taken = [item for at, item in enumerate(task.items) if not outcomes[at].refusal]
+            tokens = sum(int.from_bytes(item.mask).bit_count() for item in taken)
+            self._rehearsal.add(gradient, weights, len(taken), tokens, taken[0].activation[:256])
+        length = 0 if gradient is None else float(gradient.norm())  # last: it waits for a GPU
+        return Done(in_order, gradient, time.monotonic() - began, length)
 
-    def _evaluate(self, payloads: list[bytes], weights: Tensor) -> list[Outcome]:
-        activations = torch.cat([unpack(payload, self.shape) for payload in payloads])
-        outputs, _ = self.block.forward(weights, activations)
-        return [Outcome(pack(each.nan_to_num(0, 0, 0))) for each in self._each(outputs)]
+    def _run_at_one_cut(self, task: Task, weights: Tensor) -> tuple[list[Outcome], Tensor | None]:
+        if task.kind == "backward":
+            return self._backward(task, task.items, weights)
+        return (self._forward if task.kind == "forward" else self._evaluate)(task, weights), None
+
+    def _evaluate(self, task: Task, weights: Tensor) -> list[Outcome]:
+        codec, payloads = self.held_out_codec, [item.activation for item in task.items]
+        activations = codec.decode(1, payloads, self.device)
+        outputs, _ = self.block.forward(weights, activations, False, task.items[0].cut)
+        finite = outputs.nan_to_num(0, 0, 0).clamp_(-LARGEST_OUTPUT, LARGEST_OUTPUT)
+        return [Outcome(each) for each in codec.encode(2, finite)]
 
     def _each(self, tensor: Tensor) -> Tensor:
         return tensor.view(-1, *self.shape)
 
     def _forward(self, task: Task, weights: Tensor) -> list[Outcome]:
         activations = self.codec.decode(1, [item.activation for item in task.items], self.device)
+        rows = self.shape[0]
+        if not self._graph_bytes and rows > self._rows_a_piece:  # a whole one may have no room
+            one = self.block.trace(weights, activations[:1], task.items[0].cut)
+            self._graph_bytes = rows * one.nbytes
         has_room = task.spare_bytes > self._graph_bytes
-        outputs, graph = self.block.forward(weights, activations, self.keeps_graphs and has_room)
+        outputs, graph = self.block.forward(
+            weights, activations, self.keeps_graphs and has_room, task.items[0].cut
+        )
         draft = self.sends_drafts(has_room)
-        slot = output_slot(draft)
-        payloads = self.codec.encode(slot, outputs)
-        outcomes = [Outcome(each, self.codec.check(slot, each), draft) for each in payloads]
+        kind = output_kind(draft)
+        payloads = self.codec.encode(kind, outputs)
+        outcomes = [
+            Outcome(each, "" if self.codec.check(kind, each) else OVERFLOW, draft)
+            for each in payloads
+        ]
         if graph is not None:
             self._graph_bytes = graph.nbytes
             outcomes[0].graph, outcomes[0].graph_bytes = graph, graph.nbytes
         return outcomes
 
-    def _expected_sent(self, task: Task, items: list[Item]) -> Tensor | None:
-        """m(ĥ), from tensor 2 exactly as the client decoded it, if there is to be a refresh."""
-        if not (task.draft or (task.aged and self.refreshes) or self.codec.cancels_output_error):
-            return None
-        outputs = [item.output for item in items]
-        sent = self.codec.decode(output_slot(task.draft), outputs, self.device)
-        return self.block.expected(sent, task.draft)
-
     def _backward(
         self, task: Task, items: list[Item], weights: Tensor
     ) -> tuple[list[Outcome], Tensor | None]:
-        gradients = self.codec.decode(3, [item.gradient for item in items], self.device)
-        largest = self._each(gradients).norm(dim=-1).flatten(1).amax(1).tolist()
-        sound = [norm <= 2 * self.block.gradient_limit for norm in largest]  # room for the codec
-        if not all(sound):
-            return [Outcome(sound=each) for each in sound], None
-        packed = np.frombuffer(b"".join(item.mask for item in items), np.uint8)
-        bits = np.unpackbits(
-            packed.reshape(len(items), -1), axis=1, count=math.prod(self.shape[:2])
-        )
-        mask = torch.from_numpy(bits).bool().view(-1, self.shape[1])
-        gradient, returned = self.block.backward(
-            weights,
-            self.codec.decode(1, [item.activation for item in items], self.device),
-            gradients,
-            mask,
-            self._expected_sent(task, items),
-            items[0].graph,
-            need_weights=not task.replay,
-        )
+        """The gradient is the sum for those that are not refused."""
+        found = self._backward_together(task, items, weights)
+        if not isinstance(found, str):
+            return found
+        if len(items) == 1:
+            return [Outcome(refusal=found)], None
+        singly = [self._backward(task, [item], weights) for item in items]
+        parts = [part for _, part in singly if part is not None]
+        return [each[0] for each, _ in singly], torch.stack(parts).sum(0) if parts else None
+
+    def _backward_together(
+        self, task: Task, items: list[Item], weights: Tensor
+    ) -> tuple[list[Outcome], Tensor | None] | str:
+        """Or why one of them must be refused."""
+        block, decode, mask = self.block, self.codec.decode, self._mask(items)
+        activations = decode(1, [item.activation for item in items], self.device)
+        sent = decode(3, [item.gradient for item in items], self.device)
+        refreshes = task.draft or (task.aged and self.refreshes) or self.codec.cancels_output_error
+        expected = block.expected(self._output(task, items), task.draft) if refreshes else None
+        # Before any check, since reading a number would make a GPU wait in the middle of its pass.
+        graph, gradient, pieces = items[0].graph, None, []
+        rows = len(mask) if graph or self.pass_size > 1 else self._rows_a_piece
+        for at in (slice(first, first + rows) for first in range(0, len(mask), rows)):
+            traced = graph or block.trace(weights, activations[at], items[0].cut)
+            outputs = traced.outputs.detach()
+            theirs = None if expected is None else expected[at]
+            gradients = block.refresh(outputs, sent[at], mask[at], theirs)
+            weighted = self._weighted(gradients, items)
+            part, returned = block.backward(
+                weights, activations[at], weighted, mask[at], None, traced, not task.replay
+            )
+            gradient = part if gradient is None or part is None else gradient.add_(part)
+            pieces.append((outputs, gradients, weighted, returned))
+        outputs, gradients, weighted, returned = map(_joined, zip(*pieces, strict=True))
+        if task.screened:
+            each = map(self._each, (sent, gradients, outputs))
+            if refusal := self._objection(task, items, mask, expected, *each):
+                return refusal
         payloads = self.codec.encode(4, returned)
-        outcomes = [Outcome(payload, self.codec.check(4, payload)) for payload in payloads]
-        if gradient is None or not mask.any():
-            return outcomes, gradient
-        norm = float(gradient.norm()) / math.sqrt(float(mask.sum()))
-        if norm < OUTLIER_FACTOR * self._usual_norm or self.job.train.optimizer == "sgd":
-            usual = norm if math.isinf(self._usual_norm) else self._usual_norm
-            self._usual_norm = (0.9 * usual + 0.1 * norm) or math.inf
-            return outcomes, gradient
-        if len(items) > 1:  # find the culprit, so that its neighbours come to no harm
-            singly = [self._backward(task, [item], weights) for item in items]
-            parts = [part for _, part in singly if part is not None]
-            return [each[0] for each, _ in singly], sum(parts, torch.zeros_like(gradient))
-        if not math.isfinite(norm):
-            return [Outcome(sound=False)], None
-        shrunk = gradient * (self._usual_norm / norm)
-        self._usual_norm *= 1.1  # in case it is the model that has changed
-        return outcomes, shrunk
+        finite = gradient is None or math.isfinite(gradient.norm())
+        if task.screened and (
+            self._screen.overflowed(self._each(weighted), self._each(returned))
+            or not (finite and all(self.codec.check(4, payload) for payload in payloads))
+        ):
+            return OVERFLOW
+        outcomes = [Outcome(payload) for payload in payloads]
+        if self.job.train.has_limit:
+            counted = mask.view(len(items), -1, 1)
+            channels = outputs[..., :SKETCH_CHANNELS].float().reshape(*counted.shape[:2], -1)
+            means = channels.where(counted, 0).sum(1) / counted.sum(1).clamp_min(1)
+            for outcome, sketch in zip(outcomes, means.tolist(), strict=True):
+                outcome.sketch = tuple(sketch)
+        return outcomes, gradient
+
+    def _weighted(self, gradients: Tensor, items: list[Item]) -> Tensor:
+        if all(item.weight == 1 for item in items):
+            return gradients
+        each = zip(gradients.chunk(len(items)), items, strict=True)
+        return torch.cat([gradient * item.weight for gradient, item in each])
+
+    def _objection(
+        self,
+        task: Task,
+        items: list[Item],
+        mask: Tensor,
+        expected: Tensor | None,
+        sent: Tensor,
+        gradients: Tensor,
+        outputs: Tensor,
+    ) -> str:
+        screen, mask = self._screen, mask.view(sent.shape[:3])
+        if screen.too_long(sent):
+            return MISFIT
+        for index, could_harm in enumerate(screen.could_harm(gradients, mask)):
+            if could_harm or items[index].examine:
+                at = tokens_to_fit(mask[index])
+                if expected is None:
+                    theirs = self.block.expected(self._output(task, [items[index]])[at])
+                else:
+                    theirs = self._each(expected)[index][at]
+                if not screen.fits(sent[index][at], theirs):
+                    return MISFIT
+        return SURPRISE if screen.surprised(gradients, outputs, mask) else ""
+
+    def _output(self, task: Task, items: list[Item]) -> Tensor:
+        """Tensor 2, exactly as the office decoded it."""
+        payloads = [item.output for item in items]
+        return self.codec.decode(output_kind(task.draft), payloads, self.device)
+
+    def _mask(self, items: list[Item]) -> Tensor:
+        packed = np.frombuffer(b"".join(item.mask for item in items), np.uint8)
+        count = math.prod(self.shape[:2])
+        bits = np.unpackbits(packed.reshape(len(items), -1), axis=1, count=count)
+        return torch.from_numpy(bits).bool().view(-1, self.shape[1]).to(self.device)
+
+
+def _joined(pieces: tuple[Tensor, ...]) -> Tensor:
+    return pieces[0] if len(pieces) == 1 else torch.cat(pieces)

@@ -11,6 +11,7 @@ import shutil
 import tempfile
 import threading
 from collections.abc import Iterable, Mapping
+from contextlib import suppress
 from pathlib import Path
 from typing import Annotated
 
@@ -20,12 +21,13 @@ from msgspec import Meta, Struct
 from splitlap.errors import UserError
 from splitlap.storage.files import make_folder, sync_folder, write_file
 
-FORMAT = 1
+FORMAT = 2  # the one that is written; every earlier one is read
 MANIFEST = "manifest.json"
 RECORD_FILE = "record.json"  # the audit reads it without torch
+JOB_FILE = "job.json"
 MANIFEST_LIMIT = 1 << 20
 COPY_NAME = re.compile(r"(\d+)-(\d+)-[0-9a-f]{16}")
-DRAFT = ".draft-"
+PARTIAL = ".draft-"
 
 Number = Annotated[int, Meta(ge=0, le=2**63 - 1)]
 Digest = Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]
@@ -45,7 +47,7 @@ class Reference(Struct, frozen=True):
 class Format(Struct):
     """The one field that every version of the manifest has."""
 
-    format: int
+    format: Annotated[int, Meta(ge=1)]
 
 
 class Listing(Struct):
@@ -94,7 +96,7 @@ class CheckpointStore:
         verify(reference, files)
         with self._changing:
             make_folder(self.folder)
-            for leftover in self.folder.glob(f"{DRAFT}*"):  # of a crash
+            for leftover in self.folder.glob(f"{PARTIAL}*"):  # of a crash
                 shutil.rmtree(leftover, ignore_errors=True)
             if not self.has(reference):
                 self._publish(self.path(reference), files)
@@ -110,6 +112,17 @@ class CheckpointStore:
             raise BadCopy(f"cannot read checkpoint {reference.number}: {error}") from error
         verify(reference, files)
         return files
+
+    def references(self) -> list[Reference]:
+        """Of the copies whose manifests match their names. `read` checks their other files."""
+        found = []
+        for copy in self.folder.iterdir() if self.folder.is_dir() else ():
+            if name := COPY_NAME.fullmatch(copy.name):
+                with suppress(FileNotFoundError, BadCopy):
+                    digest = _listing(_read_at_most(copy / MANIFEST, MANIFEST_LIMIT)).sha256
+                    reference = Reference(int(name[1]), int(name[2]), digest)
+                    found += [reference] if self.path(reference) == copy else []
+        return found
 
     def has(self, reference: Reference) -> bool:
         try:
@@ -131,13 +144,13 @@ class CheckpointStore:
 
     def _publish(self, copy: Path, files: Mapping[str, bytes]) -> None:
         shutil.rmtree(copy, ignore_errors=True)  # a damaged one, whose space may be needed
-        draft = Path(tempfile.mkdtemp(dir=self.folder, prefix=DRAFT))
+        partial = Path(tempfile.mkdtemp(dir=self.folder, prefix=PARTIAL))
         try:
             for name, data in files.items():
-                write_file(draft / name, data)
-            draft.rename(copy)
+                write_file(partial / name, data)
+            partial.rename(copy)
         finally:
-            shutil.rmtree(draft, ignore_errors=True)
+            shutil.rmtree(partial, ignore_errors=True)
 
 
 def _listing(data: bytes) -> Listing:
@@ -160,12 +173,11 @@ def _read_manifest(reference: Reference, data: bytes) -> Manifest:
         if version > FORMAT:
             raise UserError(
                 f"checkpoint {reference.number} has format {version}, and this splitlap reads "
-                f"format {FORMAT}. Upgrade splitlap on this machine."
+                f"up to format {FORMAT}. Upgrade splitlap on this machine."
             )
         manifest = msgspec.json.decode(data, type=Manifest)
     except (ValueError, RecursionError) as error:
         raise BadCopy(f"checkpoint {reference.number} has no valid manifest: {error}") from error
-    expected = FORMAT, reference.number, reference.generation
-    if (manifest.format, manifest.number, manifest.generation) != expected:
+    if (manifest.number, manifest.generation) != (reference.number, reference.generation):
         raise BadCopy(f"the manifest is not that of checkpoint {reference.number}")
     return manifest

@@ -1,32 +1,44 @@
-"""What is inside a checkpoint: both blocks, the server's optimizer, the ledger and the job."""
+"""What is inside a checkpoint: both blocks, their optimizers, the ledger and the job.
 
-from dataclasses import dataclass
+Tensor files are made and read here, since safetensors' `save` and `load` hold the interpreter for
+about a second a GiB, even on a thread. The other servers would take that silence for a death.
+"""
+
+import io
+from collections.abc import Mapping
+from dataclasses import dataclass, field
 
 import msgspec
+import numpy as np
 import safetensors.torch
+import torch
 from torch import Tensor
 
 from splitlap.errors import UserError
 from splitlap.job import Job
 from splitlap.learning.layout import Layout
 from splitlap.protocol.ledger import Record
-from splitlap.storage.checkpoints import RECORD_FILE
-from splitlap.storage.tensor_files import read_sealed, to_file
+from splitlap.storage.checkpoints import JOB_FILE, RECORD_FILE
 
 WEIGHTS_FILE = "weights.safetensors"
 OPTIMIZER_FILE = "optimizer.safetensors"
-JOB_FILE = "job.json"
+CLIENT_OPTIMIZER_FILE = "client-optimizer.safetensors"  # from format 2
 LAYOUTS_FILE = "layouts.json"
+
+_PIECE_BYTES = 2**22  # the interpreter may change threads after each
+_CODES = {torch.int64: "I64", torch.float32: "F32", torch.int16: "I16", torch.int8: "I8"}
+_DTYPES = {"I64": "<i8", "F32": "<f4", "I16": "<i2", "I8": "i1"}
 
 
 @dataclass(frozen=True)
-class Saved:
+class Contents:
     record: Record
     job: Job
     client: Tensor
     server: Tensor
     optimizer: dict[str, Tensor]
     layouts: tuple[Layout, Layout]  # name each number of the two flat blocks
+    client_optimizer: dict[str, Tensor] = field(default_factory=dict)
 
     def require_layouts(self, client: Layout, server: Layout) -> None:
         if self.layouts != (client, server):
@@ -40,13 +52,14 @@ class Saved:
         return {
             WEIGHTS_FILE: to_file(weights),
             OPTIMIZER_FILE: to_file(self.optimizer),
+            CLIENT_OPTIMIZER_FILE: to_file(self.client_optimizer),
             RECORD_FILE: msgspec.json.encode(self.record),
             JOB_FILE: msgspec.json.encode(self.job),
             LAYOUTS_FILE: msgspec.json.encode(self.layouts),
         }
 
     @classmethod
-    def from_files(cls, files: dict[str, bytes]) -> "Saved":
+    def from_files(cls, files: dict[str, bytes]) -> "Contents":
         """`files` have passed their checksums."""
         weights = read_sealed(files[WEIGHTS_FILE])
         return cls(
@@ -56,6 +69,7 @@ class Saved:
             weights["server"],
             read_sealed(files[OPTIMIZER_FILE]),
             msgspec.json.decode(files[LAYOUTS_FILE], type=tuple[Layout, Layout]),
+            read_sealed(files.get(CLIENT_OPTIMIZER_FILE) or to_file({})),
         )
 
 
@@ -63,3 +77,38 @@ def read_weights(data: bytes) -> tuple[Tensor, Tensor]:
     """For a file that no checksum vouches for."""
     weights = safetensors.torch.load(data)
     return weights["client"], weights["server"]
+
+
+class _Entry(msgspec.Struct):
+    dtype: str
+    shape: tuple[int, ...]
+    data_offsets: tuple[int, int]
+
+
+def to_file(tensors: Mapping[str, Tensor]) -> bytes:
+    """The same bytes as the library's: widest type first, then by name."""
+    entries, end = {}, 0
+    for name in sorted(tensors, key=lambda name: (-tensors[name].itemsize, name)):
+        tensor = tensors[name]
+        start, end = end, end + tensor.nbytes
+        entries[name] = _Entry(_CODES[tensor.dtype], tuple(tensor.shape), (start, end))
+    header = msgspec.json.encode(entries)
+    header += b" " * (-len(header) % 8)
+    file = io.BytesIO()
+    file.write(len(header).to_bytes(8, "little") + header)
+    for name in entries:
+        data = tensors[name].cpu().numpy().reshape(-1).view(np.uint8).data
+        for start in range(0, len(data), _PIECE_BYTES):
+            file.write(data[start : start + _PIECE_BYTES])
+    return file.getvalue()
+
+
+def read_sealed(data: bytes) -> dict[str, Tensor]:
+    """Only for a file that has passed its checksum: it checks nothing."""
+    body = 8 + int.from_bytes(data[:8], "little")
+    tensors = {}
+    for name, entry in msgspec.json.decode(data[8:body], type=dict[str, _Entry]).items():
+        start, end = entry.data_offsets
+        values = np.frombuffer(memoryview(data)[body + start : body + end], _DTYPES[entry.dtype])
+        tensors[name] = torch.from_numpy(values.copy()).view(entry.shape)
+    return tensors

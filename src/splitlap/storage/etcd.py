@@ -7,6 +7,7 @@ what was read before it, and a late one cannot undo a newer one.
 import contextlib
 import math
 import secrets
+from collections.abc import Sequence
 from typing import Any
 
 from msgspec import Struct
@@ -41,6 +42,14 @@ class Answer(Struct, rename={"ttl": "TTL", "lease": "ID"}):
 
 class Renewal(Struct):
     result: Answer
+
+
+class EtcdMember(Struct, rename={"urls": "clientURLs"}):
+    urls: list[str] = []
+
+
+class MemberList(Struct):
+    members: list[EtcdMember]
 
 
 class EtcdRegistry:
@@ -112,6 +121,14 @@ class EtcdRegistry:
         pair = self._read(self._leases + key.encode())
         if pair and pair.value == holder.encode():
             self._remove(pair)
+
+    def learn_endpoints(self, known: Sequence[str] = ()) -> tuple[str, ...]:
+        if known:
+            self._gateway.use(known)
+        with contextlib.suppress(RegistryUnavailable):
+            members = self._gateway.call("cluster/member/list", {}, MemberList).members
+            self._gateway.use([url for member in members for url in member.urls])
+        return self._gateway.endpoints
 
     def _read(self, name: bytes) -> Pair | None:
         return next(iter(self._call("kv/range", key=name).kvs), None)

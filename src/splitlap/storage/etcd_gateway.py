@@ -7,7 +7,9 @@ import ssl
 import tempfile
 import time
 from collections import defaultdict
+from collections.abc import Sequence
 from contextlib import ExitStack, suppress
+from ipaddress import ip_address
 from typing import Any, TypeVar
 from urllib.parse import urlsplit
 
@@ -28,20 +30,31 @@ class Gateway:
     """A call has its connection to itself, and a fork never takes up its parent's."""
 
     def __init__(self, settings: RegistrySettings) -> None:
-        self._endpoints = settings.endpoints
+        self.endpoints = self._given = settings.endpoints
+        self._tls_given = bool(settings.ca or settings.certificate)
         self._tls = _tls_context(settings)
         self._idle: dict[tuple[int, str], Idle] = defaultdict(list)
-        self._first = 0  # the member that answered last
-        for endpoint in self._endpoints:
-            _check_endpoint(endpoint, tls_given=bool(settings.ca or settings.certificate))
+        self._first = ""  # the member that answered last
+        for endpoint in self.endpoints:
+            _check_endpoint(endpoint, self._tls_given)
+
+    def use(self, members: Sequence[str]) -> None:
+        """The given endpoints stay as a last resort: they may be the only way to reach etcd."""
+        usable = []
+        for endpoint in members:
+            with suppress(UserError):
+                _check_endpoint(endpoint, self._tls_given)
+                usable.append(endpoint)
+        known = dict.fromkeys([*usable, *self._given])
+        self.endpoints = tuple(sorted(known, key=lambda endpoint: endpoint != self._first))
 
     def call(self, method: str, request: dict[str, Any], answer: type[Answer]) -> Answer:
         """The request may reach several members, so it must be safe to repeat."""
         body = msgspec.json.encode(request)
-        first, count = self._first, len(self._endpoints)
+        endpoints, first = self.endpoints, self._first
+        start = endpoints.index(first) if first in endpoints else 0
         problems = []
-        for member in [(first + step) % count for step in range(count)]:
-            endpoint = self._endpoints[member]
+        for endpoint in endpoints[start:] + endpoints[:start]:
             try:
                 reply = self._post(endpoint, method, body)
                 # Not strict, because the gateway writes 64-bit numbers as strings.
@@ -49,7 +62,7 @@ class Gateway:
             except (OSError, http.client.HTTPException, msgspec.DecodeError) as error:
                 problems.append(f"{endpoint}: {error}")
             else:
-                self._first = member
+                self._first = endpoint
                 return decoded
         raise RegistryUnavailable(f"no etcd member answered ({'; '.join(problems)})")
 
@@ -99,6 +112,18 @@ def _check_endpoint(endpoint: str, tls_given: bool) -> None:
         raise UserError(f"{endpoint!r} is not an etcd endpoint. Write https://HOST:2379.")
     if tls_given and url.scheme == "http":
         raise UserError(f"{endpoint} would not use the given certificates. Write https://.")
+    if url.scheme == "http" and not _is_loopback(url.hostname or ""):
+        raise UserError(
+            f"{endpoint} has no TLS, so anyone on the network could control the job. Give etcd "
+            "certificates and write https://. `splitlap recover --etcd` moves a cluster there."
+        )
+
+
+def _is_loopback(host: str) -> bool:
+    try:
+        return ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
 
 
 def _tls_context(settings: RegistrySettings) -> ssl.SSLContext:

@@ -2,6 +2,9 @@
 
 A full `events.jsonl` becomes `events.N.jsonl`, and a thread compresses that to `events.N.jsonl.gz`.
 N counts from 1, so a reader can tell when the oldest parts have been removed.
+
+No save waits long for one server's disk. The lines that are stranded in its memory go with the
+checkpoint to the servers that store it, so that a crash cannot lose the record of saved work.
 """
 
 import contextlib
@@ -13,7 +16,9 @@ import shutil
 import threading
 import time
 import zlib
-from collections.abc import Iterable, Iterator
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Mapping
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from pathlib import Path
 from typing import Any
 
@@ -23,11 +28,14 @@ from splitlap.errors import UserError
 from splitlap.storage.files import make_folder, replacing
 
 LOG_NAME = "events.jsonl"
+OTHERS_NAME = "events.others.jsonl"
 PART_BYTES = 64 << 20
 KEPT_PARTS = 16
 COMPRESSION = 6  # gzip's own default; Python's is several times slower
 FLUSH_BYTES = 64 << 10
 BACKLOG_BYTES = 16 << 20  # held in memory while the disk is full
+WRITE_GAP_SECONDS = 0.01
+SYNC_PATIENCE_SECONDS = 2.0
 
 _encoder = msgspec.json.Encoder()
 _decoder = msgspec.json.Decoder(dict[str, Any])
@@ -39,7 +47,8 @@ class EventLog:
     def __init__(self, path: Path, *, part_bytes: int = PART_BYTES) -> None:
         self.path = path
         self._part_bytes = part_bytes
-        self._lock = threading.RLock()
+        self._lock = threading.Lock()  # never held while the disk is waited for
+        self._writing = threading.RLock()
         self._buffer = bytearray()
         self._flush_at = FLUSH_BYTES
         self._lost = 0
@@ -57,56 +66,74 @@ class EventLog:
         )
         with self._lock:
             self._generation = generation
-            if len(self._buffer) >= BACKLOG_BYTES:
+            if self._lost or len(self._buffer) >= BACKLOG_BYTES:
                 self._lost += 1
                 return
-            self._buffer += line + b"\n"
-            if len(self._buffer) >= self._flush_at:
-                self.flush()
+            self._add(line + b"\n")
+            due = len(self._buffer) >= self._flush_at
+        if due:
+            self.flush()
 
     def flush(self) -> None:
         """Hands the events to the kernel. Never raises."""
-        with self._lock:
-            if self._buffer:
-                with contextlib.suppress(OSError):
-                    self._append()
-            self._flush_at = len(self._buffer) + FLUSH_BYTES
-            if self._lost and not self._buffer:
-                lost, self._lost = self._lost, 0
-                self.write("lost", self._generation, events=lost)
-                self.flush()
+        self._drain()
 
-    def sync(self) -> None:
-        """Waits until the events so far are on the disk. Other threads write on meanwhile."""
-        self.flush()
+    def sync(self) -> bool:
+        """Whether it got the events so far onto the disk. Other threads write on meanwhile."""
+        written = self._drain()
         with contextlib.suppress(OSError), self.path.open("rb") as file:
             os.fsync(file.fileno())
+            return written
+        return False
 
     def close(self) -> None:
-        self.flush()
+        self._drain()
         self._let_go()
         if self._archiver:
             self._archiver.join()
+
+    def _add(self, line: bytes) -> None:
+        self._buffer += line
+
+    def _drain(self) -> bool:
+        with self._writing:
+            with self._lock:
+                data = bytes(self._buffer)
+            written = 0
+            if data:
+                with contextlib.suppress(OSError):
+                    written = self._append(data)
+            with self._lock:
+                self._flush_at = len(self._buffer) + FLUSH_BYTES
+                lost = self._lost if len(self._buffer) < BACKLOG_BYTES else 0
+                self._lost -= lost
+            if lost:
+                self.write("lost", self._generation, events=lost)
+                self._drain()
+        return written == len(data)
 
     def _open(self) -> int:
         return os.open(self.path, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
 
     def _let_go(self) -> None:
-        with self._lock:
+        with self._writing:
             file, self._file = self._file, None
             if file is not None:
                 os.close(file)
 
-    def _append(self) -> None:
+    def _append(self, data: bytes) -> int:
         if self._file is None or not os.fstat(self._file).st_nlink:  # somebody made room
             self._let_go()
             self._file = self._open()
         # What a short write leaves stays in the buffer, so the next one completes the line.
-        del self._buffer[: os.write(self._file, self._buffer)]
-        if os.lseek(self._file, 0, os.SEEK_CUR) >= self._part_bytes and not self._buffer:
+        written = os.write(self._file, data)
+        with self._lock:
+            del self._buffer[:written]
+        if os.lseek(self._file, 0, os.SEEK_CUR) >= self._part_bytes and written == len(data):
             os.fsync(self._file)  # `sync` will not find this part again
             self._let_go()
             self._rotate()
+        return written
 
     def _rotate(self) -> None:
         if self._archiver:
@@ -118,9 +145,91 @@ class EventLog:
         self._archiver.start()
 
 
-def read_events(node_dir: Path) -> Iterator[dict[str, Any]]:
+class BackgroundLog(EventLog):
+    """A server's. Every other server waits for this one, so it must not wait for its disk."""
+
+    def __init__(self, path: Path) -> None:
+        super().__init__(path)
+        self._due, self._closed = threading.Event(), False
+        self._writer = threading.Thread(target=self._keep_writing, name="events", daemon=True)
+        self._writer.start()
+        self._syncer = ThreadPoolExecutor(1, "events")
+        self._overdue: Future[bool] | None = None
+        self._since_sync = bytearray()
+        self.stranded = b""  # the lines that the last `sync` could not get onto the disk
+
+    def flush(self) -> None:
+        if (self._buffer or self._lost) and not self._due.is_set():
+            self._due.set()
+
+    def sync(self) -> bool:
+        """Gives up on a disk that is slow, and does not wait again until it has caught up."""
+        with self._lock:
+            lines, self._since_sync = self._since_sync, bytearray()
+        synced = False
+        if self._overdue is None or self._overdue.done():
+            self._overdue = syncing = self._syncer.submit(super().sync)
+            synced = bool(wait([syncing], SYNC_PATIENCE_SECONDS).done) and syncing.result()
+        self.stranded = b"" if synced else bytes(lines)
+        return synced
+
+    def close(self) -> None:
+        self._closed = True
+        self._due.set()
+        self._writer.join()
+        self._syncer.shutdown()
+        super().close()
+
+    def _add(self, line: bytes) -> None:
+        super()._add(line)
+        self._since_sync += line
+        if len(self._since_sync) > BACKLOG_BYTES:  # as while it sits out: the oldest go
+            del self._since_sync[: self._since_sync.index(b"\n") + 1]
+
+    def _keep_writing(self) -> None:
+        while not self._closed:
+            self._due.wait()
+            self._due.clear()
+            self._drain()
+            time.sleep(WRITE_GAP_SECONDS)  # so that a busy server wakes this thread seldom
+
+
+def keep_stranded(node_dir: Path, generation: int, number: int, lines: Mapping[str, bytes]) -> None:
+    """Other servers' lines, by name, up to the cut of checkpoint `number`. Raises `OSError`."""
+    with contextlib.closing(EventLog(node_dir / OTHERS_NAME)) as log:
+        events = {name: _decoder.decode_lines(each) for name, each in lines.items()}
+        log.write("stranded", generation, checkpoint=number, events=events)
+        if not log.sync():
+            raise OSError(f"{OTHERS_NAME} cannot be written")
+
+
+def read_together(node_dirs: Mapping[str, Path]) -> dict[str, Iterator[dict[str, Any]]]:
+    """Each node's events, with those that it lost and another kept."""
+    kept = [each for folder in node_dirs.values() for each in read_events(folder, OTHERS_NAME)]
+    stranded: defaultdict[str, dict[bytes, dict[str, Any]]] = defaultdict(dict)
+    for each in sorted(kept, key=lambda each: (each["generation"], each["checkpoint"])):
+        for name, events in each["events"].items():
+            stranded[name] |= {_encoder.encode(event): event for event in events}
+    return {name: _mended(read_events(at), stranded[name]) for name, at in node_dirs.items()}
+
+
+def _mended(
+    events: Iterable[dict[str, Any]], stranded: dict[bytes, dict[str, Any]]
+) -> Iterator[dict[str, Any]]:
+    """A crash loses the end of a log, so what is missing goes before the next generation."""
+    for event in events:
+        if stranded and event.get("event") == "resume":
+            over = [key for key, x in stranded.items() if x["generation"] < event["generation"]]
+            yield from map(stranded.pop, over)
+        if stranded:
+            stranded.pop(_encoder.encode(event), None)
+        yield event
+    yield from stranded.values()
+
+
+def read_events(node_dir: Path, name: str = LOG_NAME) -> Iterator[dict[str, Any]]:
     """Every kept event, oldest first. A last line that is still being written is left out."""
-    log = node_dir / LOG_NAME
+    log = node_dir / name
     try:
         with contextlib.ExitStack() as files:
             for file in _open_all(log, files):

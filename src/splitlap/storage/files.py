@@ -1,11 +1,19 @@
 """Writes that are whole or absent after a crash, and readable by their owner alone."""
 
+import fcntl
+import hashlib
 import os
 import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from typing import BinaryIO
+from typing import BinaryIO, TypeVar
+
+import msgspec
+
+T = TypeVar("T")
+
+_OPENING = b'{"checksum":"'
 
 
 def write_file(path: Path, data: bytes, *, sync: bool = True) -> None:
@@ -33,6 +41,17 @@ def replacing(path: Path, *, sync: bool = True) -> Iterator[BinaryIO]:
         sync_folder(path.parent)
 
 
+@contextmanager
+def locked(folder: Path) -> Iterator[None]:
+    """Waits for any other process that is changing this folder."""
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        yield
+    finally:
+        os.close(descriptor)
+
+
 def make_folder(path: Path) -> None:
     """Makes whatever is missing of `path`, durably and with mode 0700."""
     if not path.is_dir():
@@ -48,3 +67,20 @@ def sync_folder(path: Path) -> None:
         os.fsync(descriptor)
     finally:
         os.close(descriptor)
+
+
+def encode_sealed(value: msgspec.Struct) -> bytes:
+    """JSON with its checksum as one more field, so that damage is never read as a value."""
+    return _sealed(msgspec.json.encode(value).removeprefix(b"{"))
+
+
+def read_sealed(path: Path, kind: type[T]) -> T:
+    """Raises `OSError`, or `ValueError` for damage. The first release wrote no checksums."""
+    data = path.read_bytes()
+    if data.startswith(_OPENING) and data != _sealed(data.partition(b",")[2]):
+        raise ValueError("it fails its checksum")
+    return msgspec.json.decode(data, type=kind)
+
+
+def _sealed(fields: bytes) -> bytes:
+    return b'%b%b",%b' % (_OPENING, hashlib.sha256(fields).hexdigest().encode(), fields)

@@ -7,13 +7,12 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from splitlap.errors import UserError
-from splitlap.storage.events import LOG_NAME, EventLog
 from splitlap.storage.files import make_folder, write_file
 
 
 @contextmanager
-def occupy(folder: Path) -> Iterator[EventLog]:
-    """Locks the folder, writes `pid`, and opens the event log."""
+def occupy(folder: Path) -> Iterator[None]:
+    """Locks the folder, and writes `pid`."""
     try:
         make_folder(folder)
         descriptor = os.open(folder, os.O_RDONLY)
@@ -24,9 +23,7 @@ def occupy(folder: Path) -> Iterator[EventLog]:
         raise UserError(f"cannot use {folder}: {error.strerror}. Choose another --dir.") from error
     with suppress(OSError):  # a full disk must not keep a node from serving
         write_file(folder / "pid", f"{os.getpid()}\n".encode(), sync=False)
-    log = EventLog(folder / LOG_NAME)
     try:
-        yield log
+        yield
     finally:
-        log.close()
         os.close(descriptor)

@@ -1,5 +1,6 @@
 """The small, strongly consistent store for membership, leases, the generation and the commit."""
 
+from collections.abc import Sequence
 from typing import Protocol
 
 from msgspec import Struct
@@ -56,6 +57,9 @@ class Registry(Protocol):
 
     def release(self, key: str, holder: str) -> None:
         """Ends the lease if `holder` has it."""
+
+    def learn_endpoints(self, known: Sequence[str] = ()) -> tuple[str, ...]:
+        """Asks etcd for its members, at `known` too, and uses them from now on. Never raises."""
 
 
 def open_registry(settings: RegistrySettings) -> Registry:

@@ -1,5 +1,11 @@
-"""Who may take part: one registry entry for each office and server."""
+"""Who may take part: one registry entry for each office and server.
 
+A name only moves on: to a later invite, or within one invite to a key and then to an end. So any
+two rosters merge, and a reader writes back what it knows and the registry has forgotten. That keeps
+a revoked member out when the registry is restored.
+"""
+
+import threading
 import time
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
@@ -28,6 +34,16 @@ class Member(msgspec.Struct, frozen=True, omit_defaults=True):
     state: Literal["active", "revoked", "left"] = "active"
     address: str = ""  # a server's
     key: str = ""  # an office's, once it has enrolled
+    invited_at: float = 0  # orders one name's invites
+
+
+def _merged(known: Member | None, other: Member | None) -> Member | None:
+    if known is None or other is None:
+        return known or other
+    if known.serial != other.serial:
+        return other if other.invited_at > known.invited_at else known
+    state = max(known.state, other.state, key=("active", "left", "revoked").index)
+    return replace(known, state=state, key=known.key or other.key)
 
 
 _decode = msgspec.json.Decoder(Member).decode
@@ -88,6 +104,8 @@ class Roster:
 
     def __init__(self, registry: Registry) -> None:
         self._registry = registry
+        self._known: dict[str, Member] = {}
+        self._learning = threading.Lock()
         self._scanned: tuple[Entry | None, float, RosterView] = (
             None,
             -_RESCAN_SECONDS,
@@ -98,9 +116,21 @@ class Roster:
         marker = self._registry.get(_CHANGES)
         seen, seen_at, view = self._scanned
         if marker != seen or time.monotonic() - seen_at > _RESCAN_SECONDS:
-            view = self._scan("roster/")
+            stored = self._scan("roster/").members
+            view = RosterView(self._learn(stored.values()))
+            if forgotten := [m for m in view.members.values() if m != stored.get(m.name)]:
+                with ThreadPoolExecutor(_WRITERS) as writers:
+                    list(writers.map(self._write_back, forgotten))
+                self._mark_change()
             self._scanned = (marker, time.monotonic(), view)
         return view
+
+    def remember(self, members: Iterable[Member]) -> dict[str, Member]:
+        """Merges in another copy of this roster, which the next `read` passes on."""
+        known = self._learn(members)
+        if known != self._scanned[2].members:
+            self._scanned = (None, -_RESCAN_SECONDS, self._scanned[2])
+        return known
 
     def servers(self) -> dict[str, str]:
         return self._scan(_FOLDERS["server"]).servers
@@ -117,6 +147,11 @@ class Roster:
         """Why the registry, as it is now, does not admit this peer."""
         return _full_objection(self._get(_role(identity), identity.name)[0], identity)
 
+    def ending(self, identity: Identity) -> str | None:
+        """Like `objection`, but only if this very invite has ended, which nothing can undo."""
+        member = self._get(_role(identity), identity.name)[0]
+        return _objection(member, identity) if member and member.serial == identity.serial else None
+
     def claim(self, identity: Identity, key: str) -> str | None:
         """Spends an invite on `key`, or returns why not. The same key may ask again."""
         while True:
@@ -132,6 +167,7 @@ class Roster:
                     "(--dir) that used it, or ask the operator for a new invite."
                 )
             if self._swap(replace(member, key=key), revision):
+                self._mark_change()
                 return None
 
     def require_free(self, role: str, names: Iterable[str]) -> None:
@@ -144,6 +180,8 @@ class Roster:
         """Ends any earlier credentials of the same names."""
 
         def put(member: Member) -> None:
+            earlier = self._get(member.role, member.name)[0] or member
+            member = replace(member, invited_at=max(time.time(), earlier.invited_at + 1))
             self._registry.put(_FOLDERS[member.role] + member.name, msgspec.json.encode(member))
 
         with ThreadPoolExecutor(_WRITERS) as writers:
@@ -169,7 +207,20 @@ class Roster:
 
     def _get(self, role: str, name: str) -> tuple[Member | None, int]:
         entry = self._registry.get(_FOLDERS[role] + name) if role in _FOLDERS else None
-        return (_decode(entry.value), entry.revision) if entry else (None, 0)
+        member = _merged(self._known.get(name), _decode(entry.value) if entry else None)
+        return member if member and member.role == role else None, entry.revision if entry else 0
+
+    def _learn(self, members: Iterable[Member]) -> dict[str, Member]:
+        with self._learning:
+            for member in members:
+                self._known[member.name] = _merged(self._known.get(member.name), member) or member
+            return dict(sorted(self._known.items()))
+
+    def _write_back(self, known: Member) -> None:
+        while True:
+            member, revision = self._get(known.role, known.name)
+            if member is None or self._swap(member, revision):
+                return
 
     def _swap(self, member: Member, revision: int) -> bool:
         key = _FOLDERS[member.role] + member.name
@@ -183,4 +234,6 @@ class Roster:
         return RosterView({member.name: member for member in members})
 
     def _mark_change(self, count: int = 1) -> None:
-        self._registry.put(_CHANGES, b"%d" % (self.changes() + count))
+        """One try is enough: whoever wins a race has changed the marker after our change."""
+        marker = self._registry.get(_CHANGES) or Entry(b"0", 0)
+        self._registry.swap(_CHANGES, marker.revision, b"%d" % (int(marker.value) + count))

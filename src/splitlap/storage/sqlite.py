@@ -6,6 +6,7 @@ import subprocess
 import sys
 import threading
 import weakref
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -80,6 +81,9 @@ class SqliteRegistry:
     def release(self, key: str, holder: str) -> None:
         statement = "DELETE FROM leases WHERE key = :key AND holder = :holder"
         self._leases.run(statement, tuple, key=key, holder=holder)
+
+    def learn_endpoints(self, known: Sequence[str] = ()) -> tuple[str, ...]:
+        return ()
 
 
 class _Database:

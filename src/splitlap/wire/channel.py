@@ -19,6 +19,7 @@ from websockets.protocol import Protocol, State
 
 from splitlap.wire.credentials import Identity
 from splitlap.wire.meter import LinkMeter
+from splitlap.wire.pipe import Pipe
 from splitlap.wire.tls import ChannelClosed, TlsStream
 
 __all__ = ["PIECE_BYTES", "Channel", "ChannelClosed", "Terms"]
@@ -101,6 +102,15 @@ class Channel:
         return self._stream.closed is not None
 
     @property
+    def why_closed(self) -> str:
+        """In this end's own words. What the peer said follows a colon, and is left out."""
+        return self._stream.closed.reason.partition(":")[0] if self._stream.closed else ""
+
+    @property
+    def address(self) -> str:
+        return self._stream.address
+
+    @property
     def silent_seconds(self) -> float:
         return time.monotonic() - self._heard_at if self._reading else 0
 
@@ -172,6 +182,12 @@ class Channel:
         if self._stream.writable and not self._offset:
             self._say_goodbye(reason)
         self._stream.close(ChannelClosed(reason))
+
+    def detach(self) -> Pipe:
+        """Closes the channel and keeps its connection. Only before anything has been sent."""
+        if closed := self._stream.closed:
+            raise ChannelClosed(closed.reason)
+        return Pipe(self._stream, self.peer)
 
     async def finish(self) -> None:
         """Closes once the peer has everything that was sent, or has stopped taking it."""
@@ -331,7 +347,6 @@ class Channel:
             self._stream.close(ChannelClosed(reason))
             return
         self._ticker = self._next_tick(now)
-        self._stream.adjust_pace(now, self._meter.best_upload_rate)
         # News waits a little for a message to travel with.
         patience = self._heartbeat - self._tick_seconds / 2  # ticks come a little early or late
         if self._meter.has_news:

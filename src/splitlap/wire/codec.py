@@ -2,21 +2,26 @@
 
 import math
 import random
-from collections.abc import Sequence
 
 import torch
+from msgspec.structs import replace
 from torch import Tensor
 
-from splitlap.job import Job
-from splitlap.wire.fused_quantiser import fastest_quantiser
-from splitlap.wire.quantiser import LARGEST, Quantiser
+from splitlap.job import Job, Wire
+from splitlap.learning.layout import Layout
+from splitlap.learning.rounding import rounded
+from splitlap.wire.long_rows import LongRowQuantiser
+from splitlap.wire.quantiser import LARGEST, Quantiser, fastest_quantiser
 
 _BITS = (4, 4, 4, 2)  # tensor 4 trains only the client block, whose gain falls under 1%
-_DRAFT, _DRAFT_BITS = 5, 2  # the slot of a tensor 2 whose error a refresh is sure to cancel
+_DRAFT, _DRAFT_BITS = 5, 2  # the kind of a tensor 2 whose error a refresh is sure to cancel
 _FINE_OUTPUT_BITS = 4  # from here up, tensor 2's error costs no gain even without a refresh
+_SAMPLED_A_LAYER = 4  # so that an office with fewer layers can be sent the start of the sample
 _CHANGE_BITS = 4
 _CHANGE_WIDTH = 128
 _CHANGE_ROWS = 4096  # in one piece: bounds the scratch memory for a block of 200 MB
+
+HELD_OUT_BITS = 8
 
 
 class CodecError(Exception):
@@ -24,7 +29,7 @@ class CodecError(Exception):
 
 
 class Codec:
-    """Codes the four tensors of a trip (slots 1-4), and the client block in both directions."""
+    """Codes the four tensors of a trip (kinds 1-4), and the client block in both directions."""
 
     def __init__(self, job: Job, width: int, seed: int | None = None) -> None:
         train = job.train
@@ -36,41 +41,45 @@ class Codec:
         self._plain = torch.float32 if job.wire.codec == "fp32" else torch.bfloat16
         # Weights have no use for bf16's range, and a small update would vanish in its rounding.
         self._weights = torch.float32 if job.wire.codec == "fp32" else torch.float16
-        self._quantisers = {
-            slot: fastest_quantiser(self._rows, width, bits[slot - 1], centred=slot <= 2)
-            for slot in (1, 2, 3, 4)
+        is_drawn = job.model.adapter == "lora" and job.model.start_from is None
+        self._sampled = _SAMPLED_A_LAYER * job.model.cut if is_drawn else None
+        self._job_seed = job.seed
+        self._quantisers: dict[int, Quantiser | LongRowQuantiser] = {
+            kind: fastest_quantiser(self._rows, width, bits[kind - 1], centred=kind == 2)
+            for kind in (2, 3, 4)
         }
+        self._quantisers[1] = LongRowQuantiser(self._rows, width, bits[0])
         draft_bits = bits[1] if job.wire.bits else _DRAFT_BITS
         self._quantisers[_DRAFT] = fastest_quantiser(self._rows, width, draft_bits, centred=True)
         coarse = self._compact and bits[1] < _FINE_OUTPUT_BITS
-        self.cancels_output_error = coarse and train.correction == "refresh"
+        self.cancels_output_error = coarse and train.refreshes
 
-    def size(self, slot: int) -> int:
+    def size(self, kind: int) -> int:
         if self._compact:
-            return self._quantisers[slot].size
+            return self._quantisers[kind].size
         return math.prod(self._shape) * self._plain.itemsize
 
-    def encode(self, slot: int, tensors: Tensor) -> list[bytes]:
+    def encode(self, kind: int, tensors: Tensor) -> list[bytes]:
         """One payload for each micro-batch of [N * B, T, D]."""
         matrices = tensors.detach().reshape(-1, self._rows, self._shape[2])
         if self._compact and len(matrices):
-            return self._quantisers[slot].encode(matrices.float(), self._seeds)
+            return self._quantisers[kind].encode(matrices.float(), self._seeds)
         return [_to_bytes(matrix, self._plain) for matrix in matrices]
 
-    def decode(self, slot: int, payloads: list[bytes], device: str = "cpu") -> Tensor:
+    def decode(self, kind: int, payloads: list[bytes], device: str = "cpu") -> Tensor:
         if not payloads:
             return torch.empty(0, *self._shape[1:], device=device)
         if self._compact:
-            matrices = _dequantise(self._quantisers[slot], payloads, device)
+            matrices = _dequantise(self._quantisers[kind], payloads, device)
         else:
             count = math.prod(self._shape)
             matrices = torch.stack([_from_bytes(p, self._plain, count) for p in payloads])
         return matrices.to(device).float().view(-1, *self._shape[1:])
 
-    def check(self, slot: int, payload: bytes) -> bool:
+    def check(self, kind: int, payload: bytes) -> bool:
         """Whether `decode` would take this payload."""
         if self._compact:
-            return self._quantisers[slot].check(payload)
+            return self._quantisers[kind].check(payload)
         try:
             _from_bytes(payload, self._plain, math.prod(self._shape))
         except CodecError:
@@ -103,10 +112,25 @@ class Codec:
 
     def encode_block(self, flat: Tensor) -> bytes:
         """The shared client block. Servers keep it in fp32, so the rounding never adds up."""
-        return _to_bytes(flat, self._weights)
+        return _to_bytes(rounded(flat, self._weights), self._weights)
 
     def decode_block(self, payload: bytes, size: int) -> Tensor:
         return _from_bytes(payload, self._weights, size).float()
+
+    def encode_untrained(self, flat: Tensor) -> bytes:
+        """Offices draw a new adapter from the job's seed, so they need only a sample to check."""
+        return self.encode_block(flat if self._sampled is None else flat[: self._sampled])
+
+    def decode_whole(self, payload: bytes, layout: Layout) -> Tensor:
+        """Whichever of those two it is."""
+        if self._sampled is None or len(payload) != self._sampled * self._weights.itemsize:
+            return self.decode_block(payload, layout.size)
+        flat = layout.untrained_adapter(torch.Generator().manual_seed(self._job_seed))
+        if not self.decode_block(payload, self._sampled).allclose(
+            flat[: self._sampled], 0.01, 1e-6
+        ):
+            raise CodecError("its first weights are not those that this box's torch draws")
+        return rounded(flat, self._weights).float()
 
     def encode_news(self, held: Tensor, shared: Tensor) -> tuple[bytes, Tensor]:
         """Brings clients from the block that they hold to the shared one, as nearly as is cheap.
@@ -125,24 +149,17 @@ class Codec:
         return self.decode_block(payload, len(held))
 
 
-def output_slot(draft: bool) -> int:
+def output_kind(draft: bool) -> int:
     return _DRAFT if draft else 2
-
-
-def pack(tensor: Tensor) -> bytes:
-    """Lossless fp32."""
-    return _to_bytes(tensor, torch.float32)
-
-
-def unpack(payload: bytes, shape: Sequence[int]) -> Tensor:
-    return _from_bytes(payload, torch.float32, math.prod(shape)).view(*shape)
 
 
 def _change_quantiser(count: int) -> Quantiser:
     return fastest_quantiser(-(-count // _CHANGE_WIDTH), _CHANGE_WIDTH, _CHANGE_BITS, centred=False)
 
 
-def _dequantise(quantiser: Quantiser, payloads: list[bytes], device: str) -> Tensor:
+def _dequantise(
+    quantiser: Quantiser | LongRowQuantiser, payloads: list[bytes], device: str
+) -> Tensor:
     if not all(map(quantiser.check, payloads)):
         raise CodecError(f"a payload is not {quantiser.size} bytes with finite scales")
     return quantiser.decode(payloads, torch.device(device))
@@ -161,3 +178,34 @@ def _from_bytes(payload: bytes, dtype: torch.dtype, count: int) -> Tensor:
     if not all(abs(end.item()) <= LARGEST for end in values.aminmax()):
         raise CodecError(f"a payload holds a NaN or a number beyond {LARGEST:g}")
     return values
+
+
+def held_out_codec(job: Job, width: int) -> Codec:
+    """For held-out tensors 1 and 2: finer than training's, but far shorter than fp32."""
+    wire = job.wire if job.wire.codec == "fp32" else Wire(bits=(HELD_OUT_BITS,) * 4)
+    return Codec(replace(job, wire=wire), width)
+
+
+def encode_news(codec: Codec, held: Tensor, shared: Tensor, layers: int) -> tuple[bytes, Tensor]:
+    """A merge's change, layer by layer, for `first_layers`. Also returns the next `held`."""
+    pairs = zip(_pieces(held, layers), _pieces(shared, layers), strict=True)
+    payloads, pieces = zip(*(codec.encode_news(*pair) for pair in pairs), strict=True)
+    return b"".join(payloads), torch.cat(pieces)
+
+
+def decode_news(codec: Codec, held: Tensor, payload: bytes, layers: int) -> Tensor:
+    pieces = _pieces(held, layers)
+    size, spare = divmod(len(payload), len(pieces))
+    if spare:
+        raise CodecError(f"{len(payload)} bytes are no news of {len(pieces)} layers")
+    parts = (payload[at * size : (at + 1) * size] for at in range(len(pieces)))
+    return torch.cat([codec.decode_news(*pair) for pair in zip(pieces, parts, strict=True)])
+
+
+def first_layers(payload: bytes, cut: int, layers: int) -> bytes:
+    """Of news, or of a whole block. Offices have their own cuts only if the layers are alike."""
+    return payload[: len(payload) * cut // layers]
+
+
+def _pieces(flat: Tensor, layers: int) -> tuple[Tensor, ...]:
+    return (flat,) if len(flat) % layers else flat.chunk(layers)

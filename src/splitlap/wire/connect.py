@@ -3,8 +3,11 @@
 import asyncio
 import logging
 import math
+import re
 from collections.abc import Awaitable, Callable
 from http import HTTPStatus
+from importlib.metadata import version
+from typing import NamedTuple
 
 from websockets.client import ClientProtocol
 from websockets.datastructures import Headers
@@ -16,18 +19,31 @@ from websockets.uri import WebSocketURI
 from splitlap.errors import UserError
 from splitlap.wire.channel import FRAGMENT_BYTES, Channel, ChannelClosed, Terms
 from splitlap.wire.credentials import Credentials, Identity
+from splitlap.wire.pipe import Pipe
 from splitlap.wire.sockets import allow_most_open_files, open_socket, split_address
 from splitlap.wire.tls import TlsStream
 
-PROTOCOL_VERSION = 3
-TIER_PROTOCOL_VERSION = 4  # between servers, so that they can change without every office
+PROTOCOL_VERSION = 5
+TIER_PROTOCOL_VERSION = 6  # between servers, so that they can change without every office
+RELEASE = version("splitlap")
 HANDSHAKE_SECONDS = 30.0
 MAX_HANDSHAKE_BYTES = 32 * 1024  # then reading waits until there is a channel
 MAX_HANDSHAKES = 2048  # beyond this many at once, the oldest gives way
 
 _VERSION, _SILENCE, _RATE = "Splitlap-Version", "Splitlap-Silence", "Splitlap-Rate"
+_RELEASE = "Splitlap-Release"
+_OTHER_PROTOCOL = "the server speaks protocol"  # every release begins that refusal so
 _SIZES = (None, FRAGMENT_BYTES)  # the channel limits whole messages itself
 
+
+class Caller(NamedTuple):
+    address: str
+    peer: Identity | None  # TLS does not say whose certificate it has refused
+    release: str = ""
+    expires_at: float = 0
+
+
+Note = Callable[[Caller, str], None]  # with the reason, if it is refused
 Handler = Callable[[Channel], Awaitable[None]]
 Admit = Callable[[Identity], Awaitable[None]]
 
@@ -46,6 +62,25 @@ async def dial(
     path: str = "/",
 ) -> Channel:
     """Connects to a server of this cluster. Each step may take `silence` seconds."""
+    rate = max_mbps * 1e6 / 8 if max_mbps else math.inf
+    opening, terms = await _call(address, credentials, silence, proxy, rate, path)
+    return opening.channel(terms)
+
+
+async def dial_pipe(address: str, credentials: Credentials, seconds: float, path: str) -> Pipe:
+    """The server must detach its end as soon as it has the channel."""
+    opening, terms = await _call(address, credentials, seconds, None, math.inf, path)
+    return opening.pipe(terms)
+
+
+async def _call(
+    address: str,
+    credentials: Credentials,
+    silence: float,
+    proxy: str | None,
+    rate: float,
+    path: str,
+) -> tuple["_Opening", Terms]:
     host, port = split_address(address)
     uri = WebSocketURI(True, host, port, path, "")
     websocket = ClientProtocol(uri, max_size=_SIZES, logger=_library_log)
@@ -57,14 +92,13 @@ async def dial(
         await asyncio.get_running_loop().create_connection(lambda: stream, sock=sock)
     except OSError as error:
         raise ChannelClosed(f"cannot reach {address}: {str(error) or 'no answer'}") from error
-    rate = max_mbps * 1e6 / 8 if max_mbps else math.inf
     try:
         peer = await opening.peer(silence)
         if peer.role != "server":
             raise ChannelClosed(f"{address} is not a server")
         request = websocket.connect()
         request.headers.update({_VERSION: _version(credentials.identity), _SILENCE: str(silence)})
-        request.headers[_RATE] = str(rate)
+        request.headers.update({_RATE: str(rate), _RELEASE: RELEASE})
         websocket.send_request(request)
         opening.write()
         response = await opening.head(silence)
@@ -72,9 +106,11 @@ async def dial(
         if websocket.handshake_exc is not None:
             text = bytes(response.body[:500]).decode(errors="replace")
             reason = text if text.isprintable() else repr(text)
+            if reason.startswith(_OTHER_PROTOCOL):
+                raise ChannelClosed(reason, refused=True, release=_release(response.headers))
             raise ChannelClosed(reason, refused=response.status_code == HTTPStatus.FORBIDDEN)
         peer_silence = _number(response.headers, _SILENCE)
-        return opening.channel(Terms(peer, path, silence, peer_silence, rate))
+        return opening, Terms(peer, path, silence, peer_silence, rate)
     except BaseException:
         stream.close(ChannelClosed("the handshake failed"))
         raise
@@ -87,9 +123,10 @@ async def listen(
     handler: Handler,
     silence: Callable[[Identity], float],
     admit: Admit | None = None,
+    note: Note = lambda caller, refusal: None,
 ) -> "Listener":
     """Runs `handler` for each peer. `admit` turns one away by raising ChannelClosed."""
-    listener = Listener(credentials, handler, silence, admit)
+    listener = Listener(credentials, handler, silence, admit, note)
     await listener.bind(host, port)
     return listener
 
@@ -104,11 +141,12 @@ class Listener:
         handler: Handler,
         silence: Callable[[Identity], float],
         admit: Admit | None,
+        note: Note,
     ) -> None:
         self._credentials = credentials
         self._handler = handler
         self._silence = silence
-        self._admit = admit
+        self._admit, self._note = admit, note
         self._tasks: set[asyncio.Task[None]] = set()
         self._strangers: dict[TlsStream, None] = {}  # oldest first
         # The other files are for members, checkpoints and the registry.
@@ -152,7 +190,7 @@ class Listener:
     ) -> None:
         try:
             try:
-                channel = await self._answer(websocket, opening)
+                channel = await self._answer(stream, websocket, opening)
             finally:
                 self._strangers.pop(stream, None)
             await self._handler(channel)
@@ -164,22 +202,37 @@ class Listener:
         finally:
             stream.close(ChannelClosed("the server closed the connection"))
 
-    async def _answer(self, websocket: ServerProtocol, opening: "_Opening") -> Channel:
-        peer = await opening.peer(HANDSHAKE_SECONDS)
+    async def _answer(
+        self, stream: TlsStream, websocket: ServerProtocol, opening: "_Opening"
+    ) -> Channel:
+        try:
+            peer = await opening.peer(HANDSHAKE_SECONDS)
+        except ChannelClosed as closed:
+            if closed.by_date and not closed.refused:
+                self._note(
+                    Caller(stream.address, None), "its certificate or invite is out of date."
+                )
+            raise
         request = await opening.head(HANDSHAKE_SECONDS)
         assert isinstance(request, Request)
+        caller = Caller(stream.address, peer, _release(request.headers), stream.peer_expires_at)
         try:
             _require_our_version(request.headers, peer)
             if self._admit:
                 await self._admit(peer)
             peer_silence, rate = _number(request.headers, _SILENCE), _number(request.headers, _RATE)
             response = websocket.accept(request)
+            self._note(caller, "")
         except ChannelClosed as closed:
+            if closed.refused:
+                self._note(caller, closed.reason)
             status = HTTPStatus.FORBIDDEN if closed.refused else HTTPStatus.SERVICE_UNAVAILABLE
+            if closed.release:  # an office of 0.1.0 would give up for good at FORBIDDEN
+                status = HTTPStatus.UPGRADE_REQUIRED
             response = websocket.reject(status, closed.reason)
         opening.require_open()
         silence = self._silence(peer)
-        response.headers[_SILENCE] = str(silence)
+        response.headers.update({_SILENCE: str(silence), _RELEASE: RELEASE})
         websocket.send_response(response)
         opening.write()
         if response.status_code != HTTPStatus.SWITCHING_PROTOCOLS:
@@ -230,12 +283,16 @@ class _Opening:
 
     def require_open(self) -> None:
         if closed := self._stream.closed:
-            raise ChannelClosed(closed.reason, refused=closed.refused)
+            raise ChannelClosed(closed.reason, refused=closed.refused, by_date=closed.by_date)
 
     def channel(self, terms: Terms) -> Channel:
         if self._stream.closed is None:
             self._stream.transport.resume_reading()
         return Channel(self._stream, self._websocket, terms, bytes(self._received))
+
+    def pipe(self, terms: Terms) -> Pipe:
+        self.require_open()
+        return Pipe(self._stream, terms.peer, bytes(self._received))
 
     def _on_data(self, data: bytes) -> None:
         self._received += data
@@ -258,13 +315,19 @@ def _version(dialler: Identity) -> str:
     return str(TIER_PROTOCOL_VERSION if dialler.role == "server" else PROTOCOL_VERSION)
 
 
+def _release(headers: Headers) -> str:
+    said = ",".join(headers.get_all(_RELEASE)) or "0.1.0"  # which did not say
+    return said if re.fullmatch(r"\d[\w.+!-]{0,39}", said) else "unknown"
+
+
 def _require_our_version(headers: Headers, dialler: Identity) -> None:
     ours, theirs = _version(dialler), ",".join(headers.get_all(_VERSION))
     if theirs != ours:
         raise ChannelClosed(
-            f"the server speaks protocol {ours} and this node {theirs[:20]!r}. "
-            "Install the same release of splitlap here, and start it again. Nothing saved is lost.",
+            f"{_OTHER_PROTOCOL} {ours} and this node {theirs[:20]!r}. Install the same release of "
+            f"splitlap here, which is {RELEASE}. Nothing saved is lost.",
             refused=True,
+            release=RELEASE,
         )
 
 

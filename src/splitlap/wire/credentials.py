@@ -8,6 +8,7 @@ import hashlib
 import secrets
 import ssl
 import tempfile
+import time
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from typing import Literal, Self, cast, get_args
@@ -23,7 +24,7 @@ Role = Literal["server", "client", "operator", "invite"]
 
 CLOCK_SKEW = timedelta(days=30)  # every certificate is valid from this long before it was made
 RENEW_AFTER = timedelta(days=30)
-LIFETIME = timedelta(days=180)
+LIFETIME = timedelta(days=730)  # an office may skip quarters; the roster is what shuts one out
 INVITE_LIFETIME = timedelta(days=30)
 AUTHORITY_LIFETIME = timedelta(days=3650)
 _DOMAIN = "splitlap.invalid"
@@ -103,7 +104,10 @@ class Authority:
 
     @classmethod
     def load(cls, key: str, certificate: str) -> Self:
-        return cls(key_from_text(key), x509.load_pem_x509_certificate(certificate.encode()))
+        loaded = cls(key_from_text(key), x509.load_pem_x509_certificate(certificate.encode()))
+        if loaded.key.public_key() != loaded.certificate.public_key():
+            raise ValueError("the key is not the certificate's")
+        return loaded
 
     @property
     def text(self) -> str:
@@ -182,6 +186,11 @@ class Credentials:
     @property
     def due(self) -> bool:
         return abs(now() - self._issued) > RENEW_AFTER
+
+    @property
+    def expired(self) -> bool:
+        """By the clock that TLS uses on this machine."""
+        return time.time() > self.expires.timestamp()
 
     def context(self, *, listening: bool) -> ssl.SSLContext:
         if listening not in self._contexts:

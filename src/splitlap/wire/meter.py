@@ -18,7 +18,7 @@ class LinkMeter:
         self.sent = 0  # these three count the bytes of messages only
         self.received = 0
         self.acknowledged = 0
-        self.upload_rate = self.best_upload_rate = 0.0
+        self.upload_rate = 0.0
         self._reported = 0
         self._round_trips = deque([rtt], maxlen=32)
         self._clock_offset = math.nan
@@ -63,7 +63,7 @@ class LinkMeter:
         self._clock_offset = clock - now
         if 0 < echo <= now:
             self._round_trips.append(now - echo)
-        self.upload_rate, self.best_upload_rate = rate, max(rate, self.best_upload_rate)
+        self.upload_rate = rate
         advanced: bool = received > self.acknowledged
         self.acknowledged = received
         return advanced

@@ -1,59 +1,80 @@
-"""Measures an office's link. The server holds one small piece at a time, for a bounded time."""
+"""Measures an office's link, on a connection that has had its Settings and nothing else.
 
-import asyncio
+Training then goes on over the same connection, for which TCP has already found the link's rate.
+The server holds one small piece at a time, and only so many.
+"""
+
 import os
 import time
-from contextlib import suppress
-from typing import Annotated
+from collections.abc import Callable
+from math import log2
 
 import msgspec
 
-from splitlap.wire.channel import Channel, ChannelClosed
+from splitlap.protocol import messages as m
+from splitlap.protocol.messages import PROBE_BYTES
+from splitlap.wire.channel import Channel
 
-PROBE_PATH = "/probe"
-PIECE_BYTES = 16 * 1024
 MOST_PIECES = 2048  # on one connection: 32 MiB
-MOST_SECONDS = 30.0
-_IN_FLIGHT = 256  # 4 MiB: enough for 100 Mbit/s at 300 ms
+MOST_SECONDS = 15.0
+_FIRST_IN_FLIGHT, _MORE_AN_ECHO = 4, 5
+_MOST_IN_FLIGHT = 256  # 4 MiB: enough for 100 Mbit/s at 300 ms
+_QUEUE_SECONDS = 0.02
 _FEWEST_PIECES = 6
-_RAMP_ROUND_TRIPS = 10  # for TCP to find the link's rate
+_STEADY_SHARE = 0.35
+_LEAST_ROUND_TRIPS, _MOST_ROUND_TRIPS, _ROUND_TRIPS_A_DOUBLING = 10, 30, 6
+
+_ECHO = msgspec.msgpack.Decoder(m.Echo)
 
 
-class Probe(msgspec.Struct, frozen=True):
-    payload: Annotated[bytes, msgspec.Meta(max_length=PIECE_BYTES)]
-    wanted: Annotated[int, msgspec.Meta(ge=0, le=PIECE_BYTES)]
+async def after_probes(channel: Channel, decoder: msgspec.msgpack.Decoder[m.Message]) -> m.Message:
+    """Answers them, and returns the next message. That is a probe only if there are too many."""
+    message = await channel.receive(decoder)
+    for _ in range(MOST_PIECES):
+        if not isinstance(message, m.Probe):
+            break
+        await channel.send_and_wait(m.Echo(bytes(message.wanted), time.monotonic()))
+        message = await channel.receive(decoder)
+    return message
 
 
-class Echo(msgspec.Struct, frozen=True):
-    payload: bytes
+async def measure_mbps(
+    channel: Channel,
+    *,
+    upload: bool,
+    download: bool,
+    most_bytes: Callable[[], float] = lambda: MOST_PIECES * PROBE_BYTES,
+) -> float:
+    """The rate of one direction, or of the slower of both. Once for each connection.
 
-
-_PROBE, _ECHO = msgspec.msgpack.Decoder(Probe), msgspec.msgpack.Decoder(Echo)
-
-
-async def answer_probes(channel: Channel) -> None:
-    with suppress(TimeoutError, ChannelClosed):
-        async with asyncio.timeout(MOST_SECONDS):
-            for _ in range(MOST_PIECES):
-                probe = await channel.receive(_PROBE)
-                await channel.send_and_wait(Echo(bytes(probe.wanted)))
-
-
-async def measure_mbps(channel: Channel, *, upload: bool) -> float:
-    """One direction's rate. It uses up the channel, and closes it."""
-    probe = Probe(os.urandom(PIECE_BYTES), 0) if upload else Probe(b"", PIECE_BYTES)
-    seconds = min(MOST_SECONDS / 2, 1.5 + _RAMP_ROUND_TRIPS * channel.rtt)
-    began, arrivals = time.monotonic(), list[float]()
-    try:
-        for _ in range(_IN_FLIGHT):
+    More is put in flight until it queues, and all of it is waited for, since the link's next
+    message would wait behind it. A link that soon carries `most_bytes` may be faster than found.
+    """
+    probe = m.Probe(os.urandom(PROBE_BYTES * upload), PROBE_BYTES * download)
+    unqueued = 3 * channel.rtt + _QUEUE_SECONDS  # one of them for a lost packet
+    sent, arrivals, window, has_time = list[float](), list[float](), _FIRST_IN_FLIGHT, True
+    while True:
+        pieces = min(MOST_PIECES, max(2 * _FEWEST_PIECES, most_bytes() // PROBE_BYTES))
+        while len(sent) < min(pieces if has_time else _FEWEST_PIECES, len(arrivals) + window):
             channel.send(probe)
-        while len(arrivals) < MOST_PIECES:
-            await channel.receive(_ECHO)
-            arrivals.append(time.monotonic())
-            if arrivals[-1] - began > seconds and len(arrivals) >= _FEWEST_PIECES:
-                break
-            channel.send(probe)
-    finally:
-        channel.close()
-    steady = arrivals[len(arrivals) // 4 :]
-    return 8 * PIECE_BYTES * (len(steady) - 1) / (steady[-1] - steady[0]) / 1e6
+            sent.append(time.monotonic())
+        if len(arrivals) == len(sent):
+            break
+        echo, now = await channel.receive(_ECHO), time.monotonic()
+        took = now - sent[len(arrivals)]
+        arrivals.append(echo.at if upload else now)
+        has_time = now + took < sent[0] + _seconds_to_find_rate(len(arrivals), channel.rtt)
+        if took < unqueued:
+            window = min(window + _MORE_AN_ECHO, _MOST_IN_FLIGHT)
+    # After TCP's ramp. Pieces behind a lost packet come in a burst, which stays whole.
+    ramp_end = arrivals[-1] - _STEADY_SHARE * (time.monotonic() - sent[0])
+    began = max((at for at in arrivals if at <= ramp_end), default=ramp_end)
+    steady = sum(at > began for at in arrivals)
+    return 8 * PROBE_BYTES * steady / max(arrivals[-1] - began, 1e-6) / 1e6
+
+
+def _seconds_to_find_rate(pieces: int, rtt: float) -> float:
+    """TCP fills a slow link at once, but a fast one that loses packets only after many flights."""
+    round_trips = _ROUND_TRIPS_A_DOUBLING * log2(pieces / _FEWEST_PIECES)
+    round_trips = min(max(round_trips, _LEAST_ROUND_TRIPS), _MOST_ROUND_TRIPS)
+    return min(MOST_SECONDS, 0.5 + round_trips * rtt)

@@ -8,16 +8,21 @@ A payload is, in order:
     the levels    `bits` for each number
 """
 
+import ctypes
 import hashlib
 import math
 import random
 import struct
 from functools import cache
+from pathlib import Path
 
 import numpy as np
 import torch
 from numpy.typing import NDArray
 from torch import Tensor
+
+from splitlap.learning.kernels import loader
+from splitlap.learning.kernels.loader import compiled
 
 LARGEST = 1e12  # far above any activation, and its square still fits in fp32
 SEED_BYTES = 4
@@ -25,6 +30,14 @@ SEED_BYTES = 4
 _TINY = 1e-30
 _SCALE_RANGE = 2.0**-20  # a row this much smaller than the largest is coded at that size
 _CELLS, _REACH = 8192, 6.0  # a table over ±6 deviations finds a level faster than a search
+
+_SOURCE = Path(loader.__file__).with_name("quantiser.c")
+_FLAGS = ("-fopenmp-simd", "-fno-math-errno", "-lm")
+_INSTRUCTIONS = {
+    "AVX512": ("-march=skylake-avx512", "-mprefer-vector-width=512"),
+    "AVX2": ("-march=haswell",),
+}
+_CPU = torch.device("cpu")
 
 
 class Quantiser:
@@ -83,7 +96,7 @@ class Quantiser:
         if not self._centred:
             return rows.mul_(signs)
         rows.mul_(signs * _from_log_bytes(ranges[:, 2:4], sides[0]).unsqueeze(1))
-        return rows.addcmul_(_from_root_bytes(ranges[:, 4:], sides[1]).unsqueeze(1), live.float())
+        return rows.addcmul_(from_root_bytes(ranges[:, 4:], sides[1]).unsqueeze(1), live.float())
 
     def check(self, payload: bytes) -> bool:
         """Every other byte decodes to something within these ranges, whatever its value."""
@@ -102,8 +115,8 @@ def _centre(
     typical = lengths.masked_fill(~live, math.nan).nanmedian(1, keepdim=True).values
     weights = torch.where(live, (typical / lengths).clamp_max_(1).square_(), 0).mT
     weights /= weights.sum(-1, keepdim=True).clamp_min_(_TINY)
-    mean_range, mean_codes = _to_root_bytes((weights @ matrices).squeeze(1))
-    centred = matrices - _from_root_bytes(mean_range, mean_codes).unsqueeze(1)
+    mean_range, mean_codes = to_root_bytes((weights @ matrices).squeeze(1))
+    centred = matrices - from_root_bytes(mean_range, mean_codes).unsqueeze(1)
     # Dividing by the root of the deviation minimises the error after it is multiplied back.
     spread = (weights @ centred.square()).squeeze(1).add_(_TINY).sqrt_().sqrt_()
     spread_range, spread_codes = _to_log_bytes(spread, spread > 0)
@@ -124,14 +137,14 @@ def _from_log_bytes(ranges: Tensor, codes: Tensor) -> Tensor:
     return torch.lerp(low, high, codes.float().sub_(1).div_(254)).exp_()
 
 
-def _to_root_bytes(values: Tensor) -> tuple[Tensor, Tensor]:
+def to_root_bytes(values: Tensor, peak: Tensor | None = None) -> tuple[Tensor, Tensor]:
     """Each row of signed values as its peak, and codes on a grid that is finer near zero."""
     sizes = values.abs()
-    peak = sizes.amax(1, keepdim=True).clamp_min_(_TINY)
+    peak = sizes.amax(1, keepdim=True).clamp_min_(_TINY) if peak is None else peak
     return peak, sizes.div_(peak).sqrt_().copysign_(values).mul_(127).add_(128.5).to(torch.uint8)
 
 
-def _from_root_bytes(peak: Tensor, codes: Tensor) -> Tensor:
+def from_root_bytes(peak: Tensor | float, codes: Tensor) -> Tensor:
     roots = codes.float().sub_(128).div_(127)
     return roots.abs().mul_(roots).mul_(peak)
 
@@ -221,3 +234,62 @@ def _unpack(packed: Tensor, bits: int) -> Tensor:
     for keep, move, distance in reversed(_folds(bits)):
         words = (words & move).bitwise_left_shift_(distance).bitwise_or_(words & keep)
     return words.view(torch.uint8)
+
+
+class _Plan(ctypes.Structure):
+    _fields_ = (("sizes", ctypes.c_long * 5), ("tables", ctypes.c_void_p * 5))
+
+
+def fastest_quantiser(rows: int, width: int, bits: int, *, centred: bool) -> Quantiser:
+    instructions = _INSTRUCTIONS.get(torch.backends.cpu.get_cpu_capability(), ())
+    if kernel := compiled(_SOURCE, *_FLAGS, *instructions):
+        return FusedQuantiser(kernel, rows, width, bits, centred)
+    return Quantiser(rows, width, bits, centred=centred)
+
+
+class FusedQuantiser(Quantiser):
+    """Calls quantiser.c: the same payloads, several times sooner on a processor."""
+
+    def __init__(
+        self, kernel: ctypes.CDLL, rows: int, width: int, bits: int, centred: bool
+    ) -> None:
+        super().__init__(rows, width, bits, centred=centred)
+        self._kernel = kernel
+        kernel.encode.argtypes = kernel.decode.argtypes = [ctypes.c_void_p] * 4
+        outer = outer_factor(width)
+        self._tables = [
+            hartley(outer, _CPU),
+            hartley(width // outer, _CPU),
+            row_signs(rows, width, _CPU),
+            *tables(bits, _CPU)[:2],
+        ]
+        addresses = tuple(table.data_ptr() for table in self._tables)
+        self._plan = ctypes.pointer(_Plan((rows, width, bits, centred, outer), addresses))
+
+    def encode(self, matrices: Tensor, seeds: random.Random) -> list[bytes]:
+        if not matrices.is_cpu:
+            return super().encode(matrices, seeds)
+        assert matrices.shape[1:] == (self._rows, self._width)
+        matrices, payloads = matrices.float().contiguous(), []
+        for address in self._addresses(matrices):
+            seed = seeds.randbytes(SEED_BYTES)
+            signs, body = sign_bits(seed, self._width), (ctypes.c_char * (self.size - SEED_BYTES))()
+            if not self._kernel.encode(self._plan, signs, address, body):
+                raise MemoryError
+            payloads.append(seed + body.raw)
+        return payloads
+
+    def decode(self, payloads: list[bytes], device: torch.device) -> Tensor:
+        if device.type != "cpu":
+            return super().decode(payloads, device)
+        matrices = torch.empty(len(payloads), self._rows, self._width, dtype=torch.float32)
+        for payload, address in zip(payloads, self._addresses(matrices), strict=True):
+            assert len(payload) == self.size
+            signs, body = sign_bits(payload[:SEED_BYTES], self._width), bytes(payload[SEED_BYTES:])
+            if not self._kernel.decode(self._plan, signs, body, address):
+                raise MemoryError
+        return matrices
+
+    def _addresses(self, matrices: Tensor) -> range:
+        first = matrices.data_ptr()
+        return range(first, first + matrices.nbytes, 4 * self._rows * self._width)

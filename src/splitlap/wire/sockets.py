@@ -6,6 +6,8 @@ import functools
 import logging
 import resource
 import socket
+from asyncio.staggered import staggered_race
+from typing import Any, cast
 from urllib.parse import urlsplit
 from urllib.request import getproxies, proxy_bypass
 
@@ -19,6 +21,7 @@ from splitlap.errors import UserError
 UNSENT_BYTES = 128 * 1024
 TCP_NOTSENT_LOWAT = 25  # Linux's. A Python built on old headers, as conda's is, lacks the name
 MAX_PROXY_REPLY = 16 * 1024
+NEXT_ADDRESS_SECONDS = 0.25
 ENVIRONMENT_PROXY = "environment"  # in place of a URL: as https_proxy and no_proxy say
 
 log = logging.getLogger(__name__)
@@ -91,15 +94,28 @@ async def open_socket(target: WebSocketURI, proxy_url: str | None) -> socket.soc
 
 
 async def _connect(host: str, port: int) -> socket.socket:
-    """The loop resolves the name and tries each address. Only its socket is kept."""
+    """Happy Eyeballs (RFC 8305): an address that is silent does not hold up the next.
+
+    This is the race behind asyncio's `happy_eyeballs_delay`, an option that uvloop lacks.
+    """
     loop = asyncio.get_running_loop()
-    transport, _ = await loop.create_connection(asyncio.Protocol, host, port)
-    try:
-        sock: socket.socket = transport.get_extra_info("socket").dup()
-    finally:
-        transport.abort()
-    sock.setblocking(False)
-    return sock
+
+    async def attempt(family: int, address: Any) -> socket.socket:
+        sock = socket.socket(family)
+        try:
+            sock.setblocking(False)
+            await loop.sock_connect(sock, address)
+        except BaseException:
+            sock.close()
+            raise
+        return sock
+
+    found = await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM)
+    attempts = [functools.partial(attempt, family, address) for family, *_, address in found]
+    winner, _, errors = await staggered_race(attempts, NEXT_ADDRESS_SECONDS)
+    if winner is None:
+        raise errors[-1] or ConnectionError()
+    return cast(socket.socket, winner)
 
 
 async def _tunnel(sock: socket.socket, request: bytes) -> None:

@@ -5,6 +5,7 @@ hides the arrival of bytes until a record is whole, which on a slow link looks l
 """
 
 import asyncio
+import socket
 import ssl
 import threading
 import time
@@ -14,27 +15,35 @@ from typing import cast
 from cryptography import x509
 
 from splitlap.wire.credentials import Identity, identify
-from splitlap.wire.pacing import Pacer
-from splitlap.wire.sockets import bbr_available, tune
+from splitlap.wire.sockets import tune
 
 READ_BYTES = 64 * 1024
 RECORD_BYTES = 16 * 1024
+_UNKNOWN_CA = "TLSV1_ALERT_UNKNOWN_CA"
 _ALERTS = {
     "SSLV3_ALERT_CERTIFICATE_EXPIRED": "this node's certificate or invite has expired",
     "SSLV3_ALERT_BAD_CERTIFICATE": "this node's certificate is not valid there",
-    "TLSV1_ALERT_UNKNOWN_CA": "this node's certificate is from another cluster",
+    _UNKNOWN_CA: "this node's certificate is from another cluster",
 }
 _CURE = "Ask the operator to check the server's clock, or for a new invite."
 _NOT_YET_VALID, _EXPIRED = 9, 10  # OpenSSL's verification codes
 
 
 class ChannelClosed(Exception):
-    """`refused` means that the credentials were the cause, so dialling again will not help."""
+    """`refused` means that the credentials were the cause, so dialling again will not help.
 
-    def __init__(self, reason: str, *, refused: bool = False) -> None:
+    `by_date` means that one end found the other's certificate out of date, by its own clock.
+    `release` is the server's, if it speaks another protocol.
+    """
+
+    def __init__(
+        self, reason: str, *, refused: bool = False, by_date: bool = False, release: str = ""
+    ) -> None:
         super().__init__(reason)
         self.reason = reason
         self.refused = refused
+        self.by_date = by_date
+        self.release = release
 
 
 class _Scratch(threading.local):
@@ -51,7 +60,6 @@ class TlsStream(asyncio.BufferedProtocol):
     """Its owner sets the three callbacks. `on_data` runs for every read, even of half a record."""
 
     transport: asyncio.Transport
-    _pacer: Pacer
 
     def __init__(self, context: ssl.SSLContext, host: str | None = None) -> None:
         """Dials `host`, or answers if there is none."""
@@ -59,9 +67,11 @@ class TlsStream(asyncio.BufferedProtocol):
         self._tls = context.wrap_bio(self._incoming, self._outgoing, host is None, host)
         self._spoke_at = 0.0
         self.peer: Identity | None = None
+        self.peer_expires_at = 0.0
         self.closed: ChannelClosed | None = None
         self.writable = True
         self.handshake_rtt = 0.0
+        self.address = ""
         self.bytes_sent = 0
         self.bytes_received = 0
         self.on_data: Callable[[bytes], None] = lambda data: None
@@ -73,15 +83,17 @@ class TlsStream(asyncio.BufferedProtocol):
             self._tls.write(data)
             self._flush()
 
-    def adjust_pace(self, now: float, proven_rate: float) -> None:
-        if bbr_available() and not self.transport.is_closing():
-            self._pacer.adjust(now, self.bytes_sent, proven_rate)
-
     def close(self, closed: ChannelClosed) -> None:
         if self.closed is None:
             if hasattr(self, "transport"):
                 self.transport.abort()
             self._report(closed)
+
+    def detach(self) -> tuple[socket.socket, ssl.SSLObject, ssl.MemoryBIO, ssl.MemoryBIO]:
+        """Takes the open connection off the event loop, with what comes in and what goes out."""
+        sock = self.transport.get_extra_info("socket").dup()
+        self.close(ChannelClosed("the connection was handed over"))
+        return sock, self._tls, self._incoming, self._outgoing
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
@@ -90,8 +102,8 @@ class TlsStream(asyncio.BufferedProtocol):
             return
         self.transport.set_write_buffer_limits(0)
         sock = transport.get_extra_info("socket")
+        self.address = (transport.get_extra_info("peername") or [""])[0]
         tune(sock)
-        self._pacer = Pacer(sock, time.monotonic())
         self._advance()
 
     def get_buffer(self, sizehint: int) -> memoryview:
@@ -105,7 +117,6 @@ class TlsStream(asyncio.BufferedProtocol):
 
     def pause_writing(self) -> None:
         self.writable = False
-        self._pacer.socket_full(time.monotonic())
 
     def resume_writing(self) -> None:
         self.writable = True
@@ -144,7 +155,9 @@ class TlsStream(asyncio.BufferedProtocol):
     def _shake_hands(self) -> None:
         self._tls.do_handshake()
         self.handshake_rtt = time.monotonic() - self._spoke_at
-        self.peer = identify(x509.load_der_x509_certificate(self._tls.getpeercert(True) or b""))
+        certificate = x509.load_der_x509_certificate(self._tls.getpeercert(True) or b"")
+        self.peer = identify(certificate)
+        self.peer_expires_at = certificate.not_valid_after_utc.timestamp()
 
     def _flush(self) -> None:
         data = self._outgoing.read()
@@ -175,11 +188,13 @@ def _explain(error: Exception) -> ChannelClosed:
     if isinstance(error, ssl.SSLCertVerificationError):
         # Not a refusal: a hotel's login page or a wrong clock says nothing about our credentials.
         if error.verify_code in (_NOT_YET_VALID, _EXPIRED):
-            return ChannelClosed("the peer's certificate is out of date. Check both clocks")
+            return ChannelClosed(
+                "the peer's certificate is out of date. Check both clocks", by_date=True
+            )
         return ChannelClosed(
             f"the peer is not of this cluster ({error.verify_message}). Check the address, and "
             "exempt it from any firewall that inspects TLS"
         )
-    if cause := _ALERTS.get(getattr(error, "reason", "")):
-        return ChannelClosed(f"{cause}. {_CURE}", refused=True)
+    if cause := _ALERTS.get(alert := getattr(error, "reason", "")):
+        return ChannelClosed(f"{cause}. {_CURE}", refused=True, by_date=alert != _UNKNOWN_CA)
     return ChannelClosed(f"TLS failed: {error}")

@@ -11,8 +11,7 @@ from contextlib import closing, suppress
 import msgspec
 import uvloop
 
-from splitlap.lab.network.line import Line
-from splitlap.lab.network.links import LinkSettings
+from splitlap.lab.network.links import Line, LinkSettings
 
 # Small, so that bytes wait at the sender, as they do behind a real slow link.
 BUFFER_BYTES = 32 * 1024

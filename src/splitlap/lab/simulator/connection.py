@@ -7,7 +7,7 @@ from typing import Any, Protocol
 from splitlap.lab.simulator.clock import Process
 from splitlap.lab.simulator.scenario import OfficeSpec
 from splitlap.protocol import messages as m
-from splitlap.protocol.admission import Costs
+from splitlap.protocol.shard.admission import Costs
 
 SILENCE_SECONDS = 10.0
 
@@ -51,6 +51,10 @@ class Connection:
         if flushed is not None:
             self.up.receiver.process.at(way.free_at, flushed)
 
+    def bytes_a_second(self, now: float) -> float:
+        is_busy = not self.severed and max(self.up.free_at, self.down.free_at) > now
+        return self.spec.bytes_a_second if is_busy else 0
+
     def hang_up(self, way: Direction, flush: bool) -> None:
         """By the sender of `way`. Unless it flushes, what is on its way may be lost."""
         (self.down if way is self.up else self.up).open = False
@@ -74,6 +78,6 @@ class Connection:
             way.receiver.closed(self)
 
     def _size(self, message: m.Message) -> int:
-        if type(message) is m.Block or (type(message) is m.Contribution and message.payload):
-            return self.costs.contribution_bytes
+        if isinstance(message, m.Block | m.Evaluate | m.Contribution) and message.payload:
+            return self.costs.contribution_bytes * len(message.payload)
         return self.costs.gradient_bytes if getattr(message, "payload", None) else 50

@@ -1,108 +1,142 @@
-"""One generation: the real leader, its links to the members, and the steps of its commits."""
+"""One generation: its members' meeting, the real leader, and the steps of its commits."""
 
 from collections.abc import Callable
-from dataclasses import dataclass
-from functools import partial
-from random import Random
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
-from splitlap.lab.simulator.clock import Poller
-from splitlap.lab.simulator.member import Member
-from splitlap.lab.simulator.referee import Referee, require
-from splitlap.lab.simulator.replicas import Replicas
-from splitlap.lab.simulator.symbols import Checkpoint, Symbol, read
+from splitlap.lab.simulator.clock import Poller, Process
+from splitlap.lab.simulator.links import Commit, Reference
+from splitlap.lab.simulator.member import Member, Replicas
+from splitlap.lab.simulator.referee import Checkpoint, require
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Log
-from splitlap.protocol.leader import Leader
-from splitlap.protocol.leader_effects import Finish, Persist, ToShard
+from splitlap.protocol.leader.core import Leader
+from splitlap.protocol.leader.effects import Finish, Persist, ToShard
+from splitlap.protocol.replication import COPIES
+
+if TYPE_CHECKING:
+    from splitlap.lab.simulator.server import Server
 
 MODEL = "model"
 COMMIT_STEPS = ("cut", "collected", "stored", "swapped", "announced")
 
 
-@dataclass
-class Hooks:
-    holds_registry: Callable[["Generation"], bool]  # what its compare-and-swap would find
-    reached: Callable[["Generation", str], None]
-    finished: Callable[["Generation", Finish], None]
-
-
 class Generation:
-    def __init__(
-        self,
-        number: int,
-        servers: list[str],
-        referee: Referee,
-        rng: Random,
-        hooks: Hooks,
-        score_in_seconds: float,
-    ) -> None:
-        self.number, self.referee, self.rng, self.hooks = number, referee, rng, hooks
-        self.clock, self._base = referee.clock, referee.newest
-        self.replicas = Replicas(servers, self._base, referee, rng)
-        self.members = {
-            name: Member(name, number, self.replicas, referee, rng, partial(self._to_leader, name))
-            for name in servers
-        }
-        self.name, self.process = servers[0], self.members[servers[0]].process
-        record, job = self._base.record, referee.scenario.job
-        self.leader = Leader(
-            job, number, record, record.number + 1, servers, MODEL, self.clock.now, score_in_seconds
+    leader: Leader  # once all have met
+    reference: Reference  # of the open checkpoint
+
+    def __init__(self, host: "Server", servers: list[str], before: Commit) -> None:
+        """`before` is the commit record that its leader, `host`, has just replaced."""
+        self.host, self.tier, self.name, self.servers = host, host.tier, host.name, servers
+        self.referee, self.rng, self.clock = host.tier.referee, host.rng, host.clock
+        self.number, self.start = host.commit.generation, before.checkpoint
+        self._base = self.referee.committed[self.start[0] if self.start else 0]
+        require(self._base is self.referee.newest, "saved", "a generation undid a commit")
+        self.replicas = Replicas(servers, self._base, self.referee, self.tier.network)
+        self.members: dict[str, Member] = {}
+        self.process = host.term
+        self.saving_since: float | None = None
+        self._rollback = before.running
+        self._arrived: set[str] = set()
+        self._waiting: dict[str, tuple[Process, Callable[[], None]]] = {}
+
+    @property
+    def is_running(self) -> bool:
+        alive = [each for each in self.members.values() if each.process.alive]
+        return len(alive) == len(self.servers)
+
+    def arrive(self, server: str, process: Process, then: Callable[[], None]) -> None:
+        """Each has met the others once those of higher rank have dialled it."""
+        self._arrived.add(server)
+        self._waiting[server] = process, then
+        for name in reversed(self.servers):
+            if name not in self._arrived:
+                break
+            if name in self._waiting:
+                process, then = self._waiting.pop(name)
+                process.after(3 * self.tier.network.delay(), then)
+
+    def join(self, server: "Server", to_leader: Callable[[t.ToLeaderMessage], None]) -> Member:
+        name, record = server.name, self._base.record
+        member = Member(name, self.number, self.replicas, self.referee, self.rng, to_leader)
+        self.members[name], member.slowdown = member, server.machine.slowdown
+        self.replicas.on_failure[member.process] = lambda: server.tell_rules(
+            server.rules.end, "no gradients came"
         )
-        self.poller = Poller(self.process, rng.choice([1e-4, 2e-3]), self._poll)
-        self.cut_off: set[str] = set()
-        self._arrives_at: dict[tuple[str, str], float] = {}
+        fields = {"checkpoint": record.number, "version": record.version, "members": self.servers}
+        self.referee.record(name, self.number, Log("resume", fields | {"rollback": self._rollback}))
+        return member
 
-    def _to_leader(self, server: str, message: t.ToLeaderMessage) -> None:
-        self._carry(server, self.name, self._from_shard, server, message)
+    def lead(self) -> Leader:
+        job, record, commit = self.referee.scenario.job, self._base.record, self.host.commit
+        self.leader = Leader(
+            job,
+            self.number,
+            record,
+            record.number + 1,
+            self.servers,
+            MODEL,
+            self.clock.now,
+            commit.score_in_seconds,
+            self._rollback,
+        )
+        self.poller = Poller(self.process, self.rng.choice([1e-4, 2e-3]), self._poll)
+        return self.leader
 
-    def _from_shard(self, server: str, message: t.ToLeaderMessage) -> None:
+    def from_shard(self, server: str, message: t.ToLeaderMessage) -> None:
         self.leader.from_shard(server, message, self.clock.now)
         self.poller.soon()
 
-    def _carry(self, source: str, to: str, deliver: Callable[..., None], *arguments: Any) -> None:
-        if source == to:
-            deliver(*arguments)
-        elif source not in self.cut_off and to not in self.cut_off:
-            delay = self.referee.scenario.tier_delay * self.rng.choice([1, 1, 1, 2, 10])
-            arrives_at = max(self._arrives_at.get((source, to), 0), self.clock.now + delay)
-            self._arrives_at[source, to] = arrives_at
-            self.members[to].process.at(arrives_at, deliver, *arguments)
+    def replicated(self, holders: tuple[str, ...]) -> None:
+        machines = self.tier.machines
+        copies = sum(self.reference in machines[name].disk for name in set(holders))
+        require(copies >= min(COPIES, len(machines)), "saved", "it has only {} copies", copies)
+        self._then("stored", self._swap, self._new)
 
     def _poll(self) -> None:
         for effect in self.leader.poll(self.clock.now):
             match effect:
                 case ToShard(server, message):
-                    self._carry(self.name, server, self.members[server].from_leader, message)
+                    self.host.send(server, message)
                     if isinstance(message, t.Close) and message.cut and server == self.name:
-                        self.hooks.reached(self, "cut")
+                        self.saving_since = self.clock.now
+                        self.tier.reached(self, "cut")
                 case Log():
                     self.referee.record(self.name, self.number, effect)
                 case Persist():
-                    self._then("collected", self._store, effect)
+                    self._then("collected", self._seal, effect)
                 case Finish():
-                    self.process.after(0.05, self.hooks.finished, self, effect)
+                    self.process.after(0.05, self._finish, effect)
 
     def _then(self, step: str, action: Callable[..., None], *arguments: Any) -> None:
-        self.hooks.reached(self, step)
-        self.process.after(self.rng.choice([0.01, 0.05, 0.3]), action, *arguments)
+        self.tier.reached(self, step)
+        self.process.after(self.rng.choice([0.01, 0.05, 0.2]), action, *arguments)
 
-    def _store(self, persist: Persist) -> None:
-        base = self._base
-        terms = [term for part in persist.parts for term in read(part.partial_merge).terms]
-        shared = self.referee.merges(base, terms)
-        new = Checkpoint(persist.record, self.replicas.at_cut, shared, base.merges + bool(terms))
-        self._then("stored", self._swap, new)
+    def _seal(self, persist: Persist) -> None:
+        server, shared = self.replicas.at_cut
+        self._new = Checkpoint(persist.record, server, shared.keys, shared.merges)
+        self.reference = (persist.record.number, self.number)
+        for name in self.servers:
+            self.host.send(name, self.reference)
+        self.host.tell_rules(self.host.rules.replicate, persist.record.number)
 
     def _swap(self, new: Checkpoint) -> None:
-        if self.hooks.holds_registry(self):
+        def swapped() -> None:
             require(self._base is self.referee.newest, "saved", "a commit forked the history")
             self.referee.commits(new)
-            self._base = new
-            self._then("swapped", self._announce, new)
+            self._base, self.saving_since = new, None
+            self._then("swapped", self._announce)
 
-    def _announce(self, new: Checkpoint) -> None:
-        block = Symbol.of(checkpoint=new) if new.record.merged else None
-        self.leader.committed(block, block, self.clock.now)
+        self.host.swap(swapped, checkpoint=self.reference)
+
+    def _announce(self) -> None:
+        self.leader.committed(self.clock.now)
         self.poller.now()
-        self.hooks.reached(self, "announced")
+        self.tier.reached(self, "announced")
+
+    def _finish(self, finish: Finish) -> None:
+        def swapped() -> None:
+            self.tier.finished(self.leader, finish)
+            self.host.tell_rules(self.host.rules.finished, ended)
+
+        ended, wait = finish.ending != "regroup", finish.score_in_seconds
+        self.host.swap(swapped, running=False, ended=ended, score_in_seconds=wait)

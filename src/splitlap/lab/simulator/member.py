@@ -1,26 +1,94 @@
 """One server's part in one generation: the real shard, with the server block as symbols."""
 
+from collections import defaultdict
 from collections.abc import Callable
 from functools import partial
 from itertools import count
+from math import inf
 from random import Random
-
-from msgspec.structs import replace
 
 from splitlap.lab.simulator.clock import Poller, Process
 from splitlap.lab.simulator.connection import Connection
-from splitlap.lab.simulator.referee import Referee, require
-from splitlap.lab.simulator.replicas import Replicas
-from splitlap.lab.simulator.symbols import Symbol, Term, read
+from splitlap.lab.simulator.links import Network
+from splitlap.lab.simulator.referee import (
+    Checkpoint,
+    Key,
+    Referee,
+    Shared,
+    Symbol,
+    Term,
+    read,
+    require,
+)
 from splitlap.protocol import messages as m
-from splitlap.protocol import shard_effects as s
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Effect, Log, Send
-from splitlap.protocol.pipeline import Outcome, Pass
-from splitlap.protocol.shard import Shard
+from splitlap.protocol.failover_messages import SILENCE_SECONDS
+from splitlap.protocol.shard import effects as s
+from splitlap.protocol.shard.conduct import OVERFLOW
+from splitlap.protocol.shard.core import Shard
+from splitlap.protocol.shard.pipeline import Outcome, Pass
 from splitlap.protocol.status import ServerLoad
+from splitlap.protocol.tier_messages import Close
 
 Task = Pass | s.HeldOutPass
+NEWS_A_BLOCK = 4
+
+
+class Replicas:
+    """Both blocks of one generation as symbols, and the step that its servers take together."""
+
+    def __init__(self, servers: list[str], start: Checkpoint, referee: Referee, network: Network):
+        self.servers, self.start, self.referee, self.network = servers, start, referee, network
+        self.on_failure: dict[Process, Callable[[], None]] = {}  # for each member
+        self.shared = {start.merges: Shared(start.client, start.merges)}
+        self.at_cut = start.server, self.shared[start.merges]
+        self._folded: defaultdict[int, list[Term]] = defaultdict(list)  # by merge
+        self._weights = set(start.server)
+        self._taken = set(start.server)  # with the sums that wait for a step
+        self._sums: defaultdict[int, list[Key]] = defaultdict(list)
+        self._arrived: defaultdict[int, list[tuple[Process, Callable[[], None]]]] = defaultdict(
+            list
+        )
+        self._done_at = 0.0
+
+    def accumulate(self, gradient: list[Term], version: int) -> None:
+        for term in gradient:
+            self.referee.applies("server", term, version, term.key in self._taken)
+            self._taken.add(term.key)
+            self._sums[version].append(term.key)
+
+    def fold(self, terms: tuple[Term, ...], merge: int) -> None:
+        self._folded[merge] += terms
+
+    def step(self, version: int, close: Close, process: Process, then: Callable[[], None]) -> None:
+        self._arrived[version].append((process, then))
+        if len(self._arrived[version]) < len(self.servers):
+            return
+        if (
+            cut := self.network.seconds_cut(self.servers)
+        ) > SILENCE_SECONDS or self._done_at == inf:
+            self._done_at = inf
+            for each, fail in self.on_failure.items():
+                each.after(SILENCE_SECONDS, fail)
+            return
+        keys = self._sums.pop(version - 1, [])
+        self.referee.steps(len(keys), close.batch)
+        self._weights.update(keys)
+        if close.merge:
+            base = self.shared[next(reversed(self.shared))]
+            merged = self.referee.merges(base, self._folded.pop(base.merges + 1, []))
+            self.shared[merged.merges] = merged
+            if close.cut is not None:
+                self.at_cut = frozenset(self._weights), merged
+        # Gradients and changes cross in 16 bits, and at a cut both moments in 32.
+        scenario, others = self.referee.scenario, 1 - 1 / len(self.servers)
+        sent = scenario.block_bytes * others * (1 if close.cut is None else 3)
+        began = max(self._done_at, process.clock.now + cut) + sent / scenario.tier_rate
+        for each, action in self._arrived.pop(version):
+            done_at = began + scenario.tier_delay * self.network.rng.uniform(2, 10)
+            self._done_at = max(self._done_at, done_at)
+            each.at(done_at, action)
 
 
 class Member:
@@ -37,7 +105,8 @@ class Member:
         self.referee, self.rng, self.to_leader = referee, rng, to_leader
         self.clock, self.scenario, start = referee.clock, referee.scenario, replicas.start
         self.process = Process(self.clock)
-        job, costs, block = self.scenario.job, self.scenario.costs, Symbol.of(checkpoint=start)
+        job, costs = self.scenario.job, self.scenario.costs
+        block = Symbol.of(shared=replicas.shared[start.merges], size=NEWS_A_BLOCK)
         addresses = {server: server for server in replicas.servers}
         self.shard = Shard(job, costs, generation, start.record, block, addresses)
         self.poller = Poller(self.process, rng.choice([1e-4, 2e-3]), self._poll)
@@ -48,13 +117,14 @@ class Member:
         self._open_version = self._newest_weights = start.record.version
         self._saved = self._scored = start
         self._computed_at: dict[object, int] = {}
+        self._closes = 0  # as they are read, which may be a poll before they are carried out
+        self._output_in: dict[Key, int] = {}
+        self._at_office: dict[Key, int] = {}  # versions from the last Output to its Gradient
         self._gradient: list[Term] = []
-        self._merge: list[Term] = []
-        self._has_cut = False
-        self._collected: t.Collected | None = None
+        self._open_merge, self._newest_merge = start.merges + 1, start.merges
         self._accepted: set[tuple[str, int, int]] = set()
         self._unflushed: dict[int, int] = {}
-        self._asked: dict[int, int] = {}  # the checkpoint whose contribution is on its way
+        self._asked: dict[int, int] = {}  # the contribution that is on its way
         self._busy_seconds = 0.0
         self.process.after(1, self._report)
 
@@ -64,8 +134,14 @@ class Member:
 
     def receive(self, connection: Connection, message: m.Message) -> None:
         link = self.links[connection]
-        if isinstance(message, m.Contribution) and self._asked.get(link) == message.checkpoint:
+        if isinstance(message, m.Contribution) and self._asked.get(link) == message.number:
             del self._asked[link]
+        key = (connection.spec.name, message.seq) if isinstance(message, m.Gradient) else None
+        if key in self._output_in:
+            self._at_office[key] = self._closes - self._output_in.pop(key)
+        if isinstance(message, m.Activation) and (used := read(message.payload).shared).merges:
+            ours = self.replicas.shared.get(used.merges) == used
+            require(ours, "saved", "{} trains on another shared block", connection.spec.name)
         self.shard.from_client(link, connection.spec.name, message, self.clock.now)
         self.poller.soon()
 
@@ -77,9 +153,15 @@ class Member:
         if isinstance(message, t.Committed):
             known = message.checkpoint in self.referee.committed
             require(known, "saved", "uncommitted checkpoint {} was announced", message.checkpoint)
-            self._saved, self._has_cut = self.referee.committed[message.checkpoint], False
+            self._saved = self.referee.committed[message.checkpoint]
+        elif isinstance(message, t.StartEvaluation) and message.latecomers:
+            self._scored = first = self.referee.committed[0]
+            self.shard.start_scoring(message, Symbol.of(shared=Shared(first.client, first.merges)))
+            self.poller.soon()
+            return
         elif isinstance(message, t.StartEvaluation):
             self._scored = self._saved
+        self._closes += isinstance(message, t.Close)
         self.shard.from_leader(message, self.clock.now)
         self.poller.soon()
 
@@ -113,7 +195,7 @@ class Member:
         held = trips * costs.trip_bytes + len(self._asked) * costs.contribution_bytes
         within = held <= budget.held <= budget.total
         require(
-            within, "accepted", "{} bytes held, {} booked, of {}", held, budget.held, budget.total
+            within, "accepted", "{} bytes held, {} reserved, of {}", held, budget.held, budget.total
         )
         return self.shard.wake_at
 
@@ -124,7 +206,13 @@ class Member:
             case s.ToClient(link, message, report_flush) if link in self._connections:
                 connection = self._connections[link]
                 if isinstance(message, m.Collect):
-                    self._asked[link] = message.checkpoint
+                    self._asked[link] = message.number
+                elif isinstance(message, m.Output):
+                    self._output_in[connection.spec.name, message.seq] = self._closes
+                elif isinstance(message, m.Drop):
+                    away = self._at_office[connection.spec.name, message.seq]
+                    late = away > self.scenario.job.train.bound
+                    require(late, "accepted", "{} aged in the server's own hands", message)
                 self._unflushed[link] = self._unflushed.get(link, 0) + report_flush
                 flushed = partial(self._flushed, link) if report_flush else None
                 connection.send(connection.down, message, flushed)
@@ -138,20 +226,17 @@ class Member:
                 self._gradient = []
             case s.Step(close):
                 self._open_version += 1
-                stepped = partial(self._stepped, close.cut is not None)
+                self._open_merge += close.merge
+                stepped = partial(self._stepped, close)
                 self.replicas.step(self._open_version, close, self.process, stepped)
             case s.HeldOutPass(requests):
-                merges = {read(payload).checkpoint.merges for _, payload in requests}
+                merges = {read(payload).shared.merges for _, payload in requests}
                 require(
                     merges == {self._scored.merges}, "saved", "two checkpoints' halves were scored"
                 )
                 self._compute(effect, [Outcome(Symbol.of()) for _ in requests], [])
-            case s.Fold(offer):
-                self._merge += read(offer.payload).terms
-            case s.Deliver(collected):
-                self._collected = replace(collected, partial_merge=Symbol.of(*self._merge))
-                self._merge = []
-                self._deliver()
+            case s.Fold(_, offer):
+                self.replicas.fold(read(offer.payload).terms, self._open_merge)
             case s.HangUp(link, _, last_words) if link in self._connections:
                 connection = self._connections[link]
                 self._forget(connection)
@@ -170,7 +255,7 @@ class Member:
 
     def _run(self, task: Pass) -> None:
         train, costs = self.scenario.job.train, self.scenario.costs
-        stashed = 0 if train.correction == "refresh" else train.bound
+        stashed = 0 if train.refreshes else train.bound
         held = task.version - self._newest_weights + stashed >= -1 and (
             task.version <= self._newest_weights
         )
@@ -178,10 +263,17 @@ class Member:
         outcomes, terms = [], []
         for trip in task.trips:
             given = read(trip.gradient if task.kind == "backward" else trip.activation)
-            outcome = Outcome(Symbol.of(*given.terms), given.sound)
+            outcome = Outcome(Symbol.of(*given.terms), "" if given.sound else OVERFLOW)
             if task.kind == "backward":
                 require(trip.draft == task.trips[0].draft, "fresh", "a pass mixes two heads")
-                terms.append(Term(given.terms[0].key, self._computed_at[trip]))
+                if train.has_limit:  # the first office's text is of its own kind
+                    outcome.sketch = (10 * (trip.session.client == "client-0") + trip.seq % 2,)
+                # A refresh is a forward pass too. It may count only if the office was in time.
+                key = given.terms[0].key
+                redone = trip.redone and task.aged and train.refreshes
+                in_time = self._at_office[key] <= train.bound
+                version = task.version if redone and in_time else self._computed_at[trip]
+                terms += [Term(key, version)] if given.sound else []
             else:
                 self._computed_at[trip] = task.version
                 if costs.pass_size == 1 and task.spare_bytes >= 3 * costs.trip_bytes:
@@ -202,17 +294,24 @@ class Member:
         self.shard.pass_finished(task, outcomes, self.clock.now)
         self.poller.now()
 
-    def _stepped(self, cut: bool) -> None:
+    def _stepped(self, close: t.Close) -> None:
         self._newest_weights += 1
-        self._has_cut |= cut
         self.shard.stepped()
         self.poller.now()
-        self._deliver()
+        if close.merge:
+            self.process.after(self.scenario.tier_delay * self.rng.uniform(0, 10), self._merged)
+        if close.cut is not None:
+            seconds = 10 * self.scenario.tier_delay + self.rng.uniform(0, 0.05)
+            self.process.after(seconds, self.to_leader, t.Copied(""))
 
-    def _deliver(self) -> None:
-        if self._has_cut and self._collected is not None:
-            self.process.after(self.rng.uniform(0, 0.05), self.to_leader, self._collected)
-            self._collected = None
+    def _merged(self) -> None:
+        before = self.replicas.shared[self._newest_merge]
+        self._newest_merge += 1
+        shared = self.replicas.shared[self._newest_merge]
+        news = Symbol.of(shared=shared)
+        news.before = before
+        self.shard.merged(Symbol.of(shared=shared, size=NEWS_A_BLOCK), news)
+        self.poller.now()
 
     def _flushed(self, link: int) -> None:
         if link in self._connections:
@@ -234,5 +333,7 @@ class Member:
         busy = min(1, self._busy_seconds)
         self._busy_seconds -= busy
         load = ServerLoad(busy_share=busy, seconds_per_micro_batch=2 * self._pace())
+        for connection, link in self.links.items():
+            self.shard.carried(link, connection.bytes_a_second(self.clock.now), self.clock.now)
         self.to_leader(self.shard.report(load))
         self.process.after(1, self._report)

@@ -8,14 +8,91 @@ from msgspec.structs import replace
 from splitlap.lab.simulator.clock import Process
 from splitlap.lab.simulator.connection import SILENCE_SECONDS, Connection
 from splitlap.lab.simulator.generation import MODEL
-from splitlap.lab.simulator.learner import Learner
-from splitlap.lab.simulator.referee import Referee
-from splitlap.lab.simulator.scenario import OfficeSpec
-from splitlap.lab.simulator.symbols import Symbol, Term, read
+from splitlap.lab.simulator.referee import Key, Referee, Shared, Symbol, Term, read, require
+from splitlap.lab.simulator.scenario import TOKENS, OfficeSpec
 from splitlap.lab.simulator.tier import Tier
 from splitlap.protocol import client as c
 from splitlap.protocol import messages as m
 from splitlap.protocol.effects import Effect, Log, Send
+from splitlap.protocol.ledger import Account, BlockId, all_numbers
+from splitlap.protocol.ranges import Ranges
+
+MASK = bytes([2**TOKENS - 1])
+
+PAUSE_SECONDS = 10
+LOST = "other"  # the digest of what an office makes when it has lost its snapshot and a file
+
+
+class Learner:
+    """Does with each effect what the real learner does with tensors."""
+
+    def __init__(self, spec: OfficeSpec, referee: Referee) -> None:
+        self.spec, self.referee = spec, referee
+        self.shared = self._scoring = Shared()
+        self._kept: dict[BlockId, Shared] = {}
+        self._version = self._scored = self._evaluation = 0
+        self._tapes: dict[int, Term] = {}
+        self._gradient: list[Term] = []
+        self._unmerged: dict[int, dict[Key, Term]] = {}  # by contribution
+
+    def carry_out(self, work: Effect | m.Message) -> m.Message | None:
+        match work:
+            case c.Forward(seq):
+                self._tapes[seq] = Term((self.spec.name, seq), self._version, self.shared.merges)
+                return m.Activation(seq, Symbol.of(self._tapes[seq], shared=self.shared))
+            case c.Loss(seq, payload):
+                return m.Gradient(seq, MASK, Symbol.of(self._answered(seq, payload)))
+            case c.Backward(seq, payload):
+                self._gradient.append(self._answered(seq, payload))
+                del self._tapes[seq]
+            case c.Update(number):
+                self._update(number)
+            case c.Forget(seq):
+                del self._tapes[seq]
+            case c.Contribute(message):
+                return replace(message, payload=Symbol.of(*self._unmerged[message.number].values()))
+            case c.Undo(numbers):
+                for number in numbers:
+                    del self._unmerged[number]
+            case c.Adopt(block, kept):
+                self._adopt(block, kept)
+            case c.GoBack(block):
+                self.shared = self._kept[block]
+            case m.Evaluate() | m.HeldOutOutput():
+                self._scored += 1
+                if isinstance(work, m.Evaluate):
+                    self._scored, self._evaluation = 0, work.number
+                    self._scoring = (
+                        read(work.payload).shared if work.payload else self._kept[work.block]
+                    )
+                if self._scored < self.spec.held_out:
+                    return m.HeldOutActivation(Symbol.of(shared=self._scoring), self._evaluation)
+                return m.Score(1 / (1 + self._scoring.merges), TOKENS, self._evaluation)
+        return None
+
+    def _adopt(self, block: m.Block, kept: tuple[BlockId, ...]) -> None:
+        given = read(block.payload)
+        follows = block.whole or given.before == self.shared
+        require(follows, "saved", "{} added news to another block", self.spec.name)
+        self.shared = self._kept[block.id] = given.shared
+        self._kept = {each: self._kept[each] for each in kept}
+        twice = [key for own in self._unmerged.values() for key in own if key in self.shared.keys]
+        require(not twice, "once", "{} is both in the shared block and on top of it", twice)
+
+    def _answered(self, seq: int, payload: bytes) -> Term:
+        term = self._tapes[seq]
+        mine = self.referee.sees(self.spec.name, payload).terms == (term,)
+        require(mine, "once", "{} got the answer to another attempt", term)
+        return term
+
+    def _update(self, number: int) -> None:
+        for term in self._gradient:
+            key = term.key
+            repeat = key in self.shared.keys or any(key in own for own in self._unmerged.values())
+            self.referee.applies("client", term, self._version, repeat)
+            self._unmerged.setdefault(number, {})[key] = term
+        self._gradient = []
+        self._version += 1
 
 
 class Office:
@@ -30,9 +107,7 @@ class Office:
     ) -> None:
         self.spec, self.node, self.tier, self.referee, self.rng = spec, node, tier, referee, rng
         self.process, self._refused = Process(tier.clock), refused
-        train = tier.scenario.job.train
-        self.core = c.Client(spec.name, train, "digest", spec.per_epoch, spec.held_out, MODEL)
-        self.learner = Learner(spec, referee)
+        self._take_up(referee.texts[spec.name])
         self.connection: Connection | None = None
         self.vice, self.vice_until = "", 0.0
         self._address = tier.servers[int(spec.name.rpartition("-")[2]) % len(tier.servers)]
@@ -40,6 +115,11 @@ class Office:
         self._computed_at = 0.0
         self._stricken: Connection | None = None
         self.process.after(rng.uniform(0, 0.5), self._dial)
+
+    def _take_up(self, text: Account) -> None:
+        spec = self.spec
+        self.core = c.Client(spec.name, self.referee.train, text, spec.held_out, MODEL)
+        self.learner, self._text = Learner(spec, self.referee), text
 
     # Faults.
 
@@ -73,26 +153,34 @@ class Office:
             case m.Redirect(address):
                 self._address = address
                 self._hang_up(connection)
+            case m.Paused():
+                self._hang_up(connection, PAUSE_SECONDS)
+            case m.OtherText(account):
+                self._hang_up(connection)
+                epochs, old = self.referee.train.epochs, account.rereads
+                every = all_numbers(account.per_epoch, old.added, epochs)
+                self._take_up(self.referee.rereads(self.spec.name, account, every, self.rng))
             case m.Refused(reason):
                 self.kill()
                 self._refused(self, reason)
             case _:
                 self._carry_out(self.core.receive(message), connection)
-        if isinstance(message, m.Welcome | m.Saved) and connection is self.connection:
-            self.referee.is_told(
-                self.spec.name, message.checkpoint, message.account, self.learner.shared
+        if isinstance(message, m.Saved):
+            self.referee.is_told(self.spec.name, message.checkpoint, message.account)
+        elif isinstance(message, m.Welcome) and connection is self.connection:
+            self.referee.is_welcomed(
+                self.spec.name, message.generation, message.checkpoint, message.account
             )
-            self.learner.check_weights()
 
-    def closed(self, connection: Connection) -> None:
+    def closed(self, connection: Connection, pause: float = 0) -> None:
         if connection is self.connection:
             self.connection = None
             self._carry_out(self.core.disconnected(), connection)
-            self.process.after(self.rng.uniform(0, 0.5), self._dial)
+            self.process.after(pause + self.rng.uniform(0, 0.5), self._dial)
 
-    def _hang_up(self, connection: Connection) -> None:
+    def _hang_up(self, connection: Connection, pause: float = 0) -> None:
         connection.hang_up(connection.up, flush=False)
-        self.closed(connection)
+        self.closed(connection, pause)
 
     def _dial(self) -> None:
         self.connection = self._connect(self._address)
@@ -100,7 +188,7 @@ class Office:
             self._address = self.rng.choice(self.tier.servers)
             self.process.after(self.rng.uniform(0.2, 1), self._dial)
             return
-        hello = self.core.hello()
+        hello = replace(self.core.hello(), may_reread=self._text.digest == LOST)
         self.connection.send(self.connection.up, hello)
         if self.rng.random() < 0.5:
             self._hello = hello
@@ -125,6 +213,9 @@ class Office:
                 self._compute(effect, connection)
 
     def _compute(self, work: Effect | m.Message, connection: Connection) -> None:
+        if isinstance(work, c.Forward):
+            gone = work.seq in self._text.rereads.withdrawn
+            require(not gone, "complete", "{} sent {}, which it withdrew", self.spec.name, work.seq)
         message = self.learner.carry_out(work)
         if message is not None or isinstance(work, c.Backward):
             self._computed_at = max(self._computed_at, self.tier.clock.now) + self.spec.compute
@@ -140,9 +231,17 @@ class Office:
             return
         if self._has_vice("skip_contribution") and isinstance(message, m.Contribution):
             return
-        if self._has_vice("poison") and isinstance(message, m.Activation | m.Gradient):
+        if isinstance(message, m.Activation | m.Gradient) and (
+            self._has_vice("poison")
+            or self.spec.overflows.get(message.seq) == type(message).__name__
+        ):
+            self.referee.spoilt.add((self.spec.name, message.seq))
             message = replace(message, payload=Symbol.of(*read(message.payload).terms, sound=False))
-        if self._has_vice("forge") and isinstance(message, m.Contribution) and message.steps:
+        if isinstance(message, m.Contribution):
+            bad = [seq for seq in message.seqs if self.spec.overflows.get(seq) == "Contribution"]
+            self.referee.spoilt.update((self.spec.name, seq) for seq in bad)
+            message = replace(message, overflowed=Ranges.of(bad))
+        if self._has_vice("forge") and isinstance(message, m.Contribution) and message.payload:
             message = self._forged(message)
         connection.send(connection.up, message)
         if self._has_vice("repeat") and self.rng.random() < 0.2:
@@ -155,7 +254,7 @@ class Office:
 
     def _forged(self, offer: m.Contribution) -> m.Contribution:
         """Claims a micro-batch that was merged before, or one that no server has seen."""
-        seq = next(iter(self.core.account.saved), self.referee.work[self.spec.name])
+        seq = next(iter(self.core.account.saved), self.spec.per_epoch * self.referee.train.epochs)
         extra = Term((self.spec.name, seq), 0, self.learner.shared.merges)
         payload = Symbol.of(*read(offer.payload).terms, extra)
         return replace(offer, seqs=offer.seqs.plus(seq), payload=payload)

@@ -1,11 +1,11 @@
 """Everything about one simulated job that follows from its seed."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from random import Random
 from typing import Literal
 
 from splitlap.job import Checkpoint, Clients, Job, Model, Server, Train
-from splitlap.protocol.admission import Costs
+from splitlap.protocol.shard.admission import Costs
 
 TOKENS = 8  # in each micro-batch
 TRIP_BYTES = 2**14
@@ -19,6 +19,7 @@ SERVER_FAULTS = (
     *("crash_server", "crash_in_commit", "pause_server", "pause_in_commit", "partition"),
     *("slow_server", "regroup", "stop"),
 )
+MACHINE_FAULTS = ("lose_power", "cut_link", "lose_registry", "fill_disk", "busy_disk")
 
 
 @dataclass(frozen=True)
@@ -30,6 +31,7 @@ class OfficeSpec:
     bytes_a_second: float = 3e6
     compute: float = 0.01  # seconds for each of its three passes
     loss: float = 0  # the chance that a message waits for a retransmission
+    overflows: dict[int, str] = field(default_factory=dict)  # by seq, the message that always does
 
 
 @dataclass(frozen=True)
@@ -50,7 +52,13 @@ class Scenario:
     drafts: bool = False
     server_compute: float = 0.005  # seconds for one micro-batch in one pass
     tier_delay: float = 0.001
+    tier_rate: float = 125e6  # bytes a second, from each server
+    block_bytes: int = 2**16  # of the server block, in fp32
     seed: int = 0
+
+    @property
+    def checkpoint_bytes(self) -> int:
+        return 3 * self.block_bytes
 
 
 def make_job(train: Train, budget_trips: int = AMPLE_TRIPS, **checkpoint: int) -> Job:
@@ -96,6 +104,7 @@ def draw(seed: int, clients: int | None = None) -> Scenario:
         max_staleness=pick([0, 1, 2, 2, 10, 10]),
         window=pick([None, None, 1, 2, 4, 12]),
         correction=pick(corrections),
+        merge_every=[1, 1, 2, 5, 1, 40, 3][seed % 7],
     )
     intervals: list[dict[str, int]] = [{}, {"every_seconds": pick([1, 3, 10])}]
     intervals += [{"every_versions": pick([1, 2, 5])}, {"every_seconds": 3, "every_versions": 4}]
@@ -106,12 +115,26 @@ def draw(seed: int, clients: int | None = None) -> Scenario:
         budget = AMPLE_TRIPS
         faults = [Fault(pick(["hoard", "never_read"]), rng.uniform(1, 5), 40, rng.randrange(count))]
     elif weather == "stormy":
+        if seed % 4 == 0:
+            message = ["Activation", "Gradient", "Contribution"][seed % 3]
+            offices[0].overflows[seed % offices[0].per_epoch] = message
         kinds = rng.sample(OFFICE_FAULTS + SERVER_FAULTS, pick([1, 3, 8, 21]))
         horizon = pick([5, 15, 40])
         faults = [
             Fault(pick(kinds), rng.uniform(0, horizon), pick([0.1, 2, 6, 15]), rng.randrange(10**6))
             for _ in range(pick([2, 5, 12]) + count // 4)
         ]
+    under = Random(f"machines {seed}")
+    if weather == "stormy" and under.random() < 0.5:
+        kinds = [*MACHINE_FAULTS, "crash_server", "partition"]
+        for kind in under.choices(kinds, k=under.choice([1, 2, 6])):
+            seconds = under.choice([0.1, 2, 8, 20, 60])
+            faults.append(Fault(kind, under.uniform(0, horizon), seconds, under.randrange(10**6)))
+    notes = Random(f"notes {seed}")
+    if weather == "stormy" and notes.random() < 0.3:
+        for kind in notes.choices(["reread", "reread", "lose_snapshot"], k=notes.choice([1, 5])):
+            seconds = notes.choice([0.1, 2, 15])
+            faults.append(Fault(kind, notes.uniform(0, horizon), seconds, notes.randrange(10**6)))
     return Scenario(
         job=make_job(train, budget, **pick(intervals)),
         offices=offices,
@@ -128,5 +151,6 @@ def draw(seed: int, clients: int | None = None) -> Scenario:
         drafts=train.correction == "refresh" and pick([False, True]),
         server_compute=pick([0.001, 0.005, 0.04]),
         tier_delay=pick([0.001, 0.001, 0.03]),
+        block_bytes=under.choice([2**16] * 4 + [2**23, 2**26]),
         seed=seed,
     )

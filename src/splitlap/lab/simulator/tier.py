@@ -1,18 +1,34 @@
-"""The servers across generations: the registry, who is up, and the faults that end a generation."""
+"""The servers together: the faults that hit them, and how long they may take to get over one."""
 
 from collections.abc import Callable
 from random import Random
 
 from splitlap.lab.simulator.clock import Process
-from splitlap.lab.simulator.generation import Generation, Hooks
+from splitlap.lab.simulator.generation import Generation
+from splitlap.lab.simulator.links import Machine, Network, Registry
 from splitlap.lab.simulator.member import Member
-from splitlap.lab.simulator.referee import Referee
-from splitlap.protocol.effects import Log
-from splitlap.protocol.leader_effects import Finish
-from splitlap.protocol.overview import overview
+from splitlap.lab.simulator.referee import Referee, require
+from splitlap.lab.simulator.server import Server
+from splitlap.protocol.failover_messages import View
+from splitlap.protocol.leader.core import Leader
+from splitlap.protocol.leader.effects import Finish
+from splitlap.protocol.leader.overview import overview
+from splitlap.protocol.replication import COPIES
 from splitlap.protocol.status import Status
 
-TIER_SILENCE_SECONDS = 5.0
+# Each counts from the last time that a fault of the servers began or ended.
+LONGEST_REGROUPING_SECONDS = 35  # a silence, a leader that stands down, and a cold start's wait
+LONGEST_SAVE_SECONDS = 10  # from its cut
+LONGEST_TRIP_SECONDS = 20  # from its acceptance
+LONGEST_DRAIN_SECONDS = 25  # from the last credit to the end of the generation
+PASSES_AWAITED = 40  # by either of those besides, at the slowest pace since it began
+CHECKPOINTS_MOVED = 8  # whose time on the network each may take besides
+
+
+def _is_draining(leader: Leader) -> bool:
+    """The last evaluation stops no training."""
+    is_last_evaluation = leader.measures.ending() and leader.evaluator.scoring
+    return not (leader.plan.admitting or leader.measures.started_at is None or is_last_evaluation)
 
 
 class Tier:
@@ -25,113 +41,162 @@ class Tier:
         self.final: Status | None = None
         self.stop_requested = False
         self.traps: dict[str, Callable[[], None]] = {}  # by the step of a commit that springs them
-        self.members: dict[str, Member] = {}
-        self._away_until = dict.fromkeys(self.servers, 0.0)
-        self._slow = dict.fromkeys(self.servers, 1.0)
-        self._generations = 0
-        self._in_generation = False
-        self._begin(rollback=False)
-        self.process.after(1, self._steer)
+        self.registry, self.network = Registry(self.clock), Network(self.scenario, self.clock, rng)
+        self.machines = {name: Machine(Process(self.clock)) for name in self.servers}
+        self.generation: Generation | None = None  # the newest
+        self.processes = {name: Server(name, self) for name in self.servers}
+        self._down_until = dict.fromkeys(self.servers, 0.0)
+        self._troubled_until = dict.fromkeys(self.servers, 0.0)  # by any fault but its disk's
+        self._calm_since = self._running_at = self._admitting_at = 0.0
+        self._slowed_at: dict[float, float] = {}  # when each slowdown was last in force
+        # What a hung office has begun ends only when it is cut off.
+        hangs = any(fault.kind in ("hoard", "never_read") for fault in self.scenario.faults)
+        self._patience = hangs * self.scenario.job.clients.patience_seconds
+        self.process.after(1, self._check_times)
+
+    def view(self) -> View:
+        commit = self.registry.commit
+        return View(
+            servers=self.servers,
+            clients=self.roster,
+            dismissed=frozenset(),
+            alive=self.registry.alive,
+            generation=commit.generation,
+            leader=commit.leader,
+            job=self.scenario.job,
+            stop_requested=self.stop_requested,
+            ended=commit.ended,
+            seen_at=self.clock.now,
+        )
 
     def answering(self, server: str) -> Member | None:
-        member = self.members.get(server)
-        awake = member and member.process.alive and member.process.paused_until <= self.clock.now
-        return member if awake else None
+        return self.processes[server].member if self.machines[server].is_awake else None
 
-    def holds_registry(self, generation: Generation) -> bool:
-        return generation.number == self._generations
+    def reached(self, generation: Generation, step: str) -> None:
+        if generation is self.generation and step in self.traps:
+            self.process.after(self.rng.choice([0, 0.002]), self.traps.pop(step))
+
+    def finished(self, leader: Leader, finish: Finish) -> None:
+        if finish.ending == "stopped":
+            self.process.after(self.rng.uniform(0.1, 2), self._resume)
+        elif finish.ending != "regroup":
+            self.final = overview(leader, 0, 0)
+            self.final.ending = finish.ending
+            for server in self.processes.values():  # the clock stops before they would hear of it
+                if server.member:
+                    server.member.close()
+
+    def _resume(self) -> None:
+        self.stop_requested = False
+        self.registry.swap(self.registry.commit, ended=False)
 
     # Faults.
 
     def crash(self, server: str, seconds: float) -> None:
-        if server in self.members:
-            self.members[server].kill()
-        self._lose(server, seconds)
+        self._note_fault(seconds, server)
+        self.processes[server].kill()
+        self._down_until[server] = max(self._down_until[server], self.clock.now + seconds)
+        self.process.after(seconds, self._restart, server)
+
+    def lose_power(self, server: str, seconds: float) -> None:
+        """A crash that closes no connection."""
+        self.partition(server, seconds)
+        self.crash(server, seconds)
 
     def partition(self, server: str, seconds: float) -> None:
         """From the other servers only. It goes on serving its offices until it notices."""
-        self._lose(server, seconds)
+        self._note_fault(seconds, server)
+        for other in self.servers:
+            self.network.cut(server, other, seconds)
+
+    def cut_link(self, one: str, other: str, seconds: float) -> None:
+        self._note_fault(seconds, one, other)
+        self.network.cut(one, other, seconds)
+
+    def lose_registry(self, server: str, seconds: float) -> None:
+        self._note_fault(seconds, server)
+        machine = self.machines[server]
+        machine.registry_lost_until = max(machine.registry_lost_until, self.clock.now + seconds)
 
     def pause(self, server: str, seconds: float) -> None:
-        if server in self.members:
-            self.members[server].process.pause(seconds)
-        if seconds > TIER_SILENCE_SECONDS:
-            self._lose(server, seconds)
+        self._note_fault(seconds, server)
+        self.processes[server].pause(seconds)
+
+    def fill_disk(self, server: str, seconds: float) -> None:
+        self._note_fault(seconds)
+        machine = self.machines[server]
+        machine.disk_full_until = max(machine.disk_full_until, self.clock.now + seconds)
+
+    def busy_disk(self, server: str, seconds: float) -> None:
+        self._note_fault(seconds)
+        machine = self.machines[server]
+        machine.disk_busy_until = max(machine.disk_busy_until, self.clock.now + seconds)
 
     def slow_down(self, server: str, factor: float) -> None:
-        self._slow[server] = factor
-        if server in self.members:
-            self.members[server].slowdown = factor
+        self.machines[server].slowdown = factor
+        if member := self.processes[server].member:
+            member.slowdown = factor
 
-    def _lose(self, server: str, seconds: float) -> None:
+    def regroup(self) -> None:
+        for server in self.processes.values():
+            if server.rules.leader:
+                server.rules.leader.request("regroup")
+
+    def _restart(self, server: str) -> None:
+        machine = self.machines[server]
+        if not machine.process.alive and self.clock.now >= self._down_until[server]:
+            machine.process = Process(self.clock)
+            self.processes[server] = Server(server, self)
+
+    # Stalls.
+
+    def _note_fault(self, seconds: float, *troubled: str) -> None:
+        self._calm_since = self.clock.now
+        if seconds:
+            self.process.after(seconds, self._note_fault, 0)
+        for server in troubled:
+            until = self._troubled_until[server]
+            self._troubled_until[server] = max(until, self.clock.now + seconds)
+
+    def _check_times(self) -> None:
+        """Only while the servers that no fault is troubling could do it by themselves."""
         now, generation = self.clock.now, self.generation
-        self._away_until[server] = max(self._away_until[server], now + seconds)
-        if server not in generation.members or not self._in_generation:
-            return
-        self._in_generation = False
-        generation.cut_off.add(server)
-        generation.replicas.broken = True
-        for member in generation.members.values():
-            awake_at = max(now, member.process.paused_until)
-            member.process.at(awake_at + self.rng.uniform(0, TIER_SILENCE_SECONDS), member.close)
-        self.process.after(self.rng.uniform(0.1, TIER_SILENCE_SECONDS), self._begin, True)
-
-    # Generations.
-
-    def _begin(self, rollback: bool, score_in_seconds: float = 0) -> None:
-        servers = self._present()
-        if not servers:
-            self.process.after(1, self._begin, rollback)
-            return
-        self.rng.shuffle(servers)
-        for server in servers:
-            if server in self.members:
-                self.members[server].close()
-        self._generations += 1
-        self._in_generation = True
-        hooks = Hooks(self.holds_registry, self._reached, self._finished)
-        self.generation = Generation(
-            self._generations, servers, self.referee, self.rng, hooks, score_in_seconds
-        )
-        self.generation.leader.set_roster(self.roster)
-        self.members |= self.generation.members
-        record = self.referee.newest.record
-        fields = {"checkpoint": record.number, "version": record.version, "rollback": rollback}
-        for server in servers:
-            self.members[server].slowdown = self._slow[server]
-            self.referee.record(
-                server, self._generations, Log("resume", fields | {"members": servers})
-            )
-
-    def _present(self) -> list[str]:
-        return [server for server in self.servers if self._away_until[server] <= self.clock.now]
-
-    def _steer(self) -> None:
-        leader = self.generation.leader
-        leader.set_roster(self.roster)
-        if self.stop_requested:
-            leader.request("stopped")
-        if any(server not in self.generation.members for server in self._present()):
-            leader.request("regroup")
         self.referee.check_progress()
-        self.process.after(1, self._steer)
-
-    def _reached(self, generation: Generation, step: str) -> None:
-        if generation is self.generation and step in self.traps:
-            self.process.after(self.rng.choice([0, 0.002]), self.traps.pop(step))
-
-    def _finished(self, generation: Generation, finish: Finish) -> None:
-        ending = finish.ending
-        if not (self.holds_registry(generation) and self._in_generation):
+        self.process.after(1, self._check_times)
+        self._slowed_at |= {machine.slowdown: now for machine in self.machines.values()}
+        sound = {x: self.machines[x] for x in self.servers if self._troubled_until[x] <= now}
+        if generation and generation.is_running:
+            self._running_at = now
+            free = [x for x in sound.values() if max(x.disk_full_until, x.disk_busy_until) <= now]
+            able = len(free) >= min(COPIES, len(self.servers)) and generation.name in sound
+            leader = generation.host.rules.leader
+            if leader is None or not _is_draining(leader):
+                self._admitting_at = now
+            if able and generation.saving_since is not None:
+                self._require_within(LONGEST_SAVE_SECONDS, "a save", generation.saving_since)
+            if sound.keys() >= set(generation.servers):
+                trips = self.referee.accepted_at.get(generation.number, {})
+                self._require_passes(
+                    LONGEST_TRIP_SECONDS, "a trip", next(iter(trips.values()), now)
+                )
+                if able:
+                    self._require_passes(LONGEST_DRAIN_SECONDS, "a drain", self._admitting_at)
             return
-        self._in_generation = False
-        for member in generation.members.values():
-            member.close()
-        if ending in ("regroup", "stopped"):
-            self.stop_requested &= ending == "regroup"
-            self.process.after(
-                self.rng.uniform(0.1, 2), self._begin, False, finish.score_in_seconds
-            )
-        else:
-            self.final = overview(generation.leader, 0, 0)
-            self.final.ending = ending
+        self._admitting_at = now
+        newest = self.registry.commit.checkpoint
+        has_copy = newest is None or any(
+            newest in x.memory or (newest in x.disk and x.disk_busy_until <= now)
+            for x in sound.values()
+        )
+        if has_copy and 2 * len(sound) > len(self.servers):
+            self._require_within(LONGEST_REGROUPING_SECONDS, "a regrouping", self._running_at)
+
+    def _require_passes(self, seconds: float, what: str, began_at: float) -> None:
+        slowdown = max(factor for factor, at in self._slowed_at.items() if at >= began_at)
+        passes = PASSES_AWAITED * self.scenario.server_compute * slowdown
+        self._require_within(seconds + passes + self._patience, what, began_at)
+
+    def _require_within(self, seconds: float, what: str, began_at: float) -> None:
+        moving = CHECKPOINTS_MOVED * self.scenario.checkpoint_bytes / self.scenario.tier_rate
+        waited = self.clock.now - max(began_at, self._calm_since) - moving
+        require(waited < seconds, "progress", "{} took {:.0f} s", what, waited)

@@ -7,10 +7,18 @@ from typing import Any
 
 from splitlap.lab.simulator.clock import Clock
 from splitlap.lab.simulator.generation import COMMIT_STEPS
-from splitlap.lab.simulator.office import Office
+from splitlap.lab.simulator.office import LOST, Office
 from splitlap.lab.simulator.referee import Referee, require
-from splitlap.lab.simulator.scenario import SERVER_FAULTS, Fault, OfficeSpec, Scenario
+from splitlap.lab.simulator.scenario import (
+    MACHINE_FAULTS,
+    SERVER_FAULTS,
+    Fault,
+    OfficeSpec,
+    Scenario,
+)
 from splitlap.lab.simulator.tier import Tier
+from splitlap.protocol.ledger import Account, all_numbers
+from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.status import Status
 
 SLOWDOWN = 30
@@ -45,8 +53,8 @@ class World:
         for spec in scenario.offices:
             self._after(late.get(spec.name, 0), self._ensure_running, spec)
         for fault in scenario.faults:
-            inflict = self._hit_server if fault.kind in SERVER_FAULTS else self._hit_office
-            self._after(fault.at, inflict, fault)
+            at_server = fault.kind in SERVER_FAULTS + MACHINE_FAULTS
+            self._after(fault.at, self._hit_server if at_server else self._hit_office, fault)
 
     def run(self) -> Result:
         while self.tier.final is None:
@@ -88,6 +96,8 @@ class World:
             case "crash":
                 office.kill()
                 self._after(fault.seconds, self._ensure_running, spec)
+            case "reread" | "lose_snapshot":
+                self._reread(spec, fault)
             case "twin":
                 self._suspect.add(spec.name)
                 self._twins += 1
@@ -111,6 +121,19 @@ class World:
                 for each in running:
                     each.kill()
 
+    def _reread(self, spec: OfficeSpec, fault: Fault) -> None:
+        for office in self._running(spec.name):
+            office.kill()
+        text, rng = self.referee.texts[spec.name], Random(fault.target)
+        if fault.kind == "lose_snapshot" and spec.name in self.referee.newest.record.accounts:
+            self.referee.texts[spec.name] = Account(LOST, spec.per_epoch + 1)
+        elif text.digest != LOST:
+            numbers = all_numbers(spec.per_epoch, text.rereads.added, self.referee.train.epochs)
+            share = rng.choice([0, 0.3, 1])
+            emptied = Ranges.of(seq for seq in numbers if rng.random() < share)
+            self.referee.rereads(spec.name, text, text.rereads.withdrawn | emptied, rng)
+        self._after(fault.seconds, self._ensure_running, spec)
+
     def _hit_server(self, fault: Fault) -> None:
         tier = self.tier
         server = tier.servers[fault.target % len(tier.servers)]
@@ -119,8 +142,11 @@ class World:
                 tier.crash(server, fault.seconds)
             case "pause_server":
                 tier.pause(server, fault.seconds)
-            case "partition":
-                tier.partition(server, fault.seconds)
+            case "partition" | "lose_power" | "lose_registry" | "fill_disk" | "busy_disk":
+                getattr(tier, fault.kind)(server, fault.seconds)
+            case "cut_link":
+                other = tier.servers[(fault.target + 1) % len(tier.servers)]
+                tier.cut_link(server, other, fault.seconds)
             case "crash_in_commit" | "pause_in_commit":
                 step = COMMIT_STEPS[fault.target % len(COMMIT_STEPS)]
                 tier.traps[step] = partial(self._hit_commit, fault, server)
@@ -128,12 +154,12 @@ class World:
                 tier.slow_down(server, SLOWDOWN)
                 self._after(4 * fault.seconds, tier.slow_down, server, 1)
             case "regroup":
-                tier.generation.leader.request("regroup")
+                tier.regroup()
             case "stop":
                 tier.stop_requested = True
 
     def _hit_commit(self, fault: Fault, server: str) -> None:
-        leader = self.tier.generation.name
+        leader = self.tier.registry.commit.leader
         if fault.kind == "pause_in_commit":
             self.tier.pause(leader, fault.seconds)
         else:

@@ -1,0 +1,83 @@
+# Who runs which layers, and when that is decided
+
+## The problem
+
+On CPU servers the 1.3B job is bound by 128 server cores while 1,600 at the offices stand idle. And the release stored `batch`, `bits` and `window`
+as null, so a new default would have changed a job that had begun.
+
+## When: before the first generation
+
+The cut depends on the offices' sizes and speeds, which nobody knows at `init`.
+
+| option | verdict |
+|---|---|
+| Resolve in generation 1, then regroup | Not built. Every node would load its layers twice, every job would begin with a regrouping, and the fault tests count generations. |
+| **Gather first.** Offices write a profile through any server, and any server fills the job with a compare-and-swap. | Built. It needs no leader, since filling only unset keys twice changes nothing. |
+
+The price is that servers no longer load while the offices prepare, and that no status comes from a leader until then: the operator's side builds one from the profiles.
+An office that has not come is taken to be like those that have. That is wrong in the usual way: small offices finish their pseudonyms first, so a job that starts without its largest is resolved too small.
+
+## One cut for all
+
+`cut.py` models the pace from one timed layer and the head on each machine. Offices' memory decides more than their speed: on phi-1_5 a layer
+is 96 MiB, and each trip in flight kept 54 more (measured; about 25 since the layers keep less), so a deep cut also sets the window, and keeps the rank at 16, since an office holds about
+14 copies of what learns. A deeper cut is charged up to 50% more tokens, a guess from the lab's runs that has not been fitted.
+
+## A cut for each office
+
+A whole epoch waits for its largest office, so small offices can take more layers than it does. [Below](#what-a-cut-each-is-worth) is what that buys.
+
+The server chains one stack for each layer that some office lacks. Its gradient for those joins the open merge, so each layer still has one optimizer.
+In lockstep with exact tensors, offices with 1, 2 and 3 layers give the weights of unsplit training to 0.1% (`test_system_own_cuts.py`).
+
+- A merge's news is coded layer by layer, so that an office with fewer layers is sent the start of the same bytes.
+- Passes on the shared block wait for its merge, so that a version has one set of weights.
+- A server's pace is counted in mean trips. Otherwise the one that serves the largest office would look three times slower, and be made to sit out.
+- The cuts are in the job, by name, and not in the ledger as first designed. They are then fixed before anything is loaded, and an office is told only its own.
+  An office that was not there gets the best cut for all, since it may be large.
+
+Not built: running an office's layers twice to save their memory. On paper it allows 22 layers in 4 GiB, for half as much again of the offices' time.
+
+## What a cut each is worth
+
+`quillmark` at a quarter of its size: one server of 8 cores, the largest office on 4 cores, and 24 on three machines of 8. The largest took 18 layers with a window of 3, the next
+three, on one core each, 9 to 16, and the smallest 23 with a window of 1. The batch was 60, merged every version. The server was 99% busy, and 77% of trips ended from their kept graph.
+
+| | trips/s | over | slowest 1% of steps |
+|---|---|---|---|
+| The release | 0.82, and 0.85 by its server's pace | 21 trips, just after its first scoring | 23 s |
+| A cut each, with a tenth of the offices asleep | 1.96, where the model expected 2.06 | 288 trips | 19 s |
+
+That is 2.3x, from one short run each, cut off without an audit. The release's own published figure for such a server is 0.76. The largest office made 42 of those trips where its share is 48,
+but slept for a fifth of the slice. If it did not catch up, the lead would be 2.0x. The largest office peaked at 4,076 MiB of its 4,096.
+
+We then gave the model those speeds: 0.139 s a layer and 0.258 for the head at an office of 4 cores, and 0.069 and 0.087 at the server. The second figure in each cell takes the server to be
+as quick as the release's was, 0.048 a layer.
+
+| offices, servers | the largest's share, in servers | its layers | lead over the release |
+|---|---|---|---|
+| 25, 1 | 0.17 | 12; 10 | 3.5; 4.0 |
+| 100, 4 | 0.38 | 7; 5 | 2.4; 2.8 |
+| 400, 16 | 0.93 | 7; 5, and so has every office | 0.94; 1.19 |
+
+We had expected about 3x at 400 offices, and **that was wrong**. The largest office is served by one server. With few layers that server is its limit, and with many its own 4 cores are,
+and the two meet near one trip a second. Layers at the other offices then only give idle servers less to do. Neither design, one cut or a cut each, passes that ceiling.
+
+**Not built: an office's trips on several servers.** At one layer the largest could send 2.5 trips a second, so the tier would be the limit again, at about 0.7 days for a billion tokens.
+The ledger, credit and merges all rest on an office having one session. The smaller change is for its server to lend passes to idle ones, which all hold the same weights. That is the next thing to build for speed.
+
+## Where the model of the pace was wrong
+
+- **It counted only arithmetic.** For SmolLM2-135M over slow links it chose 22 of 30 layers, and the job gained 0.137 in 303 s where the release gained 0.2375 in 656 s.
+  The client block's merges had become the traffic. Their bytes are now charged to each office's link.
+- **Then it forgot whose link.** With 400 offices each office can carry its merges, and a server cannot carry all of theirs. `plan` showed cuts of 4 to 29. They are charged to the servers' link too.
+- **It timed a layer on all of a server's cores,** where passes run one to a lane.
+- **Memory was taken at its word.** On phi-1_5 an office reached 5,102 MiB under a limit of 4,096. The layers now keep less, and have 18% of headroom, since [a twentieth was too little](busy.md#gain-on-the-real-weights).
+- **It took a link to be always full.** For SmolLM2, timings 7% apart gave a cut of 1 in one run and 6 in the next, which made 140,000 tokens in 150 s against 162,000 to 175,000.
+  A link now counts for 60% of its rate, as in the recipe (24c678a). Of nine cases shaped like `quillmark`, that moved two by a layer.
+
+## Reserved slots
+
+Reserving slots for kept graphs saves a server a forward pass, and makes each version wait for its trips. In `wide` the release's largest office waited 2.5 s for
+tensor 2 on a path of 0.5 s, to save work on servers with time to spare. How busy a server is cannot decide this, since one that reserves stands idle while it waits.
+So the leader compares what the offices could send, from their own stage times, with what the servers could take.

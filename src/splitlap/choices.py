@@ -1,0 +1,49 @@
+"""The values that a job's derived keys have, as users are shown them."""
+
+from operator import attrgetter
+
+from splitlap.job import DERIVED, Job, filled
+
+Choices = dict[str, int | float | str | tuple[int, ...]]  # by key of the job file
+FEWEST_LAYERS = "fewest_client_layers"  # only where each office has its own cut
+
+_LABELS = {
+    "model.client_layers": "client layers",
+    "model.lora_rank": "rank",
+    "model.rehearsal": "rehearsal",
+    "train.optimizer": "optimizer",
+    "train.learning_rate": "rate",
+    "train.schedule": "schedule",
+    "train.batch": "batch",
+    "train.window": "window",
+    "wire.bits": "bits",
+    "train.merge_every": "versions a merge",
+}
+
+
+def choices(job: Job) -> Choices:
+    """`model.cuts` has a row for each office, so only its least is shown."""
+    values = {key: attrgetter(key)(job) for key in DERIVED if key != "model.cuts"}
+    values[FEWEST_LAYERS] = min((each.layers for each in job.model.cuts or ()), default=None)
+    return {key: value for key, value in values.items() if value not in (None, "auto")}
+
+
+def with_choices(job: Job, chosen: Choices) -> Job:
+    """Keys that the job sets stay as they are."""
+    return filled(job, {key: value for key, value in chosen.items() if key in DERIVED})
+
+
+def in_words(chosen: Choices) -> dict[str, str]:
+    words = {
+        label: "/".join(map(str, value)) if isinstance(value, tuple) else str(value)
+        for key, label in _LABELS.items()
+        if (value := chosen.get(key)) is not None
+    }
+    if FEWEST_LAYERS in chosen:
+        words["client layers"] = f"{chosen[FEWEST_LAYERS]} to {words['client layers']}"
+        words["window"] = f"up to {chosen.get('train.window')}"
+    return words
+
+
+def describe_choices(chosen: Choices) -> str:
+    return ", ".join(f"{label} {value}" for label, value in in_words(chosen).items())

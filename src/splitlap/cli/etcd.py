@@ -1,0 +1,43 @@
+"""The options that name an etcd, and a certificate for it."""
+
+import argparse
+from pathlib import Path
+
+from splitlap.errors import UserError
+from splitlap.storage.registry import RegistrySettings
+
+
+def add_etcd_arguments(parser: argparse.ArgumentParser, description: str) -> None:
+    etcd = parser.add_argument_group("etcd", description)
+    etcd.add_argument(
+        "--etcd", nargs="+", action="extend", default=[], metavar="URL", help="its members"
+    )
+    etcd.add_argument(
+        "--etcd-prefix", default="splitlap/", metavar="TEXT", help="where this cluster's keys go"
+    )
+    etcd.add_argument("--etcd-ca", type=Path, metavar="FILE", help="its authority, in PEM")
+    etcd.add_argument("--etcd-cert", type=Path, metavar="FILE", help="a client certificate for it")
+    etcd.add_argument("--etcd-key", type=Path, metavar="FILE", help="that certificate's key")
+
+
+def etcd_settings(arguments: argparse.Namespace) -> RegistrySettings | None:
+    files = [arguments.etcd_ca, arguments.etcd_cert, arguments.etcd_key]
+    if not arguments.etcd:
+        if any(files):
+            raise UserError("--etcd-ca, --etcd-cert and --etcd-key need --etcd URL too.")
+        return None
+    ca, certificate, key = (read_pem(path) if path else None for path in files)
+    return RegistrySettings(
+        endpoints=tuple(url for given in arguments.etcd for url in given.split(",")),
+        prefix=arguments.etcd_prefix,
+        ca=ca,
+        certificate=certificate,
+        key=key,
+    )
+
+
+def read_pem(path: Path) -> str:
+    try:
+        return path.read_text(encoding="utf-8")
+    except (OSError, UnicodeDecodeError) as error:
+        raise UserError(f"cannot read {path} ({error}). Give a PEM file.") from error

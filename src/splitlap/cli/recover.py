@@ -1,0 +1,50 @@
+"""`splitlap recover`: rebuilds a lost or outdated registry from servers' folders."""
+
+import argparse
+from pathlib import Path
+
+from splitlap.cli.common import add_cluster_argument
+from splitlap.cli.etcd import add_etcd_arguments, etcd_settings
+from splitlap.operator.cluster import Cluster, reaching_registry
+from splitlap.operator.control import cluster_folder
+from splitlap.operator.recovery import recover
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    add_cluster_argument(parser)
+    parser.add_argument(
+        "--from",
+        dest="folders",
+        type=Path,
+        nargs="+",
+        action="extend",
+        required=True,
+        metavar="FOLDER",
+        help="servers' folders, copies of them, or backups",
+    )
+    parser.add_argument(
+        "--checkpoint", metavar="N", type=int, help="go back to this one (default: the newest)"
+    )
+    add_etcd_arguments(parser, "Only to move the cluster to another etcd. Stop the servers first.")
+
+
+def run(arguments: argparse.Namespace) -> int:
+    moved_to = etcd_settings(arguments)
+    cluster = Cluster.open(cluster_folder(arguments.cluster), moved_to)
+    commit = recover(cluster, arguments.folders, arguments.checkpoint)
+    if moved_to:
+        cluster.keep_settings()
+    with reaching_registry():
+        roster = cluster.roster.read()
+    number = commit.checkpoints[-1].reference.number if commit.checkpoints else 0
+    print(
+        f"The registry is at checkpoint {number}, with {len(roster.servers)} servers and "
+        f"{len(roster.clients)} offices. Whoever was revoked stays out."
+    )
+    if moved_to or not roster.servers:
+        print("Invite each server again, and start it with the folder that it had.")
+    if commit.final is not None:
+        print(f"The job had ended ({commit.final.ending}). `splitlap resume` goes on with it.")
+    else:
+        print("Training goes on once a server that has this checkpoint is up.")
+    return 0

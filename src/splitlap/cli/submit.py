@@ -1,0 +1,31 @@
+"""`splitlap submit`: checks a job, and starts it on a cluster whose last job has ended."""
+
+import argparse
+from pathlib import Path
+
+from splitlap.cli.common import add_cluster_argument, add_job_arguments
+from splitlap.cli.main import import_quickly
+from splitlap.job import load_job
+from splitlap.operator import control
+from splitlap.server.model_check import check_new_job
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    add_cluster_argument(parser)
+    add_job_arguments(parser)
+    parser.add_argument(
+        "--model", metavar="FOLDER", type=Path, help="the base model, if not where the job says"
+    )
+
+
+def run(arguments: argparse.Namespace) -> int:
+    job = load_job(arguments.job, arguments.set)
+    control.require_ended(arguments.cluster)  # before the model is downloaded
+    import_quickly("splitlap.learning.model")
+    job, base = check_new_job(job, arguments.model)
+    number = control.submit(arguments.cluster, job, base, bool(arguments.model))
+    print(
+        f"Job {number} is now the current one. The servers go on to it, and so do offices that "
+        "run with --stay. Other offices join it when they are next started."
+    )
+    return 0

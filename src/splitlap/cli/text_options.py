@@ -1,0 +1,36 @@
+"""The options of the commands that read an office's files."""
+
+import argparse
+from pathlib import Path
+from typing import Any
+
+from splitlap.records.pseudonyms.options import Privacy, listed_names
+
+
+def add_text_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--data", type=Path, required=True, metavar="FOLDER", help="your files")
+    parser.add_argument(
+        "--column", action="append", default=[], metavar="NAME", help="a table's column to learn"
+    )
+    names = parser.add_mutually_exclusive_group()
+    names.add_argument(
+        "--keep-names", action="store_true", help="teach real names and numbers, not pseudonyms"
+    )
+    names.add_argument(
+        "--names", type=Path, metavar="FILE", help="your clients and other parties, one a line"
+    )
+    parser.add_argument(
+        "--detector", type=Path, metavar="FOLDER", help="the model that finds names, if local"
+    )
+
+
+def text_options(arguments: argparse.Namespace) -> dict[str, Any]:
+    """As fields of an office's options."""
+    privacy, columns = chosen_privacy(arguments), tuple(arguments.column)
+    return {"data": arguments.data, "privacy": privacy, "columns": columns}
+
+
+def chosen_privacy(arguments: argparse.Namespace) -> Privacy:
+    privacy = Privacy(arguments.keep_names, arguments.names, arguments.detector)
+    listed_names(privacy)  # refuses a bad list before any slow work
+    return privacy

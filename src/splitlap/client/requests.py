@@ -1,0 +1,140 @@
+"""Short visits to the servers. They take no lock, so they work beside a running client."""
+
+import asyncio
+import io
+import random
+import time
+from collections.abc import Callable
+from contextlib import closing
+from pathlib import Path
+from types import UnionType
+
+from msgspec.structs import replace
+
+from splitlap.client.dialler import FROM_SERVER, Dialler, OfficeOptions
+from splitlap.client.enrol import enrol
+from splitlap.errors import RunError, UserError
+from splitlap.job import FIRST_JOB, job_number
+from splitlap.protocol import messages as m
+from splitlap.protocol.ledger import Account
+from splitlap.storage.jobs import job_path
+from splitlap.wire.channel import DEFAULT_LIMIT, PIECE_BYTES, Channel, ChannelClosed
+from splitlap.wire.transfer import FILES_PATH, Wanted, receive_folder
+
+RETRY_SECONDS = 5.0
+LEDGER_BYTES = 2**24
+REACH_CURE = (
+    "Let this box out through the firewall to the servers' ports, or give your proxy with "
+    "--proxy. If the way is open, ask the operator whether the servers are running."
+)
+
+
+async def open_dialler(options: OfficeOptions) -> Dialler:
+    """Raises `ChannelClosed` if the office has yet to enrol and no server answers."""
+    enrolled = await enrol(options.invite, options.folder, options.proxy, keep_trying=False)
+    return Dialler(options, *enrolled)
+
+
+async def ask_settings(options: OfficeOptions, number: int | None = None) -> m.Settings:
+    answer = await _first_answer(options, None, m.Settings, number=number)
+    assert isinstance(answer, m.Settings)
+    if number not in (None, current := job_number(answer.id)):
+        raise UserError(f"there is no job {number}. The current one is job {current}.")
+    return answer
+
+
+async def ask_weights(options: OfficeOptions, most_bytes: int, job: str = FIRST_JOB) -> m.Weights:
+    answer = await _first_answer(
+        options, m.Fetch(job), m.Weights | m.Refused, most_bytes, job_number(job)
+    )
+    if isinstance(answer, m.Refused):
+        raise UserError(answer.reason)
+    assert isinstance(answer, m.Weights)
+    return answer
+
+
+async def ask_account(options: OfficeOptions) -> Account | None:
+    """This office's, as it was last saved in the current job."""
+    answer = await _first_answer(options, m.AskAccount(), m.TellAccount, LEDGER_BYTES)
+    assert isinstance(answer, m.TellAccount)
+    return answer.account
+
+
+async def ask_folder(
+    options: OfficeOptions,
+    key: str,
+    folder: Path,
+    is_right: Callable[[Path], bool],
+    patience: float = 0,
+) -> None:
+    """Raises `RunError` once no server has sent any of it for `patience` seconds."""
+    until = time.monotonic() + patience
+    while True:
+        try:
+            dialler = await open_dialler(options)
+        except ChannelClosed as closed:
+            raise RunError(f"no server answers ({closed.reason}).") from closed
+        progressed = False
+        for address in dialler.servers:
+            channel = None
+            try:
+                with closing(channel := await dialler.dial(address, FILES_PATH)):
+                    channel.send(Wanted(key))
+                    return await receive_folder(channel, folder, is_right)
+            except ChannelClosed as closed:
+                problem = closed.reason
+                # What fails its digest is thrown away, and is no progress.
+                kept = folder.with_suffix(".partial").exists()
+                progressed |= bool(kept and channel and channel.bytes_received > 2 * PIECE_BYTES)
+        if progressed:
+            until = time.monotonic() + max(patience, RETRY_SECONDS)
+        elif time.monotonic() >= until:
+            raise RunError(f"no server has a good copy to give ({problem}).")
+        await asyncio.sleep(RETRY_SECONDS * random.random())
+
+
+async def leave(options: OfficeOptions) -> None:
+    await _first_answer(options, m.Leave(), m.Refused)
+
+
+async def _first_answer(
+    options: OfficeOptions,
+    request: m.Message | None,
+    expected: type[m.Message] | UnionType,
+    most_bytes: int = DEFAULT_LIMIT,
+    number: int | None = None,
+) -> m.Message:
+    """Asks each server once. One that cannot help, such as one with no copy, hangs up."""
+    try:
+        dialler = await open_dialler(options)
+    except ChannelClosed as closed:
+        raise UserError(f"no server answers ({closed.reason}). {REACH_CURE}") from closed
+    problems: dict[str, str] = {}
+    while address := next((each for each in dialler.servers if each not in problems), None):
+        try:
+            channel, settings = await dialler.greet(address, job_path(number))
+            with closing(channel):
+                if request is None:
+                    return settings
+                channel.limit = most_bytes
+                channel.send(request)
+                answer = await _whole_answer(channel)
+            if isinstance(answer, expected):
+                return answer
+            problems[address] = f"an unexpected {type(answer).__name__}"
+        except ChannelClosed as closed:
+            problems[address] = closed.reason
+    listed = "".join(f"\n  {address}: {problem}" for address, problem in problems.items())
+    raise UserError(f"no server could do this. {REACH_CURE}{listed}")
+
+
+async def _whole_answer(channel: Channel) -> m.Message:
+    """Weights come in pieces, up to a short one."""
+    payload = io.BytesIO()
+    while isinstance(answer := await channel.receive(FROM_SERVER), m.Weights):
+        payload.write(answer.payload)
+        if payload.tell() > channel.limit:
+            raise ChannelClosed(f"weights larger than the limit of {channel.limit} bytes")
+        if len(answer.payload) != PIECE_BYTES:
+            return replace(answer, payload=payload.getvalue())
+    return answer

@@ -1,0 +1,1 @@
+"""One job in both modes, and the report of the difference."""

@@ -1,0 +1,102 @@
+"""Runs a job in both modes, scores every checkpoint afterwards, and writes the comparison."""
+
+from collections.abc import Iterable
+from pathlib import Path
+
+import msgspec
+from rich.console import Console
+
+from splitlap.choices import with_choices
+from splitlap.errors import UserError
+from splitlap.job import Job, filled
+from splitlap.lab.compare.history import read_history
+from splitlap.lab.compare.jobs import (
+    at_equal_tokens,
+    at_twice_the_tokens,
+    chosen_for_both,
+    mode_jobs,
+)
+from splitlap.lab.compare.measures import Comparison, Curves, Point, measure, reaches, seconds_to
+from splitlap.lab.compare.runs import (
+    chosen,
+    clear_unless_same_job,
+    finish,
+    offices,
+    require_same_job,
+)
+from splitlap.lab.forked_steps import check_model
+from splitlap.storage.files import write_file
+
+HELD_OUT_TOKENS = 32_768
+
+
+def compare_modes(
+    job: Job,
+    out: Path,
+    *,
+    set_sync: Iterable[str] = (),
+    set_async: Iterable[str] = (),
+    held_out_tokens: int = HELD_OUT_TOKENS,
+    progress: bool = True,
+    baseline: Path | None = None,
+) -> Comparison:
+    """Each run imports what it needs in a new interpreter, so both modes pay the same start-up.
+
+    `baseline` is the folder of a sync run that several comparisons share.
+    """
+    runs = {"sync": baseline or out / "sync", "async": out / "async"}
+    if held_out_tokens < 1:
+        raise UserError(f"cannot score on {held_out_tokens} held-out tokens. Ask for at least 1.")
+    jobs = mode_jobs(job, set_sync, set_async)
+    shared = chosen_for_both(jobs.values(), chosen(runs["sync"]) or chosen(runs["async"]))
+    require_same_job(jobs["sync"], runs["sync"], shared)
+    if job.train.max_seconds is None:  # otherwise async's length is not known yet
+        require_same_job(jobs["async"], runs["async"], shared)
+
+    # These take seconds to import, which a mistake above should not wait for.
+    from splitlap.lab.compare.report import write_report
+    from splitlap.lab.compare.scoring import Judge, held_out_sample
+
+    say = Console(stderr=True, quiet=not progress, markup=False, highlight=False).print
+    # Otherwise the first mode alone would pay for the download and for compiling the kernels.
+    model = Path(check_model(msgspec.json.encode(filled(jobs["async"], shared))).folder)
+    summaries = {"sync": finish(filled(jobs["sync"], shared), runs["sync"], progress=progress)}
+    shared = chosen_for_both(jobs.values(), chosen(runs["sync"]))
+    tokens = summaries["sync"].tokens_saved
+    sample = held_out_sample(job, runs["sync"], held_out_tokens)
+    jobs["async"] = filled(at_equal_tokens(jobs["async"], tokens), shared)
+    require_same_job(jobs["async"], runs["async"], shared)
+    summaries["async"] = finish(jobs["async"], runs["async"], progress=progress)
+    jobs = {mode: with_choices(each, chosen(runs[mode])) for mode, each in jobs.items()}
+
+    histories = {mode: read_history(runs[mode]) for mode in jobs}
+    say(f"Scoring {sum(len(history.commits) for history in histories.values())} checkpoints.")
+    judge = Judge(model, jobs["sync"], sample, runs["sync"])
+    sync, async_ = (
+        [judge.base, *judge.points(runs[mode], histories[mode].commits, progress=progress)]
+        for mode in jobs
+    )
+    curves, target = Curves(sync=sync, async_=async_), judge.target
+    if target is not None and seconds_to(target, async_) is None and summaries["async"].succeeded:
+        # From the start, since a resumed run would be charged a second start-up.
+        say("Async is short of sync's quality, so it runs again, to twice the tokens.")
+        longer, run = at_twice_the_tokens(jobs["async"], tokens), out / "async-extended"
+        clear_unless_same_job(longer, run)
+        finish(longer, run, progress=progress)
+        # Earlier checkpoints have had their chance, and sync gets no second one.
+        later = judge.points(run, read_history(run).commits, async_[-1].tokens, progress)
+        curves.extension = _until_reached(later, target)
+
+    comparison = measure(jobs, summaries, curves, judge.tokens, len(offices(runs["sync"])))
+    write_file(out / "compare.json", msgspec.json.format(msgspec.json.encode(comparison)) + b"\n")
+    write_report(comparison, jobs, histories, out)
+    return comparison
+
+
+def _until_reached(points: Iterable[Point], target: float) -> list[Point]:
+    taken = []
+    for point in points:
+        taken.append(point)
+        if reaches(point, target):
+            break
+    return taken

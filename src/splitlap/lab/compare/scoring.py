@@ -1,0 +1,106 @@
+"""Scores saved checkpoints after the timed runs, on one sample of the offices' held-out text."""
+
+import heapq
+import math
+from collections.abc import Iterator, Sequence
+from itertools import islice
+from pathlib import Path
+
+import numpy as np
+import torch
+from torch import Tensor
+from tqdm import tqdm
+
+from splitlap.errors import UserError
+from splitlap.job import Job
+from splitlap.lab.compare.estimate import Sums, estimate_loss, mean_loss
+from splitlap.lab.compare.history import Commit, commit_seconds
+from splitlap.lab.compare.measures import Point, target_loss
+from splitlap.lab.compare.runs import offices, starts
+from splitlap.learning.blocks import NO_LOSS
+from splitlap.learning.model import initial_weights
+from splitlap.learning.score import Scorer
+from splitlap.operator.control import kept_checkpoints, load_checkpoint
+from splitlap.records.snapshot import Snapshot
+
+
+def fair_sample(sizes: Sequence[int], most: int) -> list[tuple[int, int]]:
+    """Picks (office, index) pairs: the start of each office's batches, in proportion to size."""
+
+    def spread(office: int, size: int) -> Iterator[tuple[float, int, int]]:
+        return (((index + 0.5) / size, office, index) for index in range(size))
+
+    merged = heapq.merge(*(spread(office, size) for office, size in enumerate(sizes)))
+    return [(office, index) for _, office, index in islice(merged, most)]
+
+
+def held_out_sample(job: Job, run: Path, most_tokens: int) -> tuple[Tensor, Tensor]:
+    """Token ids and labels from the snapshots of a run's offices, in a shuffled order."""
+    snapshots = [Snapshot.load(run / "nodes" / name) for name in offices(run)]
+    most = math.ceil(most_tokens / (job.train.sequence_length * job.train.micro_batch))
+    picks = fair_sample([snapshot.held_out for snapshot in snapshots], most)
+    if not picks:
+        raise UserError(
+            "no office has enough documents to hold one out, so nothing can be scored. "
+            "Give the offices more documents, and compare in a new folder."
+        )
+    batches = [snapshots[office].held_out_batch(index) for office, index in picks]
+    ids, labels = (torch.from_numpy(np.concatenate(part)) for part in zip(*batches, strict=True))
+    order = torch.randperm(len(ids), generator=torch.Generator().manual_seed(0))
+    order = order[(labels[order] != NO_LOSS).any(1)]
+    return ids[order], labels[order]
+
+
+class Judge:
+    """Gives every checkpoint the same text, in stock transformers and fp32.
+
+    The last checkpoint of `reference` sets the quality. A run's last checkpoint reads all the text,
+    and an earlier one only until it is clear on which side of that quality it lies.
+    """
+
+    def __init__(
+        self, model: Path, job: Job, sample: tuple[Tensor, Tensor], reference: Path
+    ) -> None:
+        self._model, self._cut = model, job.model.cut
+        self._scorer = Scorer(model, job)
+        self._ids, self._labels = sample
+        self._counts = (self._labels != NO_LOSS).sum(1).numpy()
+        self.tokens = int(self._counts.sum())
+        start = Path(job.model.start_from) if job.model.start_from else None
+        self._scorer.use(*initial_weights(model, job, start))
+        self._reference = self._sums(slice(None))
+        self.base = Point(0, 0, 0, 0, self._mean(self._reference))
+        if kept_checkpoints(reference):
+            self._use(reference, None)
+            self._reference = self._sums(slice(None))
+        self.target = target_loss(self.base.loss, self._mean(self._reference))
+
+    def points(
+        self, run: Path, commits: dict[int, Commit], beyond_tokens: int = 0, progress: bool = False
+    ) -> Iterator[Point]:
+        """Scores the run's checkpoints, oldest first, as they are asked for."""
+        seconds = commit_seconds(commits, starts(run))
+        kept = commits.keys() & set(kept_checkpoints(run))
+        numbers = [n for n in sorted(kept) if commits[n].tokens_saved > beyond_tokens]
+        # disable=None shows the bar on a terminal only.
+        for number in tqdm(numbers, run.name, leave=False, disable=not progress or None):
+            self._use(run, number)
+            if number == numbers[-1]:
+                loss, error = self._mean(self._sums(slice(None))), 0.0
+            else:
+                loss, error = estimate_loss(self._sums, self._reference, self._counts, self.target)
+            commit = commits[number]
+            yield Point(number, commit.version, commit.tokens_saved, seconds[number], loss, error)
+
+    def _use(self, run: Path, number: int | None) -> None:
+        saved = load_checkpoint(run, number)
+        if saved.job.model.cut != self._cut:
+            del self._scorer  # its memory is needed for the new one
+            self._scorer, self._cut = Scorer(self._model, saved.job), saved.job.model.cut
+        self._scorer.use(saved.client, saved.server)
+
+    def _sums(self, part: slice) -> Sums:
+        return self._scorer.sums(self._ids[part], self._labels[part]).numpy()
+
+    def _mean(self, sums: Sums) -> float | None:
+        return mean_loss(sums, self._counts)

@@ -1,0 +1,1 @@
+"""Seeded faults for a job on one machine."""

@@ -1,0 +1,50 @@
+"""Prepares a run's offices in a few processes, before they start.
+
+Each would otherwise load its own tokenizer, which takes longer than a small office's text, and its
+own detector of names, of which hundreds would not fit in memory.
+"""
+
+from contextlib import ExitStack
+from pathlib import Path
+
+import msgspec
+
+from splitlap.job import Job
+from splitlap.lab.cores import usable_cores
+from splitlap.lab.forked_steps import start_step
+from splitlap.lab.launcher import Launcher
+from splitlap.records.pseudonyms.options import local_privacy
+
+OFFICES_A_PROCESS = 8  # at least
+
+
+class Request(msgspec.Struct):
+    job: Job
+    model: str
+    cores: int
+    offices: list[tuple[str, str]]  # each one's own folder, and its data
+
+
+def prepare_texts(
+    launcher: Launcher, job: Job, model: str, offices: dict[str, Path], nodes: Path
+) -> None:
+    folders = [(str(nodes / name), str(data)) for name, data in offices.items()]
+    cores = len(usable_cores())
+    count = 1 if job.local.pseudonymise else max(1, min(cores, len(folders) // OFFICES_A_PROCESS))
+    requests = [Request(job, model, cores, folders[first::count]) for first in range(count)]
+    with ExitStack() as cleanup:
+        for done in [start_step(cleanup, launcher, _prepare, x, quiet=False) for x in requests]:
+            done()
+
+
+def _prepare(request_json: bytes) -> None:
+    from splitlap.records.snapshot import SNAPSHOT, open_snapshot  # `run` never imports torch
+    from splitlap.records.tokenising import Tokeniser
+
+    request = msgspec.json.decode(request_json, type=Request)
+    job, model, tokeniser = request.job, Path(request.model), None
+    for node, data in request.offices:
+        if tokeniser is None and not (node / SNAPSHOT).exists():
+            tokeniser = Tokeniser(model)
+        privacy = local_privacy(job)
+        open_snapshot(Path(data), Path(node), model, job, request.cores, tokeniser, privacy)

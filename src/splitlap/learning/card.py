@@ -1,0 +1,90 @@
+"""What an export says about itself: a model card for people, and the same facts for programs."""
+
+import json
+from pathlib import Path
+from typing import Any
+
+import msgspec
+from msgspec.structs import replace
+
+from splitlap.errors import UserError
+from splitlap.job import Job
+from splitlap.text import printable
+
+PROVENANCE_FILE = "training.json"
+MARK = "<!-- Written by splitlap. The next export replaces it. -->"
+CARD = """\
+---
+base_model: {quoted_base}
+library_name: {library}
+pipeline_tag: text-generation
+---
+{mark}
+
+# A fine-tuned model
+
+{form}, from checkpoint {checkpoint} of a splitlap job. It was trained on private text, and may
+repeat some of it. `splitlap evaluate` sets it beside its base model.
+
+    base model  {base}
+    revision    {revision}
+
+## Steps saved, by office
+
+A step is one micro-batch.
+
+{steps}
+
+## Settings
+
+{settings}
+"""
+
+
+class Provenance(msgspec.Struct, frozen=True):
+    base_model: str
+    revision: str | None
+    fingerprint: str  # of the base model
+    checkpoint: int
+    steps: dict[str, int]
+    settings: dict[str, Any]
+
+
+def settings_of(job: Job) -> dict[str, Any]:
+    """Without what names other offices, or folders of text."""
+    table = msgspec.to_builtins(replace(job, model=replace(job.model, cuts=None)))
+    keys = {f"{part}.{k}": v for part in ("model", "train", "wire") for k, v in table[part].items()}
+    return {"seed": job.seed} | {key: value for key, value in keys.items() if value is not None}
+
+
+def write_card(facts: Provenance, is_adapter: bool, scratch: Path, out: Path) -> None:
+    """Into `scratch`, under a name that replaces nothing of the user's in `out`."""
+    steps = sorted(facts.steps.items(), key=lambda each: (-each[1], each[0]))
+    steps.append(("in all", sum(facts.steps.values())))
+    text = CARD.format(
+        quoted_base=json.dumps(facts.base_model),
+        library="peft" if is_adapter else "transformers",
+        mark=MARK,
+        form="A LoRA adapter" if is_adapter else "A whole model",
+        checkpoint=facts.checkpoint,
+        base=printable(facts.base_model),
+        revision=printable(facts.revision or f"none; its fingerprint is {facts.fingerprint}"),
+        steps="\n".join(f"    {count:>12,}  {printable(name)}" for name, count in steps),
+        settings="\n".join(f"    {k} = {json.dumps(v)}" for k, v in facts.settings.items()),
+    )
+    readme = out / "README.md"
+    is_theirs = readme.exists() and MARK.encode() not in readme.read_bytes()
+    (scratch / ("MODEL_CARD.md" if is_theirs else readme.name)).write_text(text, "utf-8")
+    (scratch / PROVENANCE_FILE).write_bytes(msgspec.json.format(msgspec.json.encode(facts)))
+
+
+def read_provenance(export: Path) -> Provenance | None:
+    """None for an export of release 0.1.0, or of another program."""
+    try:
+        return msgspec.json.decode((export / PROVENANCE_FILE).read_bytes(), type=Provenance)
+    except FileNotFoundError:
+        return None
+    except (OSError, msgspec.DecodeError) as error:
+        raise UserError(
+            f"cannot read {export / PROVENANCE_FILE}: {error}. Export it again."
+        ) from error

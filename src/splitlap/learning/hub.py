@@ -1,0 +1,140 @@
+"""A model on the Hugging Face hub: which commit is meant, and a whole, undamaged copy of it.
+
+A cache may hold only what another program asked for, so it counts as whole only against the hub's
+list of that commit's files. A hub that is busy or out of reach is tried again, and is then a
+`RunError`, which a service manager restarts. Only the hub's own "no" is a `UserError`.
+"""
+
+import hashlib
+import logging
+import re
+import time
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from fnmatch import fnmatch
+from pathlib import Path
+from typing import TypeVar
+
+import huggingface_hub as hub
+from huggingface_hub import constants, errors
+
+from splitlap.errors import RunError, UserError
+
+PAUSES_SECONDS = (1, 2, 4, 8, 16, 32)
+KNOCK_SECONDS = 15.0
+_COMMIT, _BLOB = re.compile("[0-9a-f]{40}"), re.compile("[0-9a-f]{40}|[0-9a-f]{64}")
+_TRY_LATER = (408, 429)  # and every status from 500
+
+T = TypeVar("T")
+_log = logging.getLogger(__name__)
+
+
+def current_commit(name: str, revision: str | None) -> str:
+    """What a branch or tag means now. With the hub down, what it meant when last seen."""
+
+    def resolve(offline: bool) -> str:
+        found = hub.HfApi().resolve_revision(name, revision=revision, local_files_only=offline)
+        return found.resolved
+
+    def attempt() -> str:
+        try:
+            knock(name, revision)
+        except Exception as error:
+            if _may_pass(error) or constants.is_offline_mode():
+                with suppress(errors.RevisionResolutionError):
+                    return resolve(offline=True)
+            raise
+        return resolve(offline=False)
+
+    return revision if revision and _COMMIT.fullmatch(revision) else _patiently(name, attempt)
+
+
+def cached(name: str, revision: str | None, patterns: Sequence[str]) -> Path | None:
+    """The cache's folder, if it has every file that `patterns` match. Damaged ones are removed."""
+    try:
+        folder = Path(
+            hub.snapshot_download(
+                name, revision=revision, allow_patterns=list(patterns), local_files_only=True
+            )
+        )
+    except (OSError, ValueError):
+        return None
+    damaged = [p for p in folder.iterdir() if _matches(p, patterns) and not _is_sound(p)]
+    for path in damaged:
+        _log.warning("%s fails its checksum, and will be downloaded again.", path)
+        with suppress(OSError):
+            path.resolve().unlink()
+            path.unlink()
+    try:
+        hub.get_cached_repo_tree(name, revision=folder.name)  # which the call above checked by
+    except errors.CachedRepoTreeNotFoundError:
+        # The list cannot be had offline. Every tokenizer that transformers saves has this file.
+        if not (constants.is_offline_mode() and (folder / "tokenizer_config.json").is_file()):
+            return None
+    return None if damaged else folder
+
+
+def download(
+    name: str, revision: str | None, patterns: Sequence[str], patient: bool = True
+) -> Path:
+    """A node that has another source need not be `patient`."""
+
+    def attempt() -> Path:
+        knock(name, revision)
+        hub.snapshot_download(name, revision=revision, allow_patterns=list(patterns))
+        # When the hub fails, that call falls back in silence on whatever the cache has.
+        if folder := cached(name, revision, patterns):
+            return folder
+        raise FileNotFoundError("the copy in the cache is not whole")
+
+    return _patiently(name, attempt, patient)
+
+
+def knock(name: str, revision: str | None) -> None:
+    """The hub's client lists files and commits with no time limit, and a hub may be silent."""
+    hub.HfApi().model_info(name, revision=revision, timeout=KNOCK_SECONDS)
+
+
+def _matches(path: Path, patterns: Sequence[str]) -> bool:
+    return any(fnmatch(path.name, pattern) for pattern in patterns)
+
+
+def _is_sound(path: Path) -> bool:
+    """The cache links to a file named by its SHA-256, or by git's hash if it is small."""
+    if not (path.is_symlink() and _BLOB.fullmatch(name := path.readlink().name)):
+        return True  # nothing says what it should be, and it may be its owner's only copy
+    try:
+        header = b"blob %d\0" % path.stat().st_size
+        digest = hashlib.sha256() if len(name) == 64 else hashlib.sha1(header)
+        with path.open("rb") as file:
+            return hashlib.file_digest(file, lambda: digest).hexdigest() == name
+    except OSError:
+        return False
+
+
+def _patiently(name: str, attempt: Callable[[], T], patient: bool = True) -> T:
+    pauses = iter(PAUSES_SECONDS if patient else ())
+    while True:
+        try:
+            return attempt()
+        except Exception as error:  # the hub's client raises its HTTP library's errors too
+            cause = error.__cause__ if isinstance(error.__cause__, errors.HfHubHTTPError) else error
+            problem = str(cause).strip().partition("\n")[0]
+            if not _may_pass(cause):
+                raise UserError(
+                    f"model.name {name!r} is not a folder, and the Hugging Face hub did not supply "
+                    f"it ({problem}). Check the name and model.revision, or give its folder."
+                ) from error
+            if (pause := next(pauses, None)) is None:
+                raise RunError(
+                    f"the Hugging Face hub did not supply {name!r} ({problem}). Check the "
+                    "connection and try again, or give the model's folder."
+                ) from error
+        _log.warning("The hub did not supply %s (%s). Trying again.", name, problem)
+        time.sleep(pause)
+
+
+def _may_pass(error: BaseException) -> bool:
+    if isinstance(error, errors.HfHubHTTPError):
+        return error.response.status_code in _TRY_LATER or error.response.status_code >= 500
+    return not (isinstance(error, errors.HFValidationError) or constants.is_offline_mode())

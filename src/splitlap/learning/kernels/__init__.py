@@ -1,0 +1,1 @@
+"""All the C, its loader and its callers. Every kernel has a slower twin in torch."""

@@ -1,0 +1,373 @@
+// A frozen linear layer in int16 with its LoRA pair in fp32, for AVX2 and AVX-512, on many cores.
+// With -DBYTES it is in int8, for VNNI. wide.py lays the weight out and checks the sizes.
+//
+// No int32 sum can overflow: each is over one chunk, in which rows and columns of int16 are no
+// longer than LONGEST. So the sums are exact, and no result depends on the number of threads.
+
+#include <stdatomic.h>
+
+#include "vectors.h"
+
+enum { ROWS = LANES / 2 };
+
+// One copy of an int16 weight serves both directions. In int8 each has its own.
+#ifdef BYTES
+enum { DEEP = 64, LARGEST = 127, ZERO = 128, ONE_COPY = 0 };
+#undef WINOGRAD
+#else
+enum { DEEP = 32, LARGEST = 16383, ZERO = 0, ONE_COPY = 1, LONGEST = 46000 };
+#endif
+enum { SIDE = 32, BAND = 8, CELLS = 16, DEEPEST = 32, CHUNK = DEEP * DEEPEST };
+enum { VECTORS = SIDE / LANES, LINE = 64 };
+enum { PANELS = 2, BANDS = 64 };  // a task's most outputs and tokens, in SIDEs and BANDs
+
+typedef float floats __attribute__((vector_size(4 * LANES), aligned(4)));
+
+// A cell is the 32 bits that one lane multiplies: two or four neighbours along the summed axis.
+typedef struct { words at[CELLS][VECTORS]; } Tile;  // DEEP inputs by SIDE outputs of the weight
+typedef struct { uint32_t at[BAND][CELLS]; } Strip;  // BAND tokens by DEEP inputs, plus ZERO
+// For one chunk of each token in a band: what a count of 1 stands for, and see PAIRED.
+typedef struct { float unit[BAND]; uint32_t excess[BAND]; } Scale;
+
+// y = bias + x weight + low second, where low = x first. Going backward, x and y are gradients.
+typedef struct {
+    const float *x;      // [tokens, inputs]
+    const Tile *weight;  // [outputs / SIDE, inputs / DEEP], or if ONE_COPY as going forward
+    const float *units;  // [outputs]: what a count of the weight stands for
+    const float *bias;   // or NULL
+    const float *down, *up;  // as peft has them
+    float *first, *second;   // scratch: those two as the loops want them
+    Strip *strips;           // x in counts, [bands, inputs / DEEP]
+    Scale *scales;           // [bands, chunks]
+    float *low;              // [bands * BAND, room], where `room` is the rank in whole vectors
+    float *y;                // [tokens, outputs], or NULL if only the counts and `low` are wanted
+    long tokens, inputs, outputs, rank, room, backward, threads;
+} Product;
+
+#define ROLLED _Pragma("GCC unroll 1")
+#define EACH UNROLLED(r, ROWS) UNROLLED(v, 2)
+
+static long least(long a, long b) { return a < b ? a : b; }
+static long parts(long whole, long part) { return (whole + part - 1) / part; }
+
+// In assembly, so that gcc neither copies the sums between registers nor reorders the steps.
+#define STEP(instruction, ...) \
+    ({ words result; __asm__ volatile(instruction ", %0" : "=v"(result) : __VA_ARGS__); result; })
+#define SPREAD(cell) STEP("vpbroadcastd %1", "m"(cell))
+#define LOAD(cells) STEP("vmovaps %1", "m"(cells))
+#define ADD(a, b) STEP("vpaddw %2, %1", "v"(a), "v"(b))
+INLINE words multiply_add(words sum, words a, words b) {
+#ifdef BYTES
+    __asm__ volatile("vpdpbusd %2, %1, %0" : "+v"(sum) : "v"(a), "v"(b));
+#elif defined(__AVX512VNNI__)
+    __asm__ volatile("vpdpwssd %2, %1, %0" : "+v"(sum) : "v"(a), "v"(b));
+#else
+    __asm__ volatile("vpaddd %1, %0, %0" : "+v"(sum) : "v"(WIDE(madd_epi16)((bits)a, (bits)b)));
+#endif
+    return sum;
+}
+
+// Winograd's inner product: a0 b0 + a1 b1 = (a0 + b1)(a1 + b0) - a0 a1 - b0 b1, and the excess
+// terms belong to a row or a column alone. It trades a multiplication for two additions, which a
+// Zen core does on pipes that would be idle. Pairing two cells of every three fills all four pipes.
+// It is exact: counts are at most LARGEST, so that two add up in int16, and the sums wrap round.
+#ifdef WINOGRAD
+enum { PAIRED = CELLS / 3 };
+#else
+enum { PAIRED = 0 };
+#endif
+
+// Cell i, or if `paired`, cells i and i + 1.
+INLINE void multiply(words sums[ROWS][2], const Strip *a, int row, const Tile *b, int vector,
+                     long i, int paired) {
+    words b0[2], b1[2];
+    UNROLLED(v, 2) b0[v] = LOAD(b->at[i][vector + v]);
+    if (paired) UNROLLED(v, 2) b1[v] = LOAD(b->at[i + 1][vector + v]);
+    UNROLLED(r, ROWS) {
+        words a0 = SPREAD(a->at[row + r][i]), a1 = paired ? SPREAD(a->at[row + r][i + 1]) : a0;
+        UNROLLED(v, 2)
+            sums[r][v] = paired ? multiply_add(sums[r][v], ADD(a0, b1[v]), ADD(a1, b0[v]))
+                                : multiply_add(sums[r][v], a0, b0[v]);
+    }
+}
+
+#ifdef BYTES
+// A Hadamard transform of DEEP values, which spreads an outlier over them all.
+INLINE void mix(floats to[4], const floats x[4]) {
+    const ints lanes = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
+    floats a = x[0] + x[1], b = x[0] - x[1], c = x[2] + x[3], d = x[2] - x[3];
+    to[0] = a + c, to[1] = b + d, to[2] = a - c, to[3] = b - d;
+    UNROLLED(round, 4) {
+        floats signs = __builtin_convertvector(1 - 2 * (lanes >> round & 1), floats);
+        UNROLLED(v, 4) to[v] = to[v] * signs + __builtin_shuffle(to[v], lanes ^ 1 << round);
+    }
+}
+
+// Mixes and rounds one chunk of one token. Its unit is NaN if any value is not finite.
+static void count(Strip *strips, Scale *scale, int row, const floats *x, long depth) {
+    floats mixed[DEEPEST][4];
+    bits top = {0};  // as integers, among which a NaN is the largest
+    for (long k = 0; k < depth; k++) {
+        mix(mixed[k], x + 4 * k);
+        UNROLLED(v, 4) top = _mm512_max_epi32(top, (bits)((ints)mixed[k][v] & INT32_MAX));
+    }
+    float peak = ((floats)_mm512_set1_epi32(_mm512_reduce_max_epi32(top)))[0];
+    float gain = LARGEST / (peak + 1e-20f) + 0 * peak;
+    for (long k = 0; k < depth; k++) UNROLLED(v, 4)
+        ((__m128i *)strips[k].at[row])[v] =
+            _mm512_cvtepi32_epi8(_mm512_cvtps_epi32(mixed[k][v] * gain + (float)ZERO));
+    scale->unit[row] = 1 / gain;
+    scale->excess[row] = 0;
+}
+
+INLINE floats counts_of(const uint32_t *cells, int vector) {
+    return _mm512_cvtepi32_ps(_mm512_cvtepu8_epi32(((__m128i *)cells)[vector])) - (float)ZERO;
+}
+#else
+static uint32_t excess_of_row(const Strip *strips, long depth, int row) {
+    uint32_t excess = 0;
+#ifdef WINOGRAD
+    words sums = {0};
+    for (long k = 0; k < depth; k++) {
+        bits cells = _mm512_load_si512(strips[k].at[row]);
+        bits next = _mm512_maskz_alignr_epi32(011111, cells, cells, 1);  // for cells 0, 3, ... 12
+        sums = multiply_add(sums, (words)cells, (words)next);
+    }
+    UNROLLED(lane, LANES) excess += sums[lane];
+#endif
+    return excess;
+}
+
+// Rounds one chunk of one token. Its unit is NaN if any value is not finite.
+static void count(Strip *strips, Scale *scale, int row, const floats *x, long depth) {
+    floats top[VECTORS] = {0}, squares[VECTORS] = {0};
+    for (long k = 0; k < depth; k++) UNROLLED(v, VECTORS)
+        top[v] = WIDE(max_ps)(top[v], (floats)((ints)x[k * VECTORS + v] & INT32_MAX));
+    UNROLLED(v, VECTORS - 1) top[0] = WIDE(max_ps)(top[0], top[v + 1]);
+    float peak = 1e-20f, total = 0;
+    UNROLLED(lane, LANES) peak = top[0][lane] > peak ? top[0][lane] : peak;
+    float gain = LARGEST / peak;
+    for (long k = 0; k < depth; k++) UNROLLED(v, VECTORS) {
+        floats each = x[k * VECTORS + v] * gain;
+        squares[v] += each * each;
+    }
+    UNROLLED(v, VECTORS - 1) squares[0] += squares[v + 1];
+    UNROLLED(lane, LANES) total += squares[0][lane];
+    if (!(total <= (float)LONGEST * LONGEST)) gain *= LONGEST / _mm_sqrt_ss(_mm_set_ss(total))[0];
+    for (long k = 0; k < depth; k++) UNROLLED(v, VECTORS)
+        ((halves *)strips[k].at[row])[v] =
+            __builtin_convertvector((ints)WIDE(cvtps_epi32)(x[k * VECTORS + v] * gain), halves);
+    scale->unit[row] = 1 / gain;
+    scale->excess[row] = excess_of_row(strips, depth, row);
+}
+
+INLINE floats counts_of(const uint32_t *cells, int vector) {
+    return WIDE(cvtepi32_ps)(WIDE(cvtepi16_epi32)((half_bits)((halves *)cells)[vector]));
+}
+#endif
+
+// Swaps inputs and outputs. A tile is 16 by 16 squares of 2 by 2 weights, 64 bits each.
+static void transpose(Tile *to, const Tile *from) {
+    const __m256i *source = (const __m256i *)from;
+    const __m256i within = _mm256_broadcastsi128_si256(
+        _mm_setr_epi8(0, 1, 4, 5, 2, 3, 6, 7, 8, 9, 12, 13, 10, 11, 14, 15));
+    UNROLLED(i, 4) UNROLLED(j, 4) {
+        __m256i in[4], *out = (__m256i *)to + 16 * j + i;
+        UNROLLED(r, 4) in[r] = _mm256_shuffle_epi8(source[16 * i + 4 * r + j], within);
+        __m256i even[] = {_mm256_unpacklo_epi64(in[0], in[1]), _mm256_unpacklo_epi64(in[2], in[3])};
+        __m256i odd[] = {_mm256_unpackhi_epi64(in[0], in[1]), _mm256_unpackhi_epi64(in[2], in[3])};
+        out[0] = _mm256_permute2x128_si256(even[0], even[1], 0x20);
+        out[4] = _mm256_permute2x128_si256(odd[0], odd[1], 0x20);
+        out[8] = _mm256_permute2x128_si256(even[0], even[1], 0x31);
+        out[12] = _mm256_permute2x128_si256(odd[0], odd[1], 0x31);
+    }
+}
+
+// Fills in the band's strips, scales and `low`. Zeros stand in for tokens past the last.
+static void prepare_band(const Product *p, long band) {
+    static const float nothing[CHUNK];
+    long depth = p->inputs / DEEP, chunks = parts(p->inputs, CHUNK);
+    for (long chunk = 0; chunk < chunks; chunk++) {
+        long from = chunk * CHUNK, size = least(CHUNK, p->inputs - from);
+        const float *x[BAND];
+        for (long r = 0, token = band * BAND; r < BAND; r++, token++)
+            x[r] = token < p->tokens ? p->x + token * p->inputs + from : nothing;
+        for (long j = 0; j < p->room; j += LANES) {
+            floats sums[BAND] = {0};
+            for (long k = 0; k < size; k++) UNROLLED(r, BAND)
+                sums[r] += x[r][k] * *(floats *)(p->first + (from + k) * p->room + j);
+            UNROLLED(r, BAND) {
+                floats *low = (floats *)(p->low + (band * BAND + r) * p->room + j);
+                *low = chunk ? *low + sums[r] : sums[r];
+            }
+        }
+        for (int r = 0; r < BAND; r++)
+            count(p->strips + band * depth + from / DEEP, p->scales + band * chunks + chunk, r,
+                  (const floats *)x[r], size / DEEP);
+    }
+}
+
+// SIDE outputs of the weight, one chunk deep and facing the right way, and their sums so far.
+typedef struct {
+    const Tile *tiles;
+    Tile turned[DEEPEST];
+    words excess[VECTORS];
+    floats sums[BANDS][BAND][VECTORS];
+} Panel;
+
+static const Tile *tile(const Product *p, long panel, long k) {
+    if (ONE_COPY && p->backward) return p->weight + k * (p->outputs / SIDE) + panel;
+    return p->weight + panel * (p->inputs / DEEP) + k;
+}
+
+static void prepare_panel(const Product *p, Panel *panel, long index, long from, long depth) {
+    int turning = ONE_COPY && p->backward;
+    panel->tiles = turning ? panel->turned : tile(p, index, from);
+    words excess[VECTORS] = {0}, zeros = (words){0} + ZERO * 0x01010101u;
+    for (long k = 0; k < depth; k++) {
+        if (turning) transpose(panel->turned + k, tile(p, index, from + k));
+        const Tile *b = panel->tiles + k;
+        UNROLLED(i, PAIRED) UNROLLED(v, VECTORS)
+            excess[v] = multiply_add(excess[v], b->at[3 * i][v], b->at[3 * i + 1][v]);
+        if (ZERO) UNROLLED(i, CELLS) UNROLLED(v, VECTORS)
+            excess[v] = multiply_add(excess[v], zeros, b->at[i][v]);
+    }
+    UNROLLED(v, VECTORS) panel->excess[v] = excess[v];
+}
+
+// What to fetch meanwhile: two lines of each of the next chunk's tiles, and part of the next band.
+typedef struct { const char *tiles, *strips; long tile_step; } Ahead;
+
+// Neither inlined nor unrolled, or gcc shuffles the sums between registers.
+__attribute__((noinline)) static void multiply_chunk(words whole[ROWS][2], const Strip *a, int row,
+                                                     const Tile *b, int vector, long depth,
+                                                     const Ahead *ahead) {
+    words sums[ROWS][2] = {0};
+    const char *tiles = ahead->tiles, *strips = ahead->strips;
+    for (long k = 0; k < depth; k++, tiles += ahead->tile_step, strips += sizeof(Strip)) {
+        UNROLLED(i, 2) __builtin_prefetch(tiles + i * LINE, 0, 2);
+        UNROLLED(i, sizeof(Strip) / PANELS / LINE) __builtin_prefetch(strips + i * LINE, 0, 2);
+        ROLLED for (long i = 0; i < 3 * PAIRED; i += 3) {
+            multiply(sums, a + k, row, b + k, vector, i, 1);
+            multiply(sums, a + k, row, b + k, vector, i + 2, 0);
+        }
+        ROLLED for (long i = 3 * PAIRED; i < CELLS; i++)
+            multiply(sums, a + k, row, b + k, vector, i, 0);
+    }
+    EACH whole[r][v] = sums[r][v];
+}
+
+INLINE void multiply_band(const Product *p, Panel *panel, long index, long band, long chunk,
+                          const Ahead *ahead, int row, int vector) {
+    long chunks = parts(p->inputs, CHUNK), depth = p->inputs / DEEP, from = chunk * DEEPEST;
+    long token = band * BAND + row, column = index * SIDE + vector * LANES;
+    long last = chunk == chunks - 1;
+    float *y = p->y + token * p->outputs + column;
+    if (last) EACH __builtin_prefetch(y + r * p->outputs + v * LANES, 1, 2);
+
+    words whole[ROWS][2];
+    multiply_chunk(whole, p->strips + band * depth + from, row, panel->tiles, vector,
+                   least(DEEPEST, depth - from), ahead);
+    const Scale *scale = p->scales + band * chunks + chunk;
+    floats sums[ROWS][2], (*kept)[VECTORS] = panel->sums[band % BANDS] + row;
+    EACH {
+        ints exact = (ints)(whole[r][v] - panel->excess[vector + v] - scale->excess[row + r]);
+        floats unit = ((floats *)(p->units + column))[v] * scale->unit[row + r];
+        sums[r][v] = __builtin_convertvector(exact, floats) * unit;
+    }
+    if (chunk) EACH sums[r][v] += kept[r][vector + v];
+    if (!last) {
+        EACH kept[r][vector + v] = sums[r][v];
+        return;
+    }
+    if (p->bias) EACH sums[r][v] += ((floats *)(p->bias + column))[v];
+    const floats *second = (floats *)(p->second + index * p->rank * SIDE) + vector;
+    for (long j = 0; j < p->rank; j++)
+        EACH sums[r][v] += p->low[(token + r) * p->room + j] * second[j * VECTORS + v];
+    EACH if (token + r < p->tokens) ((floats *)(y + r * p->outputs))[v] = sums[r][v];
+}
+
+typedef struct { long top, bottom, first, panels; } Task;  // in bands and panels
+
+// Tasks shrink as the queue empties, so that the threads end together however their speeds differ.
+static Task take_task(const Product *p, atomic_long *queue) {
+    long across = p->outputs / SIDE, bands = parts(p->tokens, BAND);
+    long all = across * parts(bands, BANDS), at = *queue, panels;
+    do panels = least(least(PANELS, across - at % across), parts(all - at, p->threads));
+    while (!atomic_compare_exchange_weak(queue, &at, at + panels));
+    long top = at / across * BANDS;
+    return (Task){top, least(bands, top + BANDS), at % across, panels};
+}
+
+// Takes the next task in time to fetch the start of it.
+static void run_task(const Product *p, Task task, Task *next, atomic_long *queue) {
+    enum { FETCHING = sizeof(Tile) / (2 * LINE) };  // bands that it takes to fetch a chunk
+    Panel panels[PANELS];
+    long depth = p->inputs / DEEP, chunks = parts(p->inputs, CHUNK);
+    for (long chunk = 0; chunk < chunks; chunk++) {
+        long from = chunk * DEEPEST, soon = (chunk + 1) % chunks * DEEPEST;
+        for (long i = 0; i < task.panels; i++)
+            prepare_panel(p, panels + i, task.first + i, from, least(DEEPEST, depth - from));
+        for (long band = task.top, left = task.bottom - band; left; band++, left--) {
+            if (!soon && left == least(FETCHING, task.bottom - task.top))
+                *next = take_task(p, queue);
+            long below = left > 1 ? (band + 1) * depth + from : next->top * depth + soon;
+            for (long i = 0; i < task.panels; i++) {
+                Ahead ahead = {(char *)panels[i].tiles, (char *)(p->strips + below)};
+                ahead.strips += i * sizeof(Strip) / PANELS;
+                if (left <= FETCHING) {
+                    ahead.tiles = (char *)tile(p, next->first + i, soon) + (left - 1) * 2 * LINE;
+                    ahead.tile_step = (char *)tile(p, 0, 1) - (char *)p->weight;
+                }
+                for (int row = 0; row < BAND; row += ROWS)
+                    for (int v = 0; v < VECTORS; v += 2)
+                        multiply_band(p, panels + i, task.first + i, band, chunk, &ahead, row, v);
+            }
+        }
+    }
+}
+
+void project(const Product *p) {
+    atomic_long queue = 0;
+    long inputs = p->inputs, outputs = p->outputs, rank = p->rank, room = p->room;
+#pragma omp parallel num_threads(p->threads)
+    {
+#pragma omp for nowait
+        for (long k = 0; k < inputs; k++)
+            for (long j = 0; j < room; j++)
+                p->first[k * room + j] =
+                    j >= rank ? 0 : p->backward ? p->up[k * rank + j] : p->down[j * inputs + k];
+#pragma omp for
+        for (long n = 0; n < outputs; n += SIDE)
+            for (long j = 0; j < rank; j++)
+                for (long i = 0; i < SIDE; i++)
+                    p->second[n * rank + j * SIDE + i] =
+                        p->backward ? p->down[j * outputs + n + i] : p->up[(n + i) * rank + j];
+#pragma omp for schedule(dynamic)
+        for (long band = 0; band < parts(p->tokens, BAND); band++) prepare_band(p, band);
+        if (p->y)
+            for (Task next = take_task(p, &queue); next.panels;) run_task(p, next, &next, &queue);
+    }
+}
+
+// sums [room, width] = thin' x, for thin [bands * BAND, room] and x as it was counted.
+void correlate(const Strip *strips, const Scale *scales, const float *thin, float *sums, long bands,
+               long width, long room, long threads) {
+    long depth = width / DEEP, chunks = parts(width, CHUNK);
+#pragma omp parallel for num_threads(threads) schedule(dynamic, 4)
+    for (long k = 0; k < depth; k++)
+        for (long j = 0; j < room; j += ROWS)
+            for (int vector = 0; vector < DEEP / LANES; vector += 2) {
+                floats sum[ROWS][2] = {0}, x[2];
+                for (long band = 0; band < bands; band++)
+                    for (int token = 0; token < BAND; token++) {
+                        const Strip *strip = strips + band * depth + k;
+                        __builtin_prefetch(strip[1].at[token], 0, 2);
+                        __builtin_prefetch(strip[4 * depth].at[token]);
+                        float unit = scales[band * chunks + k / DEEPEST].unit[token];
+                        UNROLLED(v, 2) x[v] = counts_of(strip->at[token], vector + v) * unit;
+                        EACH sum[r][v] += thin[(band * BAND + token) * room + j + r] * x[v];
+                    }
+                EACH ((floats *)(sums + (j + r) * width + k * DEEP))[vector + v] = sum[r][v];
+            }
+}

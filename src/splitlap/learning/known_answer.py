@@ -1,0 +1,86 @@
+"""What the base model's first layers make of a few fixed public tokens.
+
+An office gives its own answer when it joins, and now and then with a contribution. Nothing else
+shows slightly damaged weights or a wrong kernel: their tensor 1 looks like that of unusual text.
+"""
+
+from pathlib import Path
+
+import numpy as np
+import torch
+from torch import Tensor
+
+from splitlap.job import Job
+from splitlap.learning.base import Base
+from splitlap.learning.layout import Layout
+from splitlap.learning.stack import Stack, Stem
+
+TOKENS, COLUMNS = 16, 64
+TOLERANCE = 0.05
+
+
+class Answerer:
+    """An office's. It uses the very layers that train, with an adapter that changes nothing."""
+
+    def __init__(self, base: Base, stem: Stem, stack: Stack, layout: Layout) -> None:
+        self._stack, self._size, self._question = stack, layout.size, _question(base, stem)
+        self._is_lora, weights = base.job.model.adapter == "lora", torch.zeros(layout.size)
+        if not self._is_lora:
+            modules = {name: module for module, name in base.names.items()}
+            for name, view in layout.views(weights).items():
+                module, _, parameter = name.rpartition(".")
+                view.copy_(base.stored(modules[module], parameter))
+        self.answer = self._work_out(weights)
+
+    def answer_afresh(self) -> bytes:
+        """Frozen weights may rot in memory. Whole layers that learn have none."""
+        if self._is_lora:
+            self.answer = self._work_out(torch.zeros(self._size))
+        return self.answer
+
+    def _work_out(self, weights: Tensor) -> bytes:
+        return _sample(self._stack.run(weights, self._question)).numpy().astype("<f4").tobytes()
+
+
+class KnownAnswer:
+    """A server's. It holds one layer at a time while it works the answer out."""
+
+    def __init__(self, folder: Path, job: Job) -> None:
+        base = Base(folder, job)
+        stem = Stem(base)
+
+        def answers(dtype: torch.dtype) -> dict[int, Tensor]:
+            hidden, by_cut = _question(base, stem), {}
+            for index in range(job.model.cut):
+                span, cpu = range(index, index + 1), torch.device("cpu")
+                layer = Stack(base, stem, span, Layout((), ()), dtype, cpu)
+                hidden = layer.run(torch.empty(0), hidden)
+                by_cut[index + 1] = _sample(hidden)
+            return by_cut
+
+        self._cut, self._exact, self._tolerance = job.model.cut, answers(torch.float32), TOLERANCE
+        if job.model.precision == "bf16":  # which "auto" would not choose if it erred this much
+            self._tolerance += 2 * _error(
+                answers(torch.bfloat16)[self._cut], self._exact[self._cut]
+            )
+
+    def accepts(self, answer: bytes, cut: int | None = None) -> bool:
+        exact = self._exact[cut or self._cut]
+        if len(answer) != exact.nbytes:
+            return False
+        given = torch.tensor(np.frombuffer(answer, "<f4")).view_as(exact)
+        return _error(given, exact) <= self._tolerance
+
+
+def _error(given: Tensor, exact: Tensor) -> float:
+    """The median, because one token may be a thousand times longer than the others."""
+    return float(((given - exact).norm(dim=1) / exact.norm(dim=1)).median())
+
+
+def _question(base: Base, stem: Stem) -> Tensor:
+    count = min(TOKENS, base.job.train.sequence_length)
+    return stem.embed((torch.arange(1, count + 1) * 113 % base.head.out_features).view(1, -1))
+
+
+def _sample(hidden: Tensor) -> Tensor:
+    return hidden[0, :, :: -(-hidden.shape[2] // COLUMNS)].float()

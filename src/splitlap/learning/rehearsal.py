@@ -1,0 +1,98 @@
+"""Keeps an assistant's general skills: servers hold it to its base model's odds on public chats.
+
+The loss is the divergence from the base model on each chat's answer. Its gradient at the last layer
+is m(h) - m(h₀), so it needs no label, no office and no link, and it is 0 until the model drifts.
+`rehearsal.tsv` has a question and its answer on each line. A language model wrote them for this
+project. journal/general-skills.md has the rules that lost.
+"""
+
+import math
+import random
+from importlib.resources import files
+from itertools import cycle
+from pathlib import Path
+from statistics import fmean
+
+import torch
+from torch import Tensor
+
+from splitlap.job import Job
+from splitlap.learning.blocks import ServerBlock
+from splitlap.learning.model import initial_weights
+from splitlap.learning.tokenizer import ModelTokenizer, Refused
+
+TOKENS_A_CHAT = 4096  # in a version. Larger ones get more chats, by the root of their size
+# Under only the template's own, a model may keep its skills for that one alone.
+SYSTEM_PROMPTS = (
+    *("", "You are a helpful assistant."),
+    *("", "You assist the staff of a firm. Be accurate."),
+    *("", "You are an expert who advises professionals on their documents and their clients."),
+)
+
+
+class Rehearsal:
+    """For one lane. Its weights and gradients are the client block's and then the server's."""
+
+    def __init__(self, block: ServerBlock, job: Job) -> None:
+        self._block, self._job, self._chats = block, job, _chats(block.folder)
+        trip, batch = job.train.micro_batch * job.train.sequence_length, job.train.batch or 1
+        self._chats_a_trip = math.sqrt(batch * trip / TOKENS_A_CHAT) / batch
+        self._share = (job.model.rehearsal or 0) / fmean(len(x) - at for x, at in self._chats)
+        self._targets: dict[int, Tensor] = {}
+        self._order: list[int] = []
+        self._random: random.Random | None = None
+        self._due = self._tokens = 0.0
+
+    def add(self, gradient: Tensor, weights: Tensor, trips: int, tokens: int, seed: bytes) -> None:
+        """Adds what is due to the summed gradient of `trips` micro-batches with `tokens` labels."""
+        if self._random is None:  # so that lanes neither choose nor pause together
+            self._random = random.Random(seed)
+            self._due = self._random.random()
+        self._due += trips * self._chats_a_trip
+        self._tokens += tokens
+        count, every = int(self._due), range(len(self._chats))
+        for _ in range(count):
+            self._order = self._order or self._random.sample(every, len(every))
+            found = self._gradient(self._order.pop(), weights)
+            gradient.add_(found, alpha=self._share * self._tokens / count)
+        if count:
+            self._due, self._tokens = self._due - count, 0
+
+    def _gradient(self, chat: int, weights: Tensor) -> Tensor:
+        block, (ids, first) = self._block, self._chats[chat]
+        inputs = block.embed(torch.tensor([ids]))
+        if chat not in self._targets:
+            outputs, _ = block.forward(self._base_weights(weights), inputs, cut=0)
+            self._targets[chat] = block.expected(outputs[:, first:])
+        graph = block.trace(weights, inputs, cut=0)
+        drift = block.expected(graph.outputs.detach()[:, first:]) - self._targets[chat]
+        flat, _ = graph.backward(torch.constant_pad_nd(drift, (0, 0, first, 0)), need_weights=True)
+        assert flat is not None
+        return flat
+
+    def _base_weights(self, like: Tensor) -> Tensor:
+        if self._job.model.adapter == "lora":
+            return torch.zeros_like(like)
+        return torch.cat(initial_weights(self._block.folder, self._job)).to(like.device)
+
+
+def _chats(folder: Path) -> list[tuple[list[int], int]]:
+    tokenizer, chats = ModelTokenizer(folder), []
+    lines = files(__package__).joinpath("rehearsal.tsv").read_text("utf-8").splitlines()
+    for line, system in zip(lines, cycle(SYSTEM_PROMPTS)):
+        question, answer = line.replace("\\n", "\n").split("\t")
+        try:
+            chats.append(_laid_out(tokenizer, system, question, answer))
+        except Refused:  # some templates take no system prompt
+            chats.append(_laid_out(tokenizer, "", question, answer))
+    return chats
+
+
+def _laid_out(
+    tokenizer: ModelTokenizer, system: str, question: str, answer: str
+) -> tuple[list[int], int]:
+    """The chat's inputs, and the first position that predicts its answer."""
+    turns = [*tokenizer.opening(question, system), {"role": "assistant", "content": answer}]
+    text = tokenizer.render(turns).removesuffix(tokenizer.after_answer)
+    ids = tokenizer.stock.encode(text, add_special_tokens=False)
+    return ids, min(len(tokenizer.asking(question, system)), len(ids)) - 1

@@ -1,0 +1,144 @@
+"""Checks what an office sends, so that one faulty box cannot undo what all the others teach.
+
+1. Fit. An honest tensor 3 is m(h) - W[label], so m(h) - g is a row of the head but for the codec's
+   noise, and noise averages out. That takes a sweep of the head, so it is checked only when the
+   shard asks, and whenever a gradient is long or one-sided enough to do harm on its own.
+2. Surprise. <g, h> is a token's loss less the model's entropy. It is near 0 for any kind of text,
+   and large for labels that do not belong to the text, which fit as well as true ones.
+3. Growth. Tensor 4 is about as many times longer than tensor 3 for one trip as for another.
+4. A contribution is cut to a few times the offices' usual length, and may not repeat the last one.
+   With too few offices to know what is usual, the server block's own gradients still bound it.
+5. An office gives its layers' answer to fixed public tokens (known_answer.py).
+
+The nearest row is as telling as the label. It lives only inside `fits`, and nothing that is formed
+here is stored, sent or logged: a check gives a fixed sentence, or none.
+"""
+
+import math
+from collections import deque
+from statistics import median, median_high
+
+import torch
+from torch import Tensor
+
+from splitlap.learning.head import Head
+
+# Each completes "declined, because ...".
+MISFIT = "its gradient was not that of the loss for any label"
+SURPRISE = "its labels did not belong to its text"
+REPEAT = "it sent the same contribution for different text"
+ABSURD = "its contribution was absurdly large"
+
+# Squared lengths, in mean squared rows of the head.
+ONE_SIDED, LONG = 8, 3  # of a trip's sum over the root of its tokens, and of a row; prose has 1
+ROUNDING, SHARED_ROUNDING = 5e-3, 1e-4  # between unlike machines: at each token, and alike at all
+FIT_TOKENS, FIT_DEVIATIONS = 256, 7
+SURPRISE_NATS, SURPRISE_SPREAD = 2, 12
+GROWTH_FACTOR = 100
+RECENT_TRIPS = 64
+CONTRIBUTION_FACTOR, ABSURD_FACTOR = 4, 100
+SKETCH_VALUES = 4096
+
+
+class TripScreen:
+    """Tensors are [trips, sequences, tokens, width], and 0 where a token has no loss."""
+
+    def __init__(self, head: Head, codec_error: float) -> None:
+        """`codec_error` is the squared error of a coded tensor 3, over its squared length."""
+        self._head, self._codec_error = head, codec_error
+        self._surprises: deque[float] = deque(maxlen=RECENT_TRIPS)
+        self._growths: deque[float] = deque(maxlen=RECENT_TRIPS)
+
+    def too_long(self, sent: Tensor) -> bool:
+        """Whether any row is longer than a loss could make it, with room for the codec."""
+        return not sent.norm(dim=-1).max() <= 2 * self._head.gradient_limit
+
+    def could_harm(self, gradients: Tensor, mask: Tensor) -> list[bool]:
+        """Which trips must be shown to fit."""
+        scale = mask.sum((1, 2)) * self._head.mean_square
+        one_sided = gradients.sum((1, 2)).square().sum(1) > ONE_SIDED * scale
+        return (one_sided | (_lengths(gradients).square() > LONG * scale)).tolist()
+
+    def fits(self, sent: Tensor, expected: Tensor) -> bool:
+        """For [tokens, width] of one trip: its tensor 3, and m(h) as the office should have it."""
+        (tokens, width), points = sent.shape, expected - sent
+        error = (points - self._head.nearest(points)).sum(0).square().sum()
+        row = self._head.mean_square
+        noise = self._codec_error * sent.square().sum() + ROUNDING * row * tokens
+        margin = 1 + FIT_DEVIATIONS * math.sqrt(2 / width)
+        return bool(error <= margin * noise + SHARED_ROUNDING * row * tokens**2)
+
+    def surprised(self, gradients: Tensor, outputs: Tensor, mask: Tensor) -> bool:
+        # An answer's first and last tokens are its format, which is honestly a surprise at first.
+        inner = torch.zeros_like(mask)
+        inner[..., 1:-1] = mask[..., :-2] & mask[..., 1:-1] & mask[..., 2:]
+        each = torch.linalg.vecdot(gradients, outputs).masked_fill_(~inner, math.nan)
+        typical, spread = each.flatten(1).nanmedian(1).values, inner.sum((1, 2)).rsqrt()
+        lows = (typical - SURPRISE_SPREAD * spread).tolist()
+        highs = (typical + SURPRISE_SPREAD * spread).tolist()
+        # An untrained model is surprised by every office, so the calmest recent trip sets the bar.
+        known = [high for high in (*self._surprises, *highs) if high < math.inf]
+        limit = SURPRISE_NATS + 2 * max(0, min(known, default=0) - SURPRISE_NATS)
+        self._surprises += (high for low, high in zip(lows, highs, strict=True) if low <= limit)
+        return any(low > limit for low in lows)
+
+    def overflowed(self, gradients: Tensor, returned: Tensor) -> bool:
+        """Whether any trip's gradient blew up on its way down to tensor 4."""
+        growths = (_lengths(returned) / _lengths(gradients).clamp_min(1e-12)).tolist()
+        self._growths += (growth for growth in growths if 0 < growth < math.inf)
+        limit = GROWTH_FACTOR * median(self._growths or [0])
+        return not all(growth <= limit for growth in growths)
+
+
+class ContributionScreen:
+    """One server's. It remembers a length and a few of the numbers for each of its offices."""
+
+    def __init__(self, codec_error: float) -> None:
+        self._same = 1 - 1.5 * codec_error - 1e-4  # the cosine between two codings of one vector
+        self._lengths: dict[str, tuple[float, float]] = {}
+        self._last: dict[str, tuple[int | None, Tensor]] = {}
+        self._longest_pass = 0.0
+
+    def note_pass(self, length: float) -> None:
+        """Of the server block's gradient."""
+        self._longest_pass = max(self._longest_pass, length)
+
+    def refusal(self, office: str, gradient: Tensor, epoch: int | None, trips: int) -> str:
+        """`epoch` is None if it spans several. Only within one is the text sure to be different."""
+        if 0 < ABSURD_FACTOR * trips * self._longest_pass < gradient.norm():
+            return ABSURD
+        if epoch is None or office not in self._last or self._last[office][0] != epoch:
+            return ""
+        cosine = torch.cosine_similarity(_sketch(gradient), self._last[office][1], 0)
+        return REPEAT if cosine > self._same else ""
+
+    def take(
+        self, office: str, gradient: Tensor, epoch: int | None, trips: int, tokens: int
+    ) -> float:
+        """Notes a contribution that joins a merge, and returns the share of it that may.
+
+        It goes by the kinder of two measures: a micro-batch may have 2 tokens to learn, or 512.
+        """
+        self._last[office] = (epoch, _sketch(gradient).clone())
+        length = float(gradient.norm())
+        own = self._lengths[office] = length / math.sqrt(trips), length / math.sqrt(tokens or 1)
+        usual = map(median_high, zip(*self._lengths.values(), strict=True))
+        shares = [
+            CONTRIBUTION_FACTOR * u / o if o and u else 1 for u, o in zip(usual, own, strict=True)
+        ]
+        return min(1, max(shares))
+
+
+def tokens_to_fit(mask: Tensor) -> tuple[Tensor, ...]:
+    """Indices of those with a loss, thinned evenly."""
+    found = mask.nonzero()
+    return found[:: max(1, math.ceil(len(found) / FIT_TOKENS))].unbind(1)
+
+
+def _sketch(flat: Tensor) -> Tensor:
+    return flat[:: math.ceil(len(flat) / SKETCH_VALUES) | 1]  # odd, so not one column of a matrix
+
+
+def _lengths(tensors: Tensor) -> Tensor:
+    lengths: Tensor = torch.linalg.vector_norm(tensors.flatten(1), dim=1)
+    return lengths

@@ -1,0 +1,111 @@
+"""SOAP (arXiv 2409.11321): Adam in the eigenbases of a matrix's past gradients, tile by tile.
+
+Tiles are narrow, since a basis is as large as its width squared: at a 1.3B model's whole width
+the state would be 14 GB. Every moment is kept in the bases' own coordinates, so a step rotates
+once each way, and the Gram matrices are nearly diagonal. A checkpoint can therefore leave those
+out: their diagonals are the sums of the variances.
+
+A direction's curvature is about its gradient's variance. Where that is high Adam's step would
+overshoot, so `damping` times it is added to the divisor, which makes the step Newton's. A fresh
+gradient that keeps its sign shows no curvature, so its mean is taken out first. A late one, which
+goes without momentum, keeps its sign while it overshoots.
+"""
+
+import math
+
+import torch
+from torch import Tensor
+
+WIDEST_TILE = 128
+LONGEST_TILE = 2  # times its short side: longer ones cost twice the time, and gained nothing
+DECAY = 0.99
+FORGETFULNESS = 4  # without momentum, the moments cover about the last quarter of the steps
+TURN_EVERY = 5  # steps, and oftener while the bases are young
+SHRINKAGE = 1
+MEAN_STEPS = 2  # before which a mean cannot be told from noise
+EPSILON = 1e-8
+SIDES = {"left": 2, "right": 1}  # with the axis of a tile that each one's Gram matrix sums over
+BASIS_LEVELS = 127
+
+
+class Soap:
+    """For a matrix, or a stack of them. `phase` spreads the dear steps of many over time."""
+
+    def __init__(self, shape: tuple[int, ...], momentum: float, phase: int, device: str) -> None:
+        widest = min(WIDEST_TILE, LONGEST_TILE * min(shape[-2:]))
+        self._shape, self._beta, self._phase = shape, momentum, phase
+        high, wide = (max(n for n in range(1, widest + 1) if side % n == 0) for side in shape[-2:])
+        self._grid = math.prod(shape[:-1]) // high, high, shape[-1] // wide, wide
+        tiles = self._grid[0] * self._grid[2]
+        self._moments = ("variance", "momentum") if momentum else ("variance",)
+        self.state = {key: torch.zeros(tiles, high, wide, device=device) for key in self._moments}
+        if momentum:
+            self.state["mean"] = torch.zeros(tiles, high, wide, device=device)
+        for side, size in zip(SIDES, (high, wide), strict=True):
+            self.state[side] = torch.eye(size, device=device).repeat(tiles, 1, 1)
+            self.state[f"{side}_gram"] = torch.zeros(tiles, size, size, device=device)
+
+    def direction(self, gradient: Tensor, steps: int, damping: float) -> Tensor:
+        state = self.state
+        tiles = gradient.view(self._grid).transpose(1, 2).flatten(0, 1)
+        turned = state["left"].mT @ tiles @ state["right"]
+        newest = self._weight_of_newest(steps)
+        state["left_gram"].baddbmm_(turned, turned.mT, beta=1 - newest, alpha=newest)
+        state["right_gram"].baddbmm_(turned.mT, turned, beta=1 - newest, alpha=newest)
+        state["variance"].mul_(1 - newest).addcmul_(turned, turned, value=newest)
+        if self._beta:
+            state["mean"].lerp_(turned, newest)
+            turned = state["momentum"].lerp_(turned, 1 - self._beta) / (1 - self._beta**steps)
+        turned /= self._divisor(steps, damping)
+        tiles = state["left"] @ turned @ state["right"].mT
+        if (steps + self._phase) % min(TURN_EVERY, steps // 2 + 1) == 0:
+            self._turn(steps)
+        return torch.unflatten(tiles, 0, self._grid[::2]).transpose(1, 2).reshape(self._shape)
+
+    def _weight_of_newest(self, steps: int) -> float:
+        """Without momentum the first gradients' mean stays in the variance, and damps for long."""
+        if self._beta:
+            return (1 - DECAY) / (1 - DECAY**steps)
+        return max(1 - DECAY, FORGETFULNESS / (FORGETFULNESS + steps - 1))
+
+    def _divisor(self, steps: int, damping: float) -> Tensor:
+        spread = square = self.state["variance"]
+        if self._beta:
+            mean, trust = self.state["mean"], max(0, 1 - MEAN_STEPS / steps)
+            spread = square.addcmul(mean, mean, value=-trust).clamp_min_(0)
+        return square.sqrt().add_(spread, alpha=damping).add_(EPSILON)
+
+    def packed(self) -> dict[str, Tensor]:
+        """The state in no more bytes than Adam's. The mean starts anew."""
+        moments = {key: self.state[key].bfloat16().view(torch.int16) for key in self._moments}
+        bases = {side: (self.state[side] * BASIS_LEVELS).round_().char() for side in SIDES}
+        return moments | bases
+
+    def unpack(self, packed: dict[str, Tensor]) -> None:
+        for key in self._moments:
+            self.state[key].copy_(packed[key].view(torch.bfloat16))
+        for side, axis in SIDES.items():
+            basis = self.state[side].copy_(packed[side] / BASIS_LEVELS)
+            for _ in range(2):  # Newton-Schulz makes it orthogonal again
+                basis.baddbmm_(basis.clone(), basis.mT @ basis, beta=1.5, alpha=-0.5)
+            self.state[f"{side}_gram"] = self.state["variance"].sum(axis).diag_embed()
+
+    def _turn(self, steps: int) -> None:
+        """Moves to the newest eigenbases, and takes every moment along."""
+        state = self.state
+        left, right = (self._turn_side(side, steps) for side in SIDES)
+        state["variance"] = left.mT.square() @ state["variance"] @ right.square()
+        for key in ("mean", "momentum") if self._beta else ():
+            state[key] = left.mT @ state[key] @ right
+
+    def _turn_side(self, side: str, steps: int) -> Tensor:
+        """One round of orthogonal iteration. Exact eigenvectors would jump with rounding."""
+        gram = self.state[f"{side}_gram"]
+        shrunk = gram / (gram.amax((1, 2), keepdim=True) + 1e-30)
+        # A few gradients leave most directions open, and those stay where they are.
+        loudness = shrunk.diagonal(dim1=1, dim2=2).mul_(1 + SHRINKAGE / steps).add_(1e-6)
+        order = loudness.argsort(dim=1, descending=True, stable=True)
+        turn: Tensor = torch.linalg.qr(shrunk.take_along_dim(order[:, None], 2))[0]
+        self.state[side] = self.state[side] @ turn
+        self.state[f"{side}_gram"] = turn.mT @ gram @ turn
+        return turn

@@ -1,0 +1,38 @@
+"""Times and sizes one layer and the head on this machine, on made-up tokens, to choose a cut."""
+
+import time
+from pathlib import Path
+
+import psutil
+import torch
+
+from splitlap.job import Job
+from splitlap.learning.base import Base
+from splitlap.learning.blocks import ClientBlock
+from splitlap.profiles import Speed
+
+TRIALS = 4  # the quickest counts, since the first warms up and others may share the machine
+COMMON_TOKENS = 200  # every vocabulary has these
+
+
+def made_up_tokens(job: Job) -> torch.Tensor:
+    shape = (job.train.micro_batch, job.train.sequence_length)
+    return torch.randint(COMMON_TOKENS, shape, generator=torch.Generator().manual_seed(0))
+
+
+def measure_speed(folder: Path, job: Job) -> Speed:
+    """`job` is not resolved yet, so its block has one layer."""
+    layer_weights = sum(each.numel() for each in Base(folder, job).layers[0].parameters())
+    block, tokens = ClientBlock(folder, job), made_up_tokens(job)
+    weights, layer, fixed = torch.full((block.layout.size,), 1e-3), [], []
+    for _ in range(TRIALS):
+        began = time.perf_counter()
+        activation, tape = block.forward(weights, tokens)
+        block.backward(tape, activation)
+        layer.append(time.perf_counter() - began)
+        block.answer(activation, tokens, draft=False)
+        fixed.append(time.perf_counter() - began - layer[-1])
+    layer_bytes = layer_weights * block.dtype.itemsize
+    held = psutil.Process().memory_info().rss - layer_bytes - tape.nbytes
+    graph_bytes = tape.nbytes - activation.nbytes  # a layer's output is the next one's input
+    return Speed(min(layer), min(fixed), layer_bytes, graph_bytes, max(0, held))

@@ -1,0 +1,105 @@
+"""The adapter that a job goes on from: what fixes it, and how it fits another cut or rank."""
+
+import math
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import msgspec
+from msgspec.structs import replace
+from safetensors import SafetensorError, safe_open
+
+from splitlap.errors import UserError
+from splitlap.job import Job
+from splitlap.learning.card import read_provenance
+from splitlap.learning.model_files import ADAPTER_FILES, adapter_digest, fingerprint, has_digest
+
+if TYPE_CHECKING:
+    from torch import Tensor
+
+PEFT_PREFIX = "base_model.model."
+
+
+class _Config(msgspec.Struct):
+    r: Annotated[int, msgspec.Meta(ge=1, le=1024)]
+    lora_alpha: float
+    use_rslora: bool = False
+    base_model_name_or_path: str | None = None
+    revision: str | None = None
+    # Each of these changes what the same tensors compute.
+    alpha_pattern: dict[str, float] | None = None
+    rank_pattern: dict[str, int] | None = None
+    layer_replication: list[list[int]] | None = None
+    alora_invocation_tokens: list[int] | None = None
+    init_lora_weights: bool | str = True
+
+    @property
+    def is_plain(self) -> bool:
+        uneven = self.alpha_pattern or self.rank_pattern or self.layer_replication
+        leaves_base = self.init_lora_weights in (True, False, "gaussian", "eva", "orthogonal")
+        return leaves_base and not (uneven or self.alora_invocation_tokens)
+
+
+def with_start(job: Job) -> Job:
+    """Fixes the adapter by its digest. Unless the job names one, the base's commit is its own."""
+    model = job.model
+    if model.start_from is None:
+        return job
+    config = _config(folder := Path(model.start_from))
+    if model.adapter != "lora":
+        raise _refusal(folder, 'is an adapter, and model.adapter is "full"', "Name a merged export")
+    if (model.lora_rank or config.r) < config.r:
+        raise _refusal(folder, f"has rank {config.r}", "Raise model.lora_rank, or leave it out")
+    if config.base_model_name_or_path == model.name:
+        model = replace(model, revision=model.revision or config.revision)
+    model = replace(model, start_digest=adapter_digest(folder), start_rank=config.r)
+    return replace(job, model=model)
+
+
+def require_same_base(start: Path, job: Job, base: Path) -> None:
+    """Where nothing says whether the two are the same, only the shapes vouch for it."""
+    theirs, ours = _config(start).base_model_name_or_path or job.model.name, job.model.name
+    if provenance := read_provenance(start):
+        differs = provenance.fingerprint != fingerprint(base)
+    elif Path(theirs, "config.json").is_file():
+        differs = not has_digest(fingerprint(base), Path(theirs))
+    else:
+        differs = theirs != ours and not (Path(theirs).is_absolute() or Path(ours).is_absolute())
+    if differs:
+        raise _refusal(
+            start, f"was trained on {theirs!r}", "Give that, at its revision, as the model"
+        )
+
+
+def put_start(start: Path, weights: dict[str, "Tensor"]) -> None:
+    """Into a fresh adapter's tensors. Its further ranks keep B at zero, and so change nothing."""
+    config = _config(start)
+    rank = config.r
+    scale = config.lora_alpha / (math.sqrt(rank) if config.use_rslora else rank)
+    try:
+        file = safe_open(start / ADAPTER_FILES[1], "pt")
+    except (OSError, SafetensorError) as error:
+        raise _refusal(start, f"cannot be read ({error})", "Export it again") from error
+    for key in file.keys():  # noqa: SIM118 (it is no dict)
+        given, place = file.get_tensor(key).float(), weights.get(key.removeprefix(PEFT_PREFIX))
+        is_a = key.endswith("lora_A.weight")
+        if place is not None:
+            place = place[:rank] if is_a else place[:, :rank]
+        if place is None or place.shape != given.shape or not given.isfinite().all():
+            raise _refusal(start, f"has a tensor that does not fit ({key})", "Give its base model")
+        place.copy_(given if is_a else scale * given)
+
+
+def _config(folder: Path) -> _Config:
+    try:
+        (folder / ADAPTER_FILES[1]).open("rb").close()
+        config = msgspec.json.decode((folder / ADAPTER_FILES[0]).read_bytes(), type=_Config)
+    except (OSError, msgspec.DecodeError) as error:
+        cure = "Give a folder that `splitlap export` wrote. A whole model goes in model.name"
+        raise _refusal(folder, f"is not a LoRA adapter ({error})", cure) from error
+    if not config.is_plain:
+        raise _refusal(folder, "is not plain LoRA", "Merge it, and give that as model.name")
+    return config
+
+
+def _refusal(folder: Path, cause: str, cure: str) -> UserError:
+    return UserError(f"model.start_from: {folder} {cause}. {cure}.")

@@ -1,0 +1,143 @@
+"""Checks a job's event logs and checkpoints against each promise."""
+
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Mapping
+
+from splitlap.errors import UserError
+from splitlap.job import Job
+from splitlap.operator.audit.history import History
+from splitlap.operator.audit.logs import Event, Evidence, LogReader
+from splitlap.operator.audit.report import Report, listed, named
+from splitlap.protocol.ledger import Record, all_numbers
+from splitlap.protocol.ranges import Ranges
+from splitlap.protocol.status import Ending
+
+ENDS_AT_REST = ("complete", "incomplete", "limit", "stopped")
+
+
+def audit_events(
+    logs: Mapping[str, Iterable[Event]],
+    job: Job,
+    records: Iterable[Record] = (),
+    *,
+    ending: Ending | None = None,
+    roster: Iterable[str] = (),
+    partial: Collection[str] = (),
+    per_epoch: Mapping[str, int] | None = None,
+) -> Report:
+    """Reads each node's events once, in their order.
+
+    `records` are committed checkpoints, the newest among them. `roster` names the clients that
+    stayed, and `partial` the nodes whose logs are known to lack events. `per_epoch` is the
+    number of micro-batches of clients that no record has.
+    """
+    report = Report()
+    kept = sorted(records, key=lambda record: record.number)
+    kept = [record for record in kept if record.number]
+    recorded = {name: a.per_epoch for record in kept for name, a in record.accounts.items()}
+    evidence = Evidence({**(per_epoch or {}), **recorded}, set(partial))
+    for node, events in logs.items():
+        try:
+            LogReader(node, evidence, report).read(events)
+        except (KeyError, TypeError, ValueError, AttributeError, OverflowError) as error:
+            raise UserError(
+                f"{node}'s log has a line that no node writes ({error!r}). "
+                "Restore the log from a backup."
+            ) from error
+    history = History(evidence, kept, job.train.bound, report)
+    history.check(kept[-1].number if kept else None)
+    _check_fresh(evidence, history, report)
+    _check_accepted(evidence, job, ending, report)
+    newest = kept[-1] if kept else Record()
+    if ending == "complete":
+        _check_complete(newest, job, list(roster) or list(newest.accounts), report)
+    report.counts.update(
+        generations=len(history.chains), checkpoints=len(history.checkpoints), saved=newest.saved
+    )
+    _name_gaps(evidence, logs.keys(), report)
+    _name_offices(newest, evidence, report)
+    _check_withdrawn(newest, evidence, report)
+    return report
+
+
+def _check_fresh(evidence: Evidence, history: History, report: Report) -> None:
+    for number, chain in history.chains.items():
+        age, what = evidence.generations[number].oldest
+        report.counts["oldest"] = max(report.counts["oldest"], age)
+        if age > chain.bound:
+            report.violate("fresh", f"{what}, above K = {chain.bound}.")
+
+
+def _check_accepted(evidence: Evidence, job: Job, ending: Ending | None, report: Report) -> None:
+    """A server that dies cannot report its work. That ends its generation, but never the job."""
+    last = max(evidence.generations, default=0)
+    budgets = []
+    for number, generation in evidence.generations.items():
+        budgets += [line.get("budget_bytes") for line in generation.resumes.values()]
+        for server, trips in generation.unended.items():
+            if number == last and ending in ENDS_AT_REST and server not in evidence.partial:
+                for trip in trips:
+                    report.violate("accepted", f"{server} accepted {trip}, and never ended it.")
+            else:
+                report.counts["died"] += len(trips)
+    budget = max(filter(None, budgets), default=int(job.server.memory_mib * 2**20))
+    for server, peak in evidence.peak_held.items():
+        if peak > budget:
+            report.violate("accepted", f"{server} held {peak:,} bytes of a budget of {budget:,}.")
+
+
+def _check_complete(record: Record, job: Job, clients: list[str], report: Report) -> None:
+    report.counts["complete"] = len(clients)
+    for client in clients:
+        if (account := record.accounts.get(client)) is None:
+            report.violate("complete", f"The job is called complete with nothing of {client}.")
+            continue
+        due = all_numbers(account.per_epoch, account.rereads.added, job.train.epochs)
+        excused = account.retired | account.rereads.withdrawn
+        if (missing := due - (account.server_set & account.client_set) - excused).edges:
+            message = f"The job is called complete without {named(missing)} of {client}."
+            report.violate("complete", message)
+
+
+def _check_withdrawn(record: Record, evidence: Evidence, report: Report) -> None:
+    """Only an office may withdraw its text, and none of that may be learnt afterwards."""
+    is_whole = not (report.has_gaps or report.counts["unlogged"])  # only a leader logs a reread
+    for client, account in record.accounts.items():
+        withdrawn = account.rereads.withdrawn
+        report.counts["withdrawn"] += len(withdrawn)
+        if (learnt := withdrawn & account.client_set).edges:
+            report.violate("complete", f"{named(learnt)} of {client} was withdrawn, and learnt.")
+        if (unasked := withdrawn - evidence.withdrawn[client]).edges and is_whole:
+            report.violate("complete", f"{named(unasked)} of {client} is withdrawn, by no reread.")
+
+
+def _name_offices(record: Record, evidence: Evidence, report: Report) -> None:
+    """An office's side is checked only where its own log has the steps that were saved."""
+    logged: dict[str, Ranges] = defaultdict(Ranges)
+    for life in evidence.lives:
+        logged[life.client] |= life.applied
+    saved = {name: each.client_set for name, each in record.accounts.items() if each.saved.edges}
+    absent = sorted(name for name in saved if not logged[name].edges)
+    partly = sorted(n for n in saved.keys() - absent if (saved[n] - logged[n]).edges)
+    report.counts.update(offices=len(saved), checked=len(saved) - len(absent) - len(partly))
+    if absent:
+        cure = "Each can write one with `splitlap ledger`, to be put in nodes/."
+        report.pass_over(f"These offices' own steps, with no ledger: {', '.join(absent)}. {cure}")
+    if partly:
+        report.pass_over(f"Some of these offices' own steps, not in a ledger: {', '.join(partly)}.")
+
+
+def _name_gaps(evidence: Evidence, nodes: Collection[str], report: Report) -> None:
+    lines = (line for each in evidence.generations.values() for line in each.resumes.values())
+    absent = {name for line in lines for name in line.get("members", ())} - set(nodes)
+    if absent:
+        report.pass_over(f"The work of {listed(absent)}: no log is here.")
+    if partial := evidence.partial:
+        cause = "old events were deleted to bound the log, or a disk was full"
+        report.pass_over(f"Part of the work of {listed(partial)}: {cause}.")
+    report.has_gaps = bool(absent or partial)
+    if count := report.counts["unlogged"]:
+        report.pass_over(f"{count:,} entries in the checkpoints' ledgers: no log has them.")
+    if report.counts["client apply"] and not report.counts["adopt"]:
+        report.pass_over("Whether all offices got the same shared block: no log has its digest.")
+    report.pass_over("What crossed the network, and the weights: logs cannot show either.")

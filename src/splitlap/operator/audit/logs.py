@@ -1,0 +1,284 @@
+"""One pass over each node's log: checks what one log can show, and keeps little of it.
+
+Only the order within a log, generations and versions are used. Clocks may be wrong.
+"""
+
+from array import array
+from collections import defaultdict
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, field
+from typing import Any
+
+from splitlap.operator.audit.report import Promise, Report, named
+from splitlap.protocol.ledger import number
+from splitlap.protocol.ranges import Ranges
+
+Event = dict[str, Any]
+Block = tuple[str, bool, int]  # its name, whole or news, and size (a job may change its codec)
+
+UNKNOWN_PER_EPOCH = 2**36  # more than any client has, so that numbers stay distinct
+LEDGER_FIELDS = ("seqs", "merged", "members", "trace")
+TRIP_FIELDS = {"time", "event", "generation", "client", "epoch", "index", "side", "tokens"}
+TRIP_FIELDS |= {"computed_at", "applied_at"}
+SENTENCE_FIELDS = ("reason", "problem", "client", "source")
+LONGEST_SENTENCE = 1000
+LONGEST_WORD = 64
+
+
+@dataclass
+class Applied:
+    """One client's gradients that joined the server block in one generation."""
+
+    seqs: "array[int]" = field(default_factory=lambda: array("q"))
+    versions: "array[int]" = field(default_factory=lambda: array("q"))
+
+
+@dataclass
+class Generation:
+    resumes: dict[str, Event] = field(default_factory=dict)  # by server
+    diverged: bool = False
+    commits: list[Event] = field(default_factory=list)
+    applied: dict[str, Applied] = field(default_factory=lambda: defaultdict(Applied))
+    # By client: the contributions that servers took, each with the merge that it joined.
+    folds: dict[str, list[tuple[int, Ranges]]] = field(default_factory=lambda: defaultdict(list))
+    oldest: tuple[int, str] = (0, "")
+    unended: dict[str, list[str]] = field(default_factory=dict)  # by server
+
+
+@dataclass
+class Life:
+    """A client's work from one `resume` to the next, which undoes its own steps."""
+
+    node: str
+    generation: int
+    checkpoint: int | None  # None where the log has lost the `resume`
+    client: str = ""
+    applied: Ranges = field(default_factory=Ranges)
+
+
+@dataclass
+class Evidence:
+    per_epoch: Mapping[str, int]
+    partial: set[str]  # nodes whose logs are known to lack events
+    generations: dict[int, Generation] = field(default_factory=lambda: defaultdict(Generation))
+    lives: list[Life] = field(default_factory=list)
+    # Release 0.1.0 merged at checkpoints. By client, generation and checkpoint: what it offered,
+    # and the merge that this began from.
+    offers: dict[tuple[str, int, int], tuple[Ranges, int | None]] = field(default_factory=dict)
+    # Their digests, each with a node that logged it. Processors may round the news differently.
+    shared: dict[Block, dict[str, str]] = field(default_factory=lambda: defaultdict(dict))
+    adopted: dict[Block, dict[str, str]] = field(default_factory=lambda: defaultdict(dict))
+    withdrawn: dict[str, Ranges] = field(default_factory=lambda: defaultdict(Ranges))
+    losses: dict[int, float] = field(default_factory=dict)
+    peak_held: dict[str, int] = field(default_factory=dict)
+
+
+class LogReader:
+    def __init__(self, node: str, evidence: Evidence, report: Report) -> None:
+        self.node, self.evidence, self.report = node, evidence, report
+        self._generation = 0
+        self._open: set[tuple[str, int, int]] = set()
+        self._life = Life(node, 0, None)
+        self._held: set[int] = set()
+        self._withdrawn = Ranges()
+        self._merges: int | None = None  # in the shared block that this client holds
+
+    def read(self, events: Iterable[Event]) -> None:
+        count = 0
+        for event in events:
+            count += 1
+            if not event.keys() <= TRIP_FIELDS:
+                self._check_private(event)
+            self._take(event)
+        self._leave_generation()
+        self._end_life(0, None)
+        self.report.counts.update(events=count, logs=1)
+
+    def _take(self, event: Event) -> None:
+        evidence, generation = self.evidence, event["generation"]
+        match event["event"]:
+            case "accept":
+                self._accept(event)
+            case "apply" if event["side"] == "server":
+                self._end_trip(event, "apply")
+                self._note_age(event)
+                applied = evidence.generations[generation].applied[event["client"]]
+                applied.seqs.append(self._seq(event))
+                applied.versions.append(event["applied_at"])
+            case "apply":
+                self._note_age(event)
+                self._apply_to_client(event)
+            case "replay":
+                self._end_trip(event, "replay")
+                self._note_age(event)
+            case "drop" if event["side"] == "server":
+                self._end_trip(event, event["reason"])
+            case "contribute":
+                self._contribute(event)
+            case "fold":
+                seqs = Ranges(tuple(event["seqs"]))
+                evidence.generations[generation].folds[event["client"]].append(
+                    (event["merge"], seqs)
+                )
+                self._note_merge_age(event)
+            case "withdraw":
+                self._withdrawn = Ranges(tuple(event["seqs"]))
+            case "reread":
+                evidence.withdrawn[event["client"]] |= Ranges(tuple(event["seqs"]))
+            case "discard":
+                seqs = Ranges(tuple(event["seqs"]))
+                # A ledger that was handed in may name more numbers than could ever be listed.
+                many = len(seqs) > len(self._held)
+                self._held -= set(filter(seqs.__contains__, self._held) if many else seqs)
+            case "commit":
+                merged = {name: Ranges(tuple(edges)) for name, edges in event["merged"].items()}
+                evidence.generations[generation].commits.append(event | {"merged": merged})
+            case "share":
+                evidence.shared[_block(event)][event["digest"]] = self.node
+            case "adopt":
+                self._adopt(event)
+            case "resume" if "version" in event:
+                self._leave_generation()
+                self._generation = generation
+                evidence.generations[generation].resumes[self.node] = event
+            case "resume":
+                self._end_life(generation, event["checkpoint"])
+                self._merges = event.get("merges", self._merges)
+            case "shut_down":
+                for trip in sorted(self._open):
+                    self._lacks("accepted", f"accepted {_trip(*trip)}, and never ended it")
+                self._open.clear()
+            case "finish":
+                evidence.generations[generation].diverged = event["ending"] == "diverged"
+            case "evaluate":
+                evidence.losses[event["checkpoint"]] = event["loss"]
+            case "load":
+                peak = evidence.peak_held.get(self.node, 0)
+                evidence.peak_held[self.node] = max(peak, event["peak_held_bytes"])
+            case "lost":
+                evidence.partial.add(self.node)
+                self._leave_generation()
+                self._end_life(generation, None)
+
+    # A server's log.
+
+    def _accept(self, event: Event) -> None:
+        if event["generation"] != self._generation:
+            self._leave_generation()
+            self._generation = event["generation"]
+        trip = event["client"], event["epoch"], event["index"]
+        if trip in self._open:
+            self._lacks("accepted", f"accepted {_trip(*trip)} again, without ending it first")
+        self._open.add(trip)
+        self.report.counts["accept"] += 1
+
+    def _end_trip(self, event: Event, ending: str) -> None:
+        trip = event["client"], event["epoch"], event["index"]
+        if trip in self._open:
+            self._open.remove(trip)
+        else:
+            self._lacks("accepted", f"ended {_trip(*trip)} twice, or never accepted it")
+            self.report.counts["accept"] += 1  # in a line that is gone
+        self.report.counts[ending] += 1
+
+    def _leave_generation(self) -> None:
+        if self._open:
+            unended = self.evidence.generations[self._generation].unended
+            unended.setdefault(self.node, []).extend(_trip(*trip) for trip in sorted(self._open))
+            self._open.clear()
+
+    # A client's log.
+
+    def _apply_to_client(self, event: Event) -> None:
+        seq, life = self._seq(event), self._life
+        if life.checkpoint is not None and life.generation != event["generation"]:
+            self._lacks("saved", f"entered generation {event['generation']} without resuming")
+            self._end_life(event["generation"], None)
+        if seq in self._held:
+            trip = _trip(event["client"], event["epoch"], event["index"])
+            self.report.violate("once", f"{self.node} applied {trip} to its block twice.")
+        if seq in self._withdrawn:
+            trip = _trip(event["client"], event["epoch"], event["index"])
+            self.report.violate("complete", f"{self.node} applied {trip} after withdrawing it.")
+        self._held.add(seq)
+        self._life.client = event["client"]
+        self.report.counts["client apply"] += 1
+
+    def _contribute(self, event: Event) -> None:
+        seqs, client = Ranges(tuple(event["seqs"])), self._life.client
+        if client and client not in self.evidence.per_epoch:
+            return  # in no checkpoint, so its numbers cannot be read and do not matter
+        if len(seqs) > len(self._held) or not self._held.issuperset(seqs):
+            self._lacks("saved", f"offered {named(seqs)} without having applied it all")
+        if "merge" in event:
+            self._note_merge_age(event)
+        else:
+            key = client, event["generation"], event["checkpoint"]
+            self.evidence.offers[key] = seqs, event.get("base")
+
+    def _adopt(self, event: Event) -> None:
+        self.evidence.adopted[_block(event)][event["digest"]] = self.node
+        self.report.counts["adopt"] += 1
+        if not event["whole"] and event["merges"] - 1 != self._merges:
+            self._lacks("saved", f"added merge {event['merges']}'s change to another block")
+        self._merges = event["merges"]
+
+    def _end_life(self, generation: int, checkpoint: int | None) -> None:
+        if self._held or self._life.checkpoint is not None:
+            self._life.applied = Ranges.of(self._held)
+            self.evidence.lives.append(self._life)
+        self._life, self._held = Life(self.node, generation, checkpoint), set()
+
+    # Both.
+
+    def _seq(self, event: Event) -> int:
+        per_epoch = self.evidence.per_epoch.get(event["client"], UNKNOWN_PER_EPOCH)
+        return number(per_epoch, event["epoch"], event["index"])
+
+    def _note_age(self, event: Event) -> None:
+        trip = _trip(event["client"], event["epoch"], event["index"])
+        self._note_oldest(event, event["applied_at"] - event["computed_at"], f"applied {trip}")
+
+    def _note_merge_age(self, event: Event) -> None:
+        what = f"put a contribution into merge {event['merge']}"
+        self._note_oldest(event, event["merge"] - 1 - event["base"], what)
+
+    def _note_oldest(self, event: Event, age: int, what: str) -> None:
+        generation = self.evidence.generations[event["generation"]]
+        if age < 0:
+            self.report.violate("fresh", f"{self.node} {what} at an age of {age}.")
+        elif age > generation.oldest[0]:
+            generation.oldest = age, f"{self.node} {what} at an age of {age}"
+
+    def _check_private(self, event: Event) -> None:
+        for name, value in event.items():
+            if name not in LEDGER_FIELDS and _could_hold_text(name, value):
+                kind = event["event"]
+                self.report.violate("private", f"{self.node} logged `{name}` in a `{kind}` event.")
+
+    def _lacks(self, promise: Promise, what: str) -> None:
+        """For a finding that a missing line would explain."""
+        if self.node not in self.evidence.partial:
+            self.report.violate(promise, f"{self.node} {what}.")
+
+
+def _could_hold_text(name: str, value: object) -> bool:
+    if not isinstance(value, str):
+        return not isinstance(value, int | float | None)
+    if name in SENTENCE_FIELDS:
+        return len(value) > LONGEST_SENTENCE
+    return len(value) > LONGEST_WORD or " " in value
+
+
+def _block(event: Event) -> Block:
+    if "checkpoint" in event:  # release 0.1.0
+        return f"checkpoint {event['checkpoint']}", event["whole"], event["size"]
+    return (
+        f"merge {event['merges']} of generation {event['made_in']}",
+        event["whole"],
+        event["size"],
+    )
+
+
+def _trip(client: str, epoch: int, index: int) -> str:
+    return f"({client}, epoch {epoch}, index {index})"

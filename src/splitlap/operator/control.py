@@ -1,0 +1,418 @@
+"""The operator's hand on a job: look, stop, resume, export.
+
+`folder` is a run's or a cluster's. To read a checkpoint, a server's or a backup will do too.
+`job` is a job's number, and the current job's by default.
+"""
+
+import asyncio
+import itertools
+import time
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import TYPE_CHECKING, TypeVar
+
+import msgspec
+from msgspec.structs import replace
+
+from splitlap.errors import UserError
+from splitlap.job import Job, continued, job_number
+from splitlap.learning.model_files import base_folder, fingerprint
+from splitlap.learning.start import with_start
+from splitlap.operator.cluster import CLUSTER_FILE, Cluster, reaching_registry
+from splitlap.operator.delivery import deliver, deliver_wanted, keep_start
+from splitlap.operator.folders import Folders, choose, is_server_folder, listed
+from splitlap.protocol.ledger import Record
+from splitlap.protocol.messages import Message
+from splitlap.protocol.status import ClientLoad, ClientStatus, Status
+from splitlap.server import peers
+from splitlap.server.model_check import mark_checked
+from splitlap.storage import commit as keys
+from splitlap.storage import profiles
+from splitlap.storage.checkpoints import RECORD_FILE, BadCopy, CheckpointStore, Reference, verify
+from splitlap.storage.commit import Commit, read_ahead, read_commit, read_job, swap_commit
+from splitlap.storage.files import read_sealed
+from splitlap.storage.jobs import (
+    JobRegistry,
+    KeptJob,
+    add_job,
+    job_folders,
+    move_on,
+    numbered,
+    other_jobs,
+)
+from splitlap.storage.registry import Registry, RegistryUnavailable
+from splitlap.wire.channel import ChannelClosed
+from splitlap.wire.connect import dial
+from splitlap.wire.transfer import FILES_FOLDER
+
+if TYPE_CHECKING:
+    from splitlap.storage.contents import Contents
+
+T = TypeVar("T")
+
+CLOCK_PROBE_SECONDS = 0.5
+STOP_POLL_SECONDS, STOP_WAIT_SECONDS = 0.2, 120
+
+
+def read_status(folder: Path, job: int | None = None) -> Status | None:
+    """None while no server leads."""
+    if is_run(folder) and job in (None, 1):
+        statuses = _published(folder, keys.STATUS_FILE, Status)
+        return max(statuses, key=lambda s: (s.generation, bool(s.ending), s.time), default=None)
+    with open_cluster(folder, job) as cluster:
+        require_current(cluster)
+        commit, _ = read_commit(cluster.registry)
+        leader = cluster.registry.holders(keys.LEADER_LEASE).get(keys.LEADER_LEASE, "")
+        with suppress(UserError):  # looking needs no right to write
+            cluster.refresh()
+        servers = cluster.roster.read().servers
+        if commit.final is not None:
+            return commit.final
+        if cluster.registry.holders(keys.ALIVE_LEASES) and not profiles.is_resolved(
+            cluster.registry
+        ):
+            return _gathering_status(cluster)
+        return asyncio.run(_live_status(cluster, servers, leader)) if leader in servers else None
+
+
+def _gathering_status(cluster: Cluster) -> Status:
+    """No server leads until the job is resolved."""
+    job, ready = read_job(cluster.registry), profiles.read_offices(cluster.registry)
+    offices = [
+        ClientStatus(name, "invited", None, 0, 0, ClientLoad())
+        for name in sorted(cluster.roster.read().clients)
+    ]
+    for office in (here := [office for office in offices if office.name in ready]):
+        office.state = "ready"
+        office.micro_batches = ready[office.name].per_epoch * job.train.epochs
+    return Status(
+        mode=job.train.mode,
+        model=job.model.name,
+        time=time.time(),
+        notice=f"{len(here)} of {len(offices)} offices are ready. The job begins when all are, or "
+        f"{job.clients.gather_seconds:g} s after the last arrival.",
+        micro_batches=sum(office.micro_batches for office in offices),
+        clients=offices,
+    )
+
+
+async def _live_status(cluster: Cluster, servers: dict[str, str], leader: str) -> Status | None:
+    answer = await _ask(cluster, servers[leader], peers.AskStatus())
+    status = answer.status if isinstance(answer, peers.TellStatus) else None
+    if status is None:
+        return None
+    status.time = time.time()  # it has just answered, whatever its clock and ours say
+    absent = sorted(servers.keys() - {server.name for server in status.servers})
+    wrong = await asyncio.gather(*(_has_wrong_clock(cluster, servers[name]) for name in absent))
+    for name in itertools.compress(absent, wrong):
+        status.notice += f" {name} is left out, since its clock is weeks off. Set it."
+    status.notice = status.notice.strip()
+    return status
+
+
+async def _has_wrong_clock(cluster: Cluster, address: str) -> bool:
+    try:
+        (await dial(address, cluster.credentials, silence=CLOCK_PROBE_SECONDS)).close()
+    except ChannelClosed as closed:
+        return closed.by_date
+    return False
+
+
+def request_stop(folder: Path, job: int | None = None) -> None:
+    with open_cluster(folder, job) as cluster:
+        cluster.registry.put(keys.STOP_KEY, b"stop")
+
+
+def dismiss(folder: Path, names: Sequence[str]) -> None:
+    with open_cluster(folder) as cluster:
+        require_current(cluster)
+        offices = cluster.refresh().clients
+        if unknown := [name for name in names if name not in offices]:
+            raise UserError(
+                f"this job has no office named {unknown[0]!r}. `splitlap status --all` lists them."
+            )
+        keys.add_dismissed(cluster.registry, names)
+
+
+def approve(folder: Path, job: int | None = None) -> int:
+    """Returns the checkpoint's number. A later one, after `resume`, needs its own approval."""
+    with open_cluster(folder, job) as cluster:
+        require_current(cluster)
+        commit = read_commit(cluster.registry)[0]
+        if commit.final is None or not commit.checkpoints:
+            raise UserError("the job has no finished model yet. Approve it when it has ended.")
+        reference = commit.checkpoints[-1].reference
+        cluster.registry.put(keys.APPROVED_KEY, msgspec.json.encode(reference))
+        return reference.number
+
+
+def current_job(folder: Path, job: int | None = None) -> Job:
+    with open_cluster(folder, job) as cluster:
+        return read_job(cluster.registry)
+
+
+def list_jobs(folder: Path) -> list[KeptJob]:
+    """The current one comes last. A run has only one, and its registry may be down."""
+    if is_run(folder):
+        return []
+    with open_cluster(folder) as cluster:
+        commit = read_commit(cluster.shared)[0]
+        current = KeptJob(commit, read_job(JobRegistry(cluster.shared, commit.job)))
+        return [*other_jobs(cluster.shared, commit.job), current]
+
+
+def supply_servers(folder: Path) -> str:
+    """Returns what the servers lack and this machine cannot send, if anything."""
+    if is_run(folder):
+        return ""
+    with open_cluster(folder) as cluster:
+        return deliver_wanted(cluster)
+
+
+def require_ended(folder: Path) -> None:
+    if is_run(folder):
+        raise UserError(f"{folder} is a run, which has one job. Run the next in a new folder.")
+    with open_cluster(folder) as cluster:
+        _ended(cluster)
+
+
+def submit(folder: Path, job: Job, base: Path, given: bool = False) -> int:
+    """Returns its number. `base` has passed `check_job`, and is not the hub's if it was `given`."""
+    model = fingerprint(base)
+    with open_cluster(folder) as cluster:
+        keep_start(cluster.folder, job)
+        if start := job.model.start_digest:
+            deliver(cluster, start, cluster.folder / FILES_FOLDER / start)
+        if given or Path(job.model.name).is_absolute():
+            deliver(cluster, model, base, job.model.name)
+        ended, revision = _ended(cluster)
+        registry = add_job(cluster.shared, ended, job)
+        mark_checked(registry, model, job)
+        move_on(cluster.shared, ended, revision, Commit(job=registry.job, model=model))
+        return job_number(registry.job)
+
+
+def _ended(cluster: Cluster) -> tuple[Commit, int]:
+    """The current job's last commit, and its revision."""
+    require_current(cluster)
+    cluster.refresh()  # the registry may have been restored from before a revocation
+    commit = read_commit(cluster.shared)[0]
+    registry = JobRegistry(cluster.shared, commit.job)
+    _await_stop(registry)
+    commit, revision = read_commit(registry)
+    if commit.final is None and commit.job == registry.job and registry.get(keys.STOP_KEY):
+        # No server leads it, as when none could load its model. The swap keeps any from starting.
+        number = commit.checkpoints[-1].reference.number if commit.checkpoints else 0
+        final = Status(mode=read_job(registry).train.mode, ending="stopped", checkpoint=number)
+        commit = replace(commit, final=final)
+    if commit.final is None:
+        raise UserError(
+            f"job {job_number(commit.job)} has not ended. Wait for it, or use `splitlap stop`."
+        )
+    return commit, revision
+
+
+def note_checked(folder: Path, fingerprint: str) -> None:
+    with open_cluster(folder) as cluster:
+        mark_checked(cluster.registry, fingerprint, read_job(cluster.registry))
+
+
+def resume(folder: Path, job: Job, number: int | None = None) -> None:
+    """Stores the job, and clears a stop or an ending. An earlier job becomes the current one."""
+    with open_cluster(folder, number) as cluster:
+        require_current(cluster)
+        cluster.refresh()  # the registry may have been restored from before a revocation
+        registry = cluster.registry
+        ended = None if registry.current else _ended(cluster)
+        if registry.current:
+            _await_stop(registry)
+        commit, revision = read_commit(registry)
+        if commit.job != registry.job:
+            raise UserError("another command has just changed the job. See `splitlap status`.")
+        saved = read_job(registry)
+        if commit.model:
+            _require_same_base(saved, job)
+        if profiles.is_resolved(registry):
+            job = continued(saved, job)
+        elif job.model.start_from and not job.model.start_digest:
+            job = with_start(job)
+        registry.put(keys.JOB_KEY, msgspec.json.encode(job))
+        registry.delete(keys.STOP_KEY)
+        if ended:
+            move_on(cluster.shared, *ended, commit)
+        elif commit.final is not None:
+            swap_commit(registry, revision, replace(commit, final=None, resumed_at=time.time()))
+    for path in folder.glob(f"nodes/*/{keys.STATUS_FILE}"):
+        path.unlink()
+
+
+def _await_stop(registry: Registry) -> None:
+    """A leader that has seen a stop carries it out, whatever is stored afterwards."""
+    deadline = time.monotonic() + STOP_WAIT_SECONDS
+    while (
+        registry.get(keys.STOP_KEY) is not None
+        and registry.holders(keys.LEADER_LEASE)
+        and read_commit(registry)[0].final is None
+    ):
+        if time.monotonic() > deadline:
+            raise UserError("the job is still stopping. Try again once `status` says that it has.")
+        time.sleep(STOP_POLL_SECONDS)
+
+
+def _require_same_base(saved: Job, new: Job) -> None:
+    before, after = saved.model, new.model
+    moved = before.revision and after.revision and before.revision != after.revision
+    if before.start_from != after.start_from:
+        raise UserError("model.start_from cannot change. Change it back, or start a new job.")
+    if moved or before.name != after.name:
+        raise UserError(
+            f"this job was made for model.name {before.name!r} at model.revision "
+            f"{before.revision!r}. Change them back, or start a new job."
+        )
+
+
+def kept_checkpoints(folder: Path, job: int | None = None) -> list[int]:
+    return [each.reference.number for each in last_commit(folder, job).checkpoints]
+
+
+def load_checkpoint(folder: Path, number: int | None = None, job: int | None = None) -> "Contents":
+    from splitlap.storage.contents import Contents  # torch, which `status` does not need
+
+    return Contents.from_files(_good_copy(folder, number, job))
+
+
+def load_record(folder: Path, number: int, job: int | None = None) -> Record:
+    return msgspec.json.decode(_good_copy(folder, number, job)[RECORD_FILE], type=Record)
+
+
+def _good_copy(folder: Path, number: int | None, job: int | None) -> dict[str, bytes]:
+    kept = last_commit(folder, job).checkpoints
+    wanted = choose(kept, number, folder).reference
+    if files := fetch_copy(folder, wanted):
+        return files
+    others = listed(each.reference.number for each in kept if each.reference != wanted)
+    raise UserError(
+        f"no good copy of checkpoint {wanted.number} can be reached. Start the servers that hold "
+        f"it, or give the folder of one, or choose another. Others kept: {others}."
+    )
+
+
+def fetch_copy(folder: Path, reference: Reference) -> dict[str, bytes] | None:
+    for files in _copies(folder, reference):
+        with suppress(BadCopy):
+            verify(reference, files)
+            return files
+    return None
+
+
+def require_current(cluster: Cluster) -> None:
+    """Refuses a registry that is lost, or that a server knows to be outdated."""
+    read_job(cluster.registry)
+    for name in read_ahead(cluster.shared, read_commit(cluster.shared)[0]):
+        raise UserError(
+            f"the registry is older than what {name!r} has seen of it, so the job waits. "
+            f"{keys.RECOVER}."
+        )
+
+
+def export_checkpoint(
+    folder: Path,
+    out: Path,
+    number: int | None = None,
+    merged: bool = False,
+    model: Path | None = None,
+    job: int | None = None,
+) -> int:
+    """Returns the checkpoint's number. `model` is the base model, if not where the job says."""
+    from splitlap.learning.export import export
+    from splitlap.learning.model import describe
+
+    commit = last_commit(folder, job)
+    saved = load_checkpoint(folder, number, job_number(commit.job))
+    base = base_folder(saved.job, model)
+    if commit.model not in ("", fingerprint(base)):
+        raise UserError(f"{base} is not the base model of this job. Give that one with --model.")
+    shape = describe(base, saved.job)
+    saved.require_layouts(shape.client, shape.server)
+    record = saved.record
+    export(base, saved.job, saved.client, saved.server, out, merged, record.number, record.steps)
+    return record.number
+
+
+def is_run(folder: Path) -> bool:
+    return (folder / "cluster" / CLUSTER_FILE).exists()
+
+
+def cluster_folder(folder: Path) -> Path:
+    return folder / "cluster" if is_run(folder) else folder
+
+
+@contextmanager
+def open_cluster(folder: Path, job: int | None = None) -> Iterator[Cluster]:
+    with reaching_registry():
+        cluster = Cluster.open(cluster_folder(folder))
+        if job is not None:
+            cluster.select(job)
+        yield cluster
+
+
+def last_commit(folder: Path, job: int | None = None) -> Commit:
+    if is_server_folder(folder):
+        alone = Folders([folder])
+        commit = alone.newest_commit()
+        if job is not None:
+            commit = numbered([*(each.commit for each in alone.jobs().values()), commit], job)
+        return replace(commit, checkpoints=tuple(alone.safe(commit)))
+    with open_cluster(folder) as cluster:
+        try:
+            require_current(cluster)
+            commits = cluster.commits()
+            return commits[-1] if job is None else numbered(commits, job)
+        except RegistryUnavailable:
+            # A run's etcd stops with the run, and its leaders leave a copy of each commit.
+            copies = _published(folder, keys.HEAD_FILE, Commit)
+            if not copies:
+                raise
+            return max(copies, key=lambda commit: commit.position)
+
+
+def _published(folder: Path, name: str, kind: type[T]) -> list[T]:
+    found = []
+    for path in folder.glob(f"nodes/server-*/{name}"):
+        try:
+            found.append(read_sealed(path, kind))
+        except OSError:
+            continue
+        except ValueError as error:
+            # An older commit of another server would be exported as the newest.
+            if kind is Commit:
+                raise UserError(
+                    f"{path} is damaged ({error}). Remove it, or export from {path.parent}."
+                ) from error
+    return found
+
+
+def _copies(folder: Path, reference: Reference) -> Iterable[dict[str, bytes]]:
+    if is_run(folder) or is_server_folder(folder):
+        servers = folder.glob("nodes/*") if is_run(folder) else [folder]
+        for own in sorted(own for server in servers for own in job_folders(server).values()):
+            with suppress(BadCopy):
+                yield CheckpointStore(own / keys.CHECKPOINTS_FOLDER).read(reference)
+        return
+    with open_cluster(folder) as cluster:
+        addresses = cluster.roster.servers().values()
+    for address in addresses:
+        with suppress(ChannelClosed):
+            yield asyncio.run(peers.download(address, cluster.credentials, reference)).files
+
+
+async def _ask(cluster: Cluster, address: str, request: Message) -> Message | None:
+    with suppress(ChannelClosed):
+        channel = await dial(address, cluster.credentials, silence=peers.SILENCE_SECONDS)
+        channel.send(request)
+        try:
+            return await peers.Reader(channel).receive()
+        finally:
+            channel.close()
+    return None

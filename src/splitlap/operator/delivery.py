@@ -1,0 +1,63 @@
+"""Sends the servers what only the operator has: a starting adapter, or a base model's folder."""
+
+import asyncio
+import shutil
+from contextlib import closing, suppress
+from pathlib import Path
+
+from splitlap.errors import UserError
+from splitlap.job import Job
+from splitlap.learning.model_files import ADAPTER_FILES, has_digest, resolve_model, shared_files
+from splitlap.operator.cluster import Cluster, writing
+from splitlap.server.peers import SILENCE_SECONDS
+from splitlap.storage.commit import WANTS_LEASES, read_job
+from splitlap.storage.files import replacing
+from splitlap.wire import transfer as t
+from splitlap.wire.channel import ChannelClosed
+from splitlap.wire.connect import dial
+
+
+def keep_start(cluster: Path, job: Job) -> None:
+    """In the cluster's folder, so that the user's own may change or go."""
+    if job.model.start_from and job.model.start_digest:
+        kept = cluster / t.FILES_FOLDER / job.model.start_digest
+        for name in ADAPTER_FILES:
+            with (
+                writing(kept),
+                Path(job.model.start_from, name).open("rb") as source,
+                replacing(kept / name) as copy,
+            ):
+                shutil.copyfileobj(source, copy)
+        if not has_digest(kept.name, kept):
+            raise UserError(f"{job.model.start_from} changed while it was read. Run this again.")
+
+
+def deliver(cluster: Cluster, key: str, folder: Path, path: str = "") -> None:
+    """To the first server that answers, from which the others get it."""
+    listing = t.list_files(shared_files(folder))
+
+    async def send(address: str) -> None:
+        credentials, at = cluster.credentials, t.FILES_PATH
+        with closing(await dial(address, credentials, silence=SILENCE_SECONDS, path=at)) as channel:
+            channel.send(t.Offered(key, path))
+            await t.send_folder(channel, folder, listing)
+
+    for address in cluster.roster.servers().values():
+        with suppress(ChannelClosed):
+            return asyncio.run(send(address))
+
+
+def deliver_wanted(cluster: Cluster) -> str:
+    """To servers that have started since. Returns a notice if this machine has no copy either."""
+    wanted = {lease.split("/")[1] for lease in cluster.shared.holders(WANTS_LEASES)}
+    for key in sorted(wanted):
+        model = read_job(cluster.registry).model
+        places = [cluster.folder / t.FILES_FOLDER / key]
+        with suppress(UserError):  # the hub's, which `init` or `submit` downloaded
+            places.append(resolve_model(model.name, model.revision, download=False))
+        if folder := next((each for each in places if has_digest(key, each)), None):
+            deliver(cluster, key, folder)
+        else:
+            what = model.start_from if key == model.start_digest else model.name
+            return f"A server has no copy of {what}. Put one in {places[0]}, and run this again."
+    return ""

@@ -1,0 +1,1 @@
+"""`splitlap evaluate`: an export beside its base model."""

@@ -1,0 +1,110 @@
+"""The loss on a folder's text, and which of its names and passages a model completes.
+
+One pass gives all three. A model completes a stretch of text, when asked with all that comes before
+it, exactly if each of the stretch's tokens is the one that it ranks first.
+"""
+
+import re
+from bisect import bisect_right
+from collections.abc import Iterator
+from contextlib import closing
+from itertools import accumulate, groupby
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import torch
+from tokenizers.decoders import DecodeStream
+
+from splitlap.learning.tokenizer import QUESTION, ModelTokenizer
+from splitlap.records.pseudonyms import detector
+from splitlap.records.pseudonyms.options import Privacy, listed_names
+from splitlap.records.pseudonyms.patterns import Kind, Span
+from splitlap.records.pseudonyms.pseudonymiser import Pseudonymiser, known_names
+from splitlap.records.snapshot import IGNORED_LABEL, Batch
+
+PASSAGE_TOKENS, NEW_TOKENS = 24, 8  # with fewer new ones, it only rearranges the text before it
+LEAST_CONTEXT = 4  # tokens
+SHOWN_CONTEXT = 80  # characters
+
+
+class Sequence:
+    """One of the snapshot's, as ids and as text."""
+
+    def __init__(self, batch: Batch, held_out: bool, tokenizer: ModelTokenizer) -> None:
+        inputs, labels = (torch.from_numpy(each[0]) for each in batch)
+        end = int((labels != IGNORED_LABEL).nonzero().max()) + 1
+        self.inputs, self.labels, self.held_out = inputs[:end], labels[:end], held_out
+        self.ids = torch.cat([self.inputs, self.labels[-1:]])
+        stream, backend = DecodeStream(), tokenizer.stock.backend_tokenizer
+        pieces = [stream.step(backend, token) or "" for token in self.ids.tolist()]
+        pieces = ["\n" if piece in tokenizer.controls else piece for piece in pieces]
+        self.text, self.starts = "".join(pieces), [0, *accumulate(map(len, pieces))]
+
+    def tokens(self, start: int, end: int) -> slice:
+        """Those that hold these characters. The first tokens of a character have no text."""
+        first = self.starts.index(self.starts[bisect_right(self.starts, start) - 1])
+        return slice(first, bisect_right(self.starts, end - 1))
+
+    def before(self, token: int) -> str:
+        return self.text[: self.starts[token]][-SHOWN_CONTEXT:]
+
+
+class Reading(NamedTuple):
+    loss: float
+    tokens: int
+    guessed: list[bool]  # for each of the sequence's ids
+
+
+class Name(NamedTuple):
+    text: str
+    kind: str
+    sequence: int
+    tokens: slice  # the part that the model must give
+
+
+@torch.no_grad()
+def read(model: Any, sequence: Sequence) -> Reading:
+    logits = model(input_ids=sequence.inputs[None], use_cache=False).logits[0]
+    loss = torch.nn.functional.cross_entropy(logits, sequence.labels, reduction="sum")
+    guessed = (logits.argmax(1) == sequence.ids[1:]).tolist()
+    return Reading(float(loss), int((sequence.labels != IGNORED_LABEL).sum()), [False, *guessed])
+
+
+def find_names(
+    sequences: list[Sequence], tokenizer: ModelTokenizer, privacy: Privacy, scratch: Path
+) -> list[Name]:
+    """Each place where a name or number cannot be copied from the text before it."""
+    texts, frame = [each.text for each in sequences], tokenizer.render([QUESTION])
+    # A box that keeps its names may lack the detector. Lists and patterns find some without it.
+    tagger = (lambda _: []) if privacy.keep_names else detector.load_tagger(privacy.detector)
+    with closing(detector.Detector(tagger, scratch / "tags.sqlite")) as tags:
+        finder = Pseudonymiser(tags, known_names(listed_names(privacy)), b"")
+        finder.study(lambda: texts, torch.get_num_threads(), lambda _: None)
+        found = [finder.spans([text])[0] for text in texts]
+    names = []
+    for index, (sequence, spans) in enumerate(zip(sequences, found, strict=True)):
+        for span in spans:
+            start, text = _asked_from(sequence.text, span), sequence.text[span.start : span.end]
+            tokens, asked = sequence.tokens(start, span.end), sequence.text[start : span.end]
+            is_given = asked.lower() in (frame + sequence.text[:start]).lower()
+            if tokens.start >= LEAST_CONTEXT and not is_given and span.kind != Kind.TOWN:
+                names.append(Name(text, span.kind.value, index, tokens))
+    return names
+
+
+def _asked_from(text: str, span: Span) -> int:
+    """Whoever is curious about a person may know their first name."""
+    first = re.compile(r"\S+\s+(?=\S)").match(text, span.start, span.end)
+    return first.end() if first and span.kind == Kind.PERSON else span.start
+
+
+def passages(sequence: Sequence, reading: Reading) -> Iterator[tuple[int, str]]:
+    """Each long run of learnt tokens that the model gives, but for copies of the text before it."""
+    learnt = [False, *(sequence.labels != IGNORED_LABEL).tolist()]
+    first, ids = 0, sequence.ids.tolist()
+    for given, run in groupby(map(all, zip(learnt, reading.guessed, strict=True))):
+        end = first + len(list(run))
+        is_long = given and end - first >= PASSAGE_TOKENS
+        if is_long and len({*ids[first:end]} - {*ids[:first]}) >= NEW_TOKENS:
+            yield first, sequence.text[sequence.starts[first] : sequence.starts[end]].strip()
+        first = end

@@ -1,0 +1,69 @@
+"""An evaluation as a page, as JSON, and in a few lines."""
+
+from itertools import groupby
+from operator import attrgetter
+from pathlib import Path
+
+import msgspec
+
+from splitlap.errors import UserError
+from splitlap.operator.evaluate.evaluation import Evaluation
+from splitlap.operator.evaluate.recall import PASSAGE_TOKENS
+from splitlap.operator.pages import fill
+from splitlap.storage.files import write_file
+from splitlap.text import counted, printable
+
+RESULTS_FILE, REPORT_FILE = "evaluation.json", "report.html"
+LEAST_KEPT = 0.9
+FEWEST_FOLLOWED = 30  # below this the base model is no assistant, and a share says little
+MOST_SHOWN = 50
+
+
+def headlines(result: Evaluation) -> list[tuple[str, str, str, str]]:
+    """A label, the base model's figure, the export's, and a detail."""
+    loss, general = result.held_out_loss or result.other_loss, result.instructions
+    counts = [
+        ("Instructions followed", general, f"of {len(general.answers)} general ones"),
+        ("Names completed", result.names, f"of {result.names.tried:,} names and numbers"),
+        ("Passages completed", result.passages, f"in {counted(result.passages.tried, 'sequence')}"),
+    ]
+    label = "Held-out loss" if result.held_out_loss else "Loss"
+    first = label, f"{loss.base:.3f}", f"{loss.tuned:.3f}", f"nats, on {loss.tokens:,} tokens"
+    return [first, *((label, f"{x.base:,}", f"{x.tuned:,}", text) for label, x, text in counts)]
+
+
+def warnings(result: Evaluation) -> list[str]:
+    loss, general, found = result.held_out_loss or result.other_loss, result.instructions, []
+    if not loss.tuned < loss.base:
+        found.append("The export predicts these files no better than its base model does.")
+    if general.base >= FEWEST_FOLLOWED and general.tuned < LEAST_KEPT * general.base:
+        found.append(f"The export follows only {general.kept:.0%} as many general instructions.")
+    for noun, recall in (("name", result.names), ("passage", result.passages)):
+        if new := sum(not each.base for each in recall.completed):
+            found.append(f"The export completes {counted(new, noun)} that its base does not.")
+    return found
+
+
+def write_report(result: Evaluation, out: Path) -> None:
+    """Both files quote the folder's text, so only their owner may read them."""
+    answers = result.instructions.answers
+    page = fill(
+        "evaluation.html",
+        result=result,
+        headlines=headlines(result),
+        warnings=warnings(result),
+        kinds=[
+            (kind, [each.followed for each in same])
+            for kind, same in groupby(answers, attrgetter("kind"))
+        ],
+        lost=[each for each in answers if each.followed.base and not each.followed.tuned],
+        is_assistant=result.instructions.base >= FEWEST_FOLLOWED,
+        passage_tokens=PASSAGE_TOKENS,
+        most=MOST_SHOWN,
+        plain=lambda text: printable(text, keep="\n\t\xa0"),
+    )
+    try:
+        write_file(out / RESULTS_FILE, msgspec.json.format(msgspec.json.encode(result)))
+        write_file(out / REPORT_FILE, page.encode())
+    except OSError as error:
+        raise UserError(f"cannot write to {out}: {error.strerror}. Choose another.") from error

@@ -1,0 +1,107 @@
+"""What servers' folders and backups say about a job, with no registry.
+
+Any whole checkpoint has both blocks and the ledger of one step, so nothing is applied twice from
+it. It is safe to go on from if the newest commit that anyone knows lists it, or if it came after
+that commit: every generation starts from the newest one, so it then holds all that was saved. A
+copy that a commit has passed over, because its leader died or the loss diverged, is never used.
+"""
+
+import logging
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from contextlib import suppress
+from operator import attrgetter
+from pathlib import Path
+
+from splitlap.errors import UserError
+from splitlap.storage.checkpoints import BadCopy, CheckpointStore, Reference
+from splitlap.storage.commit import CHECKPOINTS_FOLDER, HEAD_FILE, Commit, Kept
+from splitlap.storage.files import read_sealed
+from splitlap.storage.jobs import KeptJob, job_folders
+from splitlap.storage.registry_copy import REGISTRY_FILE, RegistryCopy, read_copy
+
+_log = logging.getLogger(__name__)
+
+
+def is_server_folder(folder: Path) -> bool:
+    return (folder / CHECKPOINTS_FOLDER).is_dir() or (folder / REGISTRY_FILE).is_file()
+
+
+class Folders:
+    def __init__(self, folders: Sequence[Path]) -> None:
+        self.copies: dict[Path, RegistryCopy] = {}
+        self._commits: list[Commit] = []
+        self._stores: list[CheckpointStore] = []
+        self._found: defaultdict[str, set[Reference]] = defaultdict(set)  # by job
+        for folder in folders:
+            try:
+                self._read(folder)
+            except OSError as error:
+                raise UserError(
+                    f"cannot read {error.filename}: {error.strerror}. Run this as its owner."
+                ) from error
+        for copy in self.copies.values():
+            for found in self._found.values():
+                found.difference_update(copy.strays)
+
+    def newest_commit(self, *others: Commit) -> Commit:
+        return max([*others, *self._commits], key=attrgetter("recency"), default=Commit())
+
+    def jobs(self) -> dict[str, KeptJob]:
+        """The newest that is known of each, by id."""
+        copies = self.copies.values()
+        known = [x for copy in copies for x in (*copy.other_jobs, KeptJob(copy.commit, copy.job))]
+        return {x.commit.job: x for x in sorted(known, key=attrgetter("commit.recency"))}
+
+    def safe(self, commit: Commit) -> list[Kept]:
+        """Oldest first. Those that `commit` lists need not be in these folders."""
+        later = [
+            each
+            for each in self._found[commit.job]
+            if each.number >= commit.next_checkpoint and each.generation >= commit.generation
+        ]
+        chain: list[Kept] = []
+        for each in sorted(later, key=lambda each: (-each.generation, -each.number)):
+            # A later generation uses the number of a copy that was never committed again.
+            if (not chain or each.number < chain[0].reference.number) and self.files(each):
+                chain.insert(0, Kept(each, ()))
+        return [*commit.checkpoints, *chain]
+
+    def files(self, reference: Reference) -> dict[str, bytes] | None:
+        for store in self._stores:
+            with suppress(BadCopy):
+                return store.read(reference)
+        return None
+
+    def _read(self, folder: Path) -> None:
+        if not is_server_folder(folder):
+            raise UserError(
+                f"{folder} is neither a server's folder nor a backup. Give the one that has "
+                f"{CHECKPOINTS_FOLDER}/ in it."
+            )
+        for job, own in job_folders(folder).items():
+            self._stores.append(CheckpointStore(own / CHECKPOINTS_FOLDER))
+            self._found[job].update(self._stores[-1].references())
+        name = REGISTRY_FILE
+        try:
+            if copy := read_copy(folder):
+                self.copies[folder] = copy
+                self._commits.append(copy.commit)
+            elif (folder / (name := HEAD_FILE)).exists():  # all that the first release kept
+                self._commits.append(read_sealed(folder / name, Commit))
+        except ValueError as error:
+            _log.warning("%s is damaged (%s), and is left out.", folder / name, error)
+
+
+def choose(kept: Iterable[Kept], number: int | None, where: Path | str) -> Kept:
+    by_number = {each.reference.number: each for each in kept}
+    if not by_number:
+        raise UserError(f"the job in {where} has saved nothing yet. Wait for its first checkpoint.")
+    number = max(by_number) if number is None else number
+    if number not in by_number:
+        raise UserError(f"checkpoint {number} is not kept. Kept: {listed(by_number)}.")
+    return by_number[number]
+
+
+def listed(numbers: Iterable[int]) -> str:
+    return ", ".join([str(number) for number in numbers][-20:]) or "none"

@@ -1,0 +1,158 @@
+"""Adds to the leader's status what it cannot know: every box that is not there, and why."""
+
+import time
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from splitlap.client.hours import Hours
+from splitlap.operator.control import is_run, open_cluster
+from splitlap.operator.monitoring.words import NO_STATUS, date, is_running
+from splitlap.protocol.status import (
+    ClientLoad,
+    ClientStatus,
+    ServerLoad,
+    ServerStatus,
+    Sighting,
+    Status,
+)
+from splitlap.storage.commit import ALIVE_LEASES, read_job
+from splitlap.storage.roster import Member
+from splitlap.storage.sightings import expiry, read_sightings
+
+LONGEST_START_SECONDS = 3600  # a server holds no lease while it downloads the base model
+AWAY = ("invited", "absent", "departed")
+
+
+def with_fleet(folder: Path, job: int | None, status: Status | None) -> Status | None:
+    """With no status, a cluster still has its boxes. Those of a run end with it."""
+    if is_run(folder) and not (status and is_running(status)):
+        return status
+    with open_cluster(folder, job) as cluster:
+        if status is None:
+            status = Status(mode=read_job(cluster.registry).train.mode, notice=NO_STATUS)
+        if not is_run(folder):
+            status = replace(status, data="")  # the job file's is for trials
+        if not cluster.registry.current:
+            return status
+        members, seen = cluster.roster.read().members, read_sightings(cluster.shared)
+        leases = cluster.shared.holders(ALIVE_LEASES)
+    alive = {key.removeprefix(ALIVE_LEASES) for key in leases}
+    return joined(status, members, seen, alive, time.time())
+
+
+def joined(
+    status: Status,
+    members: dict[str, Member],
+    seen: dict[str, Sighting],
+    alive: set[str],
+    now: float,
+) -> Status:
+    processes = {seen[name].process for name in alive & seen.keys() if not status.ending}
+    # What a leader said of its connections went with it.
+    current = is_running(status)
+    known_offices = {each.name: each for each in status.clients}
+    known_servers = {each.name: each for each in status.servers}
+    offices, servers = [], []
+    for name, member in sorted(members.items()):
+        if member.role == "client":
+            office = known_offices.get(name) or ClientStatus(
+                name, "invited", None, 0, 0, ClientLoad()
+            )
+            office = replace(office, seen=seen.get(name), expires_at=expiry(member, seen.get(name)))
+            if not current:
+                office.server = None
+                if office.state in ("training", "waiting"):
+                    office.state = "absent"
+            _explain_office(office, member, processes, now)
+            offices.append(office)
+        else:
+            server = known_servers.get(name) or ServerStatus(name, 0, False, ServerLoad())
+            server = replace(server, seen=seen.get(name))
+            if not (current and name in known_servers and name in alive):
+                _explain_server(server, member, name in alive, now)
+            elif server.seen:
+                server.seen = replace(server.seen, at=now)
+            servers.append(server)
+    status = replace(status, clients=offices, servers=servers)
+    return replace(status, seconds_left=_seconds_left(status, now)) if current else status
+
+
+def _explain_office(office: ClientStatus, member: Member, processes: set[str], now: float) -> None:
+    seen = office.seen or Sighting()
+    is_here = seen.event == "came" and seen.process in processes
+    if office.seen and (office.server or is_here):
+        office.seen = replace(seen, at=now)
+    if office.state == "ready" and not (office.server or is_here):
+        office.state = "absent"
+    state, awake_at = office.state, _hours(office).next_start(now)
+    if member.state != "active":
+        state = member.state
+        office.why = "The operator revoked it." if state == "revoked" else "It has left for good."
+    elif state == "paused":
+        office.why = f"The servers paused it, because {office.fault}."
+    elif state == "waiting":
+        office.why = "It keeps the rest of its text to mix with that of absent offices."
+    elif office.server or state == "ready":
+        pass
+    elif office.expires_at and office.expires_at < now:
+        state, what = "expired", "certificate" if member.key else "invite"
+        office.why = f"Its {what} expired on {date(office.expires_at)}. Invite it again."
+    elif seen.event == "refused":
+        state, office.why = "refused", f"Refused: {seen.reason}"
+    elif seen.event == "failed":
+        state, office.why = "failed", f"It stopped, because {seen.reason}. Its log has the cure."
+    elif state not in AWAY:
+        pass
+    elif awake_at > now:
+        state, office.returns_at = "sleeping", awake_at
+        office.why = f"Outside its --hours until {date(awake_at)}."
+    elif is_here:
+        state, office.why = "preparing", "It is preparing its text, or waiting for the servers."
+    elif member.key:
+        state = "absent" if state == "invited" else state
+        office.why = {
+            "left": f"It left: {seen.reason}.",
+            "came": "It has not come back since its server stopped.",
+        }.get(seen.event, "It has enrolled, and not come to train.")
+    if office.state != "done" or member.state != "active":
+        office.state = state
+
+
+def _explain_server(server: ServerStatus, member: Member, is_alive: bool, now: float) -> None:
+    seen = server.seen or Sighting()
+    if member.state != "active":
+        server.state = "revoked"
+    elif is_alive:
+        server.state, server.why = "idle", f"Refused: {seen.reason}" * (seen.event == "refused")
+    elif seen.event == "starting" and now < seen.at + LONGEST_START_SECONDS:
+        server.state = "starting"
+    elif server.seen or server.load.budget_bytes:
+        server.state, server.why = "dead", "It was killed, hangs or cannot reach the registry."
+        if seen.event == "left":
+            server.why = f"It exited: {seen.reason.rstrip('.')}."
+    else:
+        server.state = "invited"
+
+
+def _hours(office: ClientStatus) -> Hours:
+    seen = office.seen
+    return Hours(seen.hours, seen.utc_offset) if seen and seen.hours else Hours()
+
+
+def _seconds_left(status: Status, now: float) -> float | None:
+    """The tier needs some office awake, and each office its slowest stage for each trip left."""
+    working = [x for x in status.clients if x.server or x.state in ("sleeping", "preparing")]
+    working = [each for each in working if each.state != "done"]
+    left = status.seconds_left
+    if left is None and status.progress and any(each.returns_at for each in working):
+        left = status.seconds * (1 - status.progress) / status.progress
+    if left is None or not working:
+        return left
+    ends = [min(_hours(each).end_of(left, now) for each in working)]
+    for office in () if status.has_limit else working:
+        load, trips = office.load, office.micro_batches - office.saved - office.retired
+        pace = max(load.compute_seconds, load.upload_seconds, load.download_seconds)
+        if (hours := _hours(office)).minutes != Hours().minutes:
+            ends.append(hours.end_of(trips * pace, now))
+    return max(ends) - now

@@ -1,0 +1,378 @@
+"""A job's expected time, bottleneck and traffic in both modes, from a short measurement."""
+
+import math
+import time
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from statistics import fmean
+from tempfile import TemporaryDirectory
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from splitlap.choices import Choices, choices
+from splitlap.client.hours import Hours
+from splitlap.client.introduction import NEARBY_SECONDS
+from splitlap.cut import choose_cut, has_choice
+from splitlap.errors import UserError
+from splitlap.job import Job
+from splitlap.lab.cores import plan_cores, usable_cores
+from splitlap.lab.deal import DEFAULT_CLIENTS, prepare_offices
+from splitlap.lab.network.links import HEADER_BYTES, SEGMENT_BYTES, LinkSettings, draw_links
+from splitlap.learning.base import Base
+from splitlap.learning.model_files import base_folder
+from splitlap.learning.start import with_start
+from splitlap.operator.plan.model import Depth, Model, Office, Share
+from splitlap.operator.plan.timing import Bench, Timing
+from splitlap.profiles import OfficeProfile, Speed
+from splitlap.protocol.leader.checkpointing import interval
+from splitlap.protocol.leader.evaluator import (
+    ENOUGH_OFFICES,
+    GAP_FOR_EACH_SECOND_TAKEN,
+    LEAST_EVALUATION_GAP_SECONDS,
+    POINTS_A_JOB,
+)
+from splitlap.protocol.status import Stage
+from splitlap.recipe import resolve
+from splitlap.records.pseudonyms.options import KEEP_NAMES
+from splitlap.records.snapshot import open_snapshot
+from splitlap.server.gathering import gathered_facts
+from splitlap.server.gpu import require_gpu
+
+MODELLED_TRIPS = 10_000  # a longer job is modelled in miniature
+MODELLED_TRIPS_AN_OFFICE = 25
+SATURATED = 0.75
+COMMIT_SECONDS = 0.05  # the syncs and the registry
+DEADLINES = (1 / 2, 1 / 4, 1 / 10)  # of the whole job's time
+NEARLY_ALL = 0.9  # of its text: a limit paces the small offices, which then just miss their end
+BISECTIONS = 30
+NAMES_TOKENS_A_CORE_SECOND = 730  # with AVX2 alone, by benchmarks/pseudonyms/speed.py
+
+
+@dataclass(frozen=True)
+class Holding:
+    """One office's data for one epoch."""
+
+    micro_batches: int
+    tokens: float
+    held_out: int  # micro-batches
+
+
+class Traffic(Struct):
+    name: str
+    link: LinkSettings
+    tokens: int
+    bytes_up: int
+    bytes_down: int
+
+    def scaled(self, share: float) -> "Traffic":
+        counts = (round(share * count) for count in (self.tokens, self.bytes_up, self.bytes_down))
+        return Traffic(self.name, self.link, *counts)
+
+
+class Deadline(Struct):
+    seconds: float
+    share: float  # of the tokens that the whole job has
+    offices_cut_short: int
+
+
+class Forecast(Struct):
+    mode: str
+    chosen: Choices
+    seconds: float  # from the first update to the last
+    tokens: int
+    share: float  # of the tokens of all its epochs
+    offices_cut_short: int
+    tokens_per_second: float
+    bottleneck: Stage
+    slowest_office: str
+    server_busy_share: float
+    client_seconds: float  # for one micro-batch, as are the next
+    server_seconds: float
+    merge_bytes: int  # the part of the offices' traffic
+    deadlines: list[Deadline]  # for a job that has no limit
+    offices: list[Traffic]
+    calendar_seconds: float | None = None  # from now, if the offices keep hours
+
+
+class Plan(Struct):
+    server_cores: int
+    office_cores: int
+    pseudonym_seconds: float  # at the largest office, unless it has prepared ahead
+    forecasts: list[Forecast]
+
+
+def plan_job(
+    job: Job, tokens: int | None = None, office_cores: int | None = None, hours: Hours | None = None
+) -> Plan:
+    """`tokens` stands in for the data: one epoch of all the offices together."""
+    if tokens is None and job.local.data is None:
+        raise UserError("the job names no data. Set local.data, or give its size with --tokens.")
+    cores = plan_cores(job.local, usable_cores())
+    if office_cores is not None and office_cores > len(usable_cores()):
+        raise UserError(f"--office-cores is above this machine's {len(usable_cores())}. Lower it.")
+    if job.local.device != "cpu":
+        require_gpu()
+    bench = Bench(job.local.device, cores.servers[0])  # it forks, so it comes before any thread
+    model = base_folder(job := with_start(job))
+    base = Base(model, job)
+    holdings = _counted(job, model) if tokens is None else _dealt(job, tokens)
+    links = draw_links(job, list(holdings))
+    if job.local.shaper == "none":
+        links = dict.fromkeys(links, LinkSettings(10_000, 0.1, 0))
+    office_cores = office_cores or cores.client_threads(len(holdings))
+    office, server = Speed(), Speed()
+    if has_choice(job, base.width, len(base.layers)):
+        office, server = bench.speeds(model, job, office_cores)
+    profiles = [_profile(name, holdings[name], links[name], office) for name in holdings]
+    facts = gathered_facts(base, job, profiles, len(profiles), [server], job.local.servers)
+    jobs = [resolve(choose_cut(each, facts), facts) for each in _both_modes(job)]
+    forecasts = []
+    for each in jobs:
+        timed, depths = _depths(each, holdings, office)
+        timing = bench.time(model, timed, office_cores)
+        forecasts.append(forecast(each, timing, holdings, links, depths))
+    if hours:
+        now = time.time()
+        forecasts = [
+            replace(x, calendar_seconds=hours.end_of(x.seconds, now) - now) for x in forecasts
+        ]
+    largest = max(each.tokens for each in holdings.values()) if job.local.pseudonymise else 0
+    finding_names = largest / (NAMES_TOKENS_A_CORE_SECOND * office_cores)
+    return Plan(len(cores.servers[0]), office_cores, finding_names, forecasts)
+
+
+def forecast(
+    job: Job,
+    timing: Timing,
+    holdings: dict[str, Holding],
+    links: dict[str, LinkSettings],
+    depths: dict[str, Depth] | None = None,
+) -> Forecast:
+    model, scale = _run_model(job, timing, holdings, links, depths or {})
+    machines, offices = timing.machines, dict(zip(holdings, model.offices, strict=True))
+    slowest = max(offices, key=lambda n: offices[n].done * max(_stages(model, offices[n]).values()))
+    stages = _stages(model, offices[slowest])
+    lanes, lasted = machines.costs.lanes * job.local.servers, model.clock.now
+    busy = model.lane_seconds / (lasted * lanes)
+    tier_busy = busy + model.stepping_seconds / lasted
+    office_busy = offices[slowest].done * max(stages.values()) / lasted
+    by_servers = tier_busy > min(SATURATED, office_busy)
+
+    seconds = model.seconds + (scale - 1) * lasted
+    # Only some offices score before the end, and after the start only one micro-batch each.
+    asked = min(1, ENOUGH_OFFICES / len(offices))
+    scorings = min(_checkpoints(job, timing, model, scale), _scorings(timing, model, seconds))
+    traffic, busiest, scored, merge_bytes = [], 0.0, 0.0, 0.0
+    for name, office in offices.items():
+        trips, holding, sizes = scale * office.done, holdings[name], machines.sizes
+        held_out = min(holding.held_out, job.train.scored_batches)
+        briefs = asked * scorings * min(1, held_out)
+        sent, received = (scale * each for each in _merge_bytes(model, office))
+        scored, merge_bytes = scored + briefs, merge_bytes + sent + received
+        up = trips * (sizes[0] + sizes[2]) + sent + briefs * timing.evaluation_bytes
+        down = trips * (sizes[1] + sizes[3]) + received + briefs * timing.evaluation_bytes
+        busiest = max(busiest, _carrying(office.link, max(up, down)))
+        at_both_ends = (asked + 1) * held_out * timing.evaluation_bytes
+        up, down = up + at_both_ends, down + at_both_ends + office.depth.block * timing.block_bytes
+        tokens = trips * holding.tokens / holding.micro_batches
+        traffic.append(Traffic(name, office.link, round(tokens), round(up), round(down)))
+    seconds = max(busiest, seconds + busy * scored * machines.forward.of(1) / lanes)
+    if job.train.max_seconds and seconds > job.train.max_seconds:
+        traffic = [each.scaled(job.train.max_seconds / seconds) for each in traffic]
+        merge_bytes *= job.train.max_seconds / seconds
+        seconds = job.train.max_seconds
+    trained = [each.tokens for each in traffic]
+    whole = [job.train.epochs * each.tokens for each in holdings.values()]
+    deadlines = []
+    if not job.train.has_limit:
+        alone = [scale * each.done * _pace(model, each) for each in model.offices]
+        by_tier = seconds * min(1, tier_busy)
+        longest = seconds / max(by_tier, *alone)  # the model knows the whole better than its parts
+        alone, by_tier = [each * longest for each in alone], by_tier * longest
+        deadlines = [_deadline(share * seconds, whole, alone, by_tier) for share in DEADLINES]
+    return Forecast(
+        mode=job.train.mode,
+        chosen=choices(job),
+        seconds=seconds,
+        tokens=sum(trained),
+        share=min(1, sum(trained) / sum(whole)),
+        offices_cut_short=_cut_short(trained, whole),
+        tokens_per_second=sum(trained) / seconds,
+        bottleneck="servers" if by_servers else max(stages, key=stages.__getitem__),
+        slowest_office=slowest,
+        server_busy_share=busy,
+        client_seconds=sum(machines.client),
+        server_seconds=model.lane_seconds / machines.costs.lanes / max(1, model.done),
+        merge_bytes=round(merge_bytes),
+        deadlines=deadlines,
+        offices=traffic,
+    )
+
+
+def _deadline(seconds: float, whole: list[float], alone: list[float], by_tier: float) -> Deadline:
+    """`alone` is the time that each office needs for its tokens, and `by_tier` the servers'."""
+    able = [x * seconds / max(seconds, needs) for x, needs in zip(whole, alone, strict=True)]
+    most, low, high = sum(whole) * seconds / by_tier, 0.0, 1.0
+    for _ in range(BISECTIONS):  # busy servers give every office the same share of its text
+        level = (low + high) / 2
+        trained = [min(level * tokens, each) for tokens, each in zip(whole, able, strict=True)]
+        low, high = (level, high) if sum(trained) <= most else (low, level)
+    return Deadline(seconds, sum(trained) / sum(whole), _cut_short(trained, whole))
+
+
+def _cut_short(trained: Sequence[float], whole: Sequence[float]) -> int:
+    return sum(part < NEARLY_ALL * tokens for part, tokens in zip(trained, whole, strict=True))
+
+
+def _both_modes(job: Job) -> list[Job]:
+    """The job's window belongs to its own mode. The other mode derives one."""
+    train = job.train
+    return [
+        replace(job, train=replace(train, mode=mode, window=train.window if own else None))
+        for mode, own in (("sync", train.mode == "sync"), ("async", train.mode == "async"))
+    ]
+
+
+def _depths(job: Job, holdings: dict[str, Holding], speed: Speed) -> tuple[Job, dict[str, Depth]]:
+    """Where each office has its own cut: the job to time, at their mean, and what each costs."""
+    if not job.model.cuts:
+        return job, {}
+    cuts = {name: job.cut_of(name) for name in holdings}
+    trips = [each.micro_batches for each in holdings.values()]
+    mean = round(fmean([each.layers for each in cuts.values()], trips))
+
+    def seconds(layers: int) -> float:
+        return speed.fixed_seconds + layers * speed.layer_seconds or layers
+
+    return replace(job, model=replace(job.model, client_layers=mean, cuts=None)), {
+        name: Depth(seconds(own.layers) / seconds(mean), own.cost, own.layers / mean)
+        for name, own in cuts.items()
+    }
+
+
+def _profile(name: str, holding: Holding, link: LinkSettings, speed: Speed) -> OfficeProfile:
+    """What that office would report."""
+    rtt = link.rtt_ms / 1000
+    rate = 0 if rtt < NEARBY_SECONDS else 1 / _carrying(link, 1)
+    return OfficeProfile(holding.micro_batches, speed, rate, rtt, name)
+
+
+def _counted(job: Job, model: Path) -> dict[str, Holding]:
+    holdings = {}
+    with TemporaryDirectory(prefix="splitlap-plan-") as scratch:
+        for name, data in prepare_offices(job, Path(scratch)).items():
+            with TemporaryDirectory(dir=scratch) as folder:
+                # Pseudonyms take hours to find, and hardly change the count.
+                snapshot = open_snapshot(data, Path(folder), model, job, privacy=KEEP_NAMES)
+                holdings[name] = Holding(snapshot.per_epoch, snapshot.tokens, snapshot.held_out)
+    return holdings
+
+
+def _dealt(job: Job, tokens: int) -> dict[str, Holding]:
+    weights = [(n + 1) ** -job.local.skew for n in range(job.local.clients or DEFAULT_CLIENTS)]
+    unit, size = tokens / sum(weights), job.train.micro_batch * job.train.sequence_length
+    return {
+        f"client-{n}": Holding(
+            math.ceil(unit * weight / size), unit * weight, job.train.scored_batches
+        )
+        for n, weight in enumerate(weights)
+    }
+
+
+def _run_model(
+    job: Job,
+    timing: Timing,
+    holdings: dict[str, Holding],
+    links: dict[str, LinkSettings],
+    depths: dict[str, Depth],
+) -> tuple[Model, float]:
+    """Also returns how many times larger the job is than its model."""
+    train, machines = job.train, timing.machines
+    trips = train.epochs * sum(each.micro_batches for each in holdings.values())
+    tokens = train.epochs * sum(each.tokens for each in holdings.values())
+    goal = trips * min(1, (train.max_tokens or tokens) / tokens)
+    most = max(MODELLED_TRIPS, MODELLED_TRIPS_AN_OFFICE * len(holdings))
+    if train.max_seconds:  # no tier is faster than its backward passes
+        capacity = job.local.servers * machines.costs.lanes / machines.backward.each
+        goal = min(goal, train.max_seconds * capacity)
+    scale = max(1, goal / most)
+    offices = [
+        Share(
+            name,
+            max(1, round(train.epochs * each.micro_batches / scale)),
+            links[name],
+            depths.get(name, Depth()),
+        )
+        for name, each in holdings.items()
+    ]
+    modelled = min(math.ceil(goal / scale), sum(each.trips for each in offices))
+    in_miniature = replace(
+        train,
+        epochs=1,
+        max_tokens=train.max_tokens and modelled * train.micro_batch * train.sequence_length,
+        max_seconds=train.max_seconds and train.max_seconds / scale,
+    )
+    model = Model(replace(job, train=in_miniature), machines, offices)
+    model.run()
+    return model, goal / modelled
+
+
+def _merge_bytes(model: Model, office: Office) -> tuple[float, float]:
+    """Up and down. An office gets every merge's news, or a whole block with each trip if less.
+
+    Counting what the model sent would miss most of that for an office that has only a few trips.
+    """
+    machines, merges = model.machines, model.leader.merges
+    one = office.depth.block * machines.costs.contribution_bytes
+    return one * min(merges, office.done), one * min(merges, office.done * machines.news_a_block)
+
+
+def _stages(model: Model, office: Office) -> dict[Stage, float]:
+    """Seconds for one micro-batch, with its share of the merges."""
+    sizes, link = model.machines.sizes, office.link
+    up, down = (each / max(1, office.done) for each in _merge_bytes(model, office))
+    return {
+        "client compute": office.depth.client * sum(model.machines.client),
+        "upload": _carrying(link, sizes[0] + sizes[2] + up),
+        "download": _carrying(link, sizes[1] + sizes[3] + down),
+        "round trips": 2 * link.rtt_ms / 1000 / office.core.train.most_in_flight,
+    }
+
+
+def _pace(model: Model, office: Office) -> float:
+    """Seconds between the trips of an office that nothing holds back.
+
+    A small office is sent far more news for each trip while it is paced, so merges are left out.
+    """
+    sizes, link, machines = model.machines.sizes, office.link, model.machines
+    up, down = (_carrying(link, sizes[n] + sizes[n + 2]) for n in (0, 1))
+    own, depth = office.depth.client * sum(machines.client), office.depth.server
+    serving = depth * (machines.forward.of(1) + machines.backward.of(1))
+    trip = own + up + down + 2 * link.rtt_ms / 1000 + serving
+    return max(own, up, down, depth * machines.pace, trip / office.core.train.most_in_flight)
+
+
+def _carrying(link: LinkSettings, size: float) -> float:
+    return 8 * size * (1 + HEADER_BYTES / SEGMENT_BYTES) / (link.mbps * 1e6)
+
+
+def _checkpoints(job: Job, timing: Timing, model: Model, scale: float) -> float:
+    """How many come before the last. Training does not wait for them."""
+    copies, settings = min(2, job.local.servers - 1), job.checkpoint
+    each = 8 * timing.checkpoint_bytes * copies / job.local.tier_mbps / 1e6 + COMMIT_SECONDS
+    by_versions = scale * model.leader.version / (settings.every_versions or math.inf)
+    if settings.every_versions and not settings.every_seconds:
+        return math.floor(by_versions)
+    return math.floor(max(by_versions, scale * model.seconds / interval(settings, each)))
+
+
+def _scorings(timing: Timing, model: Model, seconds: float) -> float:
+    """Between the first and the last, if checkpoints come often enough."""
+    each = model.machines.forward.of(1) + max(
+        2 * _carrying(office.link, timing.evaluation_bytes) + office.link.rtt_ms / 1000
+        for office in model.offices
+    )
+    gap = min(GAP_FOR_EACH_SECOND_TAKEN * each, seconds / POINTS_A_JOB)
+    return seconds // max(LEAST_EVALUATION_GAP_SECONDS, gap)

@@ -1,0 +1,269 @@
+"""A job on a virtual clock: the protocol's own rules, with measured times in place of tensors.
+
+It has no faults, checkpoints or held-out scoring, and each office stays with its first server.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from statistics import fmean
+
+from msgspec.structs import replace
+
+from splitlap.job import Checkpoint, Clients, Job
+from splitlap.lab.network.links import Line, LinkSettings
+from splitlap.lab.simulator.clock import Clock, Poller, Process
+from splitlap.protocol import client as c
+from splitlap.protocol import messages as m
+from splitlap.protocol import tier_messages as t
+from splitlap.protocol.effects import Send
+from splitlap.protocol.leader.core import Leader
+from splitlap.protocol.leader.effects import ToShard
+from splitlap.protocol.ledger import Account, Record
+from splitlap.protocol.shard import effects as s
+from splitlap.protocol.shard.admission import Costs
+from splitlap.protocol.shard.core import Shard
+from splitlap.protocol.shard.pipeline import Outcome, Pass
+from splitlap.server.poller import TICK_SECONDS
+
+NEVER = 10**9
+PAYLOAD = b"tensor"
+SMALL_BYTES = 50
+TURN_SECONDS = 5e-4  # for a server's event loop to wake and act
+TENSORS = (m.Activation, m.Output, m.Gradient, m.Result)
+
+
+@dataclass(frozen=True)
+class PassTime:
+    """One pass on one lane."""
+
+    fixed: float
+    each: float
+
+    def of(self, count: int) -> float:
+        return self.fixed + self.each * count if count else 0
+
+
+@dataclass(frozen=True)
+class Machines:
+    """What one mode costs. Times are in seconds."""
+
+    sizes: tuple[int, ...]  # bytes of tensors 1 to 4
+    costs: Costs
+    client: tuple[float, ...]  # forward, loss, backward
+    forward: PassTime
+    backward: PassTime
+    graph_bytes: int = 0  # 0 where none is kept
+    graph_trip: tuple[float, float] = (0, 0)  # forward and backward, if it is
+    step: float = 0  # to close a version
+    step_work: float = 0  # what that takes from each lane
+    tier_delay: float = 0  # one way
+    merge: float = 0  # what a merge adds to a version's close
+    news_a_block: int = 8  # the whole client block is as long as this many merges' news
+
+    @property
+    def pace(self) -> float:
+        """A server's seconds for a trip."""
+        return (self.forward.each + self.backward.each) / self.costs.lanes
+
+
+@dataclass(frozen=True)
+class Depth:
+    """What an office's own cut costs, in units of the cut that was timed."""
+
+    client: float = 1
+    server: float = 1
+    block: float = 1
+
+
+@dataclass(frozen=True)
+class Share:
+    """One office's part in the job."""
+
+    name: str
+    trips: int
+    link: LinkSettings
+    depth: Depth
+
+
+class Model(Process):
+    def __init__(self, job: Job, machines: Machines, offices: Sequence[Share]) -> None:
+        super().__init__(Clock())
+        patient = Clients(gather_seconds=NEVER, patience_seconds=NEVER)
+        self.job = job = replace(job, clients=patient, checkpoint=Checkpoint(every_versions=NEVER))
+        self.machines, self.done = machines, 0
+        self.lane_seconds = self.stepping_seconds = 0.0
+        names = [f"server-{number}" for number in range(job.local.servers)]
+        self.leader = Leader(job, 1, Record(), 1, names, "", 0)
+        self.poller = Poller(self, TURN_SECONDS, self._poll)
+        self.servers = {name: Server(self, name, names) for name in names}
+        loads, homes = dict.fromkeys(names, 0.0), {}
+        for each in sorted(offices, key=lambda each: -each.trips * each.depth.server):
+            homes[each.name] = home = min(loads, key=loads.__getitem__)
+            loads[home] += each.depth.server * (1 if job.train.has_limit else each.trips)
+        self.offices = [
+            Office(self, number, each, self.servers[homes[each.name]])
+            for number, each in enumerate(offices)
+        ]
+        self.depths = {each.name: each.depth for each in offices}
+        self.leader.set_roster(frozenset(office.core.name for office in self.offices))
+        self._stepping: list[tuple[Server, bool]] = []
+
+    @property
+    def seconds(self) -> float:
+        """Since the first update."""
+        return self.leader.seconds
+
+    @property
+    def next_tick(self) -> float:
+        """Rarer where trips are slow, or the ticks would outnumber everything else."""
+        trip = len(self.servers) * self.clock.now / (self.done + 1)
+        return self.clock.now + max(TICK_SECONDS, trip / 4)
+
+    def run(self) -> None:
+        """Until the cut of the job's last checkpoint."""
+        while self.leader.open is None:
+            self.clock.step()
+
+    def from_shard(self, server: str, message: t.ToLeaderMessage) -> None:
+        self.leader.from_shard(server, message, self.clock.now)
+        self.poller.soon()
+
+    def step(self, server: "Server", merge: bool) -> None:
+        self._stepping.append((server, merge))
+        if len(self._stepping) == len(self.servers):
+            self.stepping_seconds += self.machines.step + merge * self.machines.merge
+            while self._stepping:
+                server, merge = self._stepping.pop()
+                self.after(self.machines.step, server.stepped)
+                if merge:
+                    self.after(self.machines.step + self.machines.merge, server.merged)
+
+    def _poll(self) -> float:
+        for effect in self.leader.poll(self.clock.now):
+            if isinstance(effect, ToShard) and not isinstance(effect.message, t.Move):
+                server = self.servers[effect.server]
+                self.after(server.delay, server.from_leader, effect.message)
+        return self.next_tick
+
+
+class Server:
+    def __init__(self, model: Model, name: str, names: list[str]) -> None:
+        self.model, self.name, self.machines = model, name, model.machines
+        self.delay = 0 if name == names[0] else self.machines.tier_delay
+        addresses = {each: each for each in names}
+        self._whole = PAYLOAD * self.machines.news_a_block
+        self.shard = Shard(model.job, self.machines.costs, 1, Record(), self._whole, addresses)
+        self.shard.set_pace(self.machines.pace)
+        self.poller = Poller(model, TURN_SECONDS, self._poll)
+        self._ends: dict[int, float] = {}  # of the passes under way
+
+    def from_client(self, office: "Office", message: m.Message) -> None:
+        self.shard.from_client(office.number, office.core.name, message, self.model.clock.now)
+        self.poller.soon()
+
+    def from_leader(self, message: t.ToShardMessage) -> None:
+        self.shard.from_leader(message, self.model.clock.now)
+        self.poller.soon()
+
+    def stepped(self) -> None:
+        self.shard.stepped()
+        self.poller.now()
+
+    def merged(self) -> None:
+        self.shard.merged(self._whole, PAYLOAD)
+        self.poller.now()
+
+    def _poll(self) -> float:
+        model = self.model
+        for effect in self.shard.poll(model.clock.now):
+            match effect:
+                case s.ToClient(link, message, report_flush):
+                    office = model.offices[link]
+                    model.at(office.arrival(office.down, message), office.receive, message)
+                    office.done += isinstance(message, m.Result)
+                    model.done += isinstance(message, m.Result)
+                    if report_flush:
+                        self.shard.flushed(link)
+                case Send(message):
+                    model.after(self.delay, model.from_shard, self.name, message)
+                case Pass():
+                    self._start(effect)
+                case s.Step(close):
+                    if len(self._ends) == self.machines.costs.lanes:  # no core is free for it
+                        self._ends = {k: v + self.machines.step_work for k, v in self._ends.items()}
+                    model.step(self, close.merge)
+        return self.shard.wake_at or model.next_tick
+
+    def _start(self, task: Pass) -> None:
+        machines, count, outcome = self.machines, len(task.trips), Outcome(PAYLOAD)
+        depth = fmean(self.model.depths[trip.session.client].server for trip in task.trips)
+        graph_bytes = round(depth * machines.graph_bytes)
+        if task.kind == "forward" and 0 < graph_bytes < task.spare_bytes:
+            seconds = machines.graph_trip[0]
+            outcome = Outcome(PAYLOAD, graph=PAYLOAD, graph_bytes=graph_bytes)
+        elif task.kind == "forward":
+            seconds = machines.forward.of(count)
+        elif task.trips[0].graph is not None:
+            seconds = machines.graph_trip[1]
+        else:
+            seconds = machines.backward.of(count)
+        self.model.lane_seconds += depth * seconds
+        self._ends[id(task)] = self.model.clock.now + depth * seconds
+        self._finish(task, outcome)
+
+    def _finish(self, task: Pass, outcome: Outcome) -> None:
+        now = self.model.clock.now
+        if now < self._ends[id(task)]:
+            self.model.at(self._ends[id(task)], self._finish, task, outcome)
+            return
+        del self._ends[id(task)]
+        self.shard.pass_finished(task, [outcome] * len(task.trips), now)
+        self.poller.soon()
+
+
+class Office:
+    def __init__(self, model: Model, number: int, share: Share, server: Server) -> None:
+        self.model, self.number, self.server = model, number, server
+        self.link, self.depth = share.link, share.depth
+        self.up, self.down = Line(self.link, f"up {number}"), Line(self.link, f"down {number}")
+        train = model.job.for_client(share.name).train
+        self.core = c.Client(share.name, train, Account("", share.trips), 0, "")
+        self.done = 0
+        self._computed_at = 0.0
+        self._arrivals = {self.up: 0.0, self.down: 0.0}
+        tokens = model.job.train.micro_batch * model.job.train.sequence_length
+        self._mask = (2**tokens - 1).to_bytes(-(-tokens // 8))
+        self._send(self.core.hello())
+
+    def arrival(self, line: Line, message: m.Message) -> float:
+        """A stream keeps its order, so everything waits behind a lost segment."""
+        kind = type(message)
+        size = self.model.machines.sizes[TENSORS.index(kind)] if kind in TENSORS else SMALL_BYTES
+        if isinstance(message, m.Block | m.Contribution):
+            one = self.model.machines.costs.contribution_bytes
+            size += round(one * self.depth.block * len(message.payload) / len(PAYLOAD))
+        self._arrivals[line] = max(self._arrivals[line], line.send(self.model.clock.now, size))
+        return self._arrivals[line]
+
+    def receive(self, message: m.Message) -> None:
+        for effect in self.core.receive(message):
+            match effect:
+                case Send(answer):
+                    self._send(answer)
+                case c.Forward(seq):
+                    self._compute(0, m.Activation(seq, PAYLOAD))
+                case c.Loss(seq):
+                    self._compute(1, m.Gradient(seq, self._mask, PAYLOAD))
+                case c.Contribute(offer):
+                    self.model.at(self._computed_at, self._send, replace(offer, payload=PAYLOAD))
+                case c.Backward():
+                    self._compute(2, None)
+
+    def _compute(self, stage: int, then_send: m.Message | None) -> None:
+        begins = max(self.model.clock.now, self._computed_at)
+        self._computed_at = begins + self.depth.client * self.model.machines.client[stage]
+        if then_send is not None:
+            self.model.at(self._computed_at, self._send, then_send)
+
+    def _send(self, message: m.Message) -> None:
+        self.model.at(self.arrival(self.up, message), self.server.from_client, self, message)

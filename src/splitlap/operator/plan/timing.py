@@ -1,0 +1,189 @@
+"""Times a job's real blocks, codec and optimizer on this machine, on made-up tokens."""
+
+import asyncio
+import os
+import sys
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+import torch
+from torch import Tensor
+
+from splitlap.client.trial import try_block, usual_seconds
+from splitlap.job import Job
+from splitlap.learning.blocks import ClientBlock
+from splitlap.learning.layout import Layout, Learnt
+from splitlap.learning.model import describe, initial_weights
+from splitlap.learning.optimizer import owners
+from splitlap.learning.speed import made_up_tokens, measure_speed
+from splitlap.learning.threads import use_cores
+from splitlap.operator.plan.model import Machines, PassTime
+from splitlap.profiles import Speed
+from splitlap.server.collective import Collective
+from splitlap.server.lanes import Lanes
+from splitlap.server.replica import Replica, exchanged_dtype
+from splitlap.server.worker import Item, Sizes, Task
+from splitlap.wire.codec import output_kind
+
+TIMING_SECONDS = 3.0
+LEAST_TIMINGS = 2
+LARGEST_TIMED_PASS = 16
+HANDLING_SECONDS = 0.0002  # a server's TLS, checks, log and rules, for each tensor in and out
+HANDLING_SECONDS_A_BYTE = 3e-9
+OFFICE_HANDLING_SECONDS = 0.0013  # for each pass: the same, and caches that have gone cold
+YOUNG_STEPS = 7  # SOAP turns its bases oftener in these
+TIER_TRIPS_A_STEP = 1.5  # three exchanges, as in a step that is clipped
+
+
+@dataclass(frozen=True)
+class Timing:
+    machines: Machines
+    block_bytes: int  # the whole client block
+    evaluation_bytes: int  # one held-out micro-batch, each way
+    checkpoint_bytes: int
+
+
+class Bench:
+    def __init__(self, device: str, server_cores: list[int]) -> None:
+        self._device, self._cores = device, server_cores
+        with _pinned(server_cores):
+            self._lanes = Lanes(device, len(server_cores))
+
+    def speeds(self, model: Path, job: Job, office_cores: int) -> tuple[Speed, Speed]:
+        """An office's and a server's, as each reports it before a job's first step."""
+        use_cores(office_cores)
+        office = measure_speed(model, job)
+        if self._device != "cpu":
+            return office, Speed()
+        with _pinned(self._cores):
+            use_cores(len(self._cores))
+            return office, measure_speed(model, job)
+
+    def time(self, model: Path, job: Job, office_cores: int) -> Timing:
+        """`job` is resolved."""
+        use_cores(office_cores)
+        client_weights, weights = initial_weights(model, job)
+        block, tokens = ClientBlock(model, job), made_up_tokens(job)
+        activation = block.forward(client_weights, tokens)[0]
+        gradient = block.loss(activation, tokens)[1]
+        sizes = Sizes(job, block.width, self._device)
+        codec, mask = sizes.codec, np.packbits(np.ones(tokens.shape, bool)).tobytes()
+        item = Item(codec.encode(1, activation)[0], b"", codec.encode(3, gradient)[0], mask)
+        use_cores(1)
+        with _pinned(self._cores):
+            passes, graph_bytes, graph_trip = asyncio.run(
+                self._passes(model, job, sizes, item, weights.to(self._device))
+            )
+        step_work, step_wire = self._step(job, describe(model, job).server, shared=False)
+        learnt = Learnt(block.layout, job).layout
+        merge = sum(self._step(job, learnt, shared=True))
+        news = torch.full((learnt.size,), 1e-3)
+        merge += usual_seconds(lambda: codec.encode_news(news, 2 * news))
+        use_cores(office_cores)
+        draft = sizes.sends_drafts(graph_bytes < job.server.memory_mib * 2**20)
+        trial = try_block(block, job, draft)
+        office = (trial.forward_seconds, trial.loss_seconds, trial.backward_seconds)
+        costs = sizes.costs(learnt.size, self._lanes.count)
+        block_bytes = len(codec.encode_block(client_weights))
+        machines = Machines(
+            tuple(map(codec.size, (1, output_kind(draft), 3, 4))),
+            costs,
+            tuple(each + OFFICE_HANDLING_SECONDS for each in office),
+            *passes,
+            graph_bytes,
+            graph_trip,
+            step_work + step_wire,
+            step_work / len(self._cores),
+            job.local.tier_rtt_ms / 2000,
+            merge,
+            round(block_bytes / costs.contribution_bytes),
+        )
+        checkpoint_bytes = 3 * (weights.nbytes + client_weights.nbytes)
+        return Timing(machines, block_bytes, sizes.held_out_codec.size(1), checkpoint_bytes)
+
+    async def _passes(
+        self, model: Path, job: Job, sizes: Sizes, item: Item, weights: Tensor
+    ) -> tuple[tuple[PassTime, PassTime], int, tuple[float, float]]:
+        await self._lanes.load(model, job, sizes)
+        count = min(sizes.pass_size, LARGEST_TIMED_PASS)
+        small, _ = await self._trip([item], weights, 0)
+        large = (await self._trip([item] * count, weights, 0))[0] if count > 1 else small
+        # The server's own loop runs on the same cores as its lanes.
+        share, size = self._lanes.count / len(self._cores), sizes.codec.size
+        there, back = (
+            share * (2 * HANDLING_SECONDS + (size(n) + size(n + 1)) * HANDLING_SECONDS_A_BYTE)
+            for n in (1, 3)
+        )
+        passes = []
+        for one, many, handling in zip(small, large, (there, back), strict=True):
+            each = min(max(0, (many - one) / (count - 1)), many / count) if count > 1 else one
+            passes.append(PassTime(max(0, one - each), each + handling))
+        kept, graph_bytes = small, 0
+        if sizes.keeps_graphs:
+            kept, graph_bytes = await self._trip([item], weights, sys.maxsize)
+        return (passes[0], passes[1]), graph_bytes, (kept[0] + there, kept[1] + back)
+
+    async def _trip(
+        self, items: list[Item], weights: Tensor, spare: int
+    ) -> tuple[list[float], int]:
+        """The seconds of each kind of pass while every lane is busy, and a kept graph's bytes."""
+
+        async def one_trip() -> tuple[list[float], int]:
+            newer, times = weights.clone(), [time.perf_counter()]
+            done = await self._lanes.run(Task("forward", items, spare), newer)
+            times.append(time.perf_counter())
+            graph_bytes, draft = done.outcomes[0].graph_bytes, done.outcomes[0].draft
+            back = [
+                Item(item.activation, outcome.payload, item.gradient, item.mask, outcome.graph)
+                for item, outcome in zip(items, done.outcomes, strict=True)
+            ]
+            await self._lanes.run(Task("backward", back, draft=draft, screened=False), newer)
+            return np.diff([*times, time.perf_counter()]).tolist(), graph_bytes
+
+        async def keep_busy() -> list[list[float]]:
+            timings: list[list[float]] = []
+            while len(timings) < LEAST_TIMINGS or sum(map(sum, timings)) < TIMING_SECONDS:
+                timings.append((await one_trip())[0])
+            return timings
+
+        lanes = range(self._lanes.count)
+        (_, graph_bytes), *_ = await asyncio.gather(*(one_trip() for _ in lanes))  # to warm up
+        timings = await asyncio.gather(*(keep_busy() for _ in lanes))
+        return np.concatenate(timings).mean(0).tolist(), graph_bytes
+
+    def _step(self, job: Job, layout: Layout, shared: bool) -> tuple[float, float]:
+        """The seconds in which each server updates its tensors, and exchanges the others twice."""
+        local = job.local
+        own = max(owners(layout, local.servers), key=len)
+        part = Layout(layout.names[own.start : own.stop], layout.shapes[own.start : own.stop])
+        gradient = torch.randn(part.size, generator=torch.Generator()).to(self._device)
+        replica = Replica(part, job, Collective.alone(self._device), 1e-3 * gradient, None, shared)
+
+        def step() -> None:
+            replica.accumulate(gradient, job.fewest_merged, job.fewest_merged)
+            replica.step(1, 0).sum().item()  # waits for a GPU
+
+        for _ in range(YOUNG_STEPS):
+            step()
+        seconds = usual_seconds(step)
+        if local.servers == 1:
+            return seconds, 0
+        block_bytes = layout.size * exchanged_dtype(job, layout, local.servers).itemsize
+        exchanged = 2 * block_bytes * (1 - 1 / local.servers)
+        wire = 8 * exchanged / (local.tier_mbps * 1e6) + TIER_TRIPS_A_STEP * local.tier_rtt_ms / 1e3
+        return seconds, wire
+
+
+@contextmanager
+def _pinned(cores: list[int]) -> Iterator[None]:
+    """Also whatever it starts. Two of a server's cores may be threads of one physical core."""
+    before = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, cores)
+    try:
+        yield
+    finally:
+        os.sched_setaffinity(0, before)

@@ -1,0 +1,42 @@
+"""What is measured of each machine before a job's first step. Never text, nor a file's name."""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+Amount = Annotated[float, Meta(ge=0, le=1e15)]
+
+
+class Speed(Struct, frozen=True):
+    """For one micro-batch. All 0 if the job leaves no choice that it bears on."""
+
+    layer_seconds: Amount = 0  # one layer, forward and backward
+    fixed_seconds: Amount = 0  # the head and the codec
+    layer_bytes: Amount = 0  # one layer's weights
+    graph_bytes: Amount = 0  # what one layer keeps for the backward pass
+    fixed_bytes: Amount = 0  # the process, the embedding and the head
+
+
+class OfficeProfile(Struct, frozen=True):
+    per_epoch: Annotated[int, Meta(ge=1, le=2**36)]  # micro-batches
+    speed: Speed = Speed()
+    upload_bytes_a_second: Amount = 0  # 0: not known
+    rtt_seconds: Amount = 0
+    name: Annotated[str, Meta(max_length=256)] = ""  # a server fills it in
+
+    def __post_init__(self) -> None:
+        if 0 < self.upload_bytes_a_second < 1:  # every server would divide by it, and overflow
+            raise ValueError("no link is that slow")
+
+
+class Facts(Struct, frozen=True):
+    """All that a job is resolved from."""
+
+    width: int
+    layers: int
+    learnt_a_rank: int  # weights of one client layer that learn, for each unit of LoRA's rank
+    offices: tuple[OfficeProfile, ...]  # one for each on the roster
+    servers: tuple[Speed, ...]
+    layers_are_alike: bool = True
+    assistant: bool = False  # it has general skills to lose
+    delicate: bool = False  # noise in tensor 1 biases its gradients, unless that has 8 bits

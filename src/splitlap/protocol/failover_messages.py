@@ -1,0 +1,133 @@
+"""What the rules in `generation.py` hear from the registry and other servers, and ask for."""
+
+from collections.abc import Collection
+from dataclasses import dataclass
+
+from splitlap.job import Job
+from splitlap.protocol.effects import Effect
+from splitlap.protocol.messages import Message
+
+SILENCE_SECONDS = 6.0  # after which a link between servers is broken
+
+
+@dataclass(slots=True)
+class View:
+    """The registry, as this server last saw it."""
+
+    servers: Collection[str]
+    clients: frozenset[str]
+    dismissed: frozenset[str]
+    alive: int  # servers that reach the registry
+    generation: int
+    leader: str  # of that generation
+    job: Job
+    stop_requested: bool
+    ended: bool
+    seen_at: float
+    obstacle: str = ""  # why the look after that failed
+
+
+# From a follower.
+
+
+class Join(Message, frozen=True):
+    model: str
+    was_member: bool  # of an earlier generation, so the other servers are probably up too
+    too_slow: bool = False
+    could_not_meet: str = ""  # why not: a knock may pass where TLS does not
+
+
+class Knocked(Message, frozen=True):
+    unreached: tuple[str, ...]
+    fetch_seconds: float = 0  # of its last download since it was a member
+
+
+class Stored(Message, frozen=True):
+    checkpoint: int
+    problem: str = ""
+
+
+# From the leader.
+
+
+class TooSlow(Message, frozen=True):
+    usual_seconds: float  # for a micro-batch, at the other servers
+
+
+# Effects. `End` cancels whatever the earlier ones started, but for a `Release` or a download.
+
+
+@dataclass(slots=True)
+class Campaign(Effect):
+    """Look at the registry. Unless the job has ended, say with `elected` who has the lease."""
+
+    stands: bool  # take the lease if it is free
+
+
+@dataclass(slots=True)
+class Renew(Effect):
+    """The leader's lease. Answer with `elected`."""
+
+
+@dataclass(slots=True)
+class Release(Effect):
+    holder: str  # of the leader's lease
+
+
+@dataclass(slots=True)
+class Follow(Effect):
+    """Dial it and send `join`. When it begins a generation, say `invited` and take part."""
+
+    leader: str
+    join: Join
+
+
+@dataclass(slots=True)
+class Prepare(Effect):
+    """Read the commit record, and load its newest checkpoint. Answer with `prepared`."""
+
+
+@dataclass(slots=True)
+class Open(Effect):
+    """Claim the next generation by compare-and-swap, and begin it. Answer with `leads`."""
+
+    members: list[str]  # in rank order, this server first
+
+
+@dataclass(slots=True)
+class Tell(Effect):
+    server: str
+    message: Message
+
+
+@dataclass(slots=True)
+class AskToKnock(Effect):
+    """It tries their doors, and gets the newest checkpoint. The answer is a `Knocked`."""
+
+    server: str
+    others: tuple[str, ...]
+
+
+@dataclass(slots=True)
+class AskToStore(Effect):
+    """The open checkpoint, of this server too. The answer is a `Stored`."""
+
+    server: str
+
+
+@dataclass(slots=True)
+class Replicated(Effect):
+    holders: tuple[str, ...]
+
+
+@dataclass(slots=True)
+class TimePasses(Effect):
+    """Answer with `timed`."""
+
+
+@dataclass(slots=True)
+class End(Effect):
+    """Leave the generation, if any, and close every link to another server."""
+
+    reason: str  # none if it ended in good order
+    was_member: bool

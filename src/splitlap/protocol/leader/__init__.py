@@ -1,0 +1,1 @@
+"""The leader's rules: versions, checkpoints, placement and the directory of clients."""

@@ -1,0 +1,92 @@
+"""Which offices are away, and how the others train meanwhile so that nobody takes over the model.
+
+A model forgets whatever it has not seen lately. So the text of an office that comes late must be
+mixed with the others', and nothing else repairs the harm in both directions.
+
+1. An office is awaited while it has work left, until it has been away for its grace since it last
+   saved anything, the operator dismisses it, or it stays paused as faulty.
+2. Every office keeps back half as much of its work as an awaited office has left. That falls
+   quickly with the text of those that are as far behind: some small office is always away, cannot
+   take over at its share of the rate, and must not keep the model from its last, gentlest steps.
+3. The rate is cut to the share of the text that is being trained on.
+"""
+
+from collections.abc import Collection, Mapping
+
+from splitlap.protocol.ledger import Record
+
+FULL_RESERVE_FROM = 1 / 16  # of the text; a hundredth of it then holds back 1.3%
+NEARLY_DONE = 0.2  # of an office's work: so little cannot take over, and is not worth a wait
+BRIEF_ABSENCE_SECONDS = 10  # a move or a regrouping
+LEAST_UNSAVED_SECONDS = 30
+SAVES_A_GRACE = 10
+
+
+class Attendance:
+    def __init__(self, grace_seconds: float, start: Record) -> None:
+        self.grace_seconds = grace_seconds
+        self.away_seconds = dict(start.absent_seconds)
+        self.dismissed: Collection[str] = ()
+        self.given_up: Collection[str] = ()  # paused as faulty, and not mended in time
+        self.absent: set[str] = set()  # and with work left
+        self.keep, self.share = 0.0, 1.0
+        self._saved_seconds = self._waited_seconds = 0.0  # in this generation
+
+    def grace_left(self, client: str) -> float:
+        if client in self.dismissed or client in self.given_up:
+            return 0
+        return max(0, self.grace_seconds - self.away_seconds.get(client, 0))
+
+    def end_grace(self, clients: Collection[str]) -> None:
+        self.away_seconds |= dict.fromkeys(clients, self.grace_seconds)
+
+    def has_departed(self, client: str) -> bool:
+        return client in self.absent and not self.grace_left(client)
+
+    @property
+    def awaited(self) -> list[str]:
+        return sorted(client for client in self.absent if self.grace_left(client))
+
+    @property
+    def needs_saving(self) -> bool:
+        """Even with no work to save, or each restart of a server would renew the offices' grace."""
+        most = min(self.grace_seconds / SAVES_A_GRACE, self._saved_seconds)
+        return self._waited_seconds - self._saved_seconds > max(LEAST_UNSAVED_SECONDS, most)
+
+    def count(self, absent: set[str], seconds: float) -> None:
+        self.absent = absent
+        for client in (awaited := self.awaited):
+            self.away_seconds[client] = self.away_seconds.get(client, 0) + seconds
+        self._waited_seconds += seconds if awaited else 0
+
+    def save(self, progressed: Collection[str]) -> dict[str, float]:
+        """Coming back renews no grace, or an office that never gets anywhere would hold the job."""
+        self._saved_seconds = self._waited_seconds
+        for client in progressed:
+            if client not in self.absent:
+                self.away_seconds.pop(client, None)
+        return dict(self.away_seconds)
+
+    def weigh(self, work: Mapping[str, tuple[int, int] | None], limit_left: float) -> None:
+        """`work` has each office's micro-batches, left and in all, or None if it has never come."""
+        known = {c: each for c, each in work.items() if each and not self.has_departed(c)}
+        total = sum(size for _, size in known.values())
+        if not total:
+            return
+        awaited = [work.get(client) or (total / len(known),) * 2 for client in self.awaited]
+        unknown = sum(client not in known for client in self.awaited) * total / len(known)
+        self.keep = share = 0.0
+        for left, size in sorted(awaited, key=lambda each: -each[0] / each[1]):
+            share += left / (total + unknown)  # at those with this much left, or more
+            if (part := min(limit_left, left / size)) >= NEARLY_DONE:
+                cap = (share / FULL_RESERVE_FROM) ** 2 / 2
+                self.keep = max(self.keep, round(min(part / 2, cap), 3))
+
+        here = {c: each for c, each in known.items() if not self.is_away(c)}
+        if any(left / size >= NEARLY_DONE for left, size in here.values()):
+            # Otherwise all are ending together, and it is chance who is first.
+            here = {client: (left, size) for client, (left, size) in here.items() if left}
+        self.share = sum(size for _, size in here.values()) / total
+
+    def is_away(self, client: str) -> bool:
+        return client in self.absent and self.away_seconds.get(client, 0) > BRIEF_ABSENCE_SECONDS

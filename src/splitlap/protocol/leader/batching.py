@@ -1,0 +1,79 @@
+"""Fills each version's batch from all the servers, and says when it may close.
+
+In asynchronous mode a micro-batch takes its slot just before its backward pass, so batches are
+exact and the pass runs on the version that it joins. In synchronous mode it takes its slot with its
+credit.
+"""
+
+from collections import Counter
+from collections.abc import Collection, Mapping
+from heapq import heappop, heappush
+
+from splitlap.protocol.tier_messages import Tally
+
+FEWEST_CONTRIBUTORS = 4
+
+
+class Batching:
+    def __init__(self, servers: list[str]) -> None:
+        self.tallies = {server: Tally() for server in servers}
+        self.closing: set[str] = set()  # servers that have not yet answered the last Close
+        self._granted = dict.fromkeys(servers, 0)
+
+    def total(self, count: str) -> int:
+        return sum(getattr(tally, count) for tally in self.tallies.values())
+
+    def grant(self, batch: int, slow: Collection[str], paces: Mapping[str, float]) -> Counter[str]:
+        """Each free slot goes to the server that would finish it first, since all wait for it."""
+        free = batch - self.total("done") - self._unfinished(slow)
+        if self.total("merging"):  # or the first server to finish a merge would take every slot
+            free = 0
+        queue: list[tuple[float, int, str, int]] = []
+        grants: Counter[str] = Counter()
+        for server, tally in self.tallies.items() if free > 0 else ():
+            coming = self._in_transit(server)
+            if (ask := tally.slots_wanted - coming) > 0:
+                finish = (tally.scheduled + coming + 1) * paces[server]
+                heappush(queue, (finish, self._granted[server], server, ask))
+        while queue and free > 0:
+            finish, had, server, ask = heappop(queue)
+            free -= 1
+            grants[server] += 1
+            self._granted[server] += 1
+            if ask > 1:
+                heappush(queue, (finish + paces[server], had + 1, server, ask - 1))
+        return grants
+
+    def is_full(self, batch: int, slow: Collection[str]) -> bool:
+        holding = any(tally.expiring for s, tally in self.tallies.items() if s not in slow)
+        holding = holding or self.total("insisting") > 0
+        return self.total("done") >= batch and not holding and not self._unfinished(slow)
+
+    def is_idle(self, admitting: bool) -> bool:
+        """No more work can reach the open version."""
+        return not self._unfinished(()) and not any(
+            tally.open_trips
+            or tally.admitting != admitting
+            or (admitting and (tally.waiting_clients or tally.slots_wanted))
+            for tally in self.tallies.values()
+        )
+
+    def oldest_unmerged(self) -> int:
+        return max(tally.oldest for tally in self.tallies.values())
+
+    def has_mixed_merge(self) -> bool:
+        """Every office sees a merge, so none covers only a few while others could join it."""
+        contributors = self.total("contributors")
+        enough = contributors >= FEWEST_CONTRIBUTORS or not self.total("could_contribute")
+        return enough and contributors > 0
+
+    def _in_transit(self, server: str) -> int:
+        return self._granted[server] - self.tallies[server].slots_received
+
+    def _unfinished(self, slow: Collection[str]) -> int:
+        """Nobody waits for a slow server: its passes join whichever version is open by then."""
+        return sum(
+            tally.scheduled + self._in_transit(server)
+            for server, tally in self.tallies.items()
+            if server not in slow
+        )

@@ -1,0 +1,84 @@
+"""When the leader cuts a checkpoint, and how the servers' parts become its record."""
+
+from dataclasses import dataclass, field
+
+from splitlap.job import Checkpoint
+from splitlap.protocol.evaluation import History
+from splitlap.protocol.leader.measures import Measures
+from splitlap.protocol.ledger import Account, Record
+
+USUAL_CHECKPOINT_SECONDS = 30
+LONGEST_DELAY_SECONDS = 30  # of a cut, for a micro-batch that it would make too old
+
+
+def interval(settings: Checkpoint, took_seconds: float) -> float:
+    """Seconds between cuts, if a checkpoint takes this long."""
+    return settings.every_seconds or max(USUAL_CHECKPOINT_SECONDS, 10 * took_seconds)
+
+
+@dataclass(slots=True)
+class OpenCheckpoint:
+    number: int
+    version: int
+    merges: int
+    cut_at: float
+    accounts: dict[str, Account]
+    tokens: int  # grows as the servers answer the cut
+    digests: dict[str, str] = field(default_factory=dict)
+    record: Record | None = None
+
+    def assemble(self, generation: int, measures: Measures, history: History) -> Record:
+        before = measures.record.accounts
+        merged = {
+            client: account.client_set - before[client].client_set
+            if client in before
+            else account.client_set
+            for client, account in self.accounts.items()
+        }
+        merged = {client: seqs for client, seqs in merged.items() if seqs.edges}
+        self.record = Record(
+            number=self.number,
+            generation=generation,
+            version=self.version,
+            merges=self.merges,
+            tokens_saved=self.tokens,
+            seconds=measures.seconds,
+            accounts=self.accounts,
+            merged=merged,
+            absent_seconds=measures.attendance.save(merged),
+            history=history,
+        )
+        return self.record
+
+
+@dataclass(slots=True)
+class Cadence:
+    settings: Checkpoint
+    cut_at: float
+    cut_version: int
+    closed_at: float  # of the last version
+    took_seconds: float = 0  # from the last cut to its commit
+
+    def is_due(self, version: int, has_work: bool, now: float) -> bool:
+        versions = self.settings.every_versions
+        by_versions = versions is not None and version - self.cut_version >= versions
+        if self._by_versions_only:
+            return by_versions
+        return has_work and (by_versions or now - self.cut_at >= self._interval)
+
+    def is_overdue(self, now: float) -> bool:
+        """It has waited too long for a version to fill."""
+        if self._by_versions_only:
+            return False
+        return now - self.cut_at >= 2 * self._interval and now - self.closed_at > self._interval
+
+    def can_wait(self, now: float) -> bool:
+        return now - self.cut_at < self._interval + LONGEST_DELAY_SECONDS
+
+    @property
+    def _by_versions_only(self) -> bool:
+        return bool(self.settings.every_versions and not self.settings.every_seconds)
+
+    @property
+    def _interval(self) -> float:
+        return interval(self.settings, self.took_seconds)

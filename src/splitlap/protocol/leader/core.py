@@ -1,0 +1,450 @@
+"""The leader's rules, during one generation.
+
+It orders the versions, the merges and the commits, and runs the data plan's clock. It sees counts
+and ledgers, never a micro-batch.
+
+1. A version closes when its batch is full.
+2. Every `merge_every` versions the close is also a merge. The merge is put off, and never the
+   version, while it would make a micro-batch too old. With K = 0 that would be for ever, so there
+   the version waits for the contributions.
+3. A checkpoint is a merge that is also written: Close with a cut, Copied from every server,
+   Persist, `committed`. Training goes on meanwhile.
+
+Feed it events, then call `poll` and carry out the effects in order.
+"""
+
+from collections.abc import Collection
+from math import ceil
+from typing import Literal
+
+from msgspec.structs import replace
+
+from splitlap.job import Job
+from splitlap.protocol import tier_messages as t
+from splitlap.protocol.effects import Core, Effect
+from splitlap.protocol.evaluation import History
+from splitlap.protocol.leader.batching import Batching
+from splitlap.protocol.leader.checkpointing import Cadence, OpenCheckpoint
+from splitlap.protocol.leader.directory import Directory
+from splitlap.protocol.leader.effects import Finish, Persist, ToShard
+from splitlap.protocol.leader.evaluator import LEAST_EVALUATION_GAP_SECONDS, Evaluator
+from splitlap.protocol.leader.measures import Measures, servers_limit
+from splitlap.protocol.leader.placement import MOVE_SECONDS, Placement
+from splitlap.protocol.leader.weighting import Weighting
+from splitlap.protocol.ledger import Account, Record, oldest_before_merge
+from splitlap.protocol.messages import Message
+from splitlap.protocol.shard.session import LARGE_SHARE
+from splitlap.protocol.status import Ending
+
+PLAN_GAP_SECONDS = 0.01  # for each server
+RETURN_SECONDS = 15
+FIRST_MOVE_SECONDS = 3
+SHORT_VERSION_SECONDS = 5
+HANDOVER_SECONDS = 4  # of a slow leader's work, for which the tier had better stand still
+SUSPECT_SECONDS = 1  # of work, so that it is still busy, and can be judged, in its next report
+
+
+class Leader(Core):
+    def __init__(
+        self,
+        job: Job,
+        generation: int,
+        record: Record,
+        next_checkpoint: int,
+        servers: list[str],
+        model: str,
+        now: float,
+        score_in_seconds: float = 0,
+        rollback: bool = False,
+    ) -> None:
+        super().__init__()
+        self.job, self.generation, self.servers = job, generation, servers
+        self.version, self.merges, self.now = record.version, record.merges, now
+        self._merged_at = record.version
+        self._is_new = not (record.number or rollback)  # else it goes on with whoever is back
+        self._patience = min(job.clients.gather_seconds, RETURN_SECONDS)
+        self.directory = Directory(self, generation, record.accounts, model, job.train.epochs)
+        self.batching = Batching(servers)
+        self.placement = Placement(servers)
+        self.measures = Measures(job, record, self.batching, self.directory.accounts, now)
+        self.cadence = Cadence(job.checkpoint, now, record.version, now)
+        self.evaluator = Evaluator(self, servers, record, now)
+        self.plan, self.weights, self._weighting = t.Plan(), t.Weigh(), Weighting()
+        self._shut: set[str] = set()  # servers whose plan has no credit
+        self.open: OpenCheckpoint | None = None
+        self.finished = False
+        self.gathered: frozenset[str] = frozenset()  # for a new job; the rest have had their wait
+        self._next_checkpoint = next_checkpoint
+        self._request: Literal["stopped", "regroup"] | None = None
+        self._start_unscored = not score_in_seconds  # a checkpoint never holds its own score
+        self.evaluator.due_at = now + score_in_seconds
+        self._work_at_cut = 0
+        self._has_results, self._servers_limit = False, True
+        self._version_seconds = 0.0
+        self._plan_at = self._swept_at = self._began_at = now
+
+    @property
+    def seconds(self) -> float:
+        return self.measures.seconds
+
+    @property
+    def tokens(self) -> int:
+        return self.measures.tokens
+
+    @property
+    def progress(self) -> float:
+        return self.measures.progress
+
+    @property
+    def history(self) -> History:
+        return self.evaluator.history
+
+    @property
+    def batch(self) -> int:
+        return self.job.train.batch or max(1, len(self.measures.roster))
+
+    @property
+    def laggards(self) -> list[str]:
+        """To be left out of the next generation, since every step still waits for their slice."""
+        if self._version_seconds > SHORT_VERSION_SECONDS or not self.plan.admitting:
+            return []
+        placement, owners, me = self.placement, self.directory.owners, self.servers[0]
+        # A slow leader holds up everyone, and leading leaves it little time for its own trips.
+        if placement.is_slow(me, self.now) and self._seconds_in_hand(me) < HANDOVER_SECONDS:
+            owners = {c: s for c, s in owners.items() if s != me or not placement.is_leaving(c)}
+        return placement.laggards(owners, self.now)
+
+    @property
+    def has_diverged(self) -> bool:
+        return self.evaluator.loss_rose or self._has_blown_up()
+
+    def _has_blown_up(self) -> bool:
+        """Bad tensors from most offices are the model's fault. One office alone cannot show it."""
+        answered = self.directory.answered
+        paused = len(self.directory.suspects.keys() & answered)
+        return paused >= min(2, len(self.measures.roster)) and 2 * paused > len(answered)
+
+    # Events.
+
+    def from_shard(self, server: str, message: t.ToLeaderMessage, now: float) -> None:
+        self.now = self.measures.now = now
+        match message:
+            case t.Tally():
+                self.batching.tallies[server] = message
+            case t.Closed(tally, accounts):
+                if self.open is not None and self.open.version == self.version:
+                    self.open.tokens += tally.folded_tokens
+                    self._work_at_cut += tally.results + tally.folded
+                self._note_accounts(server, accounts)
+                self.batching.tallies[server] = tally
+                self.batching.closing.discard(server)
+            case t.Claim():
+                self.directory.claim(server, message, now)
+            case t.Confirm():
+                self.directory.confirm(message, now)
+                self.placement.arrived(message.client)
+            case t.Release(client, account):
+                self._note_accounts(server, {client: account})
+                self.directory.release(message, now)
+            case t.Copied(digest) if self.open is not None:
+                digests = self.open.digests
+                digests[server] = digest
+                if len(digests) == len(self.servers):
+                    record = self.open.assemble(self.generation, self.measures, self.history)
+                    self.emit(Persist(record, set(digests.values()), self.evaluator.fallbacks))
+            case t.Scored():
+                self.evaluator.take(server, message, now)
+            case t.Report():
+                if self.plan.admitting:
+                    self._weighting.count(message.sketches)
+                self.placement.take_report(server, message, now)
+
+    def set_roster(self, clients: frozenset[str], dismissed: Collection[str] = ()) -> None:
+        self.measures.attendance.dismissed = dismissed
+        if clients != self.measures.roster:
+            self.measures.roster = clients
+            self.measures.count_work()
+
+    def request(self, what: Literal["stopped", "regroup"]) -> None:
+        self._request = "stopped" if self._request == "stopped" else what
+
+    def committed(self, now: float) -> None:
+        """Enforces *saved*: this is the only place where anyone is told that a step is saved."""
+        self.now = self.measures.now = now
+        checkpoint, self.open = self.open, None
+        assert checkpoint is not None and checkpoint.record is not None
+        record = self.measures.record = checkpoint.record
+        for client in record.merged:
+            self.directory.forgive(client, record.accounts[client])
+        by_server: dict[str, dict[str, Account]] = {server: {} for server in self.servers}
+        for client, server in self.directory.owners.items():
+            if client in record.accounts:
+                by_server[server][client] = record.accounts[client]
+        for server, theirs in by_server.items():
+            self.emit(ToShard(server, t.Committed(record.number, theirs)))
+        self.cadence.took_seconds = now - checkpoint.cut_at
+        self.measures.count_work()
+        self._move_clients()
+        self.evaluator.overtaken = True
+        due = now >= self.evaluator.due_at or self.evaluator.in_doubt
+        if due and not (self._request or self.measures.ending()):
+            self.evaluator.score(record, now)
+        self.log(
+            "commit",
+            checkpoint=record.number,
+            version=record.version,
+            tokens_saved=record.tokens_saved,
+            saved=self.measures.saved,
+            merges=record.merges,
+            merged={client: seqs.edges for client, seqs in record.merged.items()},
+        )
+
+    def _note_accounts(self, server: str, accounts: dict[str, Account]) -> None:
+        """What a server reports up to its answer to the cut is in the checkpoint."""
+        checkpoint = self.open
+        in_cut = (
+            checkpoint and checkpoint.version == self.version and server in self.batching.closing
+        )
+        self.directory.accounts.update(accounts)
+        if checkpoint and in_cut:
+            checkpoint.accounts.update(accounts)
+
+    # Decisions.
+
+    def poll(self, now: float) -> list[Effect]:
+        self.now = self.measures.now = now
+        while self.directory.reread:
+            self.evaluator.forget(self.directory.reread.pop())
+            self.measures.count_work()  # or the job might end without the new text
+        if now - self._swept_at >= 1:
+            self._sweep()
+        if self.measures.started_at is None:
+            self._start_once_gathered()
+        if not self._has_results and self.batching.total("results"):
+            self._has_results = True
+            self._sweep()
+        if not self.finished:
+            self._advance()
+        return self.take_effects()
+
+    def _sweep(self) -> None:
+        elapsed, self._swept_at = self.now - self._swept_at, self.now
+        self.measures.attendance.given_up = self.directory.given_up(self.now)
+        self.measures.attendance.end_grace(self.directory.lost_text)
+        self.measures.count_absence({*self.directory.owners, *self._moving()}, elapsed)
+        self.measures.count_work()
+        self.measures.run_clock(bool(self.directory.owners))
+        self._servers_limit = servers_limit(
+            self.placement.reports.values(), self.measures, self._servers_limit
+        )
+        if self.job.train.has_limit:
+            before, self.weights = self.weights, self._weighting.weights(self.directory.accounts)
+            if self.weights != before:
+                self._broadcast(self.weights)
+        if self.progress:
+            self.evaluator.expect(self.seconds / self.progress)
+        if self.job.train.bound:  # with K = 0 all wait for a move, so those follow a commit
+            self._move_clients()
+
+    def _move_clients(self) -> None:
+        owners, started_at = self.directory.owners, self.measures.started_at
+        if started_at is None or self.now - started_at <= FIRST_MOVE_SECONDS:
+            return
+        # The job would end about as soon as a client had moved, and wait for that one.
+        is_ending = self.seconds * (1 - self.progress) < MOVE_SECONDS * self.progress
+        if self.plan.admitting and (self._slow_servers() or not is_ending):
+            for client, server in self.placement.moves(owners, self.measures.load_of, self.now):
+                urgent = self.placement.is_slow(owners[client], self.now)
+                self.emit(ToShard(owners[client], t.Move(client, server, urgent)))
+
+    def _start_once_gathered(self) -> None:
+        """A new job's offices have gathered already, but each must load its layers."""
+        present, measures = self.directory.answered, self.measures
+        waited = self.now - self.directory.newcomer_at >= self._patience
+        expected = (measures.roster & self.gathered or measures.roster) - set(
+            self.directory.suspects
+        )
+        if present and (not self._is_new or waited or expected <= present):
+            measures.started_at = self.now
+            self.cadence.cut_at, self.cadence.cut_version = self.now, self.version
+            self._sweep()
+            if self._start_unscored:
+                self.evaluator.due_at = self.now + LEAST_EVALUATION_GAP_SECONDS
+
+    def _advance(self) -> None:
+        batching, bound, now = self.batching, self.job.train.bound, self.now
+        diverged = self.has_diverged
+        # A regrouping has to wait for the scores anyway, so training goes on until they are in.
+        request = None if self._request == "regroup" and self.evaluator.scoring else self._request
+        ending = "diverged" if diverged else self.measures.ending() or request
+        started = self.measures.started_at is not None
+        has_work = batching.total("results") + batching.total("folded") > self._work_at_cut
+        has_work = has_work or bool(self.measures.reread and self.open is None)
+        if self._start_unscored and started:
+            self._score_start(has_work, hurry=diverged)
+        # The base model's score must be in the first checkpoint, or a rollback would lose it.
+        waits = diverged or self.evaluator.in_doubt or ending or not self.measures.record.number
+        can_cut = self.open is None and not (self.evaluator.scoring and waits)
+        if diverged and can_cut:
+            self._finish("diverged")
+            return
+        admitting = started and not (ending or self.measures.reaches_limit())
+        if batching.closing:
+            self._send_plan(admitting, collecting=False)
+            return
+        slow = self._slow_servers() | (self.placement.suspects if bound else set())
+        idle = batching.is_idle(admitting) and not (admitting and self.placement.is_moving(now))
+        full = batching.is_full(self.batch, slow)
+        # A version that does not fill closes short. A drain would stop all for the slowest server.
+        overdue = started and can_cut and has_work and self.cadence.is_overdue(now)
+        short = overdue and batching.is_full(0, slow)
+        # A regrouping's own cut is near, and would wait for this one.
+        due = (
+            started and ending != "regroup" and self.cadence.is_due(self.version + 1, has_work, now)
+        )
+        unsaved = has_work or (self.measures.attendance.needs_saving and not ending)
+        wants_cut = can_cut and (short or (idle and unsaved) or (full and due))
+        wants_merge = full and self.version + 1 - self._merged_at >= (
+            self.job.train.merge_every or 1
+        )
+        collecting = idle or (not bound and (wants_cut or wants_merge))
+        self._send_plan(admitting, collecting)
+        if collecting and batching.total("uncollected"):
+            return
+        if idle and can_cut and not has_work and self.directory.suspects:
+            # Perhaps the model is ruined, and no later checkpoint will come to show it.
+            self.evaluator.score(self.measures.record, now)
+        oldest = batching.oldest_unmerged()
+        # A trip that has outlasted the merges kept for cuts is on a poor link, and pays for that.
+        gives_way = oldest_before_merge(bound) < bound and not self.cadence.can_wait(now)
+        if wants_cut and (oldest < bound or gives_way):
+            self._close(merge=True, cut=True)
+        elif full or (idle and batching.total("done")):
+            in_time = oldest < oldest_before_merge(bound)
+            self._close(merge=wants_merge and in_time and batching.has_mixed_merge())
+        elif ending and idle and can_cut and not has_work:
+            self._wrap_up(ending)
+        elif bound or (admitting and not overdue):
+            for server, count in batching.grant(self.batch, slow, self.placement.paces).items():
+                self.emit(ToShard(server, t.Slots(count)))
+
+    def _score_start(self, has_work: bool, hurry: bool) -> None:
+        """Once the offices are back, and in any case before a newer checkpoint replaces it."""
+        due = self.cadence.is_due(self.version + 1, has_work, self.now)
+        cut_is_near = has_work and (due or self.batching.is_idle(self.plan.admitting))
+        if hurry or cut_is_near or self._is_new or not self._awaits_offices():
+            self._start_unscored = False
+            self.evaluator.score(self.measures.record, self.now)
+
+    def _awaits_offices(self) -> bool:
+        """After a restart, they need a moment to return and score the last checkpoint."""
+        returning = self.now - self._began_at < self._patience
+        away = self.measures.roster - self.directory.owners.keys() - self.directory.suspects.keys()
+        return returning and bool(away)
+
+    def _send_plan(self, admitting: bool, collecting: bool) -> None:
+        gap, measures, now = PLAN_GAP_SECONDS * len(self.servers), self.measures, self.now
+        unchanged = (admitting, collecting) == (self.plan.admitting, self.plan.collecting)
+        if unchanged and now < self._plan_at + gap:
+            return
+        # A slow server takes on nothing more, and the data plan does not wait for its clients.
+        slow = self._slow_servers()
+        if self.job.train.bound:  # each trip that it accepts now is to be finished at that speed
+            suspects = self.placement.suspects
+            slow |= {each for each in suspects if self._seconds_in_hand(each) > SUSPECT_SECONDS}
+        shut = slow if len(slow) < len(self.servers) else set()
+        tallies = [tally for server, tally in self.batching.tallies.items() if server not in shut]
+        lefts = [tally.most_left for tally in tallies if tally.most_left is not None]
+        # One that moves is in no server's tally. Among hundreds some small one always does, and
+        # can catch up, so the clock waits only for a large one.
+        if any(measures.work_left(x) >= LARGE_SHARE * self.plan.most_work for x in self._moving()):
+            lefts = []
+        left = min(self.plan.left, max(lefts, default=1))
+        if measures.limit_left_at_start:
+            left = min(left, measures.limit_left(measures.tokens) / measures.limit_left_at_start)
+        active = self.batching.total("active_clients")
+        plan = t.Plan(
+            admitting,
+            collecting,
+            left,
+            measures.progress,
+            self.batch,
+            active,
+            measures.attendance.keep,
+            self._servers_limit,
+            self._most_credit(),
+            max((tally.most_work for tally in tallies), default=0),
+            draining=not admitting and measures.started_at is not None,
+        )
+        self._plan_at = now
+        renews = admitting and plan.most_credit  # each plan does
+        if plan != self.plan or renews or shut != self._shut:
+            self.plan, self._shut = plan, shut
+            for server in self.servers:
+                self.emit(ToShard(server, replace(plan, most_credit=0) if server in shut else plan))
+
+    def _moving(self) -> list[str]:
+        """The clients that are between two servers."""
+        if not self.placement.is_moving(self.now):
+            return []
+        away = self.directory.answered - self.directory.owners.keys()
+        return list(filter(self.placement.is_leaving, away))
+
+    def _slow_servers(self) -> set[str]:
+        """Those that versions do not wait for. With K = 0 they wait for all."""
+        if not self.job.train.bound:
+            return set()
+        return {server for server in self.servers if self.placement.is_slow(server, self.now)}
+
+    def _seconds_in_hand(self, server: str) -> float:
+        pace = self.placement.reports[server].load.seconds_per_micro_batch
+        return pace * self.batching.tallies[server].open_trips
+
+    def _most_credit(self) -> int | None:
+        """Else one trip short of the limit would open every office's whole window."""
+        train, measures = self.job.train, self.measures
+        if not (train.max_tokens and train.bound):
+            return None
+        trips = (train.max_tokens - measures.tokens) / measures.tokens_a_trip
+        return max(1, ceil((trips - self.batching.total("open_trips")) / len(self.servers)))
+
+    def _close(self, merge: bool, cut: bool = False) -> None:
+        self.version += 1
+        if merge:
+            self.merges, self._merged_at = self.merges + 1, self.version
+        self._version_seconds = self.now - self.cadence.closed_at
+        self.cadence.closed_at = self.now
+        number = self._next_checkpoint if cut else None
+        self._broadcast(
+            t.Close(self.batch, self.progress, merge, number, self.measures.attendance.share)
+        )
+        self.batching.closing = set(self.servers)
+        if number is not None:
+            accounts = dict(self.directory.accounts)
+            self.open = OpenCheckpoint(
+                number, self.version, self.merges, self.now, accounts, self.measures.tokens_before
+            )
+            self._next_checkpoint += 1
+            self._start_unscored = False
+            self._work_at_cut = 0
+            self.cadence.cut_at, self.cadence.cut_version = self.now, self.version
+
+    def _wrap_up(self, ending: Ending | Literal["regroup"]) -> None:
+        record, present = self.measures.record, self.directory.scorers & set(self.directory.owners)
+        if ending == "regroup" or not (
+            self._awaits_offices() or self.evaluator.score_last(record, present, self.now)
+        ):
+            if ending not in ("regroup", "stopped") and self.history.ends_badly(record.number):
+                self.evaluator.loss_rose, ending = True, "diverged"
+            self._finish(ending)
+
+    def _finish(self, ending: Ending | Literal["regroup"]) -> None:
+        self.finished = True
+        self.log("finish", ending=ending)
+        goes_on = ending == "regroup" and not self._start_unscored
+        wait = self.evaluator.seconds_to_spare(self.measures.record, self.now) if goes_on else 0
+        self.emit(Finish(ending, wait))
+
+    def _broadcast(self, message: Message) -> None:
+        for server in self.servers:
+            self.emit(ToShard(server, message))

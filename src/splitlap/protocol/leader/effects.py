@@ -1,0 +1,32 @@
+"""What the leader's rules ask of the server that leads."""
+
+from dataclasses import dataclass
+from typing import Literal
+
+from splitlap.protocol.effects import Effect
+from splitlap.protocol.ledger import Record
+from splitlap.protocol.messages import Message
+from splitlap.protocol.status import Ending
+
+
+@dataclass(slots=True)
+class ToShard(Effect):
+    server: str
+    message: Message
+
+
+@dataclass(slots=True)
+class Persist(Effect):
+    """Store the copies, commit, and only then answer with `committed`."""
+
+    record: Record
+    digests: set[str]  # of the servers' weights, which must all be one
+    keep: set[int]  # older checkpoints that a job which diverges may go back to
+
+
+@dataclass(slots=True)
+class Finish(Effect):
+    """End the job, or with "regroup" only this generation. Everything that can be saved is."""
+
+    ending: Ending | Literal["regroup"]
+    score_in_seconds: float = 0  # after a regrouping; 0: the next generation scores its start

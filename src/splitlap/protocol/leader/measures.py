@@ -1,0 +1,143 @@
+"""How far the job has come, and whether it is over."""
+
+from collections.abc import Collection, Container
+from functools import cache
+
+from splitlap.job import Job
+from splitlap.protocol.leader.attendance import Attendance
+from splitlap.protocol.leader.batching import Batching
+from splitlap.protocol.ledger import Account, Record, Rereads, unsent
+from splitlap.protocol.status import Ending
+from splitlap.protocol.tier_messages import Report
+
+COST_WITHOUT_GRAPHS = 1.5  # a second forward pass
+
+
+class Measures:
+    def __init__(
+        self, job: Job, record: Record, batching: Batching, accounts: dict[str, Account], now: float
+    ) -> None:
+        """`batching` and `accounts` are live. The leader keeps `now` and `record` up to date."""
+        self.job, self.record, self.batching, self.accounts = job, record, batching, accounts
+        self.now, self._cut_of = now, cache(job.cut_of)
+        self.roster: frozenset[str] = frozenset()
+        self.started_at: float | None = None
+        self.attendance = Attendance(job.clients.grace_seconds, record)
+        self._running_since: float | None = None
+        self.tokens_before, self._saved_before = record.tokens_saved, record.saved
+        self._seconds_before = record.seconds
+        self.limit_left_at_start = self.limit_left(record.tokens_saved)
+        self.count_work()
+
+    @property
+    def seconds(self) -> float:
+        """They count from the first update, and only while some office is here."""
+        running = 0 if self._running_since is None else self.now - self._running_since
+        return self._seconds_before + running
+
+    @property
+    def tokens(self) -> int:
+        """Saved, or trained and about to be saved."""
+        total = self.batching.total
+        return self.tokens_before + total("folded_tokens") + total("uncollected_tokens")
+
+    @property
+    def tokens_a_trip(self) -> float:
+        tokens, results = self.batching.total("result_tokens"), self.batching.total("results")
+        train = self.job.train
+        return tokens / results if tokens else train.micro_batch * train.sequence_length
+
+    @property
+    def progress(self) -> float:
+        total = self.batching.total
+        trained = self._saved_before + total("folded") + total("uncollected_trips")
+        by_data = trained / self._expected if self._expected else 0
+        return min(1, max(by_data, 1 - self.limit_left(self.tokens)))
+
+    def limit_left(self, tokens: float) -> float:
+        """The share that remains of `max_tokens` or `max_seconds`, whichever is less."""
+        train = self.job.train
+        by_tokens = tokens / train.max_tokens if train.max_tokens else 0
+        by_time = self.seconds / train.max_seconds if train.max_seconds else 0
+        return max(0, 1 - max(by_tokens, by_time))
+
+    def reaches_limit(self) -> bool:
+        """Counting what is in flight, so that the job does not overshoot."""
+        if not self.job.train.max_tokens:
+            return self.limit_left(0) == 0
+        in_flight = self.batching.total("open_trips") * self.tokens_a_trip
+        return self.limit_left(self.tokens + in_flight) == 0
+
+    def ending(self) -> Ending | None:
+        if self.roster and not self.unfinished:
+            return "complete"
+        if self.limit_left(self.record.tokens_saved) == 0:
+            return "limit"
+        if self.roster and all(map(self.attendance.has_departed, self.unfinished)):
+            return "incomplete"
+        return None
+
+    def share_of(self, client: str) -> float:
+        """The data plan ties a client's rate to its data, unless a limit ends the job sooner."""
+        return 1 if self.job.train.has_limit else self.work_left(client)
+
+    def work_left(self, client: str) -> int:
+        account = self.accounts[client]
+        return account.size(self.job.train.epochs) - len(account.client_set)
+
+    def load_of(self, client: str) -> float:
+        """On a server, which has more to do for an office with fewer layers."""
+        return self.share_of(client) * self._cut_of(client).cost
+
+    def run_clock(self, has_offices: bool) -> None:
+        running = has_offices and (self.record.number or self.batching.total("results"))
+        self._seconds_before, self._running_since = self.seconds, self.now if running else None
+
+    def count_absence(self, present: Container[str], seconds: float) -> None:
+        self.attendance.count({each for each in self.unfinished if each not in present}, seconds)
+
+    def count_work(self) -> None:
+        epochs, saved = self.job.train.epochs, self.record.accounts
+        self.saved = self.record.saved
+        self.reread = {  # since the last checkpoint, so that another is needed
+            client
+            for client, account in self.accounts.items()
+            if account.rereads != (saved[client].rereads if client in saved else Rereads())
+        }
+        self.unfinished = {
+            client
+            for client in self.roster
+            if client not in saved or unsent(saved[client], epochs).edges or client in self.reread
+        }
+        # A client that has left counts only with what it saved.
+        self.micro_batches = sum(
+            account.size(epochs) if client in self.roster else len(account.client_set)
+            for client, account in self.accounts.items()
+        )
+        work = {client: self._work_of(client) for client in self.roster}
+        self.attendance.weigh(work, self.limit_left(self.tokens))
+        given_up = (each[0] for c, each in work.items() if each and self.attendance.has_departed(c))
+        self._expected = self.micro_batches - sum(given_up)
+
+    def _work_of(self, client: str) -> tuple[int, int] | None:
+        if (account := self.accounts.get(client)) is None:
+            return None
+        epochs = self.job.train.epochs
+        return len(unsent(account, epochs)), max(1, account.size(epochs))
+
+
+def servers_limit(reports: Collection[Report], measures: Measures, did: bool) -> bool:
+    """Whether they set the pace. Being busy cannot tell: one with kept graphs waits idle."""
+    paces = [report.load.seconds_per_micro_batch for report in reports]
+    rates = {
+        client: 1 / max(load.compute_seconds, load.upload_seconds, load.download_seconds)
+        for report in reports
+        for client, load in report.clients.items()
+        if load.compute_seconds
+    }
+    if not (rates and all(paces)):
+        return did
+    offered, shares = sum(rates.values()), {c: max(1, measures.share_of(c)) for c in rates}
+    if not measures.job.train.has_limit:  # the data plan holds all to the pace of the slowest
+        offered = sum(shares.values()) * min(rates[client] / shares[client] for client in rates)
+    return sum(1 / pace for pace in paces) < offered * (COST_WITHOUT_GRAPHS if did else 1)

@@ -1,0 +1,179 @@
+"""The leader's state as the operator sees it."""
+
+from statistics import median
+
+from splitlap.choices import choices
+from splitlap.protocol.evaluation import History
+from splitlap.protocol.leader.core import Leader
+from splitlap.protocol.ledger import Account
+from splitlap.protocol.status import (
+    ClientLoad,
+    ClientStatus,
+    ServerLoad,
+    ServerStatus,
+    Stage,
+    Status,
+)
+from splitlap.text import duration
+
+BUSY_SERVERS = 0.85
+NAMES_SHOWN = 5
+IDLE_OFFICE = 0.5  # the share of its time in its longest stage
+
+
+def overview(leader: Leader, tokens_per_second: float, progress_per_second: float) -> Status:
+    reports, owners = leader.placement.reports, leader.directory.owners
+    loads = {client: load for report in reports.values() for client, load in report.clients.items()}
+    before, after = leader.history.before_and_after()
+    ended = leader.measures.ending() is not None
+    servers = [
+        ServerStatus(
+            server,
+            sum(owner == server for owner in owners.values()),
+            leader.placement.is_slow(server, leader.now),
+            reports[server].load if server in reports else ServerLoad(),
+        )
+        for server in leader.servers
+    ]
+    status = Status(
+        mode=leader.job.train.mode,
+        model=leader.job.model.name,
+        has_limit=leader.job.train.has_limit,
+        chosen=choices(leader.job),
+        notice=_notice(leader),
+        leader=leader.servers[0],
+        generation=leader.generation,
+        version=leader.version,
+        checkpoint=leader.measures.record.number,
+        saved=leader.measures.saved,
+        micro_batches=leader.measures.micro_batches,
+        tokens_saved=leader.measures.record.tokens_saved,
+        progress=leader.progress,
+        seconds=leader.seconds,
+        seconds_left=(1 - leader.progress) / progress_per_second
+        if progress_per_second > 0
+        else None,
+        tokens_per_second=tokens_per_second,
+        bottleneck=_bottleneck(leader, loads),
+        loss_before=before,
+        loss_after=after,
+        losses=list(leader.history.points),
+        clients=[
+            _client(leader, name, name in loads, ended)
+            for name in sorted(leader.measures.roster | leader.directory.accounts.keys())
+        ],
+        servers=servers,
+    )
+    befores, afters = leader.history.befores, leader.history.afters
+    for office in status.clients:
+        office.loss_before, office.loss_after = befores.get(office.name), afters.get(office.name)
+    if leader.finished and leader.has_diverged:
+        _go_back_to_best(status, leader.history)
+    return status
+
+
+def _go_back_to_best(status: Status, history: History) -> None:
+    """A job that has diverged gives up its later checkpoints."""
+    status.checkpoint, status.saved = history.best_checkpoint, history.best_saved
+    status.tokens_saved = history.best_tokens
+    losses = {point.checkpoint: point.loss for point in history.points}
+    status.loss_after = losses.get(history.best_checkpoint)
+    for office in status.clients:
+        office.loss_after = None
+
+
+def _client(leader: Leader, name: str, has_work: bool, ended: bool) -> ClientStatus:
+    account = leader.directory.accounts.get(name, Account("", 0))
+    server = leader.directory.owners.get(name)
+    total = account.size(leader.job.train.epochs)
+    kept = leader.measures.record.accounts.get(name, Account("", 0))
+    suspect = leader.directory.suspects.get(name)
+    load = leader.placement.loads.get(name, ClientLoad())
+    status = ClientStatus(name, "training", server, len(kept.saved), total, load)
+    status.retired, status.fault = len(kept.retired), suspect.reason if suspect else ""
+    if name not in leader.measures.roster:
+        status.state = "removed"
+    elif name not in leader.measures.unfinished or (server and ended):
+        status.state = "done"
+    elif server is None and suspect:
+        grace = leader.measures.attendance.grace_left(name)
+        status.state = "paused"
+        status.grace_seconds_left = min(grace, max(0, suspect.awaited_until - leader.now))
+    elif server is None and (grace := leader.measures.attendance.grace_left(name)):
+        status.state, status.grace_seconds_left = "absent" if total else "invited", grace
+    elif server is None:
+        status.state, status.grace_seconds_left = "departed", 0
+    elif leader.measures.started_at is None:
+        status.state = "ready"
+    elif not has_work and leader.measures.attendance.keep and status.saved:
+        status.state = "waiting"
+    return status
+
+
+def _notice(leader: Leader) -> str:
+    if leader.has_diverged:
+        rose = leader.evaluator.loss_rose
+        sign = "Held-out loss rose" if rose else "Most offices' tensors blew up"
+        good = leader.history.best_checkpoint
+        cure = "a lower learning rate" + " or fewer epochs" * (rose and leader.job.train.epochs > 1)
+        return f"{sign}. Checkpoint {good} is the best: resume with {cure}."
+    if not leader.measures.roster:
+        return "No office has been invited yet."
+    measures, suspects = leader.measures, leader.directory.suspects
+    paused = [f"{name} ({suspects[name].reason})" for name in suspects if name in measures.roster]
+    accounts = measures.record.accounts.items()
+    retired = [f"{len(each.retired)} of {name}" for name, each in accounts if each.retired.edges]
+    gone = {name: len(each.rereads.withdrawn) for name, each in accounts}
+    withdrawn = [f"{count} of {name}" for name, count in gone.items() if count]
+    parts = [
+        f"Paused as faulty: {_some(sorted(paused))}." if paused else "",
+        f"Micro-batches retired: {_some(sorted(retired))}." if retired else "",
+        f"Micro-batches withdrawn: {_some(sorted(withdrawn))}." if withdrawn else "",
+        _absences(leader),
+    ]
+    return " ".join(filter(None, parts))
+
+
+def _some(names: list[str]) -> str:
+    more = len(names) - NAMES_SHOWN
+    return ", ".join(names[:NAMES_SHOWN]) + (f" and {more} more" if more > 0 else "")
+
+
+def _absences(leader: Leader) -> str:
+    attendance, invited = leader.measures.attendance, len(leader.measures.roster)
+    awaited = list(filter(attendance.is_away, attendance.awaited))  # not just changing servers
+    departed = list(filter(attendance.has_departed, attendance.absent))
+    named = attendance.absent if leader.finished else awaited or departed
+    absent = sorted(leader.measures.unfinished.intersection(named) - set(leader.directory.suspects))
+    if not absent:
+        return ""
+    notice = f"{len(absent)} of {invited} offices are absent with work left: {_some(absent)}"
+    if leader.finished or not awaited:
+        return notice
+    longest = duration(max(map(attendance.grace_left, absent)))
+    kept = f", and holds back {attendance.keep:.0%} of the others' text" if attendance.keep else ""
+    return f"{notice}. The job waits up to {longest} more{kept}. `splitlap dismiss` ends the wait."
+
+
+def _bottleneck(leader: Leader, loads: dict[str, ClientLoad]) -> Stage | None:
+    train, reports = leader.job.train, leader.placement.reports.values()
+    stages: dict[str, dict[Stage, float]] = {
+        client: {
+            "client compute": load.compute_seconds,
+            "upload": load.upload_seconds,
+            "download": load.download_seconds,
+            "round trips": 2 * load.rtt_seconds / train.most_in_flight,
+        }
+        for client, load in loads.items()
+        if load.compute_seconds
+    }
+    if not stages:
+        return None
+    if median(report.load.busy_share for report in reports) > BUSY_SERVERS:
+        return "servers"
+    offices = list(stages)
+    if not train.has_limit:  # the job ends with the one that needs longest
+        offices = [max(stages, key=lambda c: leader.measures.share_of(c) * max(stages[c].values()))]
+    seconds, stage = max((median(stages[c][x] for c in offices), x) for x in stages[offices[0]])
+    is_idle = seconds < IDLE_OFFICE * median(loads[client].trip_seconds for client in offices)
+    return "servers" if is_idle and train.bound else stage

@@ -1,0 +1,115 @@
+"""Spreads the clients' work over the servers by their speed, and takes clients from a slow one."""
+
+from collections.abc import Callable
+from statistics import median_low
+
+from splitlap.protocol.status import ClientLoad
+from splitlap.protocol.tier_messages import Report
+
+BUSY_SHARE = 0.6
+FADE = 0.2  # for each report
+SLOW_FACTOR = 3
+SLOW_REPORTS_IN_A_ROW = 2
+LAGGARD_FACTOR = 5  # a server that only shares its core is quick at its steps once it has no passes
+COOL_OFF_SECONDS = 60
+MOVE_SECONDS = 10
+TOLERANCE, LARGE_SHARE = 0.1, 0.25  # of a server's mean load
+
+
+class Placement:
+    def __init__(self, servers: list[str]) -> None:
+        self.servers = servers
+        self.reports: dict[str, Report] = {}
+        self.loads: dict[str, ClientLoad] = {}  # the last that each client measured
+        self.paces = dict.fromkeys(servers, 1.0)  # the time for a micro-batch, over the median
+        self._lasting_paces = dict(self.paces)  # a move takes seconds, so it ignores a moment's
+        self._slow_reports = dict.fromkeys(servers, 0)
+        self._slow_until = dict.fromkeys(servers, float("-inf"))
+        self._moved: dict[str, tuple[float, str]] = {}
+        self._expected_by: dict[str, float] = {}
+
+    @property
+    def suspects(self) -> set[str]:
+        """Slow in their last report. Not waiting for one costs little, even if that was chance."""
+        return {server for server, count in self._slow_reports.items() if count}
+
+    def is_moving(self, now: float) -> bool:
+        """Whether a client with work left is on its way between two servers."""
+        return any(now < deadline for deadline in self._expected_by.values())
+
+    def arrived(self, client: str) -> None:
+        self._expected_by.pop(client, None)
+
+    def is_leaving(self, client: str) -> bool:
+        return client in self._expected_by
+
+    def is_slow(self, server: str, now: float) -> bool:
+        return now < self._slow_until[server]
+
+    def laggards(self, owners: dict[str, str], now: float) -> list[str]:
+        """Servers that have lost all their clients, and were very slow when last busy."""
+        slow = [s for s in self.servers if self.is_slow(s, now) and self.paces[s] > LAGGARD_FACTOR]
+        return [server for server in slow if server not in owners.values()]
+
+    def take_report(self, server: str, report: Report, now: float) -> None:
+        self.reports[server] = report
+        self.loads |= {name: each for name, each in report.clients.items() if each.compute_seconds}
+        load = report.load
+        paces = [r.load.seconds_per_micro_batch for r in self.reports.values()]
+        usual = median_low([pace for pace in paces if pace] or [0])
+        # An idle server's passes are small and so look slow: only a busy one can be judged.
+        busy = load.busy_share > BUSY_SHARE and load.seconds_per_micro_batch > 0
+        if busy:
+            self.paces[server] = load.seconds_per_micro_batch / usual
+        elif not self.is_slow(server, now):
+            self.paces[server] += FADE * (1 - self.paces[server])
+        self._lasting_paces[server] += FADE * (self.paces[server] - self._lasting_paces[server])
+        slow = busy and self.paces[server] > SLOW_FACTOR
+        self._slow_reports[server] = self._slow_reports[server] + 1 if slow else 0
+        if self._slow_reports[server] >= SLOW_REPORTS_IN_A_ROW and not self.is_slow(server, now):
+            self._slow_until[server] = now + COOL_OFF_SECONDS  # no longer, since it may recover
+
+    def moves(
+        self, owners: dict[str, str], weigh: Callable[[str], float], now: float
+    ) -> list[tuple[str, str]]:
+        """Clients to move, each with its new server. `weigh` gives a client's share of the work."""
+        self._moved = {
+            c: move for c, move in self._moved.items() if now - move[0] < COOL_OFF_SECONDS
+        }
+        loads = {server: 0.0 for server in self.servers if not self.is_slow(server, now)}
+        if not loads:
+            return []
+        under_way = {
+            client: to
+            for client, (at, to) in self._moved.items()
+            # One that has just come to a slow server, or come back to it, leaves it like the rest.
+            if now - at < MOVE_SECONDS and (self.is_leaving(client) or owners.get(client) in loads)
+        }
+        settled = {
+            client: server
+            for server, report in self.reports.items()
+            for client in report.clients
+            if owners.get(client) == server and client not in under_way
+        }
+        paces = self._lasting_paces
+        for client, server in (settled | under_way).items():
+            if server in loads:
+                loads[server] += weigh(client) * paces[server]
+        moves, mean = [], sum(loads.values()) / len(loads)
+        # The job's end waits for the large ones, and a move costs each some ten round trips.
+        large = sorted((c for c in settled if weigh(c) > LARGE_SHARE * mean), key=weigh)
+        small = sorted((c for c in settled if c not in large), key=weigh, reverse=True)
+        for client in small + large:
+            server, weight = settled[client], weigh(client)
+            _, emptiest = min((load + weight * paces[to], to) for to, load in loads.items())
+            added = weight * paces[emptiest]
+            if server in loads:
+                gap = loads[server] - loads[emptiest]
+                if client in self._moved or gap <= max(1.5 * added, TOLERANCE * mean):
+                    continue
+                loads[server] -= weight * paces[server]
+            loads[emptiest] += added
+            self._moved[client] = (now, emptiest)
+            self._expected_by[client] = now + MOVE_SECONDS
+            moves.append((client, emptiest))
+        return moves

@@ -1,0 +1,139 @@
+"""Which of the servers that have dialled the leader take part, and why the others sit out.
+
+- Two followers may each reach the leader and not each other. So they knock at each other's doors,
+  and as few as possible sit out until no broken link is left.
+- A server answers a knock only when it has the newest checkpoint. So a newcomer fetches that while
+  the others train, and they regroup for it only if that was quick: they will wait for one more
+  download, and its link will carry as much at every save. Even then they do not wait for long.
+- A slow server sits out until it says that it is quick again.
+- Only taking part can show that a server has stopped falling silent, or can meet the others. Each
+  try may cost a rollback, so each of its terms out is twice the last.
+"""
+
+from collections import Counter
+from collections.abc import Collection, Mapping
+from math import inf
+
+from splitlap.protocol.failover_messages import SILENCE_SECONDS, Join, Knocked
+
+UNMET_TERM_SECONDS = 30.0
+SILENT_TERM_SECONDS = 60.0
+SILENCE_REMEMBERED_SECONDS = 180.0
+MOST_DOUBLINGS = 5
+QUICK_FETCH_SECONDS, QUICK_FETCH_SAVES = 5.0, 3  # whichever is longer
+FETCH_TERM_SECONDS = 30.0
+FETCHING = "it is still fetching a checkpoint"
+TOO_SLOW = "it is so slow that every step waited for it"
+
+
+class Lineup:
+    def __init__(self) -> None:
+        self.linked: set[str] = set()
+        self.slow: set[str] = set()
+        self.save_seconds = 0.0  # of the last one, in which the members exchanged about as much
+        self._terms: dict[str, tuple[float, str]] = {}  # until when, and why
+        self._times: Counter[str] = Counter()
+        self._silent_at: dict[str, float] = {}
+        self._knocks: dict[str, Collection[str] | None] = {}  # whom each could not reach
+        self._knocked_at = self._most_awaited_at = 0.0
+        self._cut_off: dict[str, list[str]] = {}
+
+    def add(self, server: str, join: Join, now: float) -> None:
+        self.linked.add(server)
+        self.slow = self.slow | {server} if join.too_slow else self.slow - {server}
+        if self._is_fetching(server):  # the answer was lost with its last link
+            self._terms[server] = (now + FETCH_TERM_SECONDS, FETCHING)
+        if join.could_not_meet:
+            self._exclude(server, join.could_not_meet, UNMET_TERM_SECONDS, now)
+
+    def remove(self, server: str) -> None:
+        self.linked.discard(server)
+        self._knocks.pop(server, None)
+        self._cut_off.pop(server, None)
+
+    def excluded(self, now: float) -> dict[str, str]:
+        """With the reasons."""
+        terms = {server: why for server, (until, why) in self._terms.items() if now < until}
+        return terms | dict.fromkeys(self.slow, TOO_SLOW)
+
+    def eligible(self, roster: Collection[str], now: float) -> list[str]:
+        return sorted(self.linked.intersection(roster) - self.excluded(now).keys())
+
+    def notices(self, now: float) -> list[str]:
+        cut = {name: f"it is cut off from {', '.join(x)}" for name, x in self._cut_off.items()}
+        reasons = sorted((self.excluded(now) | cut).items())
+        late = self._awaited if now - self._knocked_at > QUICK_FETCH_SECONDS else []
+        return [f"{name} sits out: {why}." for name, why in reasons if name in self.linked] + [
+            f"{name} is fetching a checkpoint." for name in late
+        ]
+
+    # One round of knocks.
+
+    def expect_knocks(self, servers: list[str], now: float) -> None:
+        self._knocks = dict.fromkeys(servers)
+        self._knocked_at = self._most_awaited_at = now
+
+    def knocked(self, server: str, answer: Knocked, training: bool, now: float) -> None:
+        if self._is_fetching(server):
+            del self._terms[server]
+        if training and answer.fetch_seconds > self._quick_seconds:
+            why = f"it took {answer.fetch_seconds:.0f} s to fetch a checkpoint. Check its link"
+            self._terms[server] = (now + FETCH_TERM_SECONDS, why)
+            self._knocks.pop(server, None)
+        elif server in self._knocks:
+            self._knocks[server] = answer.unreached
+
+    def able_to_meet(self, now: float) -> list[str] | None:
+        """None until all who were asked have answered, are gone, or are far behind most."""
+        if awaited := self._awaited:
+            if 2 * len(awaited) > len(self._knocks) + 1:  # as when all have restarted
+                self._most_awaited_at = now
+            usual = max(self._quick_seconds, self._most_awaited_at - self._knocked_at)
+            if now - self._knocked_at < 2 * usual:
+                return None
+        for server in awaited:
+            del self._knocks[server]
+            self._terms[server] = (inf, FETCHING)
+        asked = self._knocks.keys()
+        self._cut_off = left_out({name: asked & (x or ()) for name, x in self._knocks.items()})
+        return [server for server in asked if server not in self._cut_off]
+
+    def note_silence(self, followers: Mapping[str, float], now: float) -> list[str]:
+        """At a generation's end, with when each was last heard. Returns those that fell silent."""
+        silent = [name for name, at in followers.items() if now - at > SILENCE_SECONDS / 2]
+        if 2 * len(silent) > len(followers):  # then the fault is more likely this server's
+            return []
+        for server in silent:
+            if now - self._silent_at.get(server, -inf) < SILENCE_REMEMBERED_SECONDS:
+                self._exclude(server, "it keeps falling silent", SILENT_TERM_SECONDS, now)
+            self._silent_at[server] = max(now, self._terms.get(server, (now, ""))[0])
+        return silent
+
+    @property
+    def _awaited(self) -> list[str]:
+        return [server for server, unreached in self._knocks.items() if unreached is None]
+
+    @property
+    def _quick_seconds(self) -> float:
+        return max(QUICK_FETCH_SECONDS, QUICK_FETCH_SAVES * self.save_seconds)
+
+    def _is_fetching(self, server: str) -> bool:
+        return self._terms.get(server) == (inf, FETCHING)
+
+    def _exclude(self, server: str, why: str, first_seconds: float, now: float) -> None:
+        if server not in self._terms or now >= self._terms[server][0]:
+            seconds = first_seconds * 2 ** min(self._times[server], MOST_DOUBLINGS)
+            self._terms[server] = (now + seconds, why)
+            self._times[server] += 1
+
+
+def left_out(unreached: Mapping[str, Collection[str]]) -> dict[str, list[str]]:
+    """Servers without which no link is broken, each with those that it is cut from."""
+    broken = {frozenset((one, other)) for one in unreached for other in unreached[one]}
+    out = {}
+    while broken:
+        counts = Counter(name for link in broken for name in link)
+        worst = max(counts, key=lambda name: (counts[name], name))
+        out[worst] = sorted(name for link in broken if worst in link for name in link - {worst})
+        broken = {link for link in broken if worst not in link}
+    return out

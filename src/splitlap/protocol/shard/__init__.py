@@ -1,0 +1,1 @@
+"""One server's rules for its share of the clients."""

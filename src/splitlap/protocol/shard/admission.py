@@ -1,0 +1,69 @@
+"""What a server can take on: the bytes of its budget, and the trips that its speed allows."""
+
+from dataclasses import dataclass
+from math import ceil
+
+BACKLOG_SECONDS = 1.5  # of accepted work, beyond what is on the links
+HEADROOM = 1.5  # for uneven round trips
+LONGEST_COMPUTING = 10  # seconds that a client is believed to need for a trip
+
+
+@dataclass(frozen=True)
+class Costs:
+    """Sizes that follow from the model and the codec."""
+
+    trip_bytes: int
+    evaluation_bytes: int
+    gradient_bytes: int
+    contribution_bytes: int
+    pass_size: int  # micro-batches in the largest pass
+    lanes: int = 1  # passes that can run at once
+
+
+class Budget:
+    def __init__(self, total: int) -> None:
+        self.total = total
+        self.held = self.peak = 0
+
+    @property
+    def free(self) -> int:
+        return self.total - self.held
+
+    def reserve(self, size: int) -> bool:
+        """Enforces *accepted*: a trip's bytes are reserved before its first one may be sent."""
+        if size > self.free:
+            return False
+        self.held += size
+        self.peak = max(self.peak, self.held)
+        return True
+
+    def release(self, size: int) -> None:
+        self.held -= size
+
+
+class Workload:
+    """By Little's law. A longer queue adds no speed, and traps its clients if the server slows."""
+
+    def __init__(self, lanes: int) -> None:
+        self.lanes = lanes
+        self.pace = 0.0  # the server's seconds for a trip; the shell measures it
+        self.turnaround = 1.0  # seconds from an Output to its Gradient, over all clients
+        self.computing = 0.0  # a client's own seconds for a trip
+
+    @property
+    def most_open(self) -> int:
+        """Trips with credit. Each makes two round trips, and its credit waits for the client."""
+        away = 2 * self.turnaround + self.computing
+        needed = 2 * self.lanes + self._trips_in(HEADROOM * away)
+        return max(needed, self._trips_in(away + BACKLOG_SECONDS))
+
+    def note_computing(self, seconds: float) -> None:
+        self.computing += 0.25 * (min(seconds, LONGEST_COMPUTING) - self.computing)
+
+    def most_forwarded(self, slots: int) -> int:
+        """Enough to keep the link full, with one version's `slots` in hand."""
+        in_hand = min(slots, self._trips_in(BACKLOG_SECONDS))
+        return self.lanes + in_hand + self._trips_in(HEADROOM * self.turnaround)
+
+    def _trips_in(self, seconds: float) -> int:
+        return ceil(seconds / self.pace) if self.pace else 0

@@ -1,0 +1,57 @@
+"""What a server makes of the checks on one session's tensors (learning/screening.py).
+
+1. A declined trip is sent again, after the office's other work, and retired at its third refusal.
+2. Each micro-batch that is declined raises doubt, and each accepted one lowers it half as much. So
+   a few bad micro-batches never pause an office, and a bad box is paused before any is retired.
+3. More than a twentieth of an office's micro-batches are not the text's fault, and pause it too.
+4. The dear check is for a session's first trip, one in 32 after it, and all while there is doubt.
+"""
+
+from collections import Counter
+from dataclasses import dataclass, field
+
+OVERFLOW = "its numbers overflowed"
+WRONG_ANSWER = "its layers gave a wrong answer to a known input"
+
+MOST_TRIES = 3
+MOST_DOUBT = 8
+MOST_BAD_CONTRIBUTIONS = 3  # in a row
+RETIRED_SHARE = 0.05
+EXAMINE_EVERY = 32
+
+
+@dataclass(slots=True)
+class Conduct:
+    may_retire: int
+    fault: str = ""  # why the office is to be paused
+    doubt: float = 0
+    bad_contributions: int = 0
+    trips: int = 0
+    tries: Counter[int] = field(default_factory=Counter)
+
+    @classmethod
+    def of(cls, micro_batches: int, retired: int) -> "Conduct":
+        return cls(1 + int(RETIRED_SHARE * micro_batches) - retired)
+
+    def examines_next(self) -> bool:
+        self.trips += 1
+        return self.doubt > 0 or self.trips % EXAMINE_EVERY == 1
+
+    def accept(self) -> None:
+        self.doubt = max(0, self.doubt - 0.5)
+
+    def decline(self, seq: int, reason: str) -> bool:
+        """Returns whether the micro-batch is to be retired."""
+        self.tries[seq] += 1
+        self.doubt += self.tries[seq] == 1
+        spent = self.tries[seq] >= MOST_TRIES
+        if self.doubt >= MOST_DOUBT or (spent and self.may_retire <= 0):
+            self.fault = reason
+        retires = spent and not self.fault
+        self.may_retire -= retires
+        return retires
+
+    def note_contribution(self, refusal: str) -> None:
+        self.bad_contributions = self.bad_contributions + 1 if refusal else 0
+        if self.bad_contributions >= MOST_BAD_CONTRIBUTIONS or refusal == WRONG_ANSWER:
+            self.fault = refusal

@@ -1,0 +1,443 @@
+"""One server's rules for its shard of the clients, during one generation.
+
+1. Credit reserves a whole trip's bytes (credit.py).
+2. An accepted trip ends in a Result or a reported drop (trips.py).
+3. The client's half of it joins a merge in a contribution (collection.py), and the merged block
+   reaches each client before its next credit (feed.py).
+4. A cut is a Close with a merge, so a checkpoint has exactly what the ledgers show at that moment.
+5. A tensor that fails a check is declined, and an office that keeps failing is paused (conduct.py).
+
+Feed it events, then call `poll` and carry out the effects in order.
+"""
+
+from collections import defaultdict, deque
+from math import ceil
+
+from msgspec.structs import replace
+
+from splitlap.job import Job
+from splitlap.protocol import ledger
+from splitlap.protocol import messages as m
+from splitlap.protocol import tier_messages as t
+from splitlap.protocol.effects import Core, Effect, Send
+from splitlap.protocol.shard.admission import Budget, Costs
+from splitlap.protocol.shard.collection import Collection
+from splitlap.protocol.shard.conduct import Conduct
+from splitlap.protocol.shard.credit import CreditDesk
+from splitlap.protocol.shard.effects import (
+    HangUp,
+    HeldOutPass,
+    Step,
+    ToClient,
+)
+from splitlap.protocol.shard.feed import Feed
+from splitlap.protocol.shard.pipeline import Outcome, Pass, Pipeline
+from splitlap.protocol.shard.scoring import Scoring
+from splitlap.protocol.shard.session import Session
+from splitlap.protocol.shard.tallying import Tallying
+from splitlap.protocol.shard.trips import Trips
+from splitlap.protocol.status import ServerLoad
+
+SLOW_LINK_BYTES_A_SECOND = 100_000
+SLOWEST_LINK_BYTES_A_SECOND = 4_000
+SWEEP_SECONDS = 0.1
+RESERVED_SHARE = 1 / 3  # of its slots, at one time
+
+
+class Shard(Core):
+    def __init__(
+        self,
+        job: Job,
+        costs: Costs,
+        generation: int,
+        record: ledger.Record,
+        block: bytes,
+        addresses: dict[str, str],
+    ) -> None:
+        super().__init__()
+        self.job, self.costs, self.generation, self.addresses = job, costs, generation, addresses
+        self.checkpoint = record.number
+        self.feed = Feed(self, generation, record, block)
+        self._window = job.train.most_in_flight
+        self.sessions: dict[int, Session] = {}
+        self.budget = Budget(int(job.server.memory_mib * 2**20))
+        self.pipeline = Pipeline(job.train, costs, record.version)
+        sessions, budget = self.sessions.values(), self.budget
+        self.desk = CreditDesk(self, budget, costs, sessions, job.train, self.feed)
+        self.collection = Collection(self, budget, costs, job.train, sessions, record)
+        self.trips = Trips(self, self.pipeline, budget, costs, self.desk, self.collection)
+        self.scoring = Scoring(self, budget, costs, job.train, self.feed)
+        self.tallying = Tallying(self, self.trips, sessions, len(addresses))
+        self.weights = t.Weigh()
+        self._sketches: defaultdict[str, list[t.Sketch]] = defaultdict(list)
+        self.now = 0.0
+        self.wake_at: float | None = None  # poll again by then, even with no event
+        self.running: list[Pass | HeldOutPass] = []
+        self._merging: deque[tuple[int, bool]] = deque()  # each one's version, and whether a cut
+        self._claims: dict[int, m.Hello] = {}
+        self._free_slots = 0
+        self._has_just_scored = False
+        self._swept_at = 0.0
+
+    # Events from clients.
+
+    def from_client(
+        self, link: int, client: str, message: m.Message, now: float, refusal: str = ""
+    ) -> None:
+        """`refusal` is what the shell's checks found wrong with the message's tensor."""
+        self.now = now
+        session = self.sessions.get(link)
+        if session is None:
+            if isinstance(message, m.Hello) and link not in self._claims:
+                self._claims[link] = message
+                self.emit(Send(t.Claim(client, link, message, refusal)))
+            return
+        match message:
+            case m.Activation(seq, payload):
+                self._take_activation(session, seq, payload)
+            case m.Gradient(seq) if trip := session.trips.get(seq):
+                if trip.gradient is None and trip.output:
+                    self.trips.take_gradient(trip, message, now)
+                else:
+                    self.expel(link, "it sent a gradient out of turn")
+            case m.Want(total):
+                self._take_want(session, total)
+            case m.Contribution(number) if session.asked and number == session.collects:
+                self.collection.take(session, message, refusal)
+                self.desk.review(session)
+            case m.HeldOutActivation(payload, number) if self.scoring.awaits(session, number):
+                if session.evaluated < session.held_out:
+                    self.scoring.take_activation(session, payload, now)
+                else:
+                    self.expel(link, "it sent more held-out micro-batches than the job asks for")
+            case m.Score(number=number) if self.scoring.awaits(session, number):
+                self.scoring.take_score(session, message, now)
+            case m.Load(load):
+                session.load = load
+                self.desk.workload.note_computing(load.compute_seconds)
+        if refusal and isinstance(message, m.Activation | m.Gradient) and not session.ended:
+            self._decline(session, message.seq, refusal)
+        self._pause_if_faulty(session)
+
+    def disconnected(self, link: int) -> None:
+        self._claims.pop(link, None)
+        if link in self.sessions:
+            self._end(self.sessions[link])
+
+    def carried(self, link: int, bytes_a_second: float, now: float) -> None:
+        """A poor link is not cut off while bytes flow."""
+        if link in self.sessions and bytes_a_second >= SLOWEST_LINK_BYTES_A_SECOND:
+            self.sessions[link].flowed_at = now
+
+    def flushed(self, link: int) -> None:
+        if session := self.sessions.get(link):
+            session.unflushed -= 1
+            self.budget.release(self.costs.trip_bytes)
+            self.desk.review(session)
+
+    def _take_activation(self, session: Session, seq: int, payload: bytes) -> None:
+        if session.used >= session.granted:
+            self.desk.refuse(session)
+            self.expel(session.link, "it sent a micro-batch without credit", m.Busy())
+        elif seq in session.trips or not session.account.has(seq, self.job.train.epochs):
+            self.expel(session.link, "it sent a micro-batch twice, or one that it does not have")
+        else:
+            self.trips.accept(session, seq, payload, self.now)
+
+    def _decline(self, session: Session, seq: int, reason: str) -> None:
+        if trip := session.trips.get(seq):
+            self.trips.decline(trip, reason)
+
+    def _take_want(self, session: Session, total: int) -> None:
+        if not session.confirmed:
+            session.confirmed, session.heard_at = True, self.now
+            self.emit(Send(t.Confirm(session.client, session.incarnation)))
+        session.wanted = max(session.wanted, total)
+        if session.remaining > session.anchor[1]:
+            self.desk.anchor(session)
+        self.desk.review(session)
+
+    # Events from the leader.
+
+    def from_leader(self, message: t.ToShardMessage, now: float) -> None:
+        self.now = now
+        match message:
+            case t.Slots(count):
+                self.tallying.slots_received += count
+                self._free_slots += count
+            case t.Plan():
+                self.desk.follow(message)
+                self.pipeline.is_slow = message.most_credit == 0
+            case t.Weigh():
+                self.weights = message
+            case t.Close():
+                self._close_version(message)
+            case t.Admit():
+                self._admit(message)
+            case t.Deny(link, reason, for_good, paused, account):
+                self._claims.pop(link, None)
+                words = m.Refused(reason) if for_good else m.Paused(reason) if paused else None
+                self.emit(HangUp(link, reason, m.OtherText(account) if account else words))
+            case t.Evict(client):
+                for session in self._sessions_of(client):
+                    self._hang_up(session, "the client connected again")
+            case t.Move(client, server, urgent):
+                for session in self._sessions_of(client):
+                    session.moving_to = self.addresses[server]
+                    if urgent:
+                        self.scoring.due.pop(session, None)
+                    self.desk.review(session)
+            case t.Committed():
+                self._announce_saved(message)
+            case t.StartEvaluation():
+                self.start_scoring(message)
+
+    def start_scoring(self, order: t.StartEvaluation, untrained: bytes = b"") -> None:
+        able = self.sessions.values() if order.last else self._keeping_up()
+        self.scoring.start(able, order, untrained)
+
+    def _keeping_up(self) -> list[Session]:
+        """The rest get no block that training does not need, or a poor link's queue would grow."""
+        return [each for each in self.sessions.values() if not each.is_stalled(self.now)]
+
+    def _admit(self, admit: t.Admit) -> None:
+        hello, account = self._claims.pop(admit.link, None), admit.account
+        if hello is None:
+            self.emit(Send(t.Release(admit.client, account)))
+            return
+        session = self.sessions[admit.link] = Session(
+            admit.client,
+            admit.link,
+            admit.incarnation,
+            account,
+            account.server_set,
+            account.client_set,
+            min(hello.held_out, self.job.train.scored_batches),
+            self.job.cut_of(admit.client).window,
+            self.now,
+            Conduct.of(account.size(self.job.train.epochs), len(account.retired)),
+            admit.lead,
+            starting=bool(self.pipeline.bound),
+            block=self.feed.best_of(hello),
+        )
+        session.kept.extend(hello.kept)
+        welcome = m.Welcome(
+            self.generation, admit.incarnation, self.checkpoint, session.block, account
+        )
+        self.emit(ToClient(admit.link, welcome))
+        self.feed.catch_up(session)
+
+    def _close_version(self, close: t.Close) -> None:
+        self.emit(Step(close, self.collection.close_version(close.merge, close.cut is not None)))
+        self.pipeline.version += 1
+        self.trips.close_version(self.now)
+        in_cut = () if close.cut is None else self.sessions.values()
+        self.tallying.closed = {session.client: session.ledger for session in in_cut}
+        if close.merge:
+            self._merging.append((self.pipeline.version, close.cut is not None))
+        # Now, because the leader reads from the order of Closed and Release which side of the cut
+        # a released ledger lies on.
+        self._advance()
+
+    def _announce_saved(self, committed: t.Committed) -> None:
+        self.checkpoint = committed.checkpoint
+        self.feed.committed()
+        self.scoring.skip_the_rest()
+        for session in self.sessions.values():
+            if account := committed.accounts.get(session.client):
+                self.emit(ToClient(session.link, m.Saved(self.checkpoint, account)))
+
+    # Events from compute.
+
+    def set_pace(self, seconds_per_micro_batch: float) -> None:
+        self.desk.workload.pace = seconds_per_micro_batch
+
+    def stepped(self) -> None:
+        self.pipeline.weights_version += 1
+        if self.pipeline.on_current_weights:
+            self.trips.graphs.let_all_go()
+
+    def merged(self, whole: bytes, news: bytes) -> None:
+        self.feed.add(whole, news, *self._merging.popleft())
+        self.feed.hand_out_cut(self._keeping_up())
+
+    def pass_finished(self, task: Pass | HeldOutPass, outcomes: list[Outcome], now: float) -> None:
+        self.now = now
+        self.running = [each for each in self.running if each is not task]
+        if isinstance(task, HeldOutPass):
+            self.scoring.pass_finished(task, outcomes, now)
+            return
+        self.trips.leave_pass(task)
+        if task.kind == "backward":
+            self.trips.finish_backward(task, outcomes, now)
+        else:
+            self.trips.finish_forward(task, outcomes, now)
+        for trip, outcome in zip(task.trips, outcomes, strict=True):
+            if outcome.sketch:
+                self._sketches[trip.session.client].append(outcome.sketch)
+            self._pause_if_faulty(trip.session)
+
+    # Decisions.
+
+    def poll(self, now: float) -> list[Effect]:
+        self.now = now
+        if now - self._swept_at > SWEEP_SECONDS:
+            self._sweep()
+        self.collection.advance(self.desk.plan, now)
+        self.scoring.advance(self.desk.plan.draining, now)
+        self._advance()
+        return self.take_effects()
+
+    def shut_down(self) -> list[Effect]:
+        """The generation is over. Accepted work is reported before it is forgotten."""
+        for session in self.sessions.values():
+            self.trips.report_rolled_back(session)
+        self.log("shut_down", peak_held_bytes=self.budget.peak)
+        return self.take_effects()
+
+    def report(self, measured: ServerLoad) -> t.Report:
+        load = replace(
+            measured,
+            held_bytes=self.budget.held,
+            peak_held_bytes=self.budget.peak,
+            budget_bytes=self.budget.total,
+            refused=self.desk.refusals,
+            dropped_stale=self.trips.drops["stale"],
+            abandoned=self.trips.drops["abandoned"],
+            ages=dict(self.trips.ages),
+            merge_ages=dict(self.collection.ages),
+        )
+        working = [each for each in self.sessions.values() if not each.is_down_to_reserve]
+        sketches = {each.client: self._sketches[each.client] for each in working}
+        self._sketches.clear()
+        return t.Report(load, {each.client: each.load for each in working}, sketches)
+
+    def _sweep(self) -> None:
+        now = self._swept_at = self.now
+        bulk = 2 * self.costs.contribution_bytes + self.costs.trip_bytes
+        patience = self.job.clients.patience_seconds + bulk / SLOW_LINK_BYTES_A_SECOND
+        # Or an office could send idle messages for ever, and keep its credit.
+        longest = (
+            patience + (bulk + 2 * len(self.feed.newest.payload)) / SLOWEST_LINK_BYTES_A_SECOND
+        )
+        for session in list(self.sessions.values()):
+            is_silent = session.silence(now) > patience or now - session.heard_at > longest
+            if is_silent and (session.owes or self._should_want_more(session)):
+                self.expel(session.link, "it made no progress on the work that it had begun")
+            elif session.moving_to and not (session.owes or self._has_work_for(session)):
+                self._hang_up(session, "moved to another server", m.Redirect(session.moving_to))
+        for session in self.scoring.leave_out_stragglers(self.sessions.values(), now):
+            self.desk.review(session)
+        self.pipeline.park(each for each in self.sessions.values() if each.is_stalled(now))
+
+    def _should_want_more(self, session: Session) -> bool:
+        """Its work was sent back to it, and it has not asked to send that again."""
+        if session.remaining or session.uncollected:
+            return False
+        return bool(ledger.unsent(session.ledger, self.job.train.epochs).edges)
+
+    def _has_work_for(self, session: Session) -> bool:
+        return self.scoring.involves(session) or bool(session.trips or session.uncollected)
+
+    def _advance(self) -> None:
+        pipeline, now = self.pipeline, self.now
+        self.trips.drop_stale(now)
+        expiring = pipeline.expiring(now)
+        # A server never sits on slots that another could fill.
+        slots, self._free_slots = self._free_slots, 0
+        paused = self.scoring.needs_room or self.collection.needs_room
+        # A trip would set out on a shared block that is already as old as it may be.
+        outdated = len(self._merging) >= max(1, pipeline.bound)
+        slots_wanted, waiting = self.desk.grant(
+            0 if outdated else None if pipeline.bound else slots, paused, pipeline.version, now
+        )
+        slots_wanted *= not outdated
+        self.tallying.merging = outdated and not pipeline.bound
+        # The other servers stand idle too while a version waits for this one's reserved trips.
+        reservable = self._slots_a_version() * (1 if len(self.addresses) == 1 else RESERVED_SHARE)
+        graphs = self.trips.graphs.most_at_once(self._spare_bytes(), reservable)
+        if not self.desk.plan.servers_limit:
+            graphs = 0  # they save the server work, but each version waits for its trips
+        if pipeline.is_slow:
+            graphs = 0  # a slow server is offered no slots to reserve
+        if graphs:
+            self.trips.graphs.give_up_late(now)
+        if pipeline.bound:
+            pipeline.most_reserved = graphs and graphs + 1  # the next one's slot is then in hand
+            slots_wanted = pipeline.slot(slots, expiring, now)
+        while len(self.running) < self.costs.lanes and (task := self._next_pass(bool(graphs))):
+            self.running.append(task)
+            self._has_just_scored = isinstance(task, HeldOutPass)
+            self.emit(task)
+        tally_at = self.tallying.next_at(len(expiring), bool(self.running))
+        self.wake_at = tally_at if now < tally_at else None
+        if self.wake_at is None:
+            self.tallying.send(slots_wanted, len(expiring), waiting, now)
+
+    def _next_pass(self, relies_on_graphs: bool) -> Pass | HeldOutPass | None:
+        """Held-out passes and training's take turns, so that neither stops the other."""
+        scoring, free_lanes = self.scoring, self.costs.lanes - len(self.running)
+        if self._has_just_scored:
+            return self._next_training_pass(relies_on_graphs) or scoring.next_pass(free_lanes)
+        return scoring.next_pass(free_lanes) or self._next_training_pass(relies_on_graphs)
+
+    def _next_training_pass(self, relies_on_graphs: bool) -> Pass | None:
+        pipeline, graphs, running = self.pipeline, self.trips.graphs, self.running
+        if relies_on_graphs:
+            building = sum(isinstance(each, Pass) and each.kind == "forward" for each in running)
+            spare = self._spare_bytes() - building * graphs.bytes_each
+            return pipeline.next_pass_with_graphs(
+                spare if spare > graphs.bytes_each else 0, running, self.now
+            )
+        spare = self._spare_bytes() // self.costs.lanes if graphs.last() else 0
+        return pipeline.next_pass(self._most_forwarded(), spare, running, self.now)
+
+    def _spare_bytes(self) -> int:
+        """For more graphs."""
+        for_trips = len(self.sessions) * (self._window + 1) * self.costs.trip_bytes
+        return self.budget.total - max(for_trips + self.trips.graphs.held_bytes, self.budget.held)
+
+    def _slots_a_version(self) -> float:
+        """At least an even share, since the largest client may have a server to itself."""
+        plan = self.desk.plan
+        by_clients = self.tallying.last.active_clients / max(1, plan.active_clients)
+        return plan.batch * min(1, max(by_clients, 1 / len(self.addresses)))
+
+    def _most_forwarded(self) -> int:
+        """How far this server may run ahead of its backward passes."""
+        slots = self._slots_a_version()
+        still_fresh = max(1, ceil(self.pipeline.bound * slots))
+        return min(still_fresh, self.desk.workload.most_forwarded(ceil(slots)))
+
+    # Endings.
+
+    def _hang_up(self, session: Session, reason: str, last_words: m.Message | None = None) -> None:
+        self._end(session)
+        self.emit(HangUp(session.link, reason, last_words))
+
+    def _pause_if_faulty(self, session: Session) -> None:
+        if (fault := session.conduct.fault) and not session.ended:
+            self._hang_up(session, fault, m.Paused(fault))
+
+    def expel(self, link: int, offence: str, last_words: m.Message | None = None) -> None:
+        if link in self.sessions:
+            self.log("expel", client=self.sessions[link].client, reason=offence)
+            self._end(self.sessions[link], offence)
+        self.emit(HangUp(link, offence, last_words))
+
+    def _end(self, session: Session, offence: str = "") -> None:
+        lead = session.lead_over(self.desk.plan.left)
+        for trip in list(session.trips.values()):
+            self.trips.drop(trip, "abandoned")
+        unused = session.granted - session.used + session.unflushed
+        self.budget.release(unused * self.costs.trip_bytes)
+        self.scoring.stop(session)
+        session.ended = True
+        self.desk.review(session)
+        self.collection.stop(session)
+        del self.sessions[session.link]
+        fault = session.conduct.fault
+        self.emit(Send(t.Release(session.client, session.ledger, offence, fault, lead)))
+
+    def _sessions_of(self, client: str) -> list[Session]:
+        return [session for session in self.sessions.values() if session.client == client]

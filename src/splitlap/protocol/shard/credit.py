@@ -1,0 +1,152 @@
+"""Who gets credit, and who is told that the server is busy."""
+
+from collections.abc import Collection
+from heapq import nsmallest
+from statistics import median
+
+from splitlap.job import Train
+from splitlap.protocol import messages as m
+from splitlap.protocol.effects import Core
+from splitlap.protocol.shard.admission import Budget, Costs, Workload
+from splitlap.protocol.shard.effects import ToClient
+from splitlap.protocol.shard.feed import Feed
+from splitlap.protocol.shard.session import Session
+from splitlap.protocol.tier_messages import Plan
+
+
+class CreditDesk:
+    """Runs for every message, so it looks again only at sessions that it is told to `review`."""
+
+    def __init__(
+        self,
+        core: Core,
+        budget: Budget,
+        costs: Costs,
+        sessions: Collection[Session],
+        train: Train,
+        feed: Feed,
+    ) -> None:
+        self.feed = feed
+        self.core, self.budget, self.trip_bytes = core, budget, costs.trip_bytes
+        self.sessions, self.train, self.workload = sessions, train, Workload(costs.lanes)
+        self.plan = Plan()
+        self._allowance: int | None = None
+        self.refusals = 0
+        self.held_back: set[Session] = set()  # by the data plan
+        self._room: dict[Session, int] = {}  # the credit that each could use now
+        self._untold: set[Session] = set()  # those with room that have not been told `Busy`
+        self._resting: set[Session] = set()
+        self._changed: set[Session] = set()
+
+    def review(self, session: Session) -> None:
+        self._changed.add(session)
+
+    def anchor(self, session: Session) -> None:
+        """Gives a client that has come with work its place in the data plan, and in the line."""
+        left, session.reserve = self.plan.left, self._reserve_of(session)
+        # Without its lead, each client that moved would be the last, and stop the clock.
+        session.anchor = (left * (1 - session.lead), session.remaining)
+        # A limit runs the clock down faster than any client, so a newcomer would seem far ahead.
+        places = [x.place_in_line(0) for x in self.sessions if x is not session and x.remaining]
+        session.boost = max(1, median(places) / left) if places and left else 1
+
+    def follow(self, plan: Plan) -> None:
+        if plan.left != self.plan.left:
+            self._changed.update(self.held_back, self._room)
+        keep, self.plan, self._allowance = self.plan.keep, plan, plan.most_credit
+        for session in self.sessions if plan.keep != keep else ():
+            waited, session.reserve = session.is_down_to_reserve, self._reserve_of(session)
+            if waited and not session.is_down_to_reserve:  # the clock has run on without it
+                session.lead = 0
+                self.anchor(session)
+            self.review(session)
+
+    def _reserve_of(self, session: Session) -> int:
+        return int(self.plan.keep * session.account.size(self.train.epochs))
+
+    def grant(self, slots: int | None, paused: bool, version: int, now: float) -> tuple[int, int]:
+        """Returns the credit that lacked only a slot, and the number of clients that still wait.
+
+        `slots` is None where credit needs no slot. `paused` keeps the budget for other work.
+        """
+        if not self.plan.admitting:
+            return 0, 0
+        self._update_rooms(now)
+        if not self._room:
+            return 0, len(self.held_back)
+        fitting = 0 if paused else self._fitting(now)
+        if slots != 0 and fitting:
+            fitting -= self._hand_out(
+                fitting if slots is None else min(slots, fitting), version, now
+            )
+        if not fitting and (self.workload.pace or self.budget.free < self.trip_bytes):
+            for session in sorted(self._untold, key=lambda each: each.link):
+                self.refuse(session)
+                self.core.emit(ToClient(session.link, m.Busy()))
+        return min(fitting, sum(self._room.values())), len(self.held_back) + len(self._room)
+
+    def refuse(self, session: Session) -> None:
+        session.told_busy = True
+        self._untold.discard(session)
+        self.refusals += 1
+        self.core.log("refuse", client=session.client, held_bytes=self.budget.held)
+
+    def _hand_out(self, most: int, version: int, now: float) -> int:
+        """One credit at a time: to the client furthest behind, counting the credit that it has."""
+        most = min(most, sum(self._room.values()))
+        if self._allowance is not None:
+            most = min(most, self._allowance)
+            self._allowance -= most
+        # Only a client whose first turn is among the best can have any turn that is.
+        firsts = [(-each.place_in_line(0), each.link, each) for each in self._room]
+        turns = [
+            (-session.place_in_line(turn), link, session)
+            for _, link, session in nsmallest(most, firsts)
+            for turn in range(self._room[session])
+        ]
+        credited: dict[Session, None] = {}
+        for *_, session in sorted(turns)[:most]:
+            if not self.budget.reserve(self.trip_bytes):
+                break
+            session.expect(now)
+            session.grant(self.feed.base)
+            session.told_busy = False
+            credited[session] = None
+            self._set_room(session, self._room[session] - 1)
+        self._changed.update(credited)
+        for session in credited:
+            self.feed.catch_up(session)
+            credit = m.Credit(session.granted, version, self.plan.progress)
+            self.core.emit(ToClient(session.link, credit))
+        return most
+
+    def _fitting(self, now: float) -> int:
+        by_bytes, most_open = self.budget.free // self.trip_bytes, self.workload.most_open
+        if most_open > len(self.sessions) * self.train.most_in_flight:
+            return by_bytes
+        open_trips = sum(each.open_trips for each in self.sessions if not each.is_stalled(now))
+        return min(by_bytes, max(0, most_open - open_trips))
+
+    def _update_rooms(self, now: float) -> None:
+        if self._resting:
+            self._changed.update(each for each in self._resting if now >= each.resting_until)
+        while self._changed:
+            session = self._changed.pop()
+            self.held_back.discard(session)
+            self._resting.discard(session)
+            room = session.room
+            if room and now < session.resting_until:
+                self._resting.add(session)
+                room = 0
+            elif room and not (room := min(room, session.allowed_by_plan(self.plan))):
+                self.held_back.add(session)
+            self._set_room(session, room)
+
+    def _set_room(self, session: Session, room: int) -> None:
+        self._untold.discard(session)
+        if not room:
+            self._room.pop(session, None)
+            return
+        self._room[session] = room
+        if not session.told_busy:
+            self._untold.add(session)

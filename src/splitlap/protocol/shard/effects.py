@@ -1,0 +1,57 @@
+"""What a shard asks of its server, besides the passes of its pipeline."""
+
+from dataclasses import dataclass
+
+from splitlap.protocol import messages as m
+from splitlap.protocol import tier_messages as t
+from splitlap.protocol.effects import Effect
+from splitlap.protocol.shard.session import Session
+
+
+@dataclass(slots=True)
+class ToClient(Effect):
+    link: int
+    message: m.Message
+    report_flush: bool = False  # call `flushed` once it has left the process
+
+
+@dataclass(slots=True)
+class HangUp(Effect):
+    link: int
+    reason: str
+    last_words: m.Message | None = None
+
+
+@dataclass(slots=True)
+class Accumulate(Effect):
+    """Add the gradient of the pass that has just finished to the open version."""
+
+    tokens: int
+    count: int
+
+
+@dataclass(slots=True)
+class Step(Effect):
+    """Update the weights together with the other servers, and answer with `stepped`.
+
+    At a merge, then step the shared block and answer with `merged`. At a cut, then send Copied.
+    """
+
+    close: t.Close
+    ages: int  # in versions, summed over the micro-batches in this server's part of the merge
+
+
+@dataclass(slots=True)
+class Fold(Effect):
+    """Add the contribution that has just arrived to the open merge."""
+
+    client: str
+    contribution: m.Contribution
+    tokens: int
+
+
+@dataclass(slots=True)
+class HeldOutPass(Effect):
+    """Run the newest checkpoint's weights, and answer with `pass_finished`."""
+
+    requests: list[tuple[Session, bytes]]

@@ -1,0 +1,67 @@
+"""The graphs that a server keeps from forward passes, so as not to run those again.
+
+A graph ends with its version. So a server that relies on them reserves a trip's slot before its
+forward pass, and the version waits for that trip's gradient.
+"""
+
+from math import ceil
+
+from splitlap.protocol.shard.admission import Budget, Workload
+from splitlap.protocol.shard.pipeline import Outcome, Pipeline
+from splitlap.protocol.shard.session import Trip
+
+TURNAROUNDS_AWAITED = 2
+
+
+class Graphs:
+    def __init__(self, pipeline: Pipeline, budget: Budget, workload: Workload) -> None:
+        self.pipeline, self.budget, self.workload = pipeline, budget, workload
+        self.bytes_each = self.held_bytes = 0
+        self._closed_at = float("-inf")
+        self._version_seconds = float("inf")
+
+    def keep(self, trip: Trip, outcome: Outcome) -> None:
+        if outcome.graph is not None and self.budget.reserve(outcome.graph_bytes):
+            trip.graph, trip.graph_bytes = outcome.graph, outcome.graph_bytes
+            self.bytes_each = trip.graph_bytes
+            self.held_bytes += trip.graph_bytes
+
+    def let_go(self, trip: Trip) -> None:
+        self.budget.release(trip.graph_bytes)
+        self.held_bytes -= trip.graph_bytes
+        trip.graph, trip.graph_bytes = None, 0
+
+    def let_all_go(self) -> None:
+        for trip in self.pipeline.forwarded if self.held_bytes else ():
+            if not trip.in_pass:
+                self.let_go(trip)
+
+    def close_version(self, now: float) -> None:
+        self._version_seconds, self._closed_at = now - self._closed_at, now
+
+    def last(self) -> bool:
+        """Whether a gradient is likely to return before its version's end takes its graph."""
+        pipeline, workload = self.pipeline, self.workload
+        ages = pipeline.bound and pipeline.on_current_weights
+        return not ages or workload.turnaround < max(self._version_seconds, workload.pace)
+
+    def most_at_once(self, spare: int, slots: float) -> int:
+        """0 if so few could not cover the wait for an office: drafts are then quicker."""
+        if not (self.bytes_each and self.pipeline.on_current_weights):
+            return 0
+        turnaround, pace = self.workload.turnaround, self.workload.pace
+        fitting = (spare + self.held_bytes - 1) // self.bytes_each
+        if turnaround >= min(fitting, ceil(slots)) * pace:
+            return 0
+        # With more, the version would wait longer for this server if it slowed.
+        needed = self.workload.lanes + ceil(TURNAROUNDS_AWAITED * turnaround / pace)
+        return min(fitting, ceil(slots), needed)
+
+    def give_up_late(self, now: float) -> None:
+        """Such a trip will be refreshed in a later version, and another takes its place."""
+        since = now - TURNAROUNDS_AWAITED * self.workload.turnaround - self.workload.pace
+        for trip in self.pipeline.forwarded:
+            is_ready = trip.gradient is not None and (trip.scheduled or trip.replay)
+            if trip.output and trip.output_at < since and not is_ready:
+                self.pipeline.unreserve(trip)
+                self.let_go(trip)

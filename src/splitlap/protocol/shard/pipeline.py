@@ -1,0 +1,259 @@
+"""A server's accepted micro-batches: which pass runs next, and which gradients join a version."""
+
+from bisect import bisect_left, insort
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from heapq import nlargest
+from itertools import count, takewhile
+from math import ceil
+from operator import attrgetter
+from typing import Any, Literal
+
+from splitlap.job import Train
+from splitlap.protocol import ledger
+from splitlap.protocol.effects import Effect
+from splitlap.protocol.shard.admission import Costs
+from splitlap.protocol.shard.session import Session, Trip
+
+_TURN = attrgetter("turn")
+LONGEST_PASSED_OVER_SECONDS = 10  # or an office's last trip waits for most of the others' work
+
+
+@dataclass(slots=True)
+class Pass(Effect):
+    """Answer with `pass_finished`. One runs on each lane, and they may end in any order."""
+
+    kind: Literal["forward", "backward"]
+    trips: list[Trip]
+    version: int  # of the weights to use
+    spare_bytes: int = 0
+    aged: bool = False  # backward: a trip's forward pass ran on other weights
+
+
+@dataclass(slots=True)
+class Outcome:
+    """What a pass gives for one micro-batch. The summed gradient leaves out a refused one."""
+
+    payload: bytes = b""
+    refusal: str = ""
+    draft: bool = False
+    graph: Any = None
+    graph_bytes: int = 0
+    sketch: tuple[float, ...] = ()
+
+
+class Pipeline:
+    def __init__(self, train: Train, costs: Costs, version: int) -> None:
+        self.bound, self.costs = train.bound, costs
+        self.on_current_weights = train.refreshes
+        self.ends_with_data = not train.has_limit
+        self.version = version  # the open one, which gradients join
+        self.weights_version = version  # behind it while the tier steps
+        self.arrived: list[Trip] = []
+        self.forwarded: dict[Trip, None] = {}  # oldest first
+        # Those of them whose gradient is back, oldest first: without a slot, and ready to run.
+        self._standing: list[Trip] = []
+        self._ready: list[Trip] = []
+        self._reserved: list[Trip] = []  # scheduled before their gradient is back
+        self.most_reserved = 0
+        self.is_slow = False  # so versions do not wait for this server's passes
+        self._parked = 0
+        self._turns = count()
+
+    def add_returned(self, trip: Trip) -> None:
+        if trip in self._reserved:
+            self._reserved.remove(trip)
+        insort(self._queue_of(trip), trip, key=_TURN)
+
+    def unreserve(self, trip: Trip) -> None:
+        if trip in self._reserved:
+            self._reserved.remove(trip)
+            trip.scheduled = False
+
+    def remove(self, trip: Trip) -> None:
+        self.unreserve(trip)
+        if trip.computed_at is None:
+            self.arrived.remove(trip)
+        else:
+            del self.forwarded[trip]
+        if trip.gradient is not None:
+            queue = self._queue_of(trip)
+            del queue[bisect_left(queue, trip.turn, key=_TURN)]
+
+    def redo(self, trip: Trip) -> None:
+        """Enforces *accepted*: a trip that aged here has its forward pass again, and no drop."""
+        trip.redone, trip.expiring_since = True, None
+        if self.on_current_weights:  # the refresh is that pass, and needs nothing from the office
+            self._stamp(trip)
+            return
+        self.remove(trip)
+        trip.computed_at, trip.output, trip.gradient, trip.scheduled = None, b"", None, False
+        self.arrived.append(trip)
+
+    def age(self, trip: Trip) -> int:
+        return 0 if trip.computed_at is None else self.version - trip.computed_at
+
+    def is_fresh(self, trip: Trip) -> bool:
+        return ledger.is_fresh(self.version - self.age(trip), self.version, self.bound)
+
+    def stale(self) -> list[Trip]:
+        """Trips whose gradient is back, but too old to run."""
+        return [t for t in self._expired() if t.gradient is not None and not t.in_pass]
+
+    def slot(self, slots: int, expiring: list[Trip], now: float) -> int:
+        """Gives out slots, and returns how many more it could use."""
+        # An expiring gradient takes a slot even in a full batch. So do all of a slow server's,
+        # which is offered none.
+        forced = sum(t.gradient is not None and not (t.scheduled or t.replay) for t in expiring)
+        standing = self._standing
+        slots += len(standing) if self.is_slow else forced
+        aging = list(takewhile(lambda t: 2 * self.age(t) >= self.bound, standing[:slots]))
+        del standing[: len(aging)]
+        taken = aging + _take_most_deserving(standing, slots - len(aging), now)
+        for trip in taken:
+            trip.scheduled = True
+            insort(self._ready, trip, key=_TURN)
+        return len(standing) + self._reserve(slots - len(taken), now)
+
+    def scheduled(self) -> int:
+        return len(self._reserved) + sum(not trip.replay for trip in self._ready)
+
+    def park(self, silent: Iterable[Session]) -> None:
+        """Trips that wait for a silent client must not keep the others from their forward pass."""
+        self._parked = sum(
+            bool(trip.output) and trip.gradient is None and self.is_fresh(trip)
+            for session in silent
+            for trip in session.trips.values()
+        )
+
+    def expiring(self, now: float) -> list[Trip]:
+        """Trips that the open version should wait for, since the next would find them stale."""
+        trips = []
+        for trip in self.forwarded if self.bound else ():
+            age = self.age(trip)
+            if age < self.bound:
+                break
+            is_ours = trip.gradient is not None or (trip.redone and not trip.output)
+            if age == self.bound and (is_ours or now < trip.held_until):
+                if trip.expiring_since is None:
+                    trip.expiring_since = now
+                trips.append(trip)
+        return trips
+
+    def insisting(self, now: float) -> int:
+        """Expiring trips on a second try, which a slow enough server would repeat for ever."""
+        redone = [trip for trip in self.expiring(now) if trip.redone]
+        return sum(trip.in_pass or not self.on_current_weights for trip in redone)
+
+    def next_pass(
+        self, most_forwarded: int, spare: int, running: Sequence[object], now: float
+    ) -> Pass | None:
+        """Backward work first. Run ahead only with nothing else to do."""
+        return self._start(
+            self._backward(running) or self._run_ahead(most_forwarded, spare, running, now)
+        )
+
+    def next_pass_with_graphs(
+        self, spare: int, running: Sequence[object], now: float
+    ) -> Pass | None:
+        """Scheduled trips leave as soon as there are `spare` bytes, so that we wait less."""
+        due = [trip for trip in self.arrived if trip.scheduled or trip.replay]
+        if not (due and spare and self.weights_version == self.version):
+            return self._start(self._backward(running))
+        (trip,) = _take_most_deserving(due, 1, now)
+        self.arrived.remove(trip)
+        return self._start(self._forward([trip], spare))
+
+    def _start(self, task: Pass | None) -> Pass | None:
+        for trip in task.trips if task else ():
+            trip.in_pass = True
+        return task
+
+    def _reserve(self, slots: int, now: float) -> int:
+        if not self.most_reserved:
+            while self._reserved:
+                self.unreserve(self._reserved[-1])
+            return 0
+        waiting = [trip for trip in self.arrived if not (trip.scheduled or trip.replay)]
+        room = max(
+            0, min(len(waiting), self.most_reserved - self.scheduled() - len(self._standing))
+        )
+        for trip in _take_most_deserving(waiting, min(room, slots), now):
+            trip.scheduled = True
+            self._reserved.append(trip)
+        return max(0, room - slots)
+
+    def _queue_of(self, trip: Trip) -> list[Trip]:
+        return self._ready if trip.scheduled or trip.replay else self._standing
+
+    def _expired(self) -> list[Trip]:
+        return list(takewhile(lambda trip: not self.is_fresh(trip), self.forwarded))
+
+    def _share(self, available: int, free_lanes: int) -> int:
+        """Evenly: a last pass of one micro-batch would cost twice as much for it."""
+        return ceil(available / max(free_lanes, ceil(available / self.costs.pass_size)))
+
+    def _backward(self, running: Sequence[object]) -> Pass | None:
+        if self.weights_version != self.version:
+            return None
+        ready = [trip for trip in self._ready if not trip.in_pass]
+        if not ready:
+            return None
+        first = ready[0]
+        if first.graph is not None:
+            trips = [first]
+        else:
+            kind = (first.replay, first.draft)  # a pass has one head
+            trips = [t for t in ready if (t.replay, t.draft) == kind and t.graph is None]
+        version = self.version
+        if not self.on_current_weights:
+            version -= self.age(first)
+            trips = [trip for trip in trips if trip.computed_at == version]
+        # The version waits for its longest backward pass, so those also count on lanes that a
+        # shorter kind is about to leave.
+        long = sum(isinstance(each, Pass) and each.kind == "backward" for each in running)
+        trips = trips[: self._share(len(ready), self.costs.lanes - long)]
+        aged = any(trip.redone or trip.computed_at != version for trip in trips)
+        for trip in trips:
+            trip.examine = trip.session.conduct.examines_next()
+            if self.on_current_weights and (trip.redone or self.is_slow):
+                self.redo(trip)  # so that the pass has K versions in which to end
+        return Pass("backward", trips, version, aged=aged)
+
+    def _run_ahead(
+        self, most_forwarded: int, spare: int, running: Sequence[object], now: float
+    ) -> Pass | None:
+        lag, free_lanes = self.version - self.weights_version, self.costs.lanes - len(running)
+        if not self.arrived or (lag and lag >= self.bound):
+            return None
+        # Little's law: what is forwarded beyond K versions' worth of slots would come back stale.
+        live = len(self.forwarded) - len(self._expired()) - self._parked
+        room = min(most_forwarded - live, len(self.arrived)) if self.bound else len(self.arrived)
+        trips = _take_most_deserving(self.arrived, self._share(max(0, room), free_lanes), now)
+        return self._forward(trips, 0 if lag else spare) if trips else None
+
+    def _forward(self, trips: list[Trip], spare: int) -> Pass:
+        for trip in trips:
+            trip.turn = next(self._turns)
+            self._stamp(trip)
+        return Pass("forward", trips, self.weights_version, spare)
+
+    def _stamp(self, trip: Trip) -> None:
+        trip.computed_at = self.weights_version
+        self.forwarded.pop(trip, None)
+        self.forwarded[trip] = None
+
+
+def _take_most_deserving(queue: list[Trip], most: int, now: float) -> list[Trip]:
+    """Waits are in inverse proportion to an office's work left, so its rate follows its data."""
+    if not most:
+        return []
+
+    def claim(trip: Trip) -> tuple[bool, float]:
+        waited = now - trip.waiting_since
+        return waited > LONGEST_PASSED_OVER_SECONDS, waited * trip.session.remaining
+
+    taken = nlargest(most, queue, key=claim)
+    for trip in taken:
+        queue.remove(trip)
+    return taken

@@ -1,0 +1,229 @@
+"""What a server knows of one connected client, and of each micro-batch that it has accepted."""
+
+from collections import deque
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple
+
+from msgspec.structs import replace
+
+from splitlap.protocol.ledger import Account, BlockId
+from splitlap.protocol.messages import BLOCKS_KEPT
+from splitlap.protocol.ranges import Ranges
+from splitlap.protocol.shard.conduct import Conduct
+from splitlap.protocol.status import ClientLoad
+from splitlap.protocol.tier_messages import Plan
+
+LEAST_STALL_SECONDS = 1.5
+LEAST_HOLD_SECONDS = 0.75
+PLAN_LEAD = 0.1  # of its work left: a small office that pauses can catch up, and the largest cannot
+PLAN_SLACK = 2  # micro-batches beyond its window by which a client may lead the data plan
+LARGE_SHARE = 0.5  # of the largest client's work: from here a client has that whole lead
+
+
+class Base(NamedTuple):
+    """The shared client block on which a micro-batch sets out."""
+
+    merges: int
+    version: int  # of the server block, when it was merged
+
+
+class Unmerged(NamedTuple):
+    """A micro-batch whose gradient a client holds."""
+
+    base: Base
+    tokens: int
+
+
+@dataclass(slots=True, eq=False)
+class Session:
+    client: str
+    link: int
+    incarnation: int
+    account: Account  # when it began, but for what has been retired since
+    server_set: Ranges  # live
+    client_set: Ranges
+    held_out: int
+    window: int
+    heard_at: float  # when it last did something that we were waiting for
+    conduct: Conduct
+    lead: float = 0  # over the data plan's clock, as a share of it, when its last session ended
+    starting: bool = False  # until its first Result: after a regrouping, each gets one trip first
+    confirmed: bool = False
+    ended: bool = False
+    wanted: int = 0
+    granted: int = 0
+    used: int = 0
+    trips: dict[int, "Trip"] = field(default_factory=dict)
+    awaited_gradients: int = 0
+    unflushed: int = 0
+    told_busy: bool = False
+    turnaround: float = 1.0  # seconds from an Output to its Gradient
+    fresh_turnaround: float = 1.0  # the same without the stale, so one outage does not raise it
+    stale_rounds: int = 0  # in a row; trips that were in flight together count once
+    dropped_at: float = float("-inf")
+    resting_until: float = 0
+    flowed_at: float = 0  # when its link was last seen to carry tensors
+    reserve: int = 0  # micro-batches that it keeps, to be mixed with those of absent clients
+    block: BlockId | None = None
+    kept: deque[BlockId] = field(default_factory=lambda: deque(maxlen=BLOCKS_KEPT))
+    credits: deque[Base] = field(default_factory=deque)  # one for each that is unused
+    bases: dict[int, int] = field(default_factory=dict)  # micro-batches under way, by merge
+    uncollected: dict[int, Unmerged] = field(default_factory=dict)
+    asked: dict[int, Unmerged] = field(default_factory=dict)  # the contribution that it owes
+    collects: int = 0
+    asked_at: float = 0
+    asked_at_version: int = 0
+    asked_in: int = -1  # the merges when it last had its turn
+    collect_versions: int = 1  # from a Collect to the close after its answer
+    misses: int = 0  # merges that made its work too old; work that was under way counts once
+    missed_at: int = 0
+    owes_held_out: bool = False
+    granted_at_collect: int = 0  # its credit when it was last asked for each of those
+    granted_at_held_out: int = 0
+    evaluated: int = 0
+    evaluations_missed: int = 0
+    moving_to: str | None = None
+    load: ClientLoad = field(default_factory=ClientLoad)
+    anchor: tuple[float, int] = (1, 0)  # the plan's clock and the work left, when it joined
+    boost: float = 1  # how far the other clients were behind that clock
+
+    @property
+    def ledger(self) -> Account:
+        return replace(self.account, server_set=self.server_set, client_set=self.client_set)
+
+    @property
+    def open_trips(self) -> int:
+        return self.granted - self.used + len(self.trips)
+
+    @property
+    def remaining(self) -> int:
+        return self.wanted - self.granted + self.open_trips
+
+    @property
+    def is_down_to_reserve(self) -> bool:
+        return self.wanted - self.granted <= self.reserve and not self.open_trips
+
+    @property
+    def room(self) -> int:
+        """The credit that it could use, if the data plan and the budget allow."""
+        if self.ended or self.moving_to is not None or self.unflushed > self.window:
+            return 0
+        window = 1 if self.starting else self.window
+        # A client answers in order, so it has used none of the credit that followed a request.
+        # One that trained on instead would never look stuck, and could hold up every checkpoint.
+        in_use = max(
+            self.open_trips,
+            self.granted - self.granted_at_collect if self.asked else 0,
+            self.granted - self.granted_at_held_out if self.owes_held_out else 0,
+        )
+        return max(0, min(window - in_use, self.wanted - self.granted - self.reserve))
+
+    @property
+    def owes(self) -> bool:
+        return bool(
+            self.granted > self.used
+            or self.awaited_gradients
+            or self.unflushed
+            or self.asked
+            or self.owes_held_out
+            or not self.confirmed
+        )
+
+    @property
+    def hold_seconds(self) -> float:
+        """From an Output. Every office waits during a hold, so it grows only if drops go on."""
+        least: float = LEAST_HOLD_SECONDS * 2 ** min(self.stale_rounds, 11)
+        return max(least, min(2 * self.fresh_turnaround, 8 * least))
+
+    @property
+    def stall_seconds(self) -> float:
+        return LEAST_STALL_SECONDS + 3 * self.turnaround
+
+    def grant(self, base: Base) -> None:
+        self.granted += 1
+        self.credits.append(base)
+        self.bases[base.merges] = self.bases.get(base.merges, 0) + 1
+
+    def release(self, base: Base) -> None:
+        """A micro-batch has joined a merge, or will not."""
+        self.bases[base.merges] -= 1
+        if not self.bases[base.merges]:
+            del self.bases[base.merges]
+
+    def owes_tensor_since_collect(self) -> bool:
+        awaited = (trip for trip in self.trips.values() if trip.output and trip.gradient is None)
+        earlier = any(trip.output_at < self.asked_at for trip in awaited)
+        return earlier or self.used < self.granted_at_collect
+
+    def expect(self, now: float) -> None:
+        """Call before asking it for something: its silence counts only from then."""
+        if not self.owes:
+            self.heard_at = now
+
+    def silence(self, now: float) -> float:
+        return now - max(self.heard_at, self.flowed_at)
+
+    def is_stalled(self, now: float) -> bool:
+        return now - self.heard_at > self.stall_seconds and self.owes
+
+    def left_to_grant(self, more: int) -> float:
+        """Where the plan's clock would stand if it followed this client's credit, and `more`."""
+        clock, work = self.anchor
+        return clock * (self.wanted - self.granted - more) / work if work else 0
+
+    def place_in_line(self, more: int) -> float:
+        """The highest gets scarce credit first."""
+        return self.boost * self.left_to_grant(more)
+
+    def lead_over(self, left: float) -> float:
+        if not (self.anchor[1] and left):
+            return self.lead
+        return max(0, 1 - self.left_to_grant(-self.open_trips) / left)
+
+    def is_last_in_plan(self, left: float) -> bool:
+        clock, work = self.anchor
+        return work * left <= clock * (self.remaining + PLAN_SLACK)
+
+    def allowed_by_plan(self, plan: Plan) -> int:
+        """Enforces the data plan: no client runs dry before the job's expected end.
+
+        A small client's lead is small too. Else hundreds of them would fill their windows at once,
+        and much of a short job would join one merge.
+        """
+        clock, work = self.anchor
+        on_time = work * plan.left / clock if clock > 0 else 0
+        size = min(1, self.remaining / (LARGE_SHARE * plan.most_work)) if plan.most_work else 1
+        must_keep = int(on_time - max(1, size * (PLAN_LEAD * on_time + self.window + PLAN_SLACK)))
+        return max(0, self.wanted - self.granted - max(0, must_keep))
+
+
+@dataclass(slots=True, eq=False)
+class Trip:
+    session: Session
+    seq: int
+    base: Base
+    activation: bytes
+    replay: bool  # the server's half exists, so only the client is to get a gradient
+    scheduled: bool
+    waiting_since: float  # for its forward pass, and later for a slot
+    computed_at: int | None = None
+    turn: int = 0  # its place in the order of forward passes
+    output: bytes = b""
+    draft: bool = False
+    output_at: float = 0
+    held_until: float = 0  # a version that would make it stale waits for its gradient until then
+    output_in: int = 0  # the open version at that time
+    late: bool = False  # more than K versions passed before the office answered
+    redone: bool = False  # its forward pass runs again, since it aged in this server's own hands
+    examine: bool = False
+    gradient: bytes | None = None
+    mask: bytes = b""
+    tokens: int = 0
+    expiring_since: float | None = None
+    in_pass: bool = False
+    graph: Any = None  # the shell may keep it, while the budget has room to spare
+    graph_bytes: int = 0
+
+    @property
+    def alive(self) -> bool:
+        return self.session.trips.get(self.seq) is self

@@ -1,0 +1,85 @@
+"""Keeps the leader informed of a server's part in the open version, but not too often."""
+
+from collections.abc import Collection
+from math import ceil
+
+from splitlap.protocol import tier_messages as t
+from splitlap.protocol.effects import Core, Send
+from splitlap.protocol.ledger import Account
+from splitlap.protocol.shard.session import LEAST_STALL_SECONDS, Session
+from splitlap.protocol.shard.trips import Trips
+
+GAP_SECONDS = 0.001  # for each server, so that the leader's load does not grow with the tier
+PASSES_SCHEDULED, SECONDS_SCHEDULED = 1.5, 0.05
+
+
+class Tallying:
+    def __init__(self, core: Core, trips: Trips, sessions: Collection[Session], servers: int):
+        self.core, self.trips, self.sessions, self.servers = core, trips, sessions, servers
+        self.last = t.Tally()
+        self.slots_received, self.merging = 0, False
+        self.closed: dict[str, Account] | None = None  # the ledgers that answer a Close
+        self._counted_at = float("-inf")
+
+    def next_at(self, expiring: int, busy: bool) -> float:
+        last = self.last
+        if self.closed is not None or self.trips.done != last.done or expiring > last.expiring:
+            return float("-inf")
+        return self._counted_at + GAP_SECONDS * self.servers * (2 if busy else 1)
+
+    def send(self, slots_wanted: int, expiring: int, waiting: int, now: float) -> None:
+        trips, pipeline = self.trips, self.trips.pipeline
+        all_open = open_trips = active = most_work = 0
+        most_left: float | None = None
+        for session in self.sessions:
+            # `Session.open_trips` and `remaining`, written out because this loop is hot.
+            in_flight = session.granted - session.used + len(session.trips)
+            all_open += in_flight
+            if now - session.heard_at > LEAST_STALL_SECONDS and session.is_stalled(now):
+                continue
+            waiting += not session.confirmed
+            remaining = session.wanted - session.granted + in_flight
+            if in_flight or remaining > session.reserve:
+                active += 1
+                open_trips += in_flight
+                if remaining > most_work:
+                    most_work = remaining
+                clock, work = session.anchor
+                left = clock * remaining / work if work else 0
+                if (most_left is None or left > most_left) and session.resting_until <= now:
+                    most_left = left
+        scheduled = pipeline.scheduled() if pipeline.bound else all_open
+        if pipeline.bound:
+            slots_wanted = max(0, min(slots_wanted, self._most_scheduled() - scheduled))
+        tally = t.Tally(
+            slots_received=self.slots_received,
+            done=trips.done,
+            scheduled=scheduled,
+            slots_wanted=slots_wanted,
+            merging=self.merging,
+            expiring=expiring,
+            insisting=pipeline.insisting(now) if expiring else 0,
+            open_trips=open_trips,
+            waiting_clients=waiting,
+            active_clients=active,
+            admitting=trips.desk.plan.admitting,
+            results=trips.results,
+            result_tokens=trips.result_tokens,
+            most_left=most_left,
+            most_work=most_work,
+            **trips.collection.tally(now),
+        )
+        if self.closed is not None:
+            self.core.emit(Send(t.Closed(tally, self.closed)))
+        elif tally != self.last:
+            self.core.emit(Send(tally))
+        else:
+            return
+        self.last, self._counted_at, self.closed = tally, now, None
+
+    def _most_scheduled(self) -> int:
+        """Enough to last until more slots come. With more, all would wait if this server slowed."""
+        costs, pace = self.trips.costs, self.trips.desk.workload.pace
+        in_passes = PASSES_SCHEDULED * costs.pass_size * costs.lanes
+        reserved = self.trips.pipeline.most_reserved
+        return ceil(max(in_passes, reserved, SECONDS_SCHEDULED / pace if pace else 0))

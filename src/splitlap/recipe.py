@@ -1,0 +1,286 @@
+"""Fills the keys that a job leaves unset, together, for the least time to a good model.
+
+They trade against each other, so each is derived from those before it:
+
+1. Bits fall with the model's width, but only where links are the limit.
+2. The window keeps the largest office's link full at those bits, and K makes room for it.
+3. The rank grows with the job's tokens, and the batch with their root, and not with its offices. A
+   larger batch learns less, so it grows only if K or the servers' step would hold trips back.
+4. The rate falls with the rank, the versions and the noise.
+5. Merges take a small share of the largest office's link, at that rank.
+
+journal/recipe.md has the runs behind the constants.
+"""
+
+from functools import lru_cache
+from math import ceil, inf, sqrt
+from statistics import fmean
+
+from splitlap.job import MOST_WINDOW, STALENESS, Job, filled
+from splitlap.profiles import Facts, OfficeProfile
+
+USUAL_BYTES_A_SECOND, USUAL_RTT_SECONDS = 35e6 / 8, 0.19  # of a link that was not measured
+# On slow links. Tensor 1's error biases the gradients, where the others' only add noise.
+BITS_FROM_WIDTH = {1536: (3, 2, 2, 2), 1024: (4, 2, 2, 2), 0: (4, 2, 4, 2)}
+USUAL_BITS = (4, 4, 4, 2)
+# The fewest bits of tensor 1 in a narrow model, and in one that rounding upsets.
+NARROW_WIDTH, NARROW_BITS, DELICATE_BITS = 512, 5, 8
+DEEP_BITS = 4  # of tensor 4, where the offices' layers do much of the learning
+EFFICIENCY = 0.6  # what jobs reach of the pace that their links and servers allow
+WAITING_SECONDS = 0.3  # of a trip, for its turn at the server
+LEAST_PACE = 0.1  # seconds between one office's trips: below this, links are not the limit
+WINDOW_HEADROOM, LEAST_WINDOW, MOST_STALENESS = 1.5, 4, 32
+FLIGHT_SHARE = 0.008  # of a job's trips that may be in flight, if only the offices' layers learn
+OVERTAKEN = 1.5  # results come back out of order, so an age can be this many windows
+RESENDING_BYTES = 2**18  # a tensor this long often loses a packet, and so takes a round trip more
+BURST_HEADROOM = 0.5  # more for such tensors, since all those behind that packet then come at once
+GRAPH_BYTES = 50  # that a layer keeps for the backward pass, for each value of its input
+BATCH_TOKENS = 4  # times the root of the job's tokens
+HARMLESS_GROWTH = 3  # a batch this many times as large loses under 3% of the gain
+FEWEST_VERSIONS = 128
+QUIET_TOKENS = 1024  # a smaller batch is too noisy for the whole rate
+STEP_SECONDS = 3e-8  # for each weight of the server block, while its passes wait
+# A version waits this long for each other server, and had better last several times its waits.
+EXCHANGE_SECONDS, VERSION_OVER_WAITS = 0.005, 3
+RANK_FROM_TOKENS = {1500: 64, 400: 32, 0: 16}  # tokens for each unit of the model's width
+RATE, RATE_RANK, RATE_VERSIONS = 3e-3, 32, 128  # the best rate at that rank and those versions
+MERGE_SHARE, DEEP_MERGE_SHARE = 0.1, 0.6  # of a link; the second if offices do half of the learning
+FEWEST_MERGES = 16
+REHEARSAL = 0.25  # the weight of public chats, against the offices' text
+NEWS_BYTES_A_SECOND = 300e6 / 8  # that one server may send
+LEAST_SCORED, SCORED_SHARE = 4096, 0.01  # tokens at all the offices together, and of the job's
+
+
+def resolve(job: Job, facts: Facts) -> Job:
+    """For a job that has not begun, once its cut is chosen. A key that is set stays as it is."""
+    choices = {
+        "model.rehearsal": _rehearsal,
+        "train.optimizer": _optimizer,
+        "train.schedule": _schedule,
+        "wire.bits": _bits,
+        "train.window": _window,
+        "train.max_staleness": _max_staleness,
+        "model.lora_rank": _rank,
+        "train.batch": _batch,
+        "train.learning_rate": _rate,
+        "train.merge_every": _merge_every,
+        "train.held_out_batches": _held_out_batches,
+    }
+    for key, choose in choices.items():
+        job = filled(job, {key: choose(job, facts)})
+    return job
+
+
+def _rehearsal(job: Job, facts: Facts) -> float | None:
+    return REHEARSAL if facts.assistant else None
+
+
+def _optimizer(job: Job, facts: Facts) -> str:
+    """SOAP's state for whole layers would be several times the model."""
+    suits = job.model.adapter == "lora" and job.train.refreshes
+    return "soap" if suits else "adam"
+
+
+def _schedule(job: Job, facts: Facts) -> str:
+    return "linear" if job.train.optimizer == "soap" else "constant"
+
+
+def _bits(job: Job, facts: Facts) -> tuple[int, ...] | None:
+    """None is the usual bits with drafts of 2, which is the least work for the servers."""
+    largest = _largest(facts)
+    others = max(_rtt(largest) / 2, _computing_seconds(job, largest))
+    is_slow = _upload_seconds(job, facts, largest) > others
+    is_limit = is_slow and _offices_rate(job, facts) <= _tier_rate(job, facts)
+    bits = None
+    if is_limit and job.train.refreshes:
+        bits = slow_link_bits(facts.width)
+    first, second, third, fourth = bits or USUAL_BITS
+    if facts.delicate or facts.width < NARROW_WIDTH:
+        first = DELICATE_BITS if facts.delicate else NARROW_BITS
+    chosen = first, second, third, DEEP_BITS if _depth(job, facts) else fourth
+    return None if chosen == USUAL_BITS else chosen
+
+
+def slow_link_bits(width: int) -> tuple[int, int, int, int]:
+    return next(bits for least, bits in BITS_FROM_WIDTH.items() if width >= least)
+
+
+def _window(job: Job, facts: Facts) -> int:
+    if not job.train.bound:
+        return 1
+    largest = _largest(facts)
+    pace = _active_offices(job, facts) / min(_tier_rate(job, facts), _offices_rate(job, facts))
+    headroom = WINDOW_HEADROOM + BURST_HEADROOM * _resent(job, facts, largest)
+    needed = headroom * _trip_seconds(job, facts, largest) / pace
+    graph_bytes = _layers(job, largest) * GRAPH_BYTES * _trip_tokens(job) * facts.width
+    fitting = int(job.clients.memory_mib * 2**20 / 2 / graph_bytes)
+    # Only a refresh makes an old gradient as good as a new one.
+    may_grow = job.train.max_staleness is None and job.train.refreshes
+    bound = MOST_STALENESS if may_grow else job.train.bound
+    window = min(max(LEAST_WINDOW, ceil(needed)), fitting, ceil(bound / OVERTAKEN) + 1)
+    if depth := _depth(job, facts):  # no refresh mends the shared block's gradients
+        trips = _tokens(job, facts) / _trip_tokens(job) / _active_offices(job, facts)
+        window = min(window, max(2, round(FLIGHT_SHARE * trips / depth**2)))
+    return max(1, min(window, MOST_WINDOW))
+
+
+def _max_staleness(job: Job, facts: Facts) -> int:
+    window = job.train.window or 1
+    return min(MOST_STALENESS, max(STALENESS, ceil(OVERTAKEN * (window - 1))))
+
+
+def _batch(job: Job, facts: Facts) -> int:
+    offices, tokens, bound = _active_offices(job, facts), _tokens(job, facts), job.train.bound
+    in_flight = job.train.most_in_flight * offices
+    best = BATCH_TOKENS * sqrt(tokens) / _trip_tokens(job)
+    most = tokens / _trip_tokens(job) / FEWEST_VERSIONS
+    if not bound:  # a version takes a trip's time, however few it holds
+        return ceil(max(min(best, most), in_flight))
+    rate = _trips_a_second(job, facts)
+    in_flight = min(in_flight, WINDOW_HEADROOM * rate * _trip_seconds(job, facts, _largest(facts)))
+    weights = 2 * _learnt_a_layer(job, facts) * (facts.layers - job.model.cut)  # A as well as B
+    exchanging = VERSION_OVER_WAITS * EXCHANGE_SECONDS * (len(facts.servers) - 1)
+    for_exchanges = min(rate * exchanging, HARMLESS_GROWTH * best)
+    unhindered = max(best, rate * weights * STEP_SECONDS, for_exchanges, in_flight / bound)
+    # A short job needs its versions more than it needs full links.
+    return ceil(max(min(unhindered, most), min(offices, in_flight / bound), len(facts.servers)))
+
+
+def _rank(job: Job, facts: Facts) -> int:
+    tokens = _tokens(job, facts) / facts.width
+    rank = next(rank for least, rank in RANK_FROM_TOKENS.items() if tokens >= least)
+    return max(min(rank, max(16, facts.width // 2)), job.model.start_rank or 0)
+
+
+def _rate(job: Job, facts: Facts) -> float:
+    if job.train.optimizer != "soap" or job.model.adapter == "full":
+        return job.rate
+    longer = max(1, _versions(job, facts) / RATE_VERSIONS)
+    higher = max(1, job.model.rank / RATE_RANK)
+    noisier = max(1, QUIET_TOKENS / (job.train.batch or 1) / _trip_tokens(job))
+    return float(f"{RATE / longer ** (1 / 3) / sqrt(higher) / noisier**0.75:.2g}")
+
+
+def _merge_every(job: Job, facts: Facts) -> int:
+    largest, batch = _largest(facts), job.train.batch or 1
+    layer_bytes = _learnt_a_layer(job, facts) * _value_bytes(job, 4)
+    seconds = _layers(job, largest) * layer_bytes / _bytes_a_second(largest)
+    if not job.train.bound:
+        seconds += _rtt(largest)
+    share = MERGE_SHARE + min(1, 2 * _depth(job, facts)) * (DEEP_MERGE_SHARE - MERGE_SHARE)
+    news_bytes = layer_bytes * sum(_layers(job, office) for office in facts.offices)
+    period = max(seconds / share, news_bytes / len(facts.servers) / NEWS_BYTES_A_SECOND)
+    every = ceil(period * _trips_a_second(job, facts) / batch)
+    every = min(every, int(_versions(job, facts) / FEWEST_MERGES))
+    return max(every, ceil(job.fewest_merged / batch))
+
+
+def _held_out_batches(job: Job, facts: Facts) -> int:
+    tokens = max(LEAST_SCORED, SCORED_SHARE * _tokens(job, facts))
+    return min(8, max(1, int(tokens / _trip_tokens(job) / len(facts.offices))))
+
+
+def _depth(job: Job, facts: Facts) -> float:
+    """How much the job depends on the shared block: 0 at one layer, and 1 at all but one."""
+    is_all = job.train.server_learning_rate == 0
+    return 1 if is_all else (job.model.cut - 1) / max(1, facts.layers - 2)
+
+
+def _learnt_a_layer(job: Job, facts: Facts) -> int:
+    return facts.learnt_a_rank * (job.model.rank if job.model.adapter == "lora" else facts.width)
+
+
+def _versions(job: Job, facts: Facts) -> float:
+    return _tokens(job, facts) / _trip_tokens(job) / (job.train.batch or 1)
+
+
+def _tokens(job: Job, facts: Facts) -> float:
+    """That the job is expected to train on."""
+    train = job.train
+    trips = float(train.epochs * sum(office.per_epoch for office in facts.offices))
+    if train.max_seconds:
+        trips = min(trips, train.max_seconds * _trips_a_second(job, facts))
+    return min(trips * _trip_tokens(job), train.max_tokens or inf)
+
+
+def _trips_a_second(job: Job, facts: Facts) -> float:
+    largest = _largest(facts)
+    by_window = job.train.most_in_flight / _trip_seconds(job, facts, largest)
+    by_offices = min(_offices_rate(job, facts), by_window * _active_offices(job, facts))
+    return EFFICIENCY * min(_tier_rate(job, facts), by_offices)
+
+
+def _offices_rate(job: Job, facts: Facts) -> float:
+    return _active_offices(job, facts) / _pace(job, facts, _largest(facts))
+
+
+def _tier_rate(job: Job, facts: Facts) -> float:
+    """Without measurements, the servers are taken to keep up."""
+    layers = facts.layers - _mean_cut(job, facts)
+    seconds = [each.fixed_seconds + layers * each.layer_seconds for each in facts.servers]
+    return sum(1 / each if each else inf for each in seconds)
+
+
+def _active_offices(job: Job, facts: Facts) -> float:
+    """In units of the largest. All end an epoch together, but run freely towards a limit."""
+    if job.train.has_limit:
+        return len(facts.offices)
+    return sum(office.per_epoch for office in facts.offices) / _largest(facts).per_epoch
+
+
+def _largest(facts: Facts) -> OfficeProfile:
+    return max(facts.offices, key=lambda office: office.per_epoch)
+
+
+def _pace(job: Job, facts: Facts, office: OfficeProfile) -> float:
+    """The least seconds between its trips."""
+    return max(_upload_seconds(job, facts, office), _computing_seconds(job, office), LEAST_PACE)
+
+
+def _trip_seconds(job: Job, facts: Facts, office: OfficeProfile) -> float:
+    uploading = _upload_seconds(job, facts, office)
+    travelling = 2 * uploading + (2 + 4 * _resent(job, facts, office)) * _rtt(office)
+    serving = WAITING_SECONDS + len(facts.servers) / _tier_rate(job, facts)
+    return travelling + serving + _computing_seconds(job, office)
+
+
+def _resent(job: Job, facts: Facts, office: OfficeProfile) -> float:
+    """The share of tensors that lose a packet."""
+    tensor_bytes = _upload_seconds(job, facts, office) * _bytes_a_second(office) / 2
+    return min(1, tensor_bytes / RESENDING_BYTES)
+
+
+def _computing_seconds(job: Job, office: OfficeProfile) -> float:
+    return office.speed.fixed_seconds + _layers(job, office) * office.speed.layer_seconds
+
+
+@lru_cache(maxsize=1)
+def _mean_cut(job: Job, facts: Facts) -> float:
+    sizes = [office.per_epoch for office in facts.offices]
+    return fmean([_layers(job, office) for office in facts.offices], sizes)
+
+
+def _layers(job: Job, office: OfficeProfile) -> int:
+    return job.cut_of(office.name).layers
+
+
+def _upload_seconds(job: Job, facts: Facts, office: OfficeProfile) -> float:
+    first, _, third, _ = job.wire.bits or USUAL_BITS
+    value_bytes = _value_bytes(job, first) + _value_bytes(job, third)
+    return _trip_tokens(job) * facts.width * value_bytes / _bytes_a_second(office)
+
+
+def _value_bytes(job: Job, bits: int) -> float:
+    return {"compact": bits / 8, "bf16": 2, "fp32": 4}[job.wire.codec]
+
+
+def _trip_tokens(job: Job) -> int:
+    return job.train.micro_batch * job.train.sequence_length
+
+
+def _bytes_a_second(office: OfficeProfile) -> float:
+    return office.upload_bytes_a_second or USUAL_BYTES_A_SECOND
+
+
+def _rtt(office: OfficeProfile) -> float:
+    return office.rtt_seconds or USUAL_RTT_SECONDS

@@ -1,0 +1,1 @@
+"""An office's files to its snapshot: formats, cleaning, pseudonyms and packing."""

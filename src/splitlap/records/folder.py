@@ -1,0 +1,140 @@
+"""Walks an office's folder and yields its documents. Every file ends up in the report."""
+
+import io
+import re
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import closing
+from pathlib import Path
+from typing import TypeVar
+
+from splitlap.errors import UserError
+from splitlap.records.documents import LONGEST_DOCUMENT, Document, Text, Unusable, cut_text
+from splitlap.records.formats.found import Mail, damage
+from splitlap.records.formats.readers import FORMATS
+from splitlap.records.formats.threads import Threads
+from splitlap.records.report import NoUsableText, Report
+from splitlap.records.workers import Workers
+from splitlap.text import printable
+
+T = TypeVar("T")
+
+DEEPEST_FOLDER = 64
+CLUTTER = re.compile(
+    r"\..*|~\$.*|~.*\.tmp|.*\.lock|.*~|thumbs\.db|ehthumbs\.db|desktop\.ini|__macosx|\$recycle\.bin",
+    re.IGNORECASE | re.DOTALL,
+)
+
+
+def is_clutter(path: Path) -> bool:
+    """Hidden files, editors' lock files and what file managers leave behind."""
+    return CLUTTER.fullmatch(path.name) is not None
+
+
+def read_documents(
+    data: Path,
+    report: Report,
+    prepare: Callable[[Document], T],
+    ignore: Path | None = None,
+    columns: Sequence[str] = (),
+    cores: int | None = None,
+) -> Iterator[T]:
+    """Yields `prepare(document)` for each document in a file or folder, and fills the report.
+
+    `prepare` may raise `Unusable` to skip a document. The folder `ignore` is not entered.
+    `columns` are the office's choice for its tables. The order does not depend on `cores`.
+    Raises `UserError` if there is no usable document at all.
+    """
+    return _read(data, report, lambda _name, _place, found: prepare(found), ignore, columns, cores)
+
+
+def read_with_places(
+    data: Path,
+    report: Report,
+    ignore: Path | None = None,
+    columns: Sequence[str] = (),
+    cores: int | None = None,
+) -> Iterator[tuple[str, str | None, Document]]:
+    """Like `read_documents`, but yields each document after its file's name and its place there."""
+    return _read(data, report, lambda *placed: placed, ignore, columns, cores)
+
+
+def _read(
+    data: Path,
+    report: Report,
+    prepare: Callable[[str, str | None, Document], T],
+    ignore: Path | None,
+    columns: Sequence[str],
+    cores: int | None,
+) -> Iterator[T]:
+    threads = Threads()
+    names: dict[str, None] = {}
+    quoting = set()
+
+    def take(name: str, place: str | None, found: Document | Unusable) -> Iterator[T]:
+        try:
+            for document in _within_limit(found):
+                prepared = prepare(name, place, document)
+                report.count(name)
+                yield prepared
+        except Unusable as problem:
+            report.skip(name, str(problem), place)
+
+    with closing(Workers(columns, cores).read(list_files(data, report, ignore))) as files:
+        for name, results in files:
+            names[name] = None
+            for place, found in results:
+                if not isinstance(found, Mail):
+                    yield from take(name, place, found)
+                    continue
+                threads.add(name, found)
+                if found.own:
+                    yield from take(name, place, Text(found.own))
+                quoting.add(name)
+    for name, quotation in threads.unsaid():
+        yield from take(name, "a quoted message", quotation)
+    for name in names:
+        if name not in report.read and name not in report.skipped:
+            report.skip(name, "only quotes other mail" if name in quoting else "has no text")
+    if not report.read:
+        raise NoUsableText(data, report, f"Give it {FORMATS} files.")
+
+
+def _within_limit(found: Document | Unusable) -> Iterator[Document]:
+    if isinstance(found, Unusable):
+        raise found
+    if isinstance(found, Text) and len(found.text) > LONGEST_DOCUMENT:
+        yield from cut_text(io.StringIO(found.text))
+    else:
+        yield found
+
+
+def list_files(data: Path, report: Report, ignore: Path | None) -> Iterator[tuple[str, Path]]:
+    try:
+        data.stat()
+    except OSError as error:
+        raise UserError(f"cannot read the data {data}: {error.strerror}. Check the path.") from None
+    if not data.is_dir():
+        yield printable(data.name), data
+        return
+    entered = {ignore.resolve()} if ignore else set()
+
+    def walk(folder: Path, depth: int) -> Iterator[tuple[str, Path]]:
+        entered.add(folder.resolve())
+        for path in sorted(folder.iterdir()):
+            name = printable(str(path.relative_to(data)))
+            try:
+                if is_clutter(path):
+                    report.passed_over.append(name)
+                elif not path.is_dir():
+                    yield name, path
+                elif depth == DEEPEST_FOLDER:
+                    report.skip(name, f"is over {DEEPEST_FOLDER} folders deep; move it up")
+                elif path.resolve() not in entered:
+                    yield from walk(path, depth + 1)
+            except OSError as error:
+                report.skip(name, str(damage(error)))
+
+    try:
+        yield from walk(data, 0)
+    except OSError as error:
+        raise UserError(f"the data folder {data} {damage(error)}.") from error

@@ -1,0 +1,88 @@
+"""CSV and TSV files.
+
+Spreadsheets quote the cells of a TSV file, and databases do not. So a quotation mark there is
+read as quoting only if the whole file is well formed that way, and no quoted cell swallows
+lines that are whole rows. Otherwise it is text.
+"""
+
+import csv
+from collections.abc import Iterator, Sequence
+from itertools import islice
+from typing import IO, TextIO
+
+from splitlap.records.documents import Unusable
+from splitlap.records.formats import plain, rows
+from splitlap.records.formats.found import Found
+
+DELIMITERS = ",;\t|"
+NO_DELIMITER = "\0"  # which `plain.lines` removes
+STRAY_QUOTE = "has a stray or unclosed quote; correct the row"
+
+
+def read(file: IO[bytes], columns: Sequence[str]) -> Iterator[Found]:
+    csv.field_size_limit(plain.LONGEST_LINE)
+    stream = plain.opened(file)
+    first = list(islice(plain.lines(stream), rows.HEADER_WITHIN))
+    if not any(map(str.strip, first)):
+        return
+    above, delimiter, header = _header(first, columns)
+    quoted = delimiter != "\t" or not any(
+        isinstance(row, Unusable) for _, row in _rows(stream, above, delimiter, len(header), True)
+    )
+    found = _rows(stream, above, delimiter, len(header), quoted)
+    yield from rows.documents(rows.under(header, found), columns)
+
+
+def _header(lines: list[str], columns: Sequence[str]) -> tuple[int, str, list[str]]:
+    """The number of lines above the header, the delimiter that splits it most, and its cells."""
+    choices = []
+    # A sheet of one column has no delimiter, and its commas and semicolons are text.
+    for delimiter in NO_DELIMITER + DELIMITERS:
+        table = [next(csv.reader([x], delimiter=delimiter, skipinitialspace=True)) for x in lines]
+        try:
+            at = rows.find_header(table, columns)
+        except Unusable:
+            continue
+        named = at == rows.named_header(table, columns)
+        if delimiter == NO_DELIMITER or len(table[at]) > 1:
+            choices.append(((named, len(table[at])), at, delimiter, table[at]))
+    if not choices:
+        raise Unusable(rows.NO_HEADER)
+    return max(choices, key=lambda choice: choice[0])[1:]
+
+
+def _rows(
+    stream: TextIO, above: int, delimiter: str, width: int, quoted: bool
+) -> Iterator[tuple[str, list[str] | Unusable]]:
+    stream.seek(0)
+    reader = csv.reader(
+        islice(plain.lines(stream), above + 1, None),
+        delimiter=delimiter,
+        skipinitialspace=True,
+        strict=True,
+        quoting=csv.QUOTE_MINIMAL if quoted else csv.QUOTE_NONE,
+    )
+    while True:
+        first = above + reader.line_num + 2
+        try:
+            row = next(reader)
+            if delimiter == "\t" and _swallows_rows(row, width):
+                raise csv.Error
+            yield f"line {first}", row
+        except StopIteration:
+            return
+        except csv.Error:
+            last = above + reader.line_num + 1
+            yield (
+                f"line {first}" if first == last else f"lines {first}-{last}",
+                Unusable(STRAY_QUOTE),
+            )
+
+
+def _swallows_rows(row: list[str], width: int) -> bool:
+    lines = "\t".join(row).split("\n")
+    return (
+        width > 1
+        and len(lines) > 1
+        and all(line.count("\t") == width - 1 for line in lines if line)
+    )

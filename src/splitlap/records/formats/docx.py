@@ -1,0 +1,201 @@
+"""Takes the concealed text out of a DOCX file, and spells out what anydoc would drop."""
+
+import posixpath
+import re
+from collections.abc import Iterator
+from typing import Any
+
+from lxml import etree
+
+from splitlap.records.formats import html, plain, shapes
+from splitlap.records.formats.colours import BLACK, WHITE, Colour, blends, from_hex, is_tiny, theme
+from splitlap.records.formats.found import (
+    COMMENTS,
+    CONCEALED,
+    DRAWN,
+    Attachment,
+    Cleaned,
+    links,
+    unzipped,
+    xml,
+    zipped,
+)
+from splitlap.records.formats.numerals import SUPERSCRIPT
+from splitlap.records.formats.shapes import Theme
+from splitlap.records.formats.symbols import symbol
+
+CONCEALING = ("vanish", "strike", "dstrike")
+DEEPEST_STYLE = 32
+# Any other highlight is a bright colour.
+HIGHLIGHTS = {"black": BLACK, "white": WHITE, "yellow": (255, 255, 0), "red": (255, 0, 0)}
+STORY = re.compile(rb"<(\w+:)?(document|footnotes|endnotes)[\s>]")
+
+Styles = dict[str | None, Any]
+
+
+def clean(content: bytes) -> Cleaned:
+    parts, cleaned = unzipped(content), Cleaned()
+    sheets = [xml(part) for name, part in parts.items() if re.search(r"^\w+/styles\d*\.xml$", name)]
+    styles = {_get(s, "styleId"): s for sheet in sheets for s in sheet.iterfind("{*}style")}
+    colours = theme(parts)
+    for name, part in parts.items():
+        if name.endswith(".xml") and STORY.search(part[:1024].replace(b"\0", b"")):
+            story = xml(part)
+            shapes.refuse_covers(story, colours)
+            _drop_concealed(story, styles, colours, cleaned)
+            _spell_out(story)
+            for chunk in list(story.iter("{*}altChunk")):
+                _insert(chunk, links(parts, name).get(_get(chunk, "id"), ""), parts, cleaned)
+            if next(story.iter("{*}commentReference"), None) is not None:
+                cleaned.problems.append(COMMENTS)
+            if next(story.iter("{*}relIds", "{*}chart", "{*}OLEObject"), None) is not None:
+                cleaned.problems.append(DRAWN)
+            parts[name] = etree.tostring(story, encoding="utf-8")
+    cleaned.content = zipped(parts)
+    return cleaned
+
+
+def _drop_concealed(story: Any, styles: Styles, colours: Theme, cleaned: Cleaned) -> None:
+    for row in list(story.iter("{*}tr")):
+        if _is_on(row.find("{*}trPr/{*}del")) or _is_on(row.find("{*}trPr/{*}hidden")):
+            row.getparent().remove(row)
+    for prompt in list(story.iter("{*}showingPlcHdr")):  # "Click here to enter text"
+        if _is_on(prompt):
+            for text in prompt.getparent().getparent().iter("{*}t"):
+                text.text = ""
+    for paragraph in list(story.iter("{*}p")):
+        inherited = list(_chain(styles, _get(paragraph.find("{*}pPr/{*}pStyle"), "val")))
+        papers = _papers(paragraph, inherited, styles, colours)
+        for run in list(paragraph.iter("{*}r")):
+            if next(run.iterancestors("{*}p"), None) is not paragraph:
+                continue
+            own = _chain(styles, _get(run.find("{*}rPr/{*}rStyle"), "val"))
+            properties: dict[str, Any] = {}
+            for source in (run, *own, *inherited):
+                for item in source.iterfind("{*}rPr/{*}*"):
+                    properties.setdefault(item.tag.rpartition("}")[2], item)
+            if any(_is_concealed(properties, paper) for paper in papers):
+                if "".join(run.itertext("{*}t")).strip():
+                    cleaned.problems.append(CONCEALED)
+                # A field's marks stay, so that its visible part is still read.
+                run[:] = run.findall("{*}fldChar") + run.findall("{*}instrText")
+            elif (font := _get(properties.get("rFonts"), "ascii")) in ("Symbol", "Wingdings"):
+                for text in run.iterfind("{*}t"):
+                    text.text = "".join(symbol(font, ord(c)) for c in text.text or "")
+            elif _get(properties.get("vertAlign"), "val") == "superscript":
+                for text in run.iterfind("{*}t"):  # a note's number must not join a sum
+                    text.text = (text.text or "").translate(SUPERSCRIPT)
+        # Word gives no number to a paragraph that is wholly gone.
+        mark = [
+            paragraph.find(f"{{*}}pPr/{{*}}rPr/{{*}}{n}") for n in ("vanish", "del", "moveFrom")
+        ]
+        kept = paragraph.xpath(".//*[local-name()='t'][not(ancestor::*[local-name()='moveFrom'])]")
+        if any(map(_is_on, mark)) and not kept:
+            paragraph.getparent().remove(paragraph)
+
+
+def _is_concealed(properties: dict[str, Any], paper: Colour | None) -> bool:
+    halves = _get(properties.get("sz"), "val") or ""  # of a point
+    tiny = halves.isdecimal() and is_tiny(int(halves) / 2)
+    if tiny or any(_is_on(properties.get(name)) for name in CONCEALING):
+        return True
+    highlight = _get(properties.get("highlight"), "val") or "none"
+    if highlight not in (*HIGHLIGHTS, "none"):
+        return False
+    marker = HIGHLIGHTS.get(highlight) or _shade(properties.get("shd"))
+    return blends(from_hex(_get(properties.get("color"), "val")), marker, paper)
+
+
+def _papers(paragraph: Any, own: list[Any], styles: Styles, colours: Theme) -> set[Colour | None]:
+    """Each colour that may be behind it. A table's style shades some cells, and not others."""
+    found: set[Colour | None] = set()
+    for source in (paragraph, *own, *paragraph.iterancestors()):
+        tag = etree.QName(source).localname
+        if shade := _shade(source.find(f"{{*}}{tag if tag in ('tc', 'tbl') else 'p'}Pr/{{*}}shd")):
+            return found | {shade}
+        if tag == "txbxContent":
+            return found | {shapes.behind(source, colours)}
+        for style in _chain(styles, _get(source.find("{*}tblPr/{*}tblStyle"), "val")):
+            for shading in filter(_shade, style.iter("{*}shd")):
+                if _get(shading.getparent().getparent(), "type") != "firstRow":
+                    found.add(_shade(shading))
+                elif _heads(source, paragraph):
+                    return {_shade(shading)}
+    page = paragraph.getroottree().find("{*}background")
+    return found | {WHITE if page is None else from_hex(_get(page, "color"))}
+
+
+def _heads(table: Any, paragraph: Any) -> bool:
+    """Whether it is in a first row that the table shows as a header."""
+    shown = _get(table.find("{*}tblPr/{*}tblLook"), "firstRow") in ("1", "true")
+    return shown and table.find("{*}tr") in paragraph.iterancestors()
+
+
+def _shade(shading: Any) -> Colour | None:
+    if _get(shading, "val") == "solid":
+        return from_hex(_get(shading, "color")) or BLACK
+    return from_hex(_get(shading, "fill"))
+
+
+def _spell_out(story: Any) -> None:
+    for sign in list(story.iter("{*}sym")):
+        _become_text(sign, symbol(_get(sign, "font") or "", int(_get(sign, "char") or "0", 16)))
+    for hyphen in list(story.iter("{*}noBreakHyphen")):
+        _become_text(hyphen, "-")
+    for field in list(story.iter("{*}ffData")):  # the older kind of form
+        if (box := field.find("{*}checkBox")) is not None:
+            state = [*box.iterfind("{*}checked"), *box.iterfind("{*}default"), None]
+            text = "☒" if _is_on(state[0]) else "☐"
+        elif entries := field.findall("{*}ddList/{*}listEntry"):
+            chosen = int(_get(field.find("{*}ddList/{*}result"), "val") or 0)
+            text = _get(entries[min(chosen, len(entries) - 1)], "val") or ""
+        else:
+            continue
+        start = field.getparent().getparent()
+        start.addprevious(run := start.makeelement(start.tag))
+        _become_text(etree.SubElement(run, start.tag), text)
+
+
+def _become_text(element: Any, text: str) -> None:
+    element.clear()
+    element.tag, element.text = f"{{{etree.QName(element).namespace}}}t", text
+    element.set("{http://www.w3.org/XML/1998/namespace}space", "preserve")
+
+
+def _insert(chunk: Any, name: str, parts: dict[str, bytes], cleaned: Cleaned) -> None:
+    """Document generators put whole files into a DOCX, which Word lays out when it opens it."""
+    if name not in parts:
+        cleaned.problems.append("has an inserted part that is missing; save it again")
+    elif not re.search(r"\.(x?html?|txt)$", name, re.I):
+        cleaned.attachments.append(Attachment(posixpath.basename(name), parts[name]))
+    else:
+        if name.lower().endswith(".txt"):
+            text = plain.decoded(parts[name])
+        else:
+            page = html.Page(html.decoded(parts[name]))
+            text = page.text
+            cleaned.problems += page.problems
+        word = f"{{{etree.QName(chunk).namespace}}}"
+        for line in text.splitlines():
+            chunk.addprevious(paragraph := chunk.makeelement(f"{word}p"))
+            run = etree.SubElement(paragraph, f"{word}r")
+            _become_text(etree.SubElement(run, f"{word}t"), line)
+    chunk.getparent().remove(chunk)
+
+
+def _chain(styles: Styles, name: str | None) -> Iterator[Any]:
+    for _ in range(DEEPEST_STYLE):
+        if name is None or name not in styles:
+            return
+        yield styles[name]
+        name = _get(styles[name].find("{*}basedOn"), "val")
+
+
+def _is_on(element: Any) -> bool:
+    return element is not None and _get(element, "val") not in ("0", "false", "off")
+
+
+def _get(element: Any, name: str) -> str | None:
+    """An attribute in any namespace, since strict and ordinary DOCX differ only in those."""
+    items = [] if element is None else element.items()
+    return next((value for key, value in items if key.endswith(f"}}{name}")), None)

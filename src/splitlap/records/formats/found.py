@@ -1,0 +1,124 @@
+"""What a reader yields, and the limits and reasons that all readers share."""
+
+import io
+import posixpath
+import zipfile
+from collections.abc import Callable, Iterator
+from typing import IO, Any
+
+import msgspec
+from lxml import etree
+
+from splitlap.records.documents import Document, Text, Unusable, tidy
+
+MIB = 2**20
+LARGEST_FILE = 256 * MIB  # of the formats that are read whole
+LARGEST_MARKUP = 64 * MIB
+OLE = b"\xd0\xcf\x11\xe0"  # starts DOC and MSG files, and DOCX and XLSX files with a password
+CONCEALED = (
+    "has text that is hidden, blacked out, struck out or in what may be its background's colour, "
+    "which is left out"
+)
+COMMENTS = "has comments, which are left out"
+SYMBOLS = "has signs from a symbol font, which are left out; type them as Unicode"
+DRAWN = "has a diagram, a chart or an embedded object, whose text is not read"
+CHOICES = "has tick boxes or lists whose choices are not read; save it as DOCX or PDF"
+LOCKED = "is encrypted; save a copy without the password"
+SCANNED = "has pictures but no text, like a scan; run text recognition (OCR) on it"
+
+
+class Attachment(msgspec.Struct, frozen=True):
+    """A file inside a file. Its name chooses its reader."""
+
+    name: str
+    content: bytes
+
+
+class Mail(msgspec.Struct, frozen=True):
+    """An e-mail's own words, and the earlier messages that it quotes."""
+
+    own: str
+    quoted: tuple[str, ...]
+
+
+class Cleaned(msgspec.Struct):
+    """A word processor's file without its concealed text, and what anydoc would not see in it."""
+
+    content: bytes = b""
+    problems: list[str] = []
+    boxes: list[str] = []
+    attachments: list[Attachment] = []
+
+
+# Each comes with its place in the file. `Unusable` is the reason why a place gave nothing.
+Found = tuple[str | None, Document | Attachment | Mail | Unusable]
+Reader = Callable[[IO[bytes]], Iterator[Found]]
+
+
+def prose(text: str) -> Iterator[Found]:
+    if text := tidy(text):
+        yield None, Text(text)
+
+
+def require_small(size: int, limit: int = LARGEST_FILE) -> None:
+    if size > limit:
+        raise Unusable(f"holds over {limit // MIB} MiB; split it")
+
+
+def whole(file: IO[bytes]) -> bytes:
+    require_small(file.seek(0, io.SEEK_END))
+    file.seek(0)
+    return file.read()
+
+
+def unzipped(content: bytes) -> dict[str, bytes]:
+    """The parts of a DOCX, ODT or XLSX file. `zipfile` stops each at its declared size."""
+    with zipfile.ZipFile(io.BytesIO(content)) as archive:
+        parts = archive.infolist()
+        require_small(sum(part.file_size for part in parts))
+        require_small(
+            sum(p.file_size for p in parts if p.filename.endswith(".xml")), LARGEST_MARKUP
+        )
+        if any(part.flag_bits & 1 for part in parts):
+            raise Unusable(LOCKED)
+        return {part.filename: archive.read(part) for part in parts}
+
+
+def zipped(parts: dict[str, bytes]) -> bytes:
+    buffer = io.BytesIO()
+    with zipfile.ZipFile(buffer, "w") as archive:
+        for name, content in parts.items():
+            archive.writestr(name, content)
+    return buffer.getvalue()
+
+
+def links(parts: dict[str, bytes], source: str) -> dict[str | None, str]:
+    """The parts that a part of a DOCX or XLSX file refers to, by the id of each link."""
+    folder, name = posixpath.split(source)
+    return {
+        link.get("Id"): posixpath.normpath(posixpath.join(folder, link.get("Target"))).lstrip("/")
+        for link in xml(parts.get(f"{folder}/_rels/{name}.rels", b"<none/>"))
+    }
+
+
+def xml(content: bytes) -> Any:
+    return etree.fromstring(content, etree.XMLParser(resolve_entities=False, no_network=True))
+
+
+def damage(error: Exception) -> Unusable:
+    """The parsers of damaged files raise anything at all, and their messages may quote the file."""
+    if isinstance(error, Unusable):
+        return error
+    if isinstance(error, ImportError):
+        raise error  # the installation is at fault, and not the file
+    if isinstance(error, OSError) and error.strerror:
+        return Unusable(f"cannot be read ({error.strerror}); check its permissions and its disk")
+    if isinstance(error, UnicodeError):
+        return Unusable(
+            "is not all in one of UTF-8, UTF-16 or Windows-1252; save it again as UTF-8"
+        )
+    if isinstance(error, RecursionError):
+        return Unusable("is nested too deeply; flatten it")
+    if isinstance(error, MemoryError):
+        return Unusable("needs too much memory to read; split it")
+    return Unusable("is damaged, or not what its name says; save it again")

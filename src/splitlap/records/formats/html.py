@@ -1,0 +1,282 @@
+"""Web pages and HTML mail, through lxml. The page's own style rules decide what is concealed.
+
+Nothing that a page links to is fetched.
+"""
+
+import math
+import re
+from collections import defaultdict
+from collections.abc import Iterator
+from contextlib import suppress
+from itertools import count
+from typing import IO, Any, NamedTuple
+
+import cssselect
+import lxml.html
+import tinycss2
+import tinycss2.color3
+import webencodings
+
+from splitlap.records.documents import Unusable
+from splitlap.records.formats import plain
+from splitlap.records.formats.colours import (
+    BLACK,
+    THINNEST_COVER,
+    WHITE,
+    Colour,
+    blends,
+    is_tiny,
+    points,
+    refuse_cover,
+)
+from splitlap.records.formats.found import (
+    CONCEALED,
+    LARGEST_MARKUP,
+    Found,
+    prose,
+    require_small,
+    whole,
+)
+from splitlap.records.formats.numerals import SUPERSCRIPT, ordinal
+
+NOT_PROSE = {"head", "title", "script", "style", "template", "noscript", "svg", "nav", "xml"}
+STRUCK = {"s", "strike", "del"}
+BLOCKS = re.compile(
+    "p|div|br|hr|li|[oud]l|d[td]|tr|table|caption|blockquote|pre|h[1-6]|address|article|aside|section"
+    "|header|footer|main|fig(ure|caption)|form|textarea|fieldset|legend|details|summary|center|body"
+)
+CHARSET = re.compile(rb"""<meta[^>]+charset=["']?([\w-]+)""", re.I)
+ZERO = re.compile(r"0*\.?0+(px|pt|em|rem|%)?")
+RELEVANT = re.compile(
+    "display|visibility|opacity|mso-hide|text-decoration(-line)?|color|background(-color|-image)?"
+    "|font-size|(max-)?height|width|overflow|text-indent|white-space|filter|clip(-path)?"
+    "|position|left|top|right|bottom|margin(-left|-top|-right|-bottom)?|transform|z-index"
+)
+PICTURES = {"img", "svg", "canvas", "video", "iframe", "object", "embed"}
+LINKED = "links to a style sheet, which is not read, so text that only that conceals is learnt"
+
+
+class Look(NamedTuple):
+    """What an element passes on to its children."""
+
+    ink: Colour | None = BLACK
+    paper: Colour | None = WHITE
+    tiny: bool = False
+    preformatted: bool = False
+    quoted: int = 0
+
+
+def read(file: IO[bytes]) -> Iterator[Found]:
+    page = Page(decoded(whole(file)))
+    yield from ((None, Unusable(why)) for why in page.problems)
+    yield from prose(page.text)
+
+
+def decoded(content: bytes, label: str | None = None) -> str:
+    """Labels are read as browsers read them, so Latin-1 is Windows-1252.
+
+    Programs often write `us-ascii` without looking, so that label says nothing.
+    """
+    label = label or (meta[1].decode() if (meta := CHARSET.search(content[:4096])) else "ascii")
+    if "ascii" in label.lower() or not webencodings.lookup(label):
+        return plain.decoded(content)
+    try:
+        return str(webencodings.decode(content, label, "strict")[0])
+    except UnicodeError as error:
+        raise Unusable("is not in its declared character set; save it again") from error
+
+
+class Page:
+    def __init__(self, source: str, quote_mark: str = "") -> None:
+        """`quote_mark` starts each line of an earlier message."""
+        require_small(len(source), LARGEST_MARKUP)
+        self._concealed = False
+        self.problems: list[str] = []
+        self._quote_mark = quote_mark
+        self._lines: list[str] = []
+        self._line = ""
+        self._items: dict[Any, Iterator[int]] = defaultdict(count)  # of each list
+        parser = lxml.html.HTMLParser(encoding="utf-8", huge_tree=True)
+        root = lxml.etree.fromstring(source.encode(), parser) if source.strip() else None
+        if any(error.level_name == "FATAL" for error in parser.error_log):
+            raise RecursionError  # the parser forgives all else
+        if root is not None:
+            self._styles = _styles(root)
+            self._visit(root, Look())
+            self._end_line(Look())
+            linked = root.xpath("//link[contains(@rel, 'stylesheet')] and //@class")
+            self.problems = [CONCEALED] * self._concealed + [LINKED] * linked
+        self.text = "\n".join(self._lines)
+
+    def _visit(self, element: Any, around: Look) -> None:
+        tag = element.tag
+        if not isinstance(tag, str) or tag in NOT_PROSE - PICTURES:
+            return
+        style = self._styles.get((element, None), {}) | _declared(element.get("style", ""))
+        if tag in STRUCK or "hidden" in element.attrib or _hides(style):
+            self._concealed = self._concealed or bool(element.text_content().strip())
+            return
+        _refuse_cover(style, tag in PICTURES)
+        for added in ("before", "after"):
+            _refuse_cover(self._styles.get((element, added), {}), is_picture=False)
+        if tag in NOT_PROSE:
+            return
+        look, block = _look(element, style, around), BLOCKS.fullmatch(tag)
+        if block and not (self._line.endswith("\t") or re.fullmatch(r"\w+\. ", self._line)):
+            self._end_line(around)
+        if tag == "li" and (items := element.getparent()).tag == "ol":
+            self._line = f"{_number(items, next(self._items[items]))}. "
+        if tag == "input" and element.get("type", "text") == "text":
+            self._add(f" {element.get('value', '')} ", look)
+        if tag == "input" and element.get("type") in ("checkbox", "radio"):
+            self._add(" ☒ " if "checked" in element.attrib else " ☐ ", look)
+        if tag != "option" or "selected" in element.attrib:
+            digits = tag == "sup" and (element.text or "").isdecimal()
+            self._add(element.text.translate(SUPERSCRIPT) if digits else element.text, look)
+        for child in element:
+            self._visit(child, look)
+            self._add(child.tail, look)
+        if tag in ("td", "th") and self._line.strip():
+            self._line = self._line.rstrip(" ") + "\t"
+        elif block and tag != "br" and not _ends_cell(element):
+            self._end_line(look)
+
+    def _add(self, text: str | None, look: Look) -> None:
+        if not text:
+            return
+        if text.strip() and (look.tiny or blends(look.ink, None, look.paper)):
+            self._concealed = True
+        elif look.preformatted:
+            *ended, last = (self._line + text).split("\n")
+            self._lines += [self._quote_mark * look.quoted + line for line in ended]
+            self._line = last
+        else:
+            text = re.sub(r"\s+", " ", text)
+            self._line += text.lstrip() if self._line[-1:] in " \t" else text
+
+    def _end_line(self, look: Look) -> None:
+        if self._line.strip():
+            self._lines.append(self._quote_mark * look.quoted + self._line.rstrip())
+        self._line = ""
+
+
+def _ends_cell(element: Any) -> bool:
+    parent = element.getparent()
+    last = element.getnext() is None and not (element.tail or "").strip()
+    return last and parent is not None and parent.tag in ("td", "th")
+
+
+def _number(items: Any, before: int) -> str:
+    start, kind = items.get("start", "1"), items.get("type", "1")
+    return ordinal(before + (int(start) if start.isdecimal() else 1), kind)
+
+
+def _hides(style: dict[str, str]) -> bool:
+    flat = ZERO.fullmatch(style.get("max-height", style.get("height", "")))
+    return bool(
+        style.get("display") == "none"
+        or style.get("visibility") in ("hidden", "collapse")
+        or style.get("mso-hide") == "all"
+        or ZERO.fullmatch(style.get("opacity", ""))
+        or "line-through"
+        in style.get("text-decoration", "") + style.get("text-decoration-line", "")
+        or re.match(r"blur\((?!0)", style.get("filter", ""))
+        or re.match(r"rect\([01]\D|inset\((50|100)%", style.get("clip", style.get("clip-path", "")))
+        or (flat and style.get("overflow") == "hidden")
+        or any(re.match(r"-\d{4}", style.get(name, "")) for name in ("left", "text-indent"))
+    )
+
+
+def _refuse_cover(style: dict[str, str], is_picture: bool) -> None:
+    """Only a box that leaves its place in the flow can lie over text."""
+    position = style.get("position")
+    offsets = [style.get(side, "0") for side in ("left", "top", "right", "bottom")]
+    margins = " ".join(value for name, value in style.items() if name.startswith("margin"))
+    moved = (
+        position in ("absolute", "fixed")
+        or (position == "relative" and any(map(_is_far, offsets)))
+        or any(map(_is_far, re.findall(r"-[\d.]+\w+", margins)))
+        or "translate" in style.get("transform", "")
+    )
+    if moved and not _hides(style):
+        pictured, fill = _background(style, "")
+        if is_picture or pictured or fill:
+            width, height = (points(style.get(side)) or math.inf for side in ("width", "height"))
+            refuse_cover(width, height, fill, behind=style.get("z-index", "").startswith("-"))
+
+
+def _is_far(offset: str) -> bool:
+    still = ZERO.fullmatch(offset) or offset == "auto"
+    return not still and (points(offset.lstrip("-")) or math.inf) >= THINNEST_COVER
+
+
+def _background(style: dict[str, str], attribute: str) -> tuple[bool, Colour | None]:
+    """Whether it is a picture or otherwise unknown, and its colour."""
+    behind = style.get("background-color") or style.get("background") or attribute
+    if "(" in style.get("background-image", "") or re.search(r"(url|gradient|var)\(", behind):
+        return True, None
+    return False, next(filter(None, map(_colour, [behind, *behind.split()])), None)
+
+
+def _look(element: Any, style: dict[str, str], look: Look) -> Look:
+    pictured, paper = _background(style, element.get("bgcolor", ""))
+    if pictured or paper:
+        look = look._replace(paper=paper)
+    if ink := style.get("color") or element.get("color") or element.get("text"):
+        look = look._replace(ink=look.paper or WHITE if ink == "transparent" else _colour(ink))
+    if size := style.get("font-size"):
+        look = look._replace(tiny=bool(ZERO.fullmatch(size)) or is_tiny(points(size)))
+    if element.tag in ("pre", "textarea") or style.get("white-space", "").startswith("pre"):
+        look = look._replace(preformatted=True)
+    return look._replace(quoted=look.quoted + _is_earlier_mail(element))
+
+
+def _is_earlier_mail(element: Any) -> bool:
+    """Mail programs label a quotation or end with it. A writer's own is part of the argument."""
+    if element.tag != "blockquote":
+        return False
+    labelled = element.get("type") == "cite" or "quote" in element.get("class", "")
+    return labelled or not element.xpath("following::text()[normalize-space()][1]")
+
+
+def _colour(value: str) -> Colour | None:
+    parsed = tinycss2.color3.parse_color("black" if value == "windowtext" else value)
+    if not isinstance(parsed, tuple) or parsed[3] < 0.9:
+        return None
+    return tuple(255 * share for share in parsed[:3])
+
+
+def _styles(root: Any) -> dict[tuple[Any, Any], dict[str, str]]:
+    """What the page's style sheets say of each element and pseudo-element, most specific last."""
+    rules = []
+    for sheet in root.iter("style"):
+        for rule in _on_screen(tinycss2.parse_stylesheet(sheet.text or "")):
+            if declared := _declared(rule.content):
+                with suppress(cssselect.SelectorError):
+                    rules += [
+                        (s, declared) for s in cssselect.parse(tinycss2.serialize(rule.prelude))
+                    ]
+    styles: dict[tuple[Any, Any], dict[str, str]] = defaultdict(dict)
+    for selector, declared in sorted(rules, key=lambda rule: rule[0].specificity()):
+        with suppress(cssselect.SelectorError, lxml.etree.XPathError):
+            for element in root.xpath(cssselect.HTMLTranslator().selector_to_xpath(selector)):
+                styles[element, selector.pseudo_element] |= declared
+    return styles
+
+
+def _on_screen(rules: list[Any]) -> Iterator[Any]:
+    for rule in rules:
+        if rule.type == "qualified-rule":
+            yield rule
+        elif rule.type == "at-rule" and rule.lower_at_keyword == "media" and rule.content:
+            media = tinycss2.serialize(rule.prelude).lower().split(",")
+            if {"screen", "only screen", "all"} & set(map(str.strip, media)):
+                yield from _on_screen(tinycss2.parse_rule_list(rule.content))
+
+
+def _declared(block: Any) -> dict[str, str]:
+    return {
+        item.lower_name: tinycss2.serialize(item.value).strip().lower()
+        for item in tinycss2.parse_blocks_contents(block)
+        if item.type == "declaration" and RELEVANT.fullmatch(item.lower_name)
+    }

@@ -1,0 +1,103 @@
+"""JSON files: one object a line, an array of objects, or a single object, indented or not."""
+
+import io
+import json
+import re
+from collections.abc import Iterator, Sequence
+from typing import IO, Any
+
+import msgspec
+
+from splitlap.records import layouts
+from splitlap.records.documents import Unusable
+from splitlap.records.formats import plain, rows
+from splitlap.records.formats.found import LARGEST_FILE, Found, damage, require_small
+
+INVALID = "is not valid JSON; write one whole object on each line, or one array of them"
+NOT_OBJECT = "is not a JSON object; write one whole object on each line, or one array of them"
+NOT_UNICODE = "is not UTF-8 or UTF-16, as JSON must be; save it again as UTF-8"
+BETWEEN = re.compile(r"[\s,\ufeff]*")
+
+
+def read(file: IO[bytes], columns: Sequence[str]) -> Iterator[Found]:
+    return rows.documents(_objects(file), columns)
+
+
+def _objects(file: IO[bytes]) -> Iterator[rows.Placed]:
+    # JSON is Unicode, and `json` tells which kind. Bad bytes then cost only their own line.
+    name = json.detect_encoding(file.read(4))
+    file.seek(0)
+    stream = io.TextIOWrapper(file, name, "surrogateescape")
+    lines = (pair for pair in enumerate(plain.lines(stream), 1) if pair[1].strip())
+    start = stream.read(4096)
+    stream.seek(0)
+    if re.match(r"\s*(\[|\{[ \t]*\n|\{.*[\[{,][ \t]*\n\s+\S)", start):
+        text = stream.read(LARGEST_FILE + 1)
+        require_small(len(text))
+        yield from _values(text)
+        return
+    for number, line in lines:
+        yield from _rows(f"line {number}", _decoded(line.strip("\ufeff \t\n").removesuffix(",")))
+
+
+def _values(text: str) -> Iterator[rows.Placed]:
+    """One value, or several after one another, as `jq` prints them."""
+    decoder, at, line = json.JSONDecoder(), 0, 1
+    while (start := BETWEEN.match(text, at).end()) < len(text):  # type: ignore[union-attr]
+        line += text.count("\n", at, start)
+        try:
+            value, at = decoder.raw_decode(text, start)
+        except json.JSONDecodeError as error:
+            yield f"line {error.lineno} (nothing from line {line} on is read)", Unusable(INVALID)
+            return
+        yield from _rows(f"line {line}", value, checked=False)
+        line += text.count("\n", start, at)
+
+
+def _rows(place: str, value: Any, checked: bool = True) -> Iterator[rows.Placed]:
+    if isinstance(value, dict) and not layouts.names_a_document(value):
+        # An export often wraps its rows, as in {"version": 1, "data": [...]}.
+        lists = [item for item in value.values() if isinstance(item, list) and item]
+        # axolotl's `segments` are the pieces of one chat, and not rows.
+        if (
+            len(lists) == 1
+            and "segments" not in value
+            and all(isinstance(item, dict) and layouts.names_a_document(item) for item in lists[0])
+        ):
+            value = lists[0]
+    if isinstance(value, list) and value and all(_is_message(item) for item in value):
+        value = {"messages": value}
+    if isinstance(value, list) and not checked:
+        for number, item in enumerate(value, 1):
+            item = {"messages": item} if isinstance(item, list) else item
+            yield f"item {number}", _row(item, checked)
+    elif isinstance(value, list) and value and all(isinstance(item, dict) for item in value):
+        yield from ((place, item) for item in value)
+    else:
+        yield place, _row(value, checked)
+
+
+def _is_message(item: Any) -> bool:
+    return isinstance(item, dict) and ("role" in item or {"from", "value"} <= item.keys())
+
+
+def _row(value: Any, checked: bool) -> layouts.Row | Unusable:
+    if not isinstance(value, dict | Unusable):
+        return Unusable(NOT_OBJECT)
+    if not checked:
+        try:
+            msgspec.json.encode(value)
+        except UnicodeError:
+            return Unusable(NOT_UNICODE)
+    return value
+
+
+def _decoded(line: str) -> Any:
+    try:
+        return msgspec.json.decode(line)
+    except UnicodeError:
+        return Unusable(NOT_UNICODE)
+    except RecursionError as error:
+        return damage(error)
+    except msgspec.DecodeError:
+        return Unusable(INVALID)

@@ -1,0 +1,137 @@
+"""E-mail in EML and MBOX files: the subject, every part of the body, and the attachments."""
+
+import base64
+import email.policy
+import mimetypes
+import re
+from collections.abc import Iterator
+from contextlib import suppress
+from itertools import chain, count, pairwise
+from typing import IO, Any
+
+from splitlap.records.documents import Unusable
+from splitlap.records.formats import html, plain, threads
+from splitlap.records.formats.found import (
+    MIB,
+    Attachment,
+    Found,
+    damage,
+    require_small,
+    whole,
+)
+
+ENCRYPTED = "is encrypted; save its text or attachments as files"
+SIGNATURES = re.compile(r"application/(x-)?(pkcs7|pgp)-signature")
+MBOX_START = re.compile(rb"(\xef\xbb\xbf)?From \S+(\s*$| .*\d:\d\d)")
+HEADER = re.compile(rb">?[\w-]+:")
+# A subject that says it is Latin-1 is Windows-1252.
+C1 = {code: bytes([code]).decode("cp1252", "ignore") for code in range(0x80, 0xA0)}
+LONGEST_HEADER = 2048  # the standard library takes time by the square of its length
+
+
+class _Policy(email.policy.EmailPolicy):
+    def header_fetch_parse(self, name: str, value: str) -> Any:
+        return super().header_fetch_parse(name, value[:LONGEST_HEADER])
+
+
+def read_eml(file: IO[bytes]) -> Iterator[Found]:
+    return _read(whole(file))
+
+
+def read_mbox(file: IO[bytes]) -> Iterator[Found]:
+    """Each message is read as a file of its own, so a mailbox may be of any size."""
+    message, numbers = bytearray(), count(1)
+    lines = chain(iter(lambda: file.readline(MIB), b""), [b"From end", b"End:"])
+    for line, following in pairwise(lines):
+        if not (MBOX_START.match(line) and HEADER.match(following)):
+            message += line[1:] if re.match(rb">+From ", line) else line
+            require_small(len(message))
+        elif message.strip():
+            yield None, Attachment(f"message {next(numbers)}.eml", bytes(message))
+            message.clear()
+
+
+def _read(content: bytes) -> Iterator[Found]:
+    content = content.removeprefix(b"\xef\xbb\xbf").lstrip()
+    message = email.message_from_bytes(content, policy=_Policy())
+    if not message.keys():
+        raise Unusable("has no e-mail headers; save it again as EML")
+    return _message(message, forwarded=False)
+
+
+def _message(message: Any, forwarded: bool) -> Iterator[Found]:
+    raw = next((value for name, value in message.raw_items() if name.lower() == "subject"), "")
+    written = plain.decoded(raw.encode("ascii", "surrogateescape"))
+    subject = str(message.policy.header_fetch_parse("subject", written)).strip()
+    if "\ufffd" in subject:
+        yield "subject", Unusable("is not in its declared character set; save it again")
+        subject = ""
+    bodies: list[str] = []
+    others = list(_parts(message, bodies))
+    yield from threads.mail(subject.translate(C1), "\n".join(bodies), forwarded)
+    yield from others
+
+
+def _parts(part: Any, bodies: list[str]) -> Iterator[Found]:
+    """Adds each inline text to `bodies`, since a picture in the middle splits a body in two."""
+    kind, name = part.get_content_type(), part.get_filename()
+    if kind == "multipart/encrypted" or kind.endswith("pkcs7-mime"):
+        yield None, Unusable(ENCRYPTED)
+    elif kind == "multipart/alternative" and part.is_multipart():
+        # HTML says what is struck out or hidden, and its plain twin does not.
+        for choice in sorted(part.iter_parts(), key=_plainness):
+            found = list(_parts(choice, texts := list[str]()))
+            yield from found
+            bodies += texts
+            if any(map(str.strip, texts)):
+                break
+    elif kind == "message/rfc822" and part.get("content-transfer-encoding") != "base64":
+        yield from _message(part.get_payload(0), forwarded=True)
+    elif kind == "message/rfc822":
+        inner = part.get_payload(0).get_payload()
+        yield None, Attachment("forwarded.eml", base64.b64decode(inner))
+    elif part.is_multipart():
+        for child in part.get_payload():
+            yield from _parts(child, bodies)
+    elif kind in ("text/plain", "text/html") and not name and not part.is_attachment():
+        try:
+            text = _text(part)
+            if kind == "text/html":
+                page = html.Page(text, threads.QUOTE_MARK)
+                text = page.text
+                yield from ((None, Unusable(why)) for why in page.problems)
+            bodies.append(text.strip("\r\n"))
+        except Exception as error:
+            yield "body", damage(error)
+    elif not SIGNATURES.fullmatch(kind):
+        content = part.get_payload(decode=True) or b""
+        if "." not in (name := name or "attachment"):
+            name += mimetypes.MimeTypes().guess_extension(kind) or ""
+        if kind == "text/plain" and part.get_content_charset():
+            with suppress(Unusable):  # its own reader will then judge it
+                content = html.decoded(content, part.get_content_charset()).encode()
+        yield None, Attachment(name, content)
+
+
+def _plainness(part: Any) -> int:
+    kinds = {each.get_content_type() for each in part.walk()}
+    return 0 if "text/html" in kinds else 1 if "text/plain" in kinds else 2
+
+
+def _text(part: Any) -> str:
+    label = part.get_content_charset(None if part.get_content_subtype() == "html" else "ascii")
+    text = html.decoded(part.get_payload(decode=True), label).replace("\r\n", "\n")
+    if str(part.get_param("format")).lower() == "flowed":
+        # A space at a line's end says that the sender's program wrapped it.
+        space = "" if str(part.get_param("delsp")).lower() == "yes" else " "
+        text = re.sub(r"(?m)^ ", "", text)
+        lines = [""]
+        for line in text.split("\n"):
+            depth, above = len(line) - len(line.lstrip(">")), lines[-1]
+            same = depth == len(above) - len(above.lstrip(">"))
+            if same and above.endswith(" ") and above.strip("> ") not in ("", "--") and line:
+                lines[-1] = above[:-1] + space + line[depth:].removeprefix(" " if depth else "")
+            else:
+                lines.append(line)
+        text = "\n".join(lines)
+    return text

@@ -1,0 +1,342 @@
+"""PDF files, through PDFium. This file finds the words that a person sees on each page.
+
+A letter is concealed if the drawn page is blank where it stands, if an opaque shape or picture is
+laid over it, or if a line or a redaction mark crosses it. Drawing the page catches white text,
+clipping and marker pen on a scan. The shapes catch a box that has a label on it. The invisible
+text of a recognised scan has ink behind it, so it stays.
+
+A line with a letter that its font does not name is left out and reported, never guessed.
+"""
+
+import ctypes
+import math
+import unicodedata
+from collections import Counter
+from collections.abc import Iterator
+from itertools import groupby, pairwise
+from statistics import fmean, median
+from typing import IO, Any, NamedTuple
+
+import numpy as np
+import pypdfium2 as pdfium
+from pypdfium2 import raw
+
+from splitlap.records.documents import Unusable
+from splitlap.records.formats import pdf_columns, pdf_layout, pdf_marks
+from splitlap.records.formats.colours import LEAST_CONTRAST, is_tiny
+from splitlap.records.formats.found import (
+    CONCEALED,
+    LOCKED,
+    SCANNED,
+    Attachment,
+    Found,
+    damage,
+    prose,
+    whole,
+)
+from splitlap.records.formats.numerals import SUPERSCRIPT
+from splitlap.records.formats.pdf_columns import Rule, Word
+from splitlap.records.formats.pdf_layout import Page
+from splitlap.records.formats.pdf_marks import Box, Marks, Run
+
+LONGEST_TEXT = 2**24  # characters
+MOST_PAGES = 10_000
+PIXELS = 1400  # along the longer side of a drawn page
+STAMP_WORDS = 30  # a scan may bear this many words, besides those in its margins
+WIDEST_SPACING = 3  # between the words of a spaced heading, in letters' sizes
+UNMAPPED = "has text in fonts that do not map to letters; run text recognition (OCR) on it"
+TURNED = "has text at an angle to the rest of its page, which is left out"
+LIGATURES = {code: unicodedata.normalize("NFKC", chr(code)) for code in range(0xFB00, 0xFB07)}
+
+
+class Letter(NamedTuple):
+    text: str  # U+FFFD if the font does not name it
+    box: Box  # of its ink
+    cell: Box  # from its origin to the next letter's
+    origin: tuple[float, float]
+    run: Run
+
+
+def read(file: IO[bytes]) -> Iterator[Found]:
+    try:
+        document = pdfium.PdfDocument(whole(file))
+    except pdfium.PdfiumError as error:
+        if error.err_code in (raw.FPDF_ERR_PASSWORD, raw.FPDF_ERR_SECURITY):
+            raise Unusable(LOCKED) from error
+        raise
+    with document:
+        if len(document) > MOST_PAGES:
+            raise Unusable(f"has over {MOST_PAGES:,} pages; split it")
+        if document.get_formtype() == raw.FORMTYPE_XFA_FULL:
+            raise Unusable("is a dynamic (XFA) form; print it to a new PDF file")
+        if document.get_formtype() == raw.FORMTYPE_ACRO_FORM:
+            document.init_forms()
+        pages, length = [], 0
+        for index in range(len(document)):
+            problems: list[str] = []
+            try:
+                pages.append(_page(document, index, problems))
+                length += sum(len(word.text) + 1 for word in pages[-1].words)
+            except Exception as error:
+                problems = [str(damage(error))]
+            yield from ((f"page {index + 1}", Unusable(why)) for why in dict.fromkeys(problems))
+            if length > LONGEST_TEXT:
+                raise Unusable(f"has over {LONGEST_TEXT:,} characters; split it")
+        yield from prose(pdf_layout.text(pages))
+        for attached in map(document.get_attachment, range(document.count_attachments())):
+            yield None, Attachment(attached.get_name(), bytes(attached.get_data()))
+
+
+def _page(document: Any, index: int, problems: list[str]) -> Page:
+    page = document[index]
+    try:
+        page.set_rotation(0)  # the letters tell which way is up
+        marks, drawn = Marks(page), _Drawn(page)
+        groups = list(_closed_up(_spelt(page, marks)))
+        fields = list(pdf_marks.fields(page, document.formenv, marks))
+        frame = page.get_bbox()
+    finally:
+        page.close()
+    angles = Counter(letter.run.angle for group in groups for letter in group)
+    angle = max(angles, key=angles.__getitem__, default=0)
+    words = [_field(text, _turn_box(box, angle)) for text, box in fields]
+    turned = 0
+    for group in groups:
+        if abs((group[0].run.angle - angle + 180) % 360 - 180) > 5:
+            turned += 1
+            continue
+        shown = _shown(group, marks, drawn)
+        lost = "".join(letter.text for letter in group) if len(shown) < len(group) else ""
+        if any(map(str.isalnum, lost)) or lost.count("\ufffd") > 1:
+            problems.append(CONCEALED if lost.strip("\ufffd") else UNMAPPED)
+        words.append(_word(shown, angle) if shown else _word(group, angle)._replace(text=""))
+    for left, bottom, right, top in (_turn_box(box, angle) for box in marks.of_kind("dark cover")):
+        if 5 < top - bottom < 24:  # a redaction, whose words are gone
+            words.append(Word("", left, right, bottom + (top - bottom) / 4, top - bottom))
+    words = pdf_layout.without_holes(words)
+    _, bottom, _, top = _turn_box(frame, angle)
+    lines_drawn = (_turn_box(box, angle) for box in marks.of_kind("line"))
+    rules = [Rule(x0, x1, y0) for x0, y0, x1, y1 in lines_drawn if x1 - x0 > 10 * (y1 - y0)]
+    found = Page(words, bottom, top, rules)
+    recognised = any(group[0].run.recognised for group in groups)
+    body = sum(not found.in_margin(word.y) for word in words)
+    if marks.pictured > 0.5 and body < STAMP_WORDS and not (recognised and body):
+        raise Unusable(SCANNED)
+    if not body and (
+        marks.pictured > 0.1 or marks.outlines > 200 or (marks.pictured and not words)
+    ):
+        raise Unusable(SCANNED)
+    if turned > STAMP_WORDS:
+        problems.append(TURNED)
+    lines = [_with_bullet(row) for row in pdf_columns.rows(words)]
+    named = [row for row in lines if not any("\ufffd" in word.text for word in row)]
+    if len(named) < len(lines):
+        problems.append(UNMAPPED)
+    return found._replace(words=[word for row in named for word in row])
+
+
+def _with_bullet(row: list[Word]) -> list[Word]:
+    """A lone unnamed sign at the start of a line is a bullet from a symbol font."""
+    bullet = len(row) > 1 and row[0].text == "\ufffd"
+    return [row[0]._replace(text="•"), *row[1:]] if bullet else row
+
+
+class _Drawn:
+    def __init__(self, page: Any) -> None:
+        self._frame = page.get_bbox()
+        self._scale = PIXELS / max(page.get_size())
+        bitmap = page.render(self._scale, may_draw_forms=False, rev_byteorder=True)
+        self._pixels = np.array(bitmap.to_numpy()[..., :3].transpose(2, 0, 1), order="C")
+
+    def is_blank(self, box: Box) -> bool:
+        area = self._area(box)
+        # Thin strokes are drawn paler than their ink.
+        return not area.size or all(c.max() - c.min() < LEAST_CONTRAST / 2 for c in area)
+
+    def is_inked_out(self, box: Box) -> bool:
+        """A scanned black box is speckled."""
+        return self.is_blank(box) or bool((self._area(box).max(0) < 100).mean() > 0.9)
+
+    def _area(self, box: Box) -> Any:
+        left, top = self._frame[0], self._frame[3]
+        x0, x1 = (box[0] - left) * self._scale, (box[2] - left) * self._scale
+        y0, y1 = (top - box[3]) * self._scale, (top - box[1]) * self._scale
+        rows = slice(max(0, int(y0)), max(0, int(y1) + 1))
+        return self._pixels[:, rows, max(0, int(x0)) : max(0, int(x1) + 1)]
+
+
+def _shown(group: list[Letter], marks: Marks, drawn: _Drawn) -> list[Letter]:
+    """A word goes whole if half of it is concealed, since a box's edge may graze a letter."""
+    boxes, run = [letter.box for letter in group], group[0].run
+    if not run.recognised and (run.unseen or is_tiny(run.size)):
+        return []
+    near = marks.near(pdf_marks.union(boxes))
+    hidden = [
+        pdf_marks.conceals(near, x.box, x.origin, x.run)
+        or (x.text.isalnum() and not run.recognised and drawn.is_blank(x.box))
+        for x in group
+    ]
+    if run.recognised and _mostly_blank(group, drawn):
+        return []
+    solid = [gone for letter, gone in zip(group, hidden, strict=True) if letter.text.isalnum()]
+    if not solid:
+        return [] if all(hidden) or drawn.is_blank(_around(boxes, run.size / 10)) else group
+    if sum(solid) * 2 >= len(solid) and all(hidden[1:-1] or [True]):
+        return []
+    kept = []
+    for gone, part in groupby(zip(hidden, group, strict=True), lambda pair: pair[0]):
+        letters = [letter for _, letter in part]
+        if not gone or len(letters) == 1:
+            kept += letters
+    return kept
+
+
+def _mostly_blank(group: list[Letter], drawn: _Drawn) -> bool:
+    """For recognised text, whose letters are placed only roughly."""
+    left, bottom, right, top = pdf_marks.union([letter.cell for letter in group])
+    across, up = (right - left) / 6, (top - bottom) / 4
+    return drawn.is_inked_out((left + across, bottom + up, right - across, top - up))
+
+
+def _around(boxes: list[Box], margin: float) -> Box:
+    left, bottom, right, top = pdf_marks.union(boxes)
+    return left - margin, bottom - margin, right + margin, top + margin
+
+
+def _spelt(page: Any, marks: Marks) -> Iterator[list[Letter]]:
+    """The letters of each word."""
+    group: list[Letter] = []
+    for letter in _letters(page, marks):
+        if group and (letter is None or _apart(group[-1], letter)):
+            yield group
+            group = []
+        if letter:
+            group.append(letter)
+    if group:
+        yield group
+
+
+def _closed_up(groups: Iterator[list[Letter]]) -> Iterator[list[Letter]]:
+    """Makes words of widely spaced letters, as in W I T N E S S E T H."""
+    run: list[list[Letter]] = []
+    for group in groups:
+        inner = [_gap(*pair) for pair in pairwise(x for x in group if x.text.isalnum())]
+        loose = not inner or fmean(inner) > 0.02
+        if run and not (loose and 0 < _gap(run[-1][-1], group[0]) < WIDEST_SPACING):
+            yield from _respaced(run)
+            run = []
+        if loose:
+            run.append(group)
+        else:
+            yield group
+    yield from _respaced(run)
+
+
+def _respaced(run: list[list[Letter]]) -> list[list[Letter]]:
+    said = ("".join(x.text for x in group if x.text.isalnum()) for group in run)
+    alone = [text for text in said if len(text) == 1 and text.isalpha()]
+    # "A B C" is a list, and "Y N Y" a row of answers.
+    if len(set(alone)) < 3 or len(alone) < len(run) / 2 or alone == sorted(alone):
+        return run
+    letters = [letter for group in run for letter in group]
+    gaps = [_gap(*pair) for pair in pairwise(letters)]
+    space = median(gaps) + 0.16  # one between words adds at least a fifth
+    cuts = [at for at, gap in enumerate(gaps, 1) if gap > space]
+    return [letters[start:end] for start, end in pairwise([0, *cuts, len(letters)])]
+
+
+def _gap(one: Letter, next_one: Letter) -> float:
+    """As a share of their size. It is infinite between lines."""
+    angle, size = one.run.angle, one.run.size or 1
+    if abs(_turn(*next_one.origin, angle)[1] - _turn(*one.origin, angle)[1]) > size / 10:
+        return math.inf
+    return (_turn_box(next_one.cell, angle)[0] - _turn_box(one.cell, angle)[2]) / size
+
+
+def _apart(one: Letter, next_one: Letter) -> bool:
+    a, b = one.cell, next_one.cell
+    gap = max(b[0] - a[2], a[0] - b[2], b[1] - a[3], a[1] - b[3])
+    rise = _turn(*next_one.origin, one.run.angle)[1] - _turn(*one.origin, one.run.angle)[1]
+    size = max(one.run.size, next_one.run.size)
+    return one.run.angle != next_one.run.angle or gap > size / 2 or abs(rise) > size * 0.7
+
+
+def _letters(page: Any, marks: Marks) -> Iterator[Letter | None]:
+    """None stands for a space."""
+    text_page = page.get_textpage()
+    text, runs = text_page.raw, {}
+    left, right, bottom, top, x, y = (ctypes.c_double() for _ in range(6))
+    cell = raw.FS_RECTF()
+    for at in range(text_page.count_chars()):
+        code = raw.FPDFText_GetUnicode(text, at)
+        unnamed = raw.FPDFText_HasUnicodeMapError(text, at) == 1
+        if code == 32 or (not unnamed and code < 0x3001 and chr(code).isspace()):
+            yield None
+            continue
+        if code == 2 and raw.FPDFText_IsHyphen(text, at):
+            letter = "-"
+        elif 0xD800 <= code < 0xDC00:
+            pair = chr(code) + chr(raw.FPDFText_GetUnicode(text, at + 1))
+            letter = pair.encode("utf-16", "surrogatepass").decode("utf-16", "replace")
+        elif 0xDC00 <= code < 0xE000:
+            continue
+        elif unnamed or code > 0x10FFFF or unicodedata.category(chr(code)) in ("Cc", "Co", "Cn"):
+            letter = "\ufffd"
+        else:
+            letter = LIGATURES.get(code, chr(code))
+        source = raw.FPDFText_GetTextObject(text, at)
+        if (key := pdf_marks.address(source)) not in runs:
+            matrix = raw.FS_MATRIX()
+            raw.FPDFText_GetMatrix(text, at, matrix)
+            order = marks.order.get(key, math.inf)
+            unseen = raw.FPDFTextObj_GetTextRenderMode(source) == raw.FPDF_TEXTRENDERMODE_INVISIBLE
+            runs[key] = Run(
+                order,
+                abs(raw.FPDFText_GetFontSize(text, at)) * math.hypot(matrix.c, matrix.d),
+                round(math.degrees(math.atan2(matrix.b, matrix.a))) % 360,
+                pdf_marks.is_dark(source),
+                unseen,
+                recognised=order < marks.scan or (unseen and marks.pictured > 0),
+            )
+        raw.FPDFText_GetCharBox(text, at, left, right, bottom, top)
+        raw.FPDFText_GetLooseCharBox(text, at, cell)
+        raw.FPDFText_GetCharOrigin(text, at, x, y)
+        yield Letter(
+            letter,
+            (left.value, bottom.value, right.value, top.value),
+            (cell.left, cell.bottom, cell.right, cell.top),
+            (x.value, y.value),
+            runs[key],
+        )
+
+
+def _word(letters: list[Letter], angle: int) -> Word:
+    main = max(letters, key=lambda letter: letter.run.size)
+    y, size = _turn(*main.origin, angle)[1], main.run.size
+    # A footnote's number must not join the sum before it.
+    text = "".join(
+        letter.text.translate(SUPERSCRIPT)
+        if letter.run is not main.run and _turn(*letter.origin, angle)[1] > y + size / 5
+        else letter.text
+        for letter in letters
+    )
+    left, _, right, _ = _turn_box(pdf_marks.union([letter.cell for letter in letters]), angle)
+    return Word(text, left, right, y, size, order=main.run.order)
+
+
+def _field(text: str, box: Box) -> Word:
+    left, bottom, right, top = box
+    y = max(bottom + (top - bottom) / 4, top - 16)  # a tall field starts at its top
+    return Word(text, left, right, y, 12, field=True)
+
+
+def _turn(x: float, y: float, angle: int) -> tuple[float, float]:
+    if not angle:
+        return x, y
+    cos, sin = math.cos(math.radians(angle)), math.sin(math.radians(angle))
+    return x * cos + y * sin, y * cos - x * sin
+
+
+def _turn_box(box: Box, angle: int) -> Box:
+    (x0, y0), (x1, y1) = _turn(*box[:2], angle), _turn(*box[2:], angle)
+    return min(x0, x1), min(y0, y1), max(x0, x1), max(y0, y1)

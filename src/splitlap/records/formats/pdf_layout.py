@@ -1,0 +1,301 @@
+"""Turns the words on a PDF's pages into paragraphs in reading order.
+
+Line numbers go first, then running headers, since both would bridge the gap between columns.
+"""
+
+import math
+import re
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from functools import cache
+from itertools import pairwise
+from statistics import median
+from typing import NamedTuple
+
+from spellchecker import SpellChecker
+
+from splitlap.records.formats.pdf_columns import (
+    CLOSED,
+    GUTTER,
+    Row,
+    Rule,
+    Word,
+    cells,
+    columns,
+    mend_split_rows,
+    rows,
+)
+from splitlap.records.formats.pdf_ligatures import mended
+
+MARGIN = 0.125  # of a page's height, at the top and at the bottom
+TRANSCRIPT_LINES = range(21, 29)
+PAGE_NUMBER = re.compile(
+    r"[-\u2013\u2014\[( ]*(page |p\. ?)?(\d{1,4}|[ivx]+)( ?(of|/) ?\d+)?\W*", re.I
+)
+# A court's filing stamp, or a Bates number.
+STAMP = re.compile(r"Case:? .*\b(Filed|Entered)\b.*\bPage:? \d+|[A-Z]{2,12}[-_ ]?0\d{4,}$")
+ITEM = re.compile(r"(\(\w{1,4}\)|\w[.)]|\d{1,3}\.|\d+(\.\d+)+\.?|[•●▪◦*☐☒-])\s")
+LETTERS = r"[^\W\d_]+"
+
+
+class Page(NamedTuple):
+    words: list[Word]
+    bottom: float
+    top: float
+    rules: list[Rule]
+
+    def in_margin(self, y: float) -> bool:
+        return not MARGIN < (y - self.bottom) / (self.top - self.bottom) < 1 - MARGIN
+
+
+class Line(NamedTuple):
+    text: str
+    size: float
+    indent: float  # from its column's left edge
+    room: float  # left over at its column's right edge
+    width: float  # of its column
+    first_word: float  # that word's width
+    drop: float | None  # from the line above; None at the top of a column
+    tabular: bool
+
+
+def text(pages: list[Page]) -> str:
+    pages = _without_line_numbers(pages)
+    sizes = Counter(round(word.size) for page in pages for word in page.words)
+    usual = max(sizes, key=sizes.__getitem__, default=0)
+    body: list[Line] = []
+    notes: list[Line] = []
+    laid = list(zip(_without_running_lines(pages), (page.rules for page in pages), strict=True))
+    mend_split_rows(laid)
+    for page in laid:
+        for column in columns(*page):
+            lines = list(_lines(column))
+            # Footnotes go last, so that they do not break a sentence that crosses pages.
+            end = len(lines)
+            while end and lines[end - 1].size < 0.92 * usual:
+                end -= 1
+            if not (0 < end < len(lines) and re.match(r"[\d⁰¹²³⁴-⁹*†]", lines[end].text)):
+                end = len(lines)
+            body += lines[:end]
+            notes += lines[end:]
+    seen = set(re.findall(rf"{LETTERS}(?:-{LETTERS})*", " ".join(x.text for x in body).lower()))
+    return mended("\n".join([*_paragraphs(body, seen), *_paragraphs(notes, seen)]), _dictionary())
+
+
+def without_holes(words: list[Word]) -> list[Word]:
+    """Gives the place of each concealed word, which has no text, to its neighbour.
+
+    Otherwise the hole would look like the gap between two columns or cells.
+    """
+    kept = []
+    for cell in (cell for row in rows(words) for cell in cells(row, GUTTER)):
+        shown = [word for word in cell if word.text]
+        if len(shown) < len(cell) and shown:
+            ends = [word.left - word.size / 4 for word in shown[1:]]
+            ends.append(max(word.right for word in cell))
+            shown = [
+                w._replace(right=max(w.right, end)) for w, end in zip(shown, ends, strict=True)
+            ]
+            shown[0] = shown[0]._replace(left=cell[0].left)
+        kept += shown
+    return kept
+
+
+def _without_line_numbers(pages: list[Page]) -> list[Page]:
+    runs = [run for page in pages for run in _numbers_at_edge(page.words)]
+    sure = [run for run in runs if len(run) >= 8 or (len(run) > 2 and run[0].text == "5")]
+    # A last page may have too few numbers to tell by itself.
+    places = {(word.text, round(word.right)) for run in sure for word in run}
+    kept = []
+    for page in pages:
+        gone = set(_transcript_numbers(page.words))
+        words = [w for w in page.words if w not in gone and (w.text, round(w.right)) not in places]
+        kept.append(page._replace(words=words))
+    return kept
+
+
+def _lone_numbers(words: list[Word]) -> list[Word]:
+    """A number that only a space parts from its neighbour is a day or an amount."""
+    alone = (cell[0] for row in rows(words) for cell in cells(row, 0.4) if len(cell) == 1)
+    return [word for word in alone if word.text.isdecimal() and len(word.text) < 6]
+
+
+def _transcript_numbers(words: list[Word]) -> Iterator[Word]:
+    """A condensed transcript has several numbered pages on each sheet."""
+    places = defaultdict(list)
+    for word in _lone_numbers(words):
+        places[word.text].append(word)
+    for first in places["1"]:
+        run = [first]
+        while below := [
+            word
+            for word in places[str(len(run) + 1)]
+            if min(abs(word.right - run[-1].right), abs(word.left - first.left)) < first.size / 3
+            and 0 < run[-1].y - word.y < 3 * first.size
+        ]:
+            run.append(below[0])
+        if len(run) in TRANSCRIPT_LINES:
+            yield from run
+
+
+def _numbers_at_edge(words: list[Word]) -> Iterator[list[Word]]:
+    """Numbers that count the lines, in a column outside the text."""
+    others = [word for word in words if not word.text.isdecimal()]
+    numbers = _lone_numbers(words)
+    stray = len(others) // 20  # a header may reach into the margin
+    left = sorted(word.left for word in others)[stray] if others else float("inf")
+    right = sorted(word.right for word in others)[-1 - stray] if others else float("inf")
+    for side in [n for n in numbers if n.right < left], [n for n in numbers if n.left > right]:
+        if not side:
+            continue
+        x = median(number.right for number in side)
+        column = sorted((n for n in side if abs(n.right - x) < 1.5 * n.size), key=lambda n: -n.y)
+        pairs = [(a, b) for a, b in pairwise(column) if int(b.text) - int(a.text) in (1, 5)]
+        run = list(dict.fromkeys(number for pair in pairs for number in pair))
+        if not pairs or len(run) < len(column) - 2:
+            continue
+        drops = [a.y - b.y for a, b in pairs]
+        beside = rows([word for word in others if run[-1].y - 2 < word.y < run[0].y + 2])
+        even = max(drops) < 1.15 * min(drops)
+        counted = int(run[-1].text) - int(run[0].text) + 1
+        table = sum(len(cells(row, 2)) > 1 for row in beside) > 0.8 * len(run)
+        if (even or counted >= 0.9 * len(beside)) and not (table and len(run) < 20):
+            yield run
+
+
+def _without_running_lines(pages: list[Page]) -> list[list[Row]]:
+    """Drops page numbers, and margin lines that recur at that height, whatever their digits."""
+    laid = [rows(page.words) for page in pages]
+    heights, in_body = defaultdict(list), set()
+    for page, lines in zip(pages, laid, strict=True):
+        for row in lines:
+            if page.in_margin(row[0].y):
+                heights[_pattern(row)].append(row[0].y)
+            else:
+                in_body.add(_pattern(row))
+    enough = 2 if len(pages) < 6 else 3
+
+    def runs(row: Row) -> bool:
+        said = _said(row)
+        if PAGE_NUMBER.fullmatch(said) or STAMP.match(said):
+            return True
+        return sum(abs(y - row[0].y) < 3 for y in heights[_pattern(row)]) >= enough
+
+    def margin(page: Page, lines: list[Row]) -> int:
+        """How many of the first lines run. Rows of a table recur too, but also in the body."""
+        drops = [abs(a[0].y - b[0].y) for a, b in pairwise(lines)]
+        count = 0
+        for at, row in enumerate(lines[:6]):
+            if not (page.in_margin(row[0].y) and runs(row)) or any(word.field for word in row):
+                break
+            pattern = _pattern(row)
+            # In a double-spaced transcript, "A. Yes." often starts or ends a page.
+            wide = math.inf if pattern in in_body else 2 * row[0].size
+            apart = at == len(drops) or drops[at] > min(1.25 * median(drops), wide)
+            only_there = pattern not in in_body and len(heights[pattern]) > len(pages) / 3
+            if apart or only_there or PAGE_NUMBER.fullmatch(_said(row)):
+                count = at + 1
+        return count
+
+    bodies = [
+        lines[margin(page, lines) : len(lines) - margin(page, lines[::-1])]
+        for page, lines in zip(pages, laid, strict=True)
+    ]
+    return bodies if any(bodies) else laid
+
+
+def _pattern(row: Row) -> str:
+    return re.sub(r"\d+|\b[ivx]+\b", "#", _said(row))
+
+
+def _said(row: Row) -> str:
+    said = " ".join(word.text for word in row)
+    # A hyphen that breaks a word may be drawn by itself, a little way off.
+    if len(row) > 1 and row[-1].text == "-" and row[-1].left - row[-2].right < row[-1].size / 5:
+        return f"{said[:-2]}-"
+    return said
+
+
+def _lines(column: list[Row]) -> Iterator[Line]:
+    left, right = min(row[0].left for row in column), max(row[-1].right for row in column)
+    above = None
+    for row in column:
+        main = sorted(row, key=lambda word: word.size)[len(row) // 2]
+        said = _said(row)
+        parts = cells(row[1:] if ITEM.match(said) and len(row) > 1 else row, 2.5)
+        yield Line(
+            said,
+            main.size,
+            row[0].left - left,
+            right - row[-1].right,
+            right - left,
+            row[0].right - row[0].left,
+            None if above is None else above - main.y,
+            len(parts) > 1 or any(word.field for word in row),
+        )
+        above = main.y
+
+
+def _paragraphs(lines: list[Line], seen: set[str]) -> Iterator[str]:
+    parts = [line.text for line in lines[:1]]
+    for above, line in pairwise(lines):
+        if not _continues(above, line):
+            yield "".join(parts)
+            parts = []
+        elif broken := re.search(r"(\w[\w-]*)[-\xad\u2010]$", above.text[-80:]):
+            if above.text.endswith("\xad") or _is_one_word(broken[1], line.text, seen):
+                parts[-1] = parts[-1][:-1]
+            elif re.match(r"(and|or|to) ", line.text):  # "pre- and post-trial"
+                parts.append(" ")
+        elif not re.search(r"\S[\u2013\u2014/]$", above.text[-2:]):
+            parts.append(" ")
+        parts.append(line.text)
+    if parts:
+        yield "".join(parts)
+
+
+def _continues(above: Line, line: Line) -> bool:
+    """Whether a line only wraps the one above."""
+    if line.drop is not None and line.drop > 2.7 * line.size:
+        return False
+    if re.search(r"[^\W\d][-\xad\u2010]$", above.text[-2:]) and not line.tabular:
+        return True
+    if above.tabular or line.tabular or abs(above.size - line.size) > 0.15 * line.size:
+        return False
+    closed = CLOSED.search(above.text[-8:])
+    wider = bool(above.drop and line.drop and line.drop > 1.25 * above.drop)
+    # The next word would not have fitted, give or take the care of whoever broke the line.
+    full = above.room < line.first_word + 2 * line.size and above.width > 12 * line.size
+    if ITEM.match(line.text) and (closed or wider or not full or ITEM.match(above.text)):
+        return False
+    if re.search(r"(;|; and|; or)$", above.text[-6:]) and ITEM.match(line.text):
+        return False
+    if line.text[0].islower():
+        return above.room < above.width * (0.3 if closed else 0.7) and not (closed and wider)
+    if line.drop is None and abs(line.width - above.width) > 0.15 * above.width:
+        return False  # a title above columns
+    indented = line.indent > above.indent + line.size and not ITEM.match(above.text)
+    if closed:
+        return full and not wider and not indented and above.room < line.first_word + line.size / 2
+    return not wider and above.text.count(" ") >= 2 and (full or above.room < above.width / 6)
+
+
+def _is_one_word(start: str, rest: str, seen: set[str]) -> bool:
+    """Whether a hyphen at the end of a line was put there only to break a word."""
+    end = re.match(LETTERS, rest)
+    first = start.rpartition("-")[2]
+    if not end or not first.isalpha() or (end[0][0].isupper() and not first.isupper()):
+        return False
+    first, second = first.lower(), end[0].lower()
+    if f"{start.lower()}-{second}" in seen:
+        return False
+    if first + second in seen or first + second in _dictionary():
+        return True
+    if len(first) < 3 and first not in ("co", "ex"):
+        return True
+    return first not in _dictionary() or second not in _dictionary()
+
+
+@cache
+def _dictionary() -> SpellChecker:
+    return SpellChecker("en")

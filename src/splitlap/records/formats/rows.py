@@ -1,0 +1,97 @@
+"""What CSV, Excel and JSON files share: finding a header, and making a document of each row."""
+
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import chain, islice
+from statistics import median_high
+
+from splitlap.records import layouts
+from splitlap.records.documents import Unusable, field_name
+from splitlap.records.formats.found import Found
+
+HEADER_WITHIN = 50  # rows
+LONGEST_NAME = 60  # characters
+NO_HEADER = "has no row of column names; add one, and call the column of prose `text`"
+TOO_WIDE = "has more cells than the header; put text with delimiters in quotes"
+
+Placed = tuple[str, layouts.Row | Unusable]
+
+
+def documents(rows: Iterable[Placed], columns: Sequence[str]) -> Iterator[Found]:
+    rows = iter(rows)
+    first = list(islice(rows, layouts.SAMPLE_ROWS))
+    read = layouts.for_table([row for _, row in first if not isinstance(row, Unusable)], columns)
+    for place, row in chain(first, rows):
+        try:
+            if found := row if isinstance(row, Unusable) else read(row):
+                yield place, found
+        except Unusable as problem:
+            yield place, problem
+
+
+def named_header(rows: list[list[str]], columns: Sequence[str]) -> int | None:
+    """The first row that has known or chosen names."""
+    filled = [(at, names(row)) for at, row in enumerate(rows) if any(map(str.strip, row))]
+    known = [
+        (turn, at, row)
+        for turn, (at, row) in enumerate(filled)
+        if layouts.names_a_document(row) or set(row) & set(names(columns))
+    ]
+    for (turn, at, row), following in zip(known, [*known[1:], None], strict=False):
+        # A lone "Messages" or "Text" just above a header is the sheet's title.
+        if not (following and following[0] == turn + 1 and _filled(row) == 1):
+            return at
+    return None
+
+
+def find_header(rows: list[list[str]], columns: Sequence[str]) -> int:
+    """Titles above a table fill fewer cells than its header does."""
+    used = [row for row in rows if _filled(row)] or [[]]
+    usual = max(median_high(map(_filled, used)), min(2, median_high(map(len, used))), 1)
+    first = next((at for at, row in enumerate(rows) if _filled(row) >= usual), None)
+    named = named_header(rows, columns)
+    # Further down, "text" is only a value, as in a column that says how a client was reached.
+    if named is not None and (first is None or named <= first or not _has_names(rows[first], 2)):
+        return named
+    if first is None or not _has_names(rows[first], 1):
+        raise Unusable(NO_HEADER)
+    return first
+
+
+def under(header: list[str], rows: Iterable[tuple[str, list[str] | Unusable]]) -> Iterator[Placed]:
+    """Names each row's cells. Blank rows and repeats of the header are passed over."""
+    header = names(header)
+    keys = _distinct(header)
+    for place, row in rows:
+        if isinstance(row, Unusable):
+            yield place, row
+        elif _filled(row[len(header) :]):
+            yield place, Unusable(TOO_WIDE)
+        elif _filled(row) and not (len(row) == len(header) and names(row) == header):
+            yield place, dict(zip(keys, map(str.strip, row), strict=False))
+
+
+def names(row: Sequence[str]) -> list[str]:
+    return [field_name(cell) for cell in row]
+
+
+def _distinct(header: list[str]) -> list[str]:
+    """A column with no name, or another's, must not vanish."""
+    first = {name: at for at, name in reversed(list(enumerate(header)))}
+    return [
+        name if name and first[name] == at else f"column {at + 1}" for at, name in enumerate(header)
+    ]
+
+
+def _filled(row: list[str]) -> int:
+    return sum(bool(cell.strip()) for cell in row)
+
+
+def _has_names(row: list[str], least: int) -> bool:
+    cells = [cell.strip() for cell in row if cell.strip()]
+    return len(cells) >= least and all(
+        len(cell) <= LONGEST_NAME
+        and len(cell.split()) < 6
+        and not cell[0].isdigit()
+        and not (cell[-1] in ".:" and (" " in cell or cell[-1] == ":"))
+        for cell in cells
+    )

@@ -1,0 +1,172 @@
+"""Takes the concealed text out of an RTF file. Each group starts with the look of its parent."""
+
+import re
+from typing import Any
+
+from splitlap.records.formats.colours import WHITE, Colour, blends, is_tiny, refuse_cover
+from splitlap.records.formats.doc import LINES, PICTURE
+from splitlap.records.formats.found import CHOICES, COMMENTS, CONCEALED, DRAWN, Cleaned
+from splitlap.records.formats.numerals import SUPERSCRIPT
+from splitlap.records.formats.symbols import symbol
+
+DEEPEST_GROUP = 256
+LONGEST_SHAPE = 4096  # bytes of its settings that are looked at
+TOKEN = re.compile(rb"\\([a-zA-Z]+)(-?\d+)? ?|\\'[0-9a-fA-F]{2}|\\.|[{}]|[^\\{}]+|\\", re.DOTALL)
+CONCEALING = {b"v", b"deleted", b"strike", b"striked"}
+MARKERS = (b"highlight", b"chcbpat", b"cb")
+OF_LETTERS = {*CONCEALING, *MARKERS, b"cf", b"f", b"fs", b"super"}  # which `\plain` resets
+OF_PARAGRAPHS = {b"cbpat", b"intbl"}  # which `\pard` resets
+NOT_TEXT = {b"fonttbl", b"colortbl", b"stylesheet", b"listtable", b"pict", b"fldinst", b"info"}
+LETTERS = re.compile(rb"u|tab|[lr](dbl)?quote|e[mn](dash|space)|bullet|chftn")
+WRAPPED = {
+    b"par": b"\n",
+    b"line": b"\n",
+    b"tab": b"\t",
+    b"endash": b"&ndash;",
+    b"emdash": b"&mdash;",
+}
+WRAPPED |= {b"lquote": b"&lsquo;", b"rquote": b"&rsquo;", b"bullet": b"&bull;"}
+WRAPPED |= {b"ldblquote": b"&ldquo;", b"rdblquote": b"&rdquo;"}
+SYMBOL_FONT = re.compile(rb"\\f(\d+)[^;]{0,200}?[ }](Symbol|Wingdings)\s*[;{]")
+SYMBOL_FIELD = re.compile(
+    rb'\\field\s*\{\\\*\\fldinst\W*SYMBOL (\d+) \\\\f "(\w+)"[^{}]*\}+\s*\{\\fldrslt[^{}]*\}'
+)
+SHAPE_END = re.compile(rb"\\(?:shptxt|shprslt|shpinst|par)\b")
+SETTING = re.compile(rb"(?:\\shp|\\sn )([a-zA-Z]+)(?:\}\s*\{\\sv )?(-?\d+)")
+
+
+def clean(content: bytes) -> Cleaned:
+    if rb"\listtable" not in content:  # WordPad spells out its numbers, which anydoc would lose
+        content = re.sub(rb"\\pn\b", rb"\\unread", re.sub(rb"\\pntext\b ?", b"", content))
+    content = SYMBOL_FIELD.sub(lambda m: _escaped(symbol(m[2].decode(), int(m[1]))), content)
+    colours, fonts = (
+        _colours(content),
+        {int(n): f.decode() for n, f in SYMBOL_FONT.findall(content)},
+    )
+    kept, cleaned, at = bytearray(), Cleaned(), 0
+    groups: list[dict[bytes, Any]] = [{}]
+    concealed = after_unicode = False
+    shades, cell = [0], 0  # the colour of each cell in the row, and the one in hand
+    while token := TOKEN.match(content, at):
+        at, text, word, look = token.end(), token[0], token[1], groups[-1]
+        value = int(token[2] or 1)
+        if text == b"{":
+            if len(groups) > DEEPEST_GROUP:
+                raise RecursionError
+            groups.append(dict(look))
+        elif text == b"}":
+            del groups[max(1, len(groups) - 1) :]
+        elif word == b"bin":
+            text, at = text + content[at : at + max(value, 0)], at + max(value, 0)
+        elif word in OF_LETTERS or word in OF_PARAGRAPHS:
+            look[word] = value
+        elif word in (b"plain", b"pard"):
+            for name in OF_LETTERS if word == b"plain" else OF_PARAGRAPHS:
+                look.pop(name, None)
+        elif word in (b"nosupersub", b"sub"):
+            look.pop(b"super", None)
+        elif word == b"shptxt":  # or its first word would join the one before the box
+            text += rb"\par "
+        elif word in NOT_TEXT:
+            look[b"not text"] = True
+        elif word and word.startswith((b"header", b"footer")) and not token[2]:
+            look[b"margin"] = True
+        elif word == b"trowd" and b"nested" not in look:
+            shades = [0]
+        elif word in (b"cellx", b"clcbpat") and b"nested" not in look:
+            shades[-1:] = [shades[-1], 0] if word == b"cellx" else [value]
+        elif word in (b"cell", b"row"):
+            cell = cell + 1 if word == b"cell" else 0
+        elif word == b"nesttableprops":
+            look[b"nested"] = True
+        elif word == b"shpinst":
+            look[b"box"] = _shape(content[at : at + LONGEST_SHAPE], b"margin" in look)
+        elif word in (b"footnote", b"shp"):  # these reset their look, but go with their anchor
+            look[b"gone"] = _is_concealed(look, colours, shades[cell : cell + 1])
+        elif word in (b"annotation", b"object"):
+            cleaned.problems.append(DRAWN if word == b"object" else COMMENTS)
+        elif look.get(b"not text") or text == rb"\*" or (word and not LETTERS.fullmatch(word)):
+            pass
+        elif _is_concealed(look, colours, shades[cell : cell + 1]):
+            concealed = concealed or bool(text.strip())
+            text = b"{}"  # which still ends the control word before it
+        elif (font := fonts.get(look.get(b"f", -1))) and not word and not after_unicode:
+            codes = bytes.fromhex(text[2:].decode()) if text[:2] == rb"\'" else text.strip(b"\r\n")
+            text = _escaped("".join(symbol(font, code) for code in codes))
+        elif font and word == b"u":
+            text = rb"\u%d " % ord(symbol(font, value % 0x10000))
+        elif look.get(b"super") and text[:1] != b"\\" and not after_unicode:
+            text = re.sub(rb"\d+", lambda m: _escaped(m[0].decode().translate(SUPERSCRIPT)), text)
+        after_unicode = word == b"u"
+        kept += text
+    cleaned.content = bytes(kept)
+    cleaned.problems += [CONCEALED] * concealed
+    cleaned.problems += [CHOICES] * bool(re.search(rb"FORM(CHECKBOX|DROPDOWN)", content))
+    return cleaned
+
+
+def wrapped_html(content: bytes) -> str:
+    """The HTML that Outlook keeps inside a message's RTF ([MS-OXRTFEX])."""
+    page = re.search(rb"\\ansicpg(\d+)", content)
+    encoding = f"cp{int(page[1]) if page else 1252}"
+    kept, skipped, stand_in = bytearray(), [(False, False)], False  # as a table, and as RTF only
+    for token in TOKEN.finditer(content):
+        text, word = token[0], token[1]
+        if text == b"{":
+            skipped.append(skipped[-1])
+        elif text == b"}":
+            del skipped[max(1, len(skipped) - 1) :]
+        elif word == b"htmlrtf":
+            skipped[-1] = skipped[-1][0], token[2] != b"0"
+        elif word == b"htmltag":
+            skipped[-1] = False, False
+        elif word in NOT_TEXT or text == rb"\*":
+            skipped[-1] = True, False
+        elif any(skipped[-1]):
+            pass
+        elif word == b"u":
+            kept += b"&#%d;" % (int(token[2]) % 0x10000)
+        elif word:
+            kept += WRAPPED.get(word, b"")
+        elif text[:2] == rb"\'":
+            kept += b"" if stand_in else bytes.fromhex(text[2:].decode())
+        else:
+            kept += re.sub(rb"^\\|[\r\n]", b"", text)[stand_in:]
+        stand_in = word == b"u"
+    return kept.decode(encoding)
+
+
+def _shape(content: bytes, in_margin: bool) -> Colour | None:
+    """The fill of the shape whose settings start here, or None if it is clear or unknown."""
+    said = {name: int(n) for name, n in SETTING.findall(SHAPE_END.split(content)[0])}
+    level, is_picture = said.get(b"fillColor", 0xFFFFFF), said.get(b"shapeType") == PICTURE
+    clear = said.get(b"fFilled") == 0 or said.get(b"shapeType") in LINES
+    known = not clear and not is_picture and 0 <= level <= 0xFFFFFF
+    fill = tuple(level.to_bytes(3, "little")) if known else None
+    if said.get(b"wr") == 3 and not in_margin and (is_picture or not clear):
+        left, right, top, bottom = (
+            said.get(side, 0) for side in (b"left", b"right", b"top", b"bottom")
+        )
+        behind = bool(said.get(b"fblwtxt") or said.get(b"fBehindDocument"))
+        refuse_cover((right - left) / 20, (bottom - top) / 20, fill, behind)
+    return fill
+
+
+def _is_concealed(look: dict[bytes, Any], colours: dict[int, Colour], cell: list[int]) -> bool:
+    if look.get(b"gone") or any(map(look.get, CONCEALING)) or is_tiny(look.get(b"fs", 24) / 2):
+        return True
+    marker = next((colours[look[name]] for name in MARKERS if look.get(name) in colours), None)
+    shades = [look.get(b"cbpat", 0), *(cell if look.get(b"intbl") else [])]
+    paper = next(filter(None, map(colours.get, shades)), look.get(b"box", WHITE))
+    return blends(colours.get(look.get(b"cf", 0)), marker, paper)
+
+
+def _colours(content: bytes) -> dict[int, Colour]:
+    table = re.search(rb"\\colortbl([^}]*)", content)
+    entries = table[1].split(b";") if table else []
+    levels = (re.findall(rb"\\(?:red|green|blue)(\d+)", entry) for entry in entries)
+    return {at: tuple(map(int, rgb)) for at, rgb in enumerate(levels) if at and len(rgb) == 3}
+
+
+def _escaped(text: str) -> bytes:
+    return b"{\\uc0 " + b"".join(rb"\u%d " % ord(letter) for letter in text) + b"}"

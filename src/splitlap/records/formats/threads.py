@@ -1,0 +1,113 @@
+"""Parts an e-mail's own words from those that it quotes, so that a thread is learnt once.
+
+A quotation is never simply dropped, since the office may not have kept the original. It waits
+until all the mail is read, and then gives only the sentences that no message has said itself.
+Sentences are compared by their letters and digits, as mail programs wrap and mark them anew.
+"""
+
+import hashlib
+import re
+from collections import defaultdict
+from collections.abc import Iterator
+
+from splitlap.records.documents import Text, tidy
+from splitlap.records.formats.found import Found, Mail
+
+PHRASE = 4  # words
+FILTER_BYTES = 2**26
+LINK = re.compile(r"<(mailto|https?|tel):[^<>]*>|\[(cid|image):[^\[\]]*\]")
+QUOTE_MARK = "> "
+MARKS = re.compile(r" {0,3}((?:> ?)*)(?![=\d$£€])")
+# A date tells an attribution from "On appeal, the judge wrote:".
+VERB = r"wrote|schrieb[^\n]{0,200}|écrit ?|escribió"
+WROTE = rf"(?:On|Am|Le|El|Op) [^\n\d]*\d[^\n]*(?:\n[^\n]*)??\b(?:{VERB}):"
+BANNER = r"-{2,} ?(?:Original|Forwarded)[^\n]*--|Begin forwarded message:|_{10,}(?=\s+\*?From:)"
+FIELD = r"\*?(?:Sent|Date|To|Cc|Bcc|Subject|Importance|Attachments|Reply-To):[^\n]*"
+HEADERS = rf"\*?From:[^\n]*(?:\n+{FIELD}(?:\n[^\n@;]*[@;][^\n]*(?=\n{FIELD}))*){{2,}}"
+EARLIER = re.compile(rf"^[ \t]*(?:({WROTE})|{BANNER}|({HEADERS}))[ \t]*$", re.M | re.I)
+SENTENCE = re.compile(r".*?(?:(?<![.!?])[.!?]+[\"'\u201d\u2019)]*\s+|\Z)", re.S)
+
+
+def mail(subject: str, body: str, forwarded: bool = False) -> Iterator[Found]:
+    by_depth: dict[int, list[str]] = defaultdict(list)
+    for line in tidy(body).split("\n"):
+        marks = MARKS.match(line)
+        depth = marks[1].count(">") if marks else 0
+        by_depth[depth].append(line[marks.end() :] if marks and depth else line)
+    own, quoted = "", []
+    for depth, lines in by_depth.items():
+        first, *earlier = _messages("\n".join(lines), marked=depth + 1 in by_depth)
+        if depth or forwarded:
+            quoted.append(first)
+        else:
+            own = first
+        quoted += earlier
+    if own or not (quoted or forwarded):
+        own = tidy(f"{subject}\n\n{own}")
+    if own or any(quoted):
+        yield None, Mail(own, tuple(filter(None, quoted)))
+
+
+def _messages(text: str, marked: bool) -> list[str]:
+    """Cuts where an earlier message starts. If it has `>` marks, what follows is the reply."""
+    messages, at = [""], 0
+    for start in EARLIER.finditer(text):
+        messages[-1] += text[at : start.start()]
+        at = start.end()
+        # A memo opens with the same fields, but has no "Sent" or address, and nothing above it.
+        if start[2] and len(messages) == 1 and not re.search("@|Sent:", start[2]):
+            messages[-1] += start[2]
+        elif not (start[1] and marked):
+            messages.append("")
+    messages[-1] += text[at:]
+    return [re.sub(r"\n{3,}", "\n\n", tidy(message)) for message in messages]
+
+
+class Threads:
+    def __init__(self) -> None:
+        self._sentences: set[bytes] = set()
+        self._phrases = bytearray()  # a Bloom filter, for sentences that are quoted in part
+        self._quoted: dict[bytes, tuple[str, str]] = {}
+
+    def add(self, file: str, message: Mail) -> None:
+        self._note(message.own)
+        # The subject has no full stop to part it from the first sentence.
+        self._note(next(SENTENCE.finditer(message.own.partition("\n\n")[2]))[0])
+        for text in message.quoted:
+            key = _key(_words(text))
+            self._quoted[key] = min((text, file), self._quoted.get(key, (text, file)))
+
+    def unsaid(self) -> Iterator[tuple[str, Text]]:
+        """What only quotations say, each with a file that has it. File names decide nothing."""
+        for text, file in sorted(self._quoted.values(), key=lambda pair: (-len(pair[0]), pair)):
+            new = "".join(each for each in SENTENCE.findall(text) if not self._was_said(each))
+            self._note(text)
+            if _words(new):
+                yield file, Text(tidy(new))
+
+    def _note(self, text: str) -> None:
+        self._phrases = self._phrases or bytearray(FILTER_BYTES)
+        self._sentences.update(_key(_words(sentence)) for sentence in SENTENCE.findall(text))
+        for byte, bits in _phrases(_words(text)):
+            self._phrases[byte] |= bits
+
+    def _was_said(self, sentence: str) -> bool:
+        words = _words(sentence)
+        if _key(words) in self._sentences:
+            return True
+        known = [self._phrases[byte] & bits == bits for byte, bits in _phrases(words)]
+        return bool(known) and all(known)
+
+
+def _words(text: str) -> list[str]:
+    return re.findall(r"[^\W_]+", LINK.sub("", text).lower())
+
+
+def _key(words: list[str]) -> bytes:
+    return hashlib.blake2b("".join(words).encode(), digest_size=8).digest()
+
+
+def _phrases(words: list[str]) -> Iterator[tuple[int, int]]:
+    for at in range(len(words) - PHRASE + 1):
+        key = _key(words[at : at + PHRASE])
+        yield int.from_bytes(key[:4]) % FILTER_BYTES, sum({1 << byte % 8 for byte in key[4:]})

@@ -1,0 +1,129 @@
+"""DOCX, DOC, ODT and RTF files, through anydoc, which resolves numbering, notes and equations.
+
+anydoc keeps hidden text and does not say which it is. So each format has a file that takes the
+concealed text out first. The content decides the format, since many a `.doc` is RTF or HTML.
+Only `anydoc.to_document` is called, which is local; the package's hosted OCR is never used.
+"""
+
+import io
+import re
+from collections.abc import Iterator
+from typing import IO
+
+import anydoc
+
+from splitlap.records.documents import Unusable
+from splitlap.records.formats import doc, docx, html, mail, odt, rtf
+from splitlap.records.formats.found import (
+    CONCEALED,
+    LOCKED,
+    OLE,
+    SCANNED,
+    SYMBOLS,
+    Found,
+    prose,
+    unzipped,
+    whole,
+)
+from splitlap.records.formats.numerals import SUPERSCRIPT, ordinal
+
+CLEANERS = {"docx": docx.clean, "doc": doc.clean, "odt": odt.clean, "rtf": rtf.clean}
+FIRST = {"lower_alpha": "a", "upper_alpha": "A", "lower_roman": "i", "upper_roman": "I"}
+PRIVATE = re.compile("[\ue000-\uf8ff]")
+
+
+def read(file: IO[bytes]) -> Iterator[Found]:
+    content = whole(file)
+    if re.match(rb"(\xef\xbb\xbf)?\s*<(!doctype html|html)", content, re.I):
+        yield from html.read(io.BytesIO(content))
+        return
+    if re.match(rb"MIME-Version:", content, re.I):
+        yield from mail.read_eml(io.BytesIO(content))
+        return
+    if content.startswith(b"PK"):
+        unzipped(content)  # for its limits
+    kind = anydoc.format_from_bytes(content)
+    if kind not in CLEANERS:
+        raise Unusable(LOCKED) if content.startswith(OLE) else ValueError()
+    cleaned = CLEANERS[kind](content)
+    try:
+        document = anydoc.to_document(cleaned.content, kind)
+    except anydoc.EncryptedError as error:
+        raise Unusable(LOCKED) from error
+    except anydoc.ResourceLimitError as error:
+        raise Unusable("is too large or nested too deeply; split it") from error
+    writer = _Writer(document)
+    text = "\n".join([*writer.lines(document.blocks), *cleaned.boxes, *writer.notes()])
+    text, symbols = PRIVATE.subn("", text.replace("\u2011", "-"))
+    happened = {CONCEALED: writer.struck, SYMBOLS: symbols, SCANNED: document.assets and not text}
+    problems = [*cleaned.problems, *(why for why, did in happened.items() if did)]
+    yield from ((None, Unusable(why)) for why in dict.fromkeys(problems))
+    yield from prose(text)
+    yield from ((None, attachment) for attachment in cleaned.attachments)
+
+
+class _Writer:
+    """anydoc's blocks as plain lines, without the marks that its Markdown would add."""
+
+    def __init__(self, document: anydoc.Document) -> None:
+        self.struck = False
+        self._notes = {note.id: note for note in document.notes}
+        self._cited: list[str] = []
+
+    def lines(self, blocks: list[anydoc.Block]) -> Iterator[str]:
+        for block in blocks:
+            if block.list:
+                yield from self._items(block.list)
+            elif block.table:
+                for row in block.table.grid:
+                    cells = [list(self.lines(slot.cell.blocks)) for slot in row if slot.cell]
+                    if any(cells):
+                        yield "\t".join("\n".join(cell) for cell in cells)
+            elif block.blocks:
+                yield from self.lines(block.blocks)
+            elif block.kind == "math":
+                yield _formula(block.text or "")
+            elif (text := block.text or self._inline(block.content or [])).strip():
+                yield text
+
+    def notes(self) -> Iterator[str]:
+        """Only those that the visible text cites."""
+        for number, name in enumerate(self._cited, 1):
+            if text := "\n".join(self.lines(self._notes[name].blocks)).strip():
+                yield f"{str(number).translate(SUPERSCRIPT)} {text}"
+
+    def _items(self, items: anydoc.List) -> Iterator[str]:
+        for number, item in enumerate(items.items, items.start):
+            label = item.marker_label or f"{ordinal(number, FIRST.get(items.marker, '1'))}."
+            lines = list(self.lines(item.blocks))
+            if lines and not item.blocks[0].list:
+                lines[0] = f"{'-' if items.marker == 'bullet' else label} {lines[0]}"
+            yield from lines
+
+    def _inline(self, pieces: list[anydoc.Inline]) -> str:
+        return "".join(map(self._piece, pieces))
+
+    def _piece(self, piece: anydoc.Inline) -> str:
+        if piece.style and piece.style.strike:
+            self.struck = True
+            return ""
+        match piece.kind:
+            case "text":
+                return piece.text or ""
+            case "link":
+                return self._inline(piece.content or [])
+            case "line_break":
+                return "\n"
+            case "math":
+                return _formula(piece.text or "")
+            case "checkbox":
+                return "☒" if piece.checked else "☐"
+            case "note_ref" if piece.note_id and piece.note_id in self._notes:
+                if piece.note_id not in self._cited:
+                    self._cited.append(piece.note_id)
+                return str(self._cited.index(piece.note_id) + 1).translate(SUPERSCRIPT)
+        return ""
+
+
+def _formula(latex: str) -> str:
+    return re.sub(r"\\([%$&# ])|\\mathrm\{([^{}\\]*)\}", r"\1\2", latex)

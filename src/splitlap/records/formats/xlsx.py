@@ -1,0 +1,153 @@
+"""Excel workbooks, through openpyxl. Each visible sheet is a table."""
+
+import datetime
+import io
+import re
+import warnings
+from collections.abc import Iterator, Sequence
+from decimal import MAX_PREC, ROUND_HALF_UP, Context, Decimal
+from itertools import groupby
+from typing import IO, Any
+
+import openpyxl
+from openpyxl.cell.rich_text import CellRichText
+from openpyxl.styles.colors import COLOR_INDEX
+from openpyxl.utils.escape import unescape
+
+from splitlap.records.documents import Unusable
+from splitlap.records.formats import rows
+from splitlap.records.formats.colours import (
+    BLACK,
+    WHITE,
+    Colour,
+    blends,
+    from_hex,
+    is_tiny,
+    theme,
+    tinted,
+)
+from splitlap.records.formats.found import CONCEALED, LOCKED, OLE, Found, unzipped, whole, xml
+from splitlap.records.formats.shapes import Theme
+from splitlap.records.formats.xlsx_overlays import Overlays, sheet_parts
+
+THEME = ("lt1", "dk1", "lt2", "dk2", *(f"accent{number}" for number in range(1, 7)))
+CONDITIONAL = (
+    "has a conditional format that conceals cells, or may do so, and those are left out; "
+    "to teach them, clear that rule"
+)
+UNCOMPUTED = "has formulas with no stored result, which are left out; open it and save it again"
+NARROWEST = 0.5  # of a column that shows anything, in characters
+NUMBER = re.compile(r"([^#0?@]*)([#,0]*0)(?:\.(0+))?([^#0?@,.]*)")
+
+
+def read(file: IO[bytes], columns: Sequence[str]) -> Iterator[Found]:
+    content = whole(file)
+    if content.startswith(OLE):
+        raise Unusable(f"{LOCKED}, as XLSX")
+    parts = unzipped(content)
+    colours, names = theme(parts), sheet_parts(parts)
+    with warnings.catch_warnings(action="ignore"):  # they can quote the file
+        book = openpyxl.load_workbook(io.BytesIO(content), data_only=True, rich_text=True)
+    for number, sheet in enumerate(book.worksheets, 1):
+        place = f"sheet {number}"
+        table, problems = _visible(sheet, Overlays(sheet, parts, names[sheet.title]), colours)
+        if _lacks_results(parts[names[sheet.title]]):
+            problems.add(UNCOMPUTED)
+        yield from ((place, Unusable(why)) for why in sorted(problems))
+        if not table:
+            continue
+        try:
+            above = rows.find_header([row for _, row in table[: rows.HEADER_WITHIN]], columns)
+            placed = ((f"{place} row {at}", row) for at, row in table[above + 1 :])
+            yield from rows.documents(rows.under(table[above][1], placed), columns)
+        except Unusable as problem:
+            yield place, problem
+
+
+def _lacks_results(sheet: bytes) -> bool:
+    """Programs that write formulas do not work them out. A result of type `str` may be empty."""
+    cells = xml(sheet).iterfind(".//{*}c[{*}f]") if b"f>" in sheet else []
+    return any(cell.get("t") != "str" and not cell.findtext("{*}v") for cell in cells)
+
+
+def _visible(
+    sheet: Any, overlays: Overlays, colours: Theme
+) -> tuple[list[tuple[int, list[str]]], set[str]]:
+    """Each row with its number, and why anything was left out."""
+    columns = sheet.column_dimensions.values()
+    spans = [(c.min, c.max) for c in columns if c.hidden or c.width < NARROWEST]
+    flat = {at for at, row in sheet.row_dimensions.items() if row.hidden or is_tiny(row.height)}
+    # The public iterators make every cell up to the last styled one, which may be a billion.
+    cells = [cell for _, cell in sorted(sheet._cells.items()) if cell.value is not None]
+    shown = [
+        cell
+        for cell in cells
+        if sheet.sheet_state == "visible"
+        and cell.row not in flat
+        and not any(first <= cell.column <= last for first, last in spans)
+        and not overlays.cover(cell)
+    ]
+    used, table = sorted({cell.column for cell in shown}), []
+    problems = {CONCEALED} if len(shown) < len(cells) else set()
+    for number, row in groupby(shown, lambda cell: cell.row):
+        texts = dict.fromkeys(used, "")
+        for cell in row:
+            for piece in cell.value if isinstance(cell.value, CellRichText) else [cell.value]:
+                font = getattr(piece, "font", cell.font)
+                if _conceals(cell, font, None, colours):
+                    problems.add(CONCEALED)
+                elif any(_conceals(cell, font, each, colours) for each in overlays.formats[cell]):
+                    problems.add(CONDITIONAL)
+                elif cell.data_type != "e":
+                    texts[cell.column] += _text(piece, cell.number_format)
+        table.append((number, list(texts.values())))
+    return table, problems
+
+
+def _conceals(cell: Any, font: Any, change: Any, colours: Theme) -> bool:
+    """`change` is a conditional format, which is laid over the cell's own."""
+    new_font, new_fill, new_format = (getattr(change, n, None) for n in ("font", "fill", "numFmt"))
+    if new_fill and new_fill.tagname == "patternFill" and new_fill.fill_type != "none":
+        paper = _colour(new_fill.bgColor, colours)
+    elif getattr(cell.fill, "fill_type", None) == "solid":
+        paper = _colour(cell.fill.fgColor, colours)
+    else:
+        paper = None
+    colour = (new_font and new_font.color) or font.color
+    ink = (colour and _colour(colour, colours)) or BLACK
+    if paper is None and _heads_table(cell):  # the table's own style may darken it
+        paper = BLACK if blends(ink, None, WHITE) else WHITE
+    blank = (new_format.formatCode if new_format else cell.number_format) == ";;;"
+    struck = font.strike or (new_font and new_font.strike)
+    return bool(struck or blank or is_tiny(font.sz) or blends(ink, None, paper))
+
+
+def _heads_table(cell: Any) -> bool:
+    firsts = (table.ref.partition(":")[0] for table in cell.parent.tables.values())
+    return any(cell.parent[first].row == cell.row for first in firsts)
+
+
+def _colour(colour: Any, colours: Theme) -> Colour | None:
+    if colour.type == "theme":
+        found = colours.get(THEME[colour.theme]) if colour.theme < len(THEME) else None
+    elif colour.type == "indexed":
+        found = from_hex(COLOR_INDEX[colour.indexed][2:]) if colour.indexed < 64 else None
+    else:
+        found = from_hex(colour.rgb[-6:]) if colour.type == "rgb" else None
+    return tinted(found, 1 - abs(colour.tint), max(colour.tint, 0))
+
+
+def _text(value: Any, number_format: str) -> str:
+    """A rate stored as 0.08 shows as 8%, and a sum has its currency only in its format."""
+    plain = re.sub(
+        r'\[\$([^]-]*)[^]]*\]|\[[^]]*\]|[_*].|["\\]', r"\1", number_format.partition(";")[0]
+    )
+    if type(value) in (int, float) and (shape := NUMBER.fullmatch(plain)):
+        before, whole_part, places, after = shape.groups("")
+        size = Decimal(f"{abs(value):.15g}") * (100 if "%" in after else 1)
+        size = size.quantize(Decimal(1).scaleb(-len(places)), ROUND_HALF_UP, Context(MAX_PREC))
+        digits = f"{size:,f}" if "," in whole_part else f"{size:0{whole_part.count('0')}f}"
+        return f"{'-' * (value < 0)}{before}{digits}{after}".strip()
+    if isinstance(value, datetime.datetime) and value.time() == datetime.time():
+        return value.date().isoformat()
+    return f"{value:.15g}" if isinstance(value, float) else str(unescape(str(value)))

@@ -1,0 +1,358 @@
+"""How a table's row or a JSON object becomes a document.
+
+The names are those of TRL, axolotl, LLaMA-Factory and OpenAI's files. What would change the meaning
+of a row is either kept or is the reason to skip it: an answer is never learnt without a part of its
+question, nor when the row marks it as one not to learn.
+"""
+
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from functools import partial
+from typing import Any
+
+import msgspec
+
+from splitlap.records.documents import (
+    LONGEST_DOCUMENT,
+    Chat,
+    Document,
+    Function,
+    Message,
+    Text,
+    ToolCall,
+    Unusable,
+    field_name,
+    tidy,
+)
+
+Row = Mapping[str, Any]
+
+MOST_MESSAGES = 1000
+DEEPEST_JSON = 32  # in a tool's definition or arguments
+SAMPLE_ROWS = 200  # enough to tell a column of prose from one of names or dates
+PROSE_WORDS = 4  # in the average filled cell
+PLAIN_SHARE = 0.35  # of those words, that are neither numbers nor capitalised
+MOST_COLUMNS_NAMED = 20
+
+CHATS = ("messages", "conversations", "conversation")
+SYSTEMS = ("system", "system_prompt")
+# All of these that are filled in make the question, in this order.
+QUESTIONS: tuple[str, ...] = ("instruction", "prompt", "context", "passage", "input", "inputs")
+QUESTIONS += ("question", "query", "problem")
+# What a question may be about. They follow it if they hold prose, and not a file's name.
+SOURCES = ("document", "article", "contract", "clause", "facts", "background", "transcript")
+ANSWERS: tuple[str, ...] = ("completion", "output", "response", "answer", "reply", "chosen")
+ANSWERS += ("solution", "outputs", "target", "targets")
+REASONING = ("reasoning_content", "reasoning", "thinking")
+WEIGHTS = ("weight", "train", "training", "loss")
+PARTLY_LEARNT = ("train_detail", "training_detail")
+MEDIA = ("image", "images", "videos", "audios")
+ROLES = {
+    **dict.fromkeys(["system", "developer"], "system"),
+    **dict.fromkeys(["user", "human"], "user"),
+    **dict.fromkeys(["assistant", "gpt", "model", "bot", "function_call"], "assistant"),
+    **dict.fromkeys(["tool", "observation", "function", "ipython"], "tool"),
+}
+FIELDS = "`text`, `messages`, or `prompt` and `completion`"
+NOT_TEXT = "has a picture, a recording or another part that is not text; remove it"
+NO_PROMPT = "has an answer but no prompt; add the question"
+
+
+def names_a_document(names: Iterable[str]) -> bool:
+    names = set(map(field_name, names))
+    pair = (names & set(QUESTIONS) and names & set(ANSWERS)) or {"q", "a"} <= names
+    return bool(pair or names & {"text", "chosen", *CHATS})
+
+
+def for_table(
+    first_rows: Sequence[Row], columns: Sequence[str] = ()
+) -> Callable[[Row], Document | None]:
+    """How to read each row of a table or object of a JSON file, given its first `SAMPLE_ROWS`.
+
+    The office's chosen `columns` come first, then the known names, then the one column of prose.
+    """
+    rows = [_by_name(row) for row in first_rows]
+    names = list(dict.fromkeys(name for row in rows for name in row if name))
+    if chosen := [name for name in map(field_name, columns) if name in names]:
+        return partial(_from_columns, chosen)
+    if not names or names_a_document(name for row in rows for name in _meant(row)):
+        return from_fields
+    prose = [name for name in names if _is_prose([row.get(name) for row in rows])]
+    nested = any(isinstance(cell, list | dict) and _has_prose(cell) for cell in _cells(rows))
+    if len(prose) == 1 and not nested and prose[0] not in (*QUESTIONS, *SYSTEMS, "rejected"):
+        return partial(_from_columns, prose)
+    listed = ", ".join(f"`{name[:30]}`" for name in names[:MOST_COLUMNS_NAMED])
+    raise Unusable(
+        f"has no one column of prose among {listed}; choose with --column, or name them {FIELDS}"
+    )
+
+
+def from_fields(row: Row) -> Document | None:
+    """The document in one row or object, or None if it is blank."""
+    fields = _meant(_by_name(row))
+    if not names_a_document(fields):
+        raise Unusable(f"has no {FIELDS}; rename the field that holds the text")
+    if turns := _turns(fields):
+        return _chat(turns, fields)
+    if text := _text(fields.get("text"), "text"):
+        return Text(text)
+    if _first(fields, QUESTIONS):
+        raise Unusable("has a prompt but no completion; add the answer")
+    return None
+
+
+def _meant(fields: dict[str, Any]) -> dict[str, Any]:
+    """Without the everyday words that hold something else here, such as a conversation's id."""
+
+    def meant(name: str, value: Any) -> bool:
+        if name in CHATS[1:]:
+            return isinstance(value, list) or str(value).lstrip().startswith("[")
+        return name not in ANSWERS[1:] or "text" not in fields or bool(fields.keys() & QUESTIONS)
+
+    if {"q", "a"} <= fields.keys():
+        fields = {"question": fields["q"], "answer": fields["a"]} | fields
+    return {name: value for name, value in fields.items() if meant(name, value)}
+
+
+def _from_columns(columns: list[str], row: Row) -> Document | None:
+    fields = _by_name(row)
+    if not fields.keys() & columns:
+        raise Unusable(f"has no `{columns[0][:30]}`; rename the field that holds the text")
+    text = "\n\n".join(filter(None, (_text(fields.get(name), name[:30]) for name in columns)))
+    return Text(text) if text else None
+
+
+def _cells(rows: list[dict[str, Any]]) -> list[Any]:
+    return [cell for row in rows for cell in row.values()]
+
+
+def _is_prose(cells: list[Any]) -> bool:
+    """Names, addresses and dates may be long too, but nearly all their words have capitals."""
+    texts = [cell for cell in cells if isinstance(cell, str) and cell.strip()]
+    words = [word for text in texts for word in text.split()]
+    plain = sum(word[0].isalpha() and not word.istitle() for word in words)
+    return len(words) >= PROSE_WORDS * len(texts) > 0 and plain >= PLAIN_SHARE * len(words)
+
+
+def _has_prose(value: Any) -> bool:
+    return any(_is_prose([leaf]) for level in _levels(value) for leaf in level)
+
+
+def _levels(value: Any) -> Iterable[list[Any]]:
+    level = [value]
+    while level:
+        yield level
+        inner = (item.values() if isinstance(item, dict) else item for item in level)
+        level = [each for items in inner if not _is_leaf(items) for each in items]
+
+
+def _is_leaf(value: Any) -> bool:
+    return isinstance(value, str | int | float | None)
+
+
+def _turns(fields: dict[str, Any]) -> list[Any]:
+    """The row's messages as they are written, or none if it has neither a chat nor an answer."""
+    if chat := _first(fields, CHATS):
+        turns = _objects(_decoded(chat, "messages"), "messages")
+        return turns + (_as_turns(fields["chosen"], "assistant") if _awaits(turns, fields) else [])
+    answer = _first(fields, ANSWERS)
+    if not answer or not (fields.keys() & QUESTIONS or isinstance(answer, list)):
+        if answer and not _first(fields, ["text"]):
+            raise Unusable(NO_PROMPT)
+        return []
+    answers = _as_turns(answer, "assistant")
+    if isinstance(answer, str):
+        answers[0]["reasoning"] = _first(fields, REASONING)
+    elif _role(_by_name(answers[0])) != "assistant":
+        return answers  # the whole chat, with the prompt repeated in it
+    if isinstance(fields.get("prompt"), list):
+        # TRL learns the completion alone, and not the earlier answers in its prompt.
+        return [turn | {"weight": 0} for turn in _objects(fields["prompt"], "prompt")] + answers
+    if "completion" not in fields and (_first(fields, ["choices", "options"]) or "b" in fields):
+        raise Unusable("has choices apart from its question; write them into the question")
+    parts = [_text(fields.get(name), name) for name in QUESTIONS]
+    if isinstance(answer, str) and "completion" not in fields:
+        parts += [tidy(fields[name]) for name in SOURCES if _is_prose([fields.get(name)])]
+        text = _text(fields.get("text"), "text")
+        parts.append("" if answer.strip() in text and _repeats(text, parts) else text)
+    question = "\n\n".join(dict.fromkeys(filter(None, parts)))
+    return [*_history(fields), {"role": "user", "content": question}, *answers]
+
+
+def _repeats(text: str, parts: list[str]) -> bool:
+    """Alpaca's `text` is the whole example again. Any other is what the question is about."""
+    return all(part in text for part in parts)
+
+
+def _awaits(turns: list[Any], fields: dict[str, Any]) -> bool:
+    return bool(turns and fields.get("chosen")) and _role(_by_name(turns[-1])) != "assistant"
+
+
+def _as_turns(value: Any, role: str) -> list[Any]:
+    if isinstance(value, list | dict):
+        return _objects(value if isinstance(value, list) else [value], "completion")
+    return [{"role": role, "content": _text(value, "completion")}]
+
+
+def _history(fields: dict[str, Any]) -> list[Any]:
+    try:
+        pairs = _decoded(_first(fields, ["history"]) or [], "history")
+        return [
+            {"role": role, "content": content}
+            for pair in msgspec.convert(pairs, list[tuple[str, str]])
+            for role, content in zip(("user", "assistant"), pair, strict=True)
+        ]
+    except msgspec.ValidationError as error:
+        raise Unusable("`history` is not a list of [question, answer] pairs") from error
+
+
+def _chat(turns: list[Any], fields: dict[str, Any]) -> Chat:
+    if len(turns) > MOST_MESSAGES:
+        raise Unusable(f"has more than {MOST_MESSAGES:,} messages; split it")
+    if _first(fields, MEDIA):
+        raise Unusable(NOT_TEXT)
+    if any(field_name(str(fields.get(name))) == "false" for name in ("label", "kto_tag")):
+        raise Unusable("is labelled as a bad answer, which is not learnt")
+    messages = [_message(_by_name(turn)) for turn in turns]
+    messages = [message for message in messages if message.content or message.role != "system"]
+    system = _text(_first(fields, SYSTEMS), "system")
+    if system and not any(message.role == "system" for message in messages[:1]):
+        messages.insert(0, Message("system", system))
+    while messages and not messages[-1].learnt:
+        messages.pop()  # nothing after the last answer has a loss or bears on one
+    if not messages:
+        raise Unusable("has no answer; add a message whose role is `assistant`")
+    if any(m.role == "assistant" and not (m.content or m.tool_calls) for m in messages):
+        raise Unusable("has an empty answer; fill it in or remove it")
+    if any(m.role == "user" and not m.content for m in messages) or len(messages) == 1:
+        raise Unusable(NO_PROMPT)
+    tools = _objects(_decoded(_first(fields, ["tools", "functions"]) or [], "tools"), "tools")
+    tools = [
+        tool if isinstance(tool.get("function"), dict) else {"type": "function", "function": tool}
+        for tool in tools
+    ]
+    chat = Chat(tuple(messages), tuple(map(_shallow, tools)))
+    if len(msgspec.json.encode(chat).decode()) > LONGEST_DOCUMENT:
+        raise Unusable(f"is longer than {LONGEST_DOCUMENT:,} characters; split it")
+    return chat
+
+
+def _role(turn: dict[str, Any]) -> str:
+    written = field_name(_text(_first(turn, ["role", "from"]), "role"))
+    if not written:
+        raise Unusable("has a message without `role` or `content`; give each message both")
+    if written not in ROLES:
+        raise Unusable("has an unknown role; use `system`, `user`, `assistant` or `tool`")
+    return ROLES[written]
+
+
+def _message(turn: dict[str, Any]) -> Message:
+    role, written = _role(turn), _first(turn, ["content", "value"])
+    calls = _first(turn, ["tool_calls", "function_call"])
+    if not calls and not turn.keys() & {"content", "value"}:
+        raise Unusable("has a message without `role` or `content`; give each message both")
+    if field_name(_first(turn, ["role", "from"])) == "function_call":
+        calls, written = written, None
+    if role == "tool":
+        if isinstance(written, dict | int | float):
+            written = msgspec.json.encode(_shallow(written)).decode()
+        reply_to, name = (_text(turn.get(key), key) for key in ("tool_call_id", "name"))
+        return Message(role, _content(written)[0], tool_call_id=reply_to, name=name)
+    content, thought = _content(written)
+    if role != "assistant":
+        return Message(role, content)
+    if _first(turn, PARTLY_LEARNT):
+        raise Unusable("marks only a part of an answer to be learnt; mark whole messages")
+    calls = _decoded(calls or [], "tool_calls")
+    return Message(
+        role,
+        content,
+        _text(_first(turn, REASONING), "reasoning") or thought,
+        tuple(map(_call, _objects([calls] if isinstance(calls, dict) else calls, "tool_calls"))),
+        weight=_weight(turn),
+    )
+
+
+def _content(written: Any) -> tuple[str, str]:
+    """The text and the reasoning, from a string or a list of parts."""
+    if not isinstance(written, list):
+        return _text(written, "content"), ""
+    texts: list[str] = []
+    thoughts: list[str] = []
+    for part in written:
+        part = _by_name(part) if isinstance(part, dict) else {"text": part}
+        kind = part.get("type") or "text"
+        if kind not in ("text", "input_text", "output_text", *REASONING):
+            raise Unusable(NOT_TEXT)
+        if not _weight(part):
+            raise Unusable("marks only a part of an answer to be learnt; mark whole messages")
+        text = _first(part, ["text", "value", "content", *REASONING])
+        if text is None and not part.keys() & {"text", "value", "content", *REASONING}:
+            raise Unusable(NOT_TEXT)
+        (thoughts if kind in REASONING else texts).append(_string(text, "content"))
+    return _joined(texts), _joined(thoughts)
+
+
+def _joined(parts: list[str]) -> str:
+    """A line break goes between two parts if neither has a space there."""
+    text = ""
+    for part in filter(None, parts):
+        text += "\n" + part if text[-1:].strip() and part[0].strip() else part
+    return tidy(text)
+
+
+def _weight(turn: dict[str, Any]) -> int:
+    weight = _first(turn, WEIGHTS)
+    if weight not in (None, 0, 1):
+        raise Unusable("has a weight other than 0 or 1; use one of those")
+    return 1 if weight is None else int(weight)
+
+
+def _call(written: dict[str, Any]) -> ToolCall:
+    function = written.get("function", written)
+    if isinstance(function, dict) and isinstance(function.get("name"), str):
+        arguments = _decoded(_first(function, ["arguments", "parameters"]) or {}, "arguments")
+        if isinstance(arguments, dict):
+            call_id = _text(written.get("id"), "id")
+            return ToolCall(Function(function["name"], _shallow(arguments)), call_id)
+    raise Unusable("has a tool call without a `name` and an object of `arguments`; give it both")
+
+
+def _by_name(fields: Row) -> dict[str, Any]:
+    return {field_name(key): value for key, value in fields.items()}
+
+
+def _first(fields: Row, names: Iterable[str]) -> Any:
+    """The first of these fields that is filled in. A zero counts as filled."""
+    values = (fields.get(name) for name in names)
+    filled = (v for v in values if (v.strip() if isinstance(v, str) else v) not in ("", [], {}))
+    return next((value for value in filled if value is not None), None)
+
+
+def _string(value: Any, name: str) -> str:
+    if not isinstance(value, str | None):
+        raise Unusable(f"`{name}` is not a string; put it in quotes")
+    return value or ""
+
+
+def _text(value: Any, name: str) -> str:
+    return tidy(_string(value, name))
+
+
+def _decoded(value: Any, name: str) -> Any:
+    """A table's cell holds JSON as a string, and so do some fields of JSON files."""
+    try:
+        return msgspec.json.decode(value) if isinstance(value, str) else value
+    except (msgspec.DecodeError, RecursionError, UnicodeError) as error:
+        raise Unusable(f"`{name}` is not valid JSON; correct it") from error
+
+
+def _objects(value: Any, name: str) -> list[Any]:
+    if not isinstance(value, list) or not all(isinstance(item, dict) for item in value):
+        raise Unusable(f"`{name}` is not a list of objects; correct it")
+    return value
+
+
+def _shallow(value: Any) -> Any:
+    if sum(1 for _ in _levels(value)) > DEEPEST_JSON:
+        raise Unusable(f"has JSON nested over {DEEPEST_JSON} deep; flatten it")
+    return value

@@ -1,0 +1,142 @@
+"""Chooses the held-out documents, and packs documents into sequences.
+
+- A sequence has `length` + 1 tokens: its inputs are [:-1] and its labels are [1:].
+- Prose runs on from one sequence to the next, and every token of it is predicted exactly once.
+- A chat's example is never cut, so an answer always has its whole question before it.
+- Every sequence opens as a user's prompt does, with the start token if the tokenizer has one.
+- Documents are ordered by a hash, so neither the names nor the order of the files matter.
+"""
+
+import os
+from array import array
+from collections.abc import Iterable, Iterator
+from itertools import chain
+from typing import IO
+
+import numpy as np
+from numpy.typing import NDArray
+
+from splitlap.records.tokenising import NO_LOSS, Encoded, Tokeniser
+
+Indices = NDArray[np.int64]
+Owned = NDArray[np.uint64]  # tokens, each with the number of its document from bit OWNER on
+OWNER = np.uint64(32)
+
+HELD_OUT_SHARE = 0.05
+HELD_OUT_CAP = 2**17  # tokens; more would not sharpen the measurement
+TOKEN_BYTES = 4
+POOL_SEQUENCES = 128  # each sequence of chats is chosen from enough examples to fill this many
+
+
+class Spool:
+    """Tokenised documents in a scratch file. Only a few numbers for each stay in memory."""
+
+    def __init__(self, file: IO[bytes], documents: Iterable[Encoded], first_owner: int) -> None:
+        self._first_owner = first_owner
+        chats, bounds, firsts = bytearray(), array("q", [0]), array("q", [0])
+        for document in documents:
+            for tokens in document if isinstance(document, list) else [document]:
+                file.write(tokens.astype("<u4", copy=False).tobytes())
+                bounds.append(bounds[-1] + len(tokens))
+            chats.append(isinstance(document, list))
+            firsts.append(len(bounds) - 1)
+        file.flush()
+        self._file, self._bounds, self._firsts = file, bounds, firsts
+        self.is_chat = np.frombuffer(chats, bool)
+
+    def read(self, documents: Indices) -> Iterator[Owned]:
+        """Each piece of prose, and each example of a chat."""
+        for document in documents:
+            for piece in range(self._firsts[document], self._firsts[document + 1]):
+                start, end = (TOKEN_BYTES * at for at in self._bounds[piece : piece + 2])
+                tokens = np.frombuffer(os.pread(self._file.fileno(), end - start, start), "<u4")
+                yield tokens.astype(np.uint64) | np.uint64(self._first_owner + document) << OWNER
+
+
+def split_held_out(hashes: NDArray[np.uint64], lengths: Indices) -> tuple[Indices, Indices]:
+    """The documents to train on and those to hold out. Copies of a document stay together."""
+    _, group = np.unique(hashes, return_inverse=True)
+    sizes = np.bincount(group, weights=lengths)
+    share = HELD_OUT_SHARE * sizes.sum()
+    room, shortest = min(share, HELD_OUT_CAP), sizes.min()
+    held = np.zeros(len(sizes), bool)
+    for candidate, size in enumerate(sizes):
+        if room < shortest:
+            break
+        if size <= room:
+            held[candidate] = True
+            room -= size
+    if len(sizes) > 1 and not held.any() and shortest <= max(share, HELD_OUT_CAP):
+        held[sizes.argmin()] = True
+    order = np.argsort(group, kind="stable")
+    return order[~held[group[order]]], order[held[group[order]]]
+
+
+def pack(spool: Spool, documents: Indices, length: int, tokeniser: Tokeniser) -> Iterator[Owned]:
+    """The sequences of these documents, padded with tokens that have no loss."""
+    filler = np.array([tokeniser.end_of_text | NO_LOSS], np.uint64)
+    chats = spool.is_chat[documents]
+    for pieces in chain(
+        _run_on(
+            spool.read(documents[~chats]), length + 1, tokeniser.start.astype(np.uint64), filler
+        ),
+        _fit_whole(spool.read(documents[chats]), length + 1),
+    ):
+        yield np.concatenate([*pieces, filler.repeat(length + 1 - sum(map(len, pieces)))])
+
+
+def _run_on(
+    texts: Iterable[Owned], width: int, start: Owned, filler: Owned
+) -> Iterator[list[Owned]]:
+    """A text that goes on in a new sequence repeats its last token, to predict the next from."""
+    pieces: list[Owned] = []
+    room = 0
+    for tokens in texts:
+        at = 0
+        while at < len(tokens):
+            if room == 0:
+                if pieces:
+                    yield pieces
+                if at <= len(start):
+                    at, opening = len(start), start if len(start) else filler
+                else:
+                    opening = np.append(start, tokens[at - 1] | NO_LOSS)
+                pieces = [opening[1 - width :]]
+                room = width - len(pieces[0])
+            pieces.append(tokens[at : at + room])
+            at, room = at + len(pieces[-1]), room - len(pieces[-1])
+    if pieces:
+        yield pieces
+
+
+def _fit_whole(examples: Iterable[Owned], width: int) -> Iterator[list[Owned]]:
+    pool: list[Owned] = []
+    pooled = 0
+    for example in chain(examples, [None]):
+        if example is not None:
+            pool.append(example)
+            pooled += len(example)
+        while pool and (example is None or pooled > POOL_SEQUENCES * width):
+            # In their own order, so that no answer follows a part of its chat that quotes it.
+            chosen = sorted(_fullest([len(each) for each in pool], width), reverse=True)
+            pieces = [pool.pop(index) for index in chosen][::-1]
+            pooled -= sum(map(len, pieces))
+            yield pieces
+
+
+def _fullest(sizes: list[int], width: int) -> list[int]:
+    """The largest, with those that leave the least room. Small ones are kept for later gaps."""
+    largest, *others = sorted(range(len(sizes)), key=sizes.__getitem__, reverse=True)
+    room = width - sizes[largest]
+    within = (2 << room) - 1
+    sums = [1]  # bit n of sums[k] says that some of the first k others add up to n
+    for index in others:
+        if sums[-1] >> room:
+            break
+        sums.append((sums[-1] | sums[-1] << sizes[index]) & within)
+    chosen, left = [largest], sums[-1].bit_length() - 1
+    for k in reversed(range(len(sums) - 1)):
+        if not sums[k] >> left & 1:
+            chosen.append(others[k])
+            left -= sizes[others[k]]
+    return chosen

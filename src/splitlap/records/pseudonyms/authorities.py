@@ -1,0 +1,100 @@
+"""Courts, statutes, reported cases and terms of art. They stay, or the model would invent law.
+
+A case counts only with a law report's citation. Without one it is likely the office's own.
+"""
+
+import logging
+import re
+from collections.abc import Iterator
+
+from eyecite import get_citations
+from eyecite.models import CaseCitation, ResourceCitation
+
+from splitlap.records.pseudonyms import words
+from splitlap.records.pseudonyms.patterns import MONTH
+
+logging.getLogger("eyecite").setLevel(logging.CRITICAL)  # its warnings quote the parties
+
+PARTY_CHARACTERS = 160
+NOT_A_PARTY = "|".join(word.title() for word in sorted(words.TITLES | {"see", "in", "under"}))
+CAPITAL = rf"(?!(?:{NOT_A_PARTY})\b)[A-Z](?>[\w'\u2019-]{{5,30}}|[\w'\u2019.-]{{0,8}})"
+LINK = r"\s(?:(?:of|the|&|ex\srel\.|de)\s){0,2}"
+FORM = r",?\s(?:Inc|Ltd|Co|LLC|plc)\b\.?"
+FIRST_PARTY = rf"{CAPITAL}(?:{FORM}|{LINK}{CAPITAL}){{0,6}}"
+SECOND_PARTY = rf"{CAPITAL}(?:{FORM}|,?{LINK}{CAPITAL}){{0,9}}"
+VERSUS = rf"{FIRST_PARTY}\svs?\.?\s{SECOND_PARTY}"
+CASE_NAME = re.compile(
+    rf"""\b(?:{VERSUS}|(?:In\sre|Ex\sparte|Re)\s{FIRST_PARTY}|{CAPITAL}(?=,))
+    [*_]?,?\s?(?:\(\d{{4}}\),?\s)?$""",
+    re.VERBOSE,
+)
+# A reporter that eyecite does not know. It must not be a date or a docket's number.
+UNKNOWN_REPORT = re.compile(
+    rf"""\b{VERSUS},\s\d{{1,3}}\s(?!(?i:{MONTH}|ci?v|cr))
+    (?:[A-Z][a-z]{{0,14}}\.?\s?){{1,3}},?\s\d{{1,4}}\b(?![-/])""",
+    re.VERBOSE,
+)
+# As notes write it. Only one word on each side, since nothing shows where a name begins.
+SHORT_CASE_NAME = re.compile(r"\b\w+\svs?\.?\s\w+(?:\s\w+){0,2},?\s$")
+# eyecite knows American reporters, and only with their capitals.
+OTHER_REPORTS = re.compile(
+    r"""[\[(]\d{4}[\])]\s(?:\d{1,3}\s)?(?:UK[A-Z]{2,3}|EW[A-Z]{2,3}(?:\s(?:Civ|Crim))?|AC|QB|KB|Ch
+        |Fam|WLR|All\sER|I?RLR|ICR|FLR|EHRR|SCR|SCC|HCA|CLR|Exch?|Cr\sApp\sR)\s\d+
+    |\b\d{1,3}\s(?:u\.?s\.?|s\.?\s?ct\.?|f\.?\s?[234](?:d|th))\s\d{1,4}\b""",
+    re.VERBOSE | re.IGNORECASE,
+)
+MAY_CITE = re.compile(r"\d\s[A-Z][^\n\d]{0,25}\d|§")
+INSTITUTION = re.compile(
+    rf"""\b(?:{CAPITAL}\s){{1,4}}(?:Act|Code|Convention|Regulations|Rules|Amendment|Treaty|Tribunal
+        |(?:County|Crown|District|Superior|Supreme|Circuit|Family|High|Regional|Assize|Security
+            |Administrative|Criminal|Civil|Probate|Municipal|Magistrates?['\u2019]?s?)\sCourt
+        |Court(?=\sof\s[A-Z]))\b""",
+    re.VERBOSE,
+)
+# Codes and rules in their short forms, such as Fed. R. Civ. P., 755 ILCS 5/18 or Tex. Fam. Code §.
+SHORT_LAW = re.compile(
+    r"""\b(?:[A-Z][a-z]{0,5}\.\ ?){1,3}(?:R\.\ ?(?:[A-Z][a-z]{1,4}\.\ ?P|Evid)\.|Code\b|Stat\.|§)
+    |\b\d{1,3}\ (?:ILCS|NYCRR|CCR|TAC|DCMR)\b|\b[A-Z]{3,5}\ ?§""",
+    re.VERBOSE,
+)
+# Most eponyms are also someone's name, so each counts only in its own phrase.
+TERMS = re.compile(
+    r"""\b(?:alford\ plea|allen\ charge|anders\ brief|anton\ piller|batson\ challenge|bivens
+    |brady\ (?:material|violation|motion|disclosure|request|order)s?
+    |calderbank|chevron\ deference|daubert
+    |erie\ doctrine|faretta|franks\ hearing|frye\ (?:hearing|test|standard)|giglio\ material|jencks
+    |mareva|markman\ hearing|marsden\ (?:motion|hearing)|mckenzie\ friend|mirandi[sz]ed
+    |miranda\ (?:warning|right|waiver|violation)s?|monell\ (?:claim|liability)|newton\ hearing
+    |norwich\ pharmacal|pitchess|ponzi|roth\ ira|scott\ schedule|terry\ (?:stop|frisk)
+    |tomlin\ order|totten\ trust|wednesbury|(?:john|jane)\ doe|(?:king|queen)['\u2019]s\ bench
+    |lloyd['\u2019]s\ rep)\b""",
+    re.VERBOSE | re.IGNORECASE,
+)
+
+
+def cited_cases(text: str) -> Iterator[tuple[int, int]]:
+    """Citations, each with the name of its case."""
+    yield from (match.span() for match in UNKNOWN_REPORT.finditer(text))
+    reports = [match.span() for match in OTHER_REPORTS.finditer(text)]
+    for start, end in _passages(text):
+        for citation in get_citations(text[start:end]):
+            first, last = citation.span()  # type: ignore[no-untyped-call]
+            if isinstance(citation, CaseCitation):
+                reports.append((start + first, start + last))
+            elif isinstance(citation, ResourceCitation):
+                yield start + first, start + last
+    for start, end in reports:
+        before = max(0, start - PARTY_CHARACTERS), start
+        names = [form.search(text, *before) for form in (CASE_NAME, SHORT_CASE_NAME)]
+        yield min((name.start() for name in names if name), default=start), end
+
+
+def institutions_and_terms(text: str) -> Iterator[tuple[int, int]]:
+    for pattern in (INSTITUTION, SHORT_LAW, TERMS):
+        yield from (match.span() for match in pattern.finditer(text))
+
+
+def _passages(text: str) -> Iterator[tuple[int, int]]:
+    """eyecite is slow, and slower still on long text, so it sees only what might be a citation."""
+    for match in MAY_CITE.finditer(text):
+        yield max(0, match.start() - 30), match.end() + 20

@@ -1,0 +1,379 @@
+"""Decides which parts of one document are identifiers.
+
+No one source is enough, so they are laid over each other: patterns, the detector, titles, a
+dictionary of names, and the office's list. A word that is a name anywhere in a document is a name
+throughout it. Doubt counts against a rare word, which costs little to replace, and in favour of an
+ordinary one.
+"""
+
+import re
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+from itertools import pairwise
+
+from splitlap.records.pseudonyms import authorities, patterns, words
+from splitlap.records.pseudonyms.detector import Tag
+from splitlap.records.pseudonyms.patterns import Kind, Span
+from splitlap.records.pseudonyms.words import fold, is_common, is_known_name
+
+SURE, LIKELY, PLAUSIBLE, POSSIBLE, FAINT = 90, 50, 35, 10, 2  # percent
+NO_TAG = Tag(0, 0, 0, 0, 0, False)
+JOINED = re.compile(r"[-'\u2019]|[ \n]| {2}")
+AFTER_SHORT_FORM = re.compile(r"\.?[ \n]?")
+IN_FIRM = re.compile(r"[-'\u2019]|,? |\. | ?& ?")
+# These are names far less often than they are words, so they need the detector's word for it.
+MOSTLY_WORDS = (
+    words.MONTHS
+    | words.SHORTHAND_OR_NAME
+    | words.word_set("will can do so he me us sun sunday sat law case day weeks")
+)
+NATIONALITIES = ("ish", "an", "ans", "ese", "ic", "ch", "i", "im", "ims")
+FORMS_AND_WORDS = ("limited", "incorporated", "corporation", "co")
+FORMS_OF_ADDRESS = frozenset({"mr", "mrs", "ms", "mx"})
+NOT_IN_NAMES = words.ROLES | words.LEGAL
+FREE, CITED, TAKEN = 0, 1, 2
+
+
+@dataclass
+class Known:
+    """Folded words and whole names that are identifiers wherever they occur."""
+
+    words: dict[str, Kind] = field(default_factory=dict)
+    phrases: dict[tuple[str, ...], Kind] = field(default_factory=dict)
+
+
+@dataclass(slots=True)
+class Word:
+    start: int
+    text: str
+    key: str
+    gap: str  # between the word before and this one
+    tag: Tag
+    state: int
+    before: "Word | None"
+    kind: Kind | None = None
+
+    @property
+    def end(self) -> int:
+        return self.start + len(self.text)
+
+    @property
+    def entity(self) -> int:
+        return self.tag.person + self.tag.organisation + self.tag.place + self.tag.other
+
+    @property
+    def capital(self) -> bool:
+        return self.text[0].isupper()
+
+    @property
+    def stands_out(self) -> bool:
+        """It has a capital that no start of a sentence explains."""
+        opens = self.before is None or any(mark in self.gap for mark in '.?!:\n"“')
+        return self.text.istitle() and not opens
+
+    @property
+    def may_be_name(self) -> bool:
+        ending = self.gap in ("'", "\u2019") and self.key in ("s", "t", "d", "m", "ve")
+        ordinal = len(self.key) < 3 and self.gap[-1:].isdigit()
+        after_name = self.follows(FORMS_OF_ADDRESS) or bool(self.before and self.before.kind)
+        surname = self.key in words.ONLY_SURNAMES and self.gap == " " and after_name
+        possible = self.key not in words.NEVER or surname
+        return self.state == FREE and possible and not ending and not ordinal
+
+    @property
+    def is_geography(self) -> bool:
+        """A country, a state, a large city or a nationality, here."""
+        key, tag = self.key, self.tag
+        if key in words.regions():
+            return tag.person < (POSSIBLE if is_known_name(key) else LIKELY)
+        nationality = tag.famous and key.endswith(NATIONALITIES) and tag.person < POSSIBLE
+        return nationality and (tag.other >= LIKELY or not is_known_name(key))
+
+    def follows(self, keys: frozenset[str]) -> bool:
+        near = AFTER_SHORT_FORM.fullmatch(self.gap)
+        return bool(self.before and self.before.key in keys and near)
+
+
+def find(texts: list[str], tags: list[dict[int, Tag]], known: Known) -> list[list[Span]]:
+    """The identifiers in each of a document's strings, in order and apart."""
+    spans, strings = zip(*map(_read, texts, tags), strict=True)
+    everything = [word for string in strings for word in string]
+    cited = {word.key for word in everything if word.state == CITED}
+    no_capitals = not any(word.stands_out for word in everything)
+    for string in strings:
+        _mark_listed(string, known)
+        for word in string:
+            if word.may_be_name and not word.kind:
+                titled = _is_titled(word)
+                word.kind = (
+                    Kind.PERSON
+                    if titled
+                    else None
+                    if word.key in cited
+                    else _guess(word, no_capitals)
+                )
+        _mark_organisations(string, cited)
+    # Where names are written in lower case, so may those that are also ordinary words.
+    casual = no_capitals or any(
+        word.kind is Kind.PERSON and word.text.islower() and len(word.key) > 3
+        for word in everything
+    )
+    for _ in range(2):  # each step can give the other more to go on
+        found = {word.key: word.kind for word in everything if word.kind}
+        found |= {word.key: word.kind for word in everything if word.kind is Kind.PERSON}
+        for word in everything:
+            kind = found.get(word.key) or (word.key not in cited and known.words.get(word.key))
+            if kind and word.may_be_name and (word.kind or _is_same_name(word, kind, casual)):
+                word.kind = kind
+        for string in strings:
+            _extend_people(string, casual)
+    _mark_initials(everything)
+    return [sorted([*own, *_mentions(string)]) for own, string in zip(spans, strings, strict=True)]
+
+
+def _read(text: str, tags: dict[int, Tag]) -> tuple[list[Span], list[Word]]:
+    """What the patterns find, and the words, each knowing whether something has claimed it."""
+    states, spans, plain = bytearray(len(text)), [], text.translate(patterns.DASHES)
+
+    def take(found: Iterable[Span]) -> None:
+        for span in found:
+            if not any(states[span.start : span.end]):
+                spans.append(span)
+                protect([span[:2]], TAKEN)
+
+    def protect(found: Iterable[tuple[int, int]], state: int) -> None:
+        for start, end in found:
+            states[start:end] = bytes(old or state for old in states[start:end])
+
+    take(patterns.matches(patterns.CERTAIN, plain))
+    protect(authorities.cited_cases(text), CITED)
+    protect((match.span() for match in patterns.INNOCENT.finditer(plain)), TAKEN)
+    take(patterns.matches(patterns.LIKELY, plain))
+    protect(authorities.institutions_and_terms(text), TAKEN)
+    string: list[Word] = []
+    for match in words.WORD.finditer(text):
+        start, before = match.start(), string[-1] if string else None
+        gap, tag = text[before.end if before else 0 : start], tags.get(start, NO_TAG)
+        string.append(Word(start, match[0], fold(match[0]), gap, tag, states[start], before))
+    return spans, string
+
+
+def _mark_listed(string: list[Word], known: Known) -> None:
+    """A listed party's whole name goes even from a citation: that case is the office's own."""
+    keys = [word.key for word in string]
+    for length in {len(phrase) for phrase in known.phrases}:
+        for at in range(len(keys) - length + 1):
+            if kind := known.phrases.get(tuple(keys[at : at + length])):
+                for word in string[at : at + length]:
+                    surname = word.key in words.ONLY_SURNAMES and word is not string[at]
+                    if word.state != TAKEN and (surname or is_distinctive(word.key, kind)):
+                        word.kind = kind
+
+
+def is_distinctive(key: str, kind: Kind) -> bool:
+    return key not in words.NEVER and (kind is Kind.PERSON or key not in words.TRADES)
+
+
+def _is_titled(word: Word) -> bool:
+    if word.key in words.TRADES or word.key in words.PUBLIC_BODIES:
+        return word.follows(FORMS_OF_ADDRESS)
+    if word.follows(frozenset({"mr", "mrs", "mx"})):
+        return True
+    doubtful = word.text.istitle() and "." not in word.gap
+    plain = is_common(word.key) and not is_known_name(word.key)
+    if word.follows(frozenset({"ms", "miss", "dr", "judge"})):
+        return doubtful or not plain or word.tag.person >= POSSIBLE
+    return word.follows(words.TITLES) and not is_common(word.key) and len(word.key) > 3
+
+
+def _guess(word: Word, casual: bool) -> Kind | None:
+    """From the word itself, its tag and the word before."""
+    key, tag = word.key, word.tag
+    if not words.is_latin(key):
+        return Kind.PERSON
+    if len(key) == 1 or key in words.PUBLIC_NAMES or key in words.LEGAL:
+        return None
+    if _is_probed_name(word, casual):
+        return Kind.PERSON
+    # Levy and lode are in the lists of names. In lower case they need some sign from a model.
+    if not word.capital and max(tag.used_as_name, tag.person / 2) < (
+        FAINT if casual else PLAUSIBLE
+    ):
+        return None
+    if is_common(key):
+        return Kind.PERSON if _is_used_as_name(word, casual) else None
+    if tag.person >= LIKELY:
+        return Kind.PERSON
+    if word.is_geography:
+        return None
+    if tag.place >= LIKELY:
+        return Kind.TOWN if is_known_name(key) or not tag.famous else None
+    if is_known_name(key) and not (len(key) <= 3 and word.text.isupper()):
+        return Kind.PERSON
+    if len(key) <= 3 or (word.text.isupper() and len(key) <= 5):  # most likely an abbreviation
+        named = word.entity >= LIKELY and (tag.famous or word.text.istitle())
+        return Kind.ORGANISATION if named or word.stands_out or tag.person >= POSSIBLE else None
+    if tag.organisation >= LIKELY:
+        return Kind.ORGANISATION
+    # It is in no dictionary. Only the lack of a capital, where others have one, speaks for it.
+    unexplained = word.capital or (casual and word.entity >= FAINT)
+    return Kind.PERSON if unexplained or word.entity >= POSSIBLE else None
+
+
+def _is_probed_name(word: Word, casual: bool) -> bool:
+    """For what the model misses in shorthand. In edited prose a name has a capital."""
+    key, tag = word.key, word.tag
+    if not (word.capital or casual) or word.is_geography or key in words.PUBLIC_BODIES:
+        return False
+    if key in words.ROLES or key in MOSTLY_WORDS or word.follows(words.DETERMINERS):
+        return tag.used_as_name >= SURE and is_known_name(key)
+    likely = is_known_name(key) or not is_common(key)
+    return tag.used_as_name >= (PLAUSIBLE if likely else 70)
+
+
+def _is_used_as_name(word: Word, casual: bool) -> bool:
+    """For an ordinary word."""
+    key, person = word.key, word.tag.person
+    if key in words.PUBLIC_BODIES or key in words.ROLES or word.follows(words.DETERMINERS):
+        return person >= SURE and is_known_name(key)
+    introduced = is_known_name(key) and word.follows(words.ROLES)
+    if key in words.SHORTHAND_OR_NAME and word.text.isupper():
+        return False
+    if key in MOSTLY_WORDS:
+        return person >= SURE or (word.stands_out and (introduced or person >= LIKELY))
+    if word.stands_out and word.follows(words.ROLES):
+        return True
+    if not is_known_name(key):
+        return person >= (POSSIBLE if word.stands_out else PLAUSIBLE if len(key) > 3 else SURE)
+    if introduced and (word.capital or word.entity >= FAINT):
+        return True
+    institution = word.entity - person >= LIKELY
+    if key in words.MOSTLY_NAMES and (word.capital or casual) and not institution:
+        return True
+    return person >= POSSIBLE or (word.stands_out and word.entity >= FAINT and not institution)
+
+
+def _mark_organisations(string: list[Word], cited: set[str]) -> None:
+    for run in _runs_of_organisations(string):
+        keys = {word.key for word in run}
+        company = len(run) > 1 and run[-1].key in words.COMPANY_FORMS
+        if not company and keys & (words.PUBLIC_BODIES | words.PUBLIC_NAMES):
+            continue
+        own = [w for w in run if w.may_be_name and is_distinctive(w.key, Kind.ORGANISATION)]
+        named, capitals = any(w.kind for w in run), any(w.capital for w in run)
+        if company or named or keys & words.TRADES:
+            for word in own:
+                unnamed = word.key in cited or word.is_geography
+                plain = not word.capital and word.key not in words.PARTICLES and capitals
+                if word.tag.person < LIKELY and not plain and (company or not unnamed):
+                    word.kind = Kind.ORGANISATION
+
+
+def _runs_of_organisations(string: list[Word]) -> Iterator[list[Word]]:
+    """Neighbours that the detector takes for an organisation, or that lead up to such as Ltd."""
+    inside = [word.tag.organisation >= LIKELY for word in string]
+    for at in range(len(string) - 1, 0, -1):
+        word, before = string[at], string[at - 1]
+        form = word.key in words.COMPANY_FORMS and (word.capital or word.key not in FORMS_AND_WORDS)
+        if (form or inside[at]) and IN_FIRM.fullmatch(word.gap) and before.may_be_name:
+            if form and (before.capital or not word.capital):
+                inside[at] = inside[at - 1] = True
+            elif "," not in word.gap and "." not in word.gap:
+                trade = word.key in words.TRADES and not word.capital and before.entity >= FAINT
+                inside[at - 1] |= before.stands_out or trade
+    run: list[Word] = []
+    for word, within in zip(string, inside, strict=True):
+        apart = not IN_FIRM.fullmatch(word.gap) or ("," in word.gap and word.key not in words.NEVER)
+        if run and (not within or apart):
+            yield run
+            run = []
+        if within:
+            run.append(word)
+    if run:
+        yield run
+
+
+def _is_same_name(word: Word, kind: Kind, casual: bool) -> bool:
+    """Whether this use of a word that is a name elsewhere is the name, or the ordinary word."""
+    if not is_common(word.key):
+        return word.tag.place < LIKELY or not word.is_geography
+    if len(word.key) == 1:
+        return False
+    if word.key in MOSTLY_WORDS:
+        dated = word.key in words.MONTHS and (word.follows(words.PLACE_WORDS) or word.gap.strip())
+        return word.tag.person >= POSSIBLE or (word.stands_out and not dated)
+    if kind is not Kind.PERSON:
+        return word.entity >= POSSIBLE and (word.capital or casual)
+    bare = casual and not word.follows(words.DETERMINERS)
+    return word.capital or word.entity >= FAINT or bare
+
+
+def _extend_people(string: list[Word], casual: bool) -> None:
+    """The rest of a name of which one word is known."""
+    pairs = list(pairwise(string))
+    for first, second in [*pairs, *reversed(pairs)]:
+        initial = len(first.key) == 1 and AFTER_SHORT_FORM.fullmatch(second.gap)
+        if not (initial or JOINED.fullmatch(second.gap)) or bool(first.kind) == bool(second.kind):
+            continue
+        named, word = (first, second) if first.kind else (second, first)
+        particle = word is first and word.key in words.PARTICLES and word.may_be_name
+        if particle or (named.kind in (Kind.PERSON, Kind.TOWN) and _continues(named, word, casual)):
+            word.kind = named.kind
+
+
+def _continues(named: Word, word: Word, casual: bool) -> bool:
+    key, leads = word.key, word is named.before
+    gap = named.gap if leads else word.gap
+    if len(key) == 1 and word.state == FREE and word.gap not in ("'", "\u2019", "/"):
+        is_word = key in ("a", "i", "w") and "." not in gap
+        initial = leads and not is_word and (word.capital or casual)
+        return key != "v" and (initial or word.tag.person >= LIKELY)
+    if not word.may_be_name or key in words.PUBLIC_NAMES or key in NOT_IN_NAMES:
+        return False
+    if word.tag.person >= (LIKELY if is_common(key) else FAINT) and word.capital >= named.capital:
+        return True
+    if gap == "-" and word.tag.person >= POSSIBLE:
+        return True
+    if "\n" in gap or key in words.TRADES or key in words.PUBLIC_BODIES:
+        return False
+    if key in MOSTLY_WORDS:
+        dated = word.follows(words.PLACE_WORDS) or word.gap.strip()[-1:].isdigit()
+        given = leads and key in words.MONTHS and is_known_name(key) and not dated
+        return given or word.tag.person >= POSSIBLE
+    if not is_common(key):
+        return word.text.istitle() or (casual and not named.capital and len(key) > 4)
+    if is_known_name(key):
+        return word.capital or (casual and not named.capital)
+    given = not leads and is_known_name(named.key)
+    surely = given or named.tag.person >= POSSIBLE or named.follows(words.TITLES)
+    likely = word.tag.person >= (POSSIBLE if leads else PLAUSIBLE) and word.capital >= named.capital
+    return surely and (
+        word.stands_out or likely or (leads and word.capital and word.entity >= POSSIBLE)
+    )
+
+
+def _mark_initials(everything: list[Word]) -> None:
+    """JS, in a note about John Smith."""
+    initials = {
+        first.key[0] + second.key[0]
+        for first, second in pairwise(everything)
+        if first.kind is second.kind is Kind.PERSON and second.gap == " "
+    }
+    for word in everything:
+        if word.key in initials and word.text.isupper() and word.may_be_name:
+            word.kind = word.kind or (None if word.key in words.PUBLIC_NAMES else Kind.PERSON)
+
+
+def _mentions(string: list[Word]) -> Iterator[Span]:
+    span = None
+    for word in string:
+        gaps = AFTER_SHORT_FORM if word.before and len(word.before.key) == 1 else JOINED
+        joined = gaps.fullmatch(word.gap) or JOINED.fullmatch(word.gap)
+        if span and word.kind is span.kind and joined and "\n" not in word.gap:
+            span = span._replace(end=word.end)
+            continue
+        if span:
+            yield span
+        span = Span(word.start, word.end, word.kind) if word.kind else None
+    if span:
+        yield span

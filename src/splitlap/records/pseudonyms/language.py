@@ -1,0 +1,48 @@
+"""Finds text that is not English, in which the detector would miss names."""
+
+import re
+from functools import cache
+from typing import Any
+
+from splitlap.records.pseudonyms import words
+
+# A sentence ends at a full stop, or with its line unless that is only wrapped.
+SENTENCE = re.compile(r"(?s).+?(?:(?<=\w{3})[.?!]\s+|(?<![a-z,])\n|\n(?![a-z])|\Z)")
+PARAGRAPH = re.compile(r"(?s).+?(?:\n\n|\Z)")
+NOT_WORDS = re.compile(r"\S{0,64}[\d/@_]\S{0,200}")
+FEWEST_WORDS = 4
+FEWEST_STRANGE = 3
+MOST_COMMON = 0.55  # of its words; shorthand is hard to identify, but has more English ones
+MARGIN = 8  # nats by which another language must beat English
+FEWEST_OTHER_LETTERS = 8  # more than a name in another script has
+
+
+def english_only(text: str) -> str:
+    """Whole paragraphs are judged too, since short sentences say too little."""
+    for unit in (SENTENCE, PARAGRAPH):
+        text = unit.sub(lambda match: "" if _is_foreign(match[0]) else match[0], text)
+    return text
+
+
+def _is_foreign(sentence: str) -> bool:
+    found = words.WORD.findall(NOT_WORDS.sub(" ", sentence))
+    other = sum(len(word) for word in found if not words.is_latin(words.fold(word)))
+    if other >= FEWEST_OTHER_LETTERS and 2 * other > sum(map(len, found)):
+        return True
+    # Names say nothing of the language around them.
+    plain = [word.lower() for word in found if not word.istitle()]
+    telling = [word for word in plain if len(word) > 2 and not words.is_known_name(word)]
+    common = sum(word.isascii() and words.is_common(word) for word in telling)
+    if len(plain) < FEWEST_WORDS or len(telling) - common < FEWEST_STRANGE:
+        return False
+    if common >= MOST_COMMON * len(telling):
+        return False
+    ranked = dict(_identifier().rank(" ".join(plain)))
+    return bool(max(ranked.values()) > max(ranked["en"] + MARGIN, ranked["la"]))  # or a maxim
+
+
+@cache
+def _identifier() -> Any:
+    from py3langid.langid import MODEL_FILE, LanguageIdentifier
+
+    return LanguageIdentifier.from_model_file(MODEL_FILE)

@@ -1,0 +1,52 @@
+"""What an office has chosen about pseudonyms.
+
+These come from its own command line alone. The job comes from the operator, so a client never
+reads them from there.
+"""
+
+from dataclasses import dataclass
+from pathlib import Path
+
+from splitlap.errors import UserError
+from splitlap.job import Job
+
+LONGEST_LIST = 2**24  # bytes
+LONGEST_NAME = 200  # characters
+
+
+@dataclass(frozen=True)
+class Privacy:
+    keep_names: bool = False
+    names: Path | None = None  # the office's own list of parties, one a line
+    detector: Path | None = None  # the detector's folder, for a box that cannot reach the hub
+
+
+PSEUDONYMS = Privacy()
+KEEP_NAMES = Privacy(keep_names=True)
+
+
+def local_privacy(job: Job) -> Privacy:
+    """Only for whoever runs a job on their own machine, and so is every office."""
+    detector = Path(job.local.detector) if job.local.detector else None
+    return Privacy(keep_names=not job.local.pseudonymise, detector=detector)
+
+
+def listed_names(privacy: Privacy) -> list[str]:
+    if (path := privacy.names) is None:
+        return []
+    try:
+        with path.open("rb") as file:
+            content = file.read(LONGEST_LIST + 1)
+        if len(content) > LONGEST_LIST:
+            raise UserError(f"--names {path} is over {LONGEST_LIST >> 20} MiB. Give only names.")
+        lines = content.decode("utf-8-sig").splitlines()
+    except OSError as error:
+        raise UserError(f"cannot read --names {path}: {error.strerror}. Check the path.") from error
+    except UnicodeDecodeError as error:
+        raise UserError(f"--names {path} is not UTF-8 text. Save it as that.") from error
+    for number, line in enumerate(lines, 1):
+        if len(line) > LONGEST_NAME or "\0" in line:
+            raise UserError(
+                f"line {number} of --names {path} is no name. Give one a line, in UTF-8."
+            )
+    return sorted({line.strip() for line in lines} - {""})

@@ -1,0 +1,74 @@
+"""Replaces the identifiers in the documents of one segment of an office's text.
+
+It reads them twice. The first reading finds the names that recur, since a client who is missed in
+one note of a hundred would still be learnt. The second replaces them, afresh in each document.
+"""
+
+import hmac
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator
+
+from splitlap.records.pseudonyms import words
+from splitlap.records.pseudonyms.detector import Detector
+from splitlap.records.pseudonyms.finding import LIKELY, Known, find, is_distinctive
+from splitlap.records.pseudonyms.patterns import Kind, Span
+from splitlap.records.pseudonyms.surrogates import Surrogates
+
+
+class Pseudonymiser:
+    def __init__(self, detector: Detector, listed: Known, key: bytes) -> None:
+        self._detector, self._key = detector, key
+        self._known = listed
+        self.replaced: Counter[tuple[str, str]] = Counter()
+
+    def study(
+        self, texts: Callable[[], Iterable[str]], cores: int, advance: Callable[[int], object]
+    ) -> None:
+        """Call first, with a way to read every string of the segment."""
+        self._detector.study(texts(), cores, advance)
+        votes: Counter[str] = Counter()
+        for text in texts():
+            tags = self._detector.tags(text)
+            for match in words.WORD.finditer(text):
+                if len(key := words.fold(match[0])) > 2 and not words.is_common(key):
+                    tag = tags.get(match.start())
+                    votes[key] += 2 if tag and tag.person >= LIKELY else -1
+        recurring = {key: Kind.PERSON for key, vote in votes.items() if vote >= 0}
+        self._known = Known(recurring | self._known.words, self._known.phrases)
+
+    def spans(self, texts: list[str]) -> list[list[Span]]:
+        return find(texts, [self._detector.tags(text) for text in texts], self._known)
+
+    def replace(self, texts: list[str], starts: list[int], document: bytes) -> list[str]:
+        """`texts` are all the strings of one document, and `document` is its digest.
+
+        What comes before each one's start is only context, and is not returned.
+        """
+        spans = [
+            [span._replace(start=max(start, span.start)) for span in found if span.end > start]
+            for start, found in zip(starts, self.spans(texts), strict=True)
+        ]
+        surrogates = Surrogates(hmac.digest(self._key, document, "sha256"), texts, spans)
+
+        def pieces(text: str, done: int, found: list[Span]) -> Iterator[str]:
+            for span in found:
+                self.replaced[span.kind.value, text[span.start : span.end]] += 1
+                yield text[done : span.start] + surrogates.of(text, span)
+                done = span.end
+            yield text[done:]
+
+        return ["".join(pieces(*each)) for each in zip(texts, starts, spans, strict=True)]
+
+
+def known_names(lines: Iterable[str]) -> Known:
+    """From the office's own list. Each name counts whole, and so does each word of it."""
+    known = Known()
+    for line in lines:
+        keys = tuple(map(words.fold, words.WORD.findall(line)))
+        firm = len(keys) > 1 and keys[-1] in words.TRADES
+        kind = Kind.ORGANISATION if firm else Kind.PERSON
+        own = [key for key in keys if len(key) > 1 and is_distinctive(key, kind)]
+        known.words |= {key: known.words.get(key, kind) for key in own}
+        if len(keys) > 1:
+            known.phrases[keys] = kind
+    return known

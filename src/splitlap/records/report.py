@@ -1,0 +1,82 @@
+"""What was read from an office's files, and what was skipped and why. It stays at the office."""
+
+from collections import defaultdict
+from pathlib import Path
+
+import msgspec
+from msgspec import field
+
+from splitlap.errors import UserError
+from splitlap.text import counted, printable
+
+PLACES_NAMED = 5
+
+
+class Skipped(msgspec.Struct):
+    """One reason in one file. `places` names the first few parts; none means the whole file."""
+
+    count: int = 0
+    places: list[str] = field(default_factory=list)
+
+
+class Report(msgspec.Struct):
+    """`str(report)` is ready to print. File names are relative to the data folder."""
+
+    read: dict[str, int] = field(default_factory=dict)  # documents in each file
+    skipped: dict[str, dict[str, Skipped]] = field(default_factory=dict)  # by file, then reason
+    passed_over: list[str] = field(default_factory=list)
+    repeats: int = 0  # passages and documents dropped as repeats
+    replaced: dict[str, int] | None = None  # counts by kind; None if names are kept
+
+    @property
+    def documents(self) -> int:
+        return sum(self.read.values())
+
+    def count(self, file: str) -> None:
+        self.read[file] = self.read.get(file, 0) + 1
+
+    def skip(self, file: str, reason: str, place: str | None = None) -> None:
+        entry = self.skipped.setdefault(file, {}).setdefault(printable(reason), Skipped())
+        entry.count += 1
+        if place and len(entry.places) < PLACES_NAMED:
+            entry.places.append(printable(place))
+
+    def lines(self, most_names: int | None = None) -> list[str]:
+        """The totals, then each reason with the files (at most `most_names`) that it applies to."""
+        lines = [f"Read {counted(self.documents, 'document')} from {_files(len(self.read))}."]
+        if self.passed_over:
+            lines.append(f"Passed over {_files(len(self.passed_over))} (hidden, lock or system).")
+        if self.skipped:
+            partly = len(self.skipped.keys() & self.read.keys())
+            whole = _files(len(self.skipped) - partly)
+            lines.append(f"Skipped {whole}" + (f", and parts of {partly:,}:" if partly else ":"))
+        for reason, names in self._names_by_reason().items():
+            shown = names[:most_names]
+            lines.append(f"  {reason} ({_files(len(names))})")
+            lines += [f"    {name}" for name in shown]
+            if len(shown) < len(names):
+                lines.append(f"    and {len(names) - len(shown):,} more")
+        return lines
+
+    def _names_by_reason(self) -> dict[str, list[str]]:
+        names = defaultdict(list)
+        for file, reasons in self.skipped.items():
+            for reason, entry in reasons.items():
+                more = entry.count - len(entry.places)
+                places = ", ".join(entry.places) + (f" and {more:,} more" if more else "")
+                names[reason].append(f"{file}: {places}" if entry.places else file)
+        return names
+
+    def __str__(self) -> str:
+        return "\n".join(self.lines())
+
+
+class NoUsableText(UserError):
+    def __init__(self, data: Path, report: Report, cure: str = "") -> None:
+        summary = f"{data} has no usable text. {cure}".rstrip()
+        super().__init__("\n".join([summary, *report.lines(most_names=10)[1:]]))
+        self.report = report
+
+
+def _files(number: int) -> str:
+    return counted(number, "file")

@@ -1,0 +1,158 @@
+"""Brings a snapshot up to date with its folder, without changing what any number means.
+
+1. A passage that is no longer anywhere in the folder is erased from the sequences that hold it. A
+   chat goes whole. A micro-batch with nothing left is withdrawn.
+2. A passage or an answer that the job has never had goes into a new segment, at the end.
+3. All else stays in its place, learnt or not. So nothing here depends on the ledger, and a rollback
+   cannot make anything be learnt twice.
+
+An office that has lost its snapshot withdraws all of it. It adds again only the documents that its
+copy of the manifest shows to be untouched by the server block. Without that copy any file may have
+been learnt, even one that is not in the folder today, so it adds nothing for the rest of the job.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Container, Iterator
+from dataclasses import dataclass
+from functools import cache
+from itertools import compress
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from splitlap.errors import UserError
+from splitlap.protocol.ledger import MOST_REREADS, Account, all_numbers, place
+from splitlap.protocol.ranges import Ranges
+from splitlap.records.contents import Contents, Source
+from splitlap.records.packing import OWNER, Owned
+from splitlap.records.report import Report
+from splitlap.records.snapshot_file import NAMES_KEPT, Manifest, Part, Recipe, Writer
+from splitlap.records.tokenising import NO_LOSS, Tokeniser, Tokens
+
+
+@dataclass
+class Earlier:
+    manifest: Manifest
+    contents: Contents
+    sequences: Tokens | None  # None if they are lost
+
+    def copy(self, present: Container[bytes], writer: Writer, tokeniser: Tokeniser) -> Manifest:
+        """Writes the sequences without the documents and pieces that are not `present`."""
+        old = self.manifest
+        if self.sequences is None:
+            return old
+        flat, width = self.sequences.reshape(-1), self.sequences.shape[1]
+        spans, erased = old.owners(), defaultdict(list)
+        by_owner = spans[np.argsort(spans[:, 0], kind="stable")]
+        for owner, source in enumerate(self.contents.sources, 1):
+            if source.digest not in present:
+                own = by_owner[slice(*np.searchsorted(by_owner[:, 0], [owner, owner + 1]))]
+                places = np.concatenate([np.arange(*span[1:]) for span in [*own, (0, 0, 0)]])
+                gone = places[self._withdraw(source, flat[places], present, tokeniser)]
+                for row, column in zip(*np.divmod(gone, width), strict=True):
+                    erased[row].append(column)
+
+        def rows(part: Part) -> Iterator[Owned]:
+            for row in range(part.start, part.start + part.sequences):
+                start, end = row * width, (row + 1) * width
+                owned = flat[start:end].astype(np.uint64)
+                for owner, first, last in spans[slice(*np.searchsorted(spans[:, 1], [start, end]))]:
+                    owned[first - start : last - start] |= np.uint64(owner) << OWNER
+                yield _without(owned, erased[row], tokeniser) if row in erased else owned
+
+        training, held_out, *later = (
+            replace(writer.add_part(rows(part)), lost=part.lost)
+            for part in (old.training, old.held_out, *old.later)
+        )
+        return replace(old, training=training, held_out=held_out, later=tuple(later))
+
+    def joined(self, copied: Manifest, new: Manifest) -> Manifest:
+        """With `new` as its last segment. Only a change of tokens is a reread for the servers."""
+        old, is_lost = self.manifest, self.sequences is None
+        tokens = [sum(p.tokens for p in (m.training, m.held_out, *m.later)) for m in (old, copied)]
+        changed = is_lost or new.training.sequences or tokens[0] != tokens[1]
+        if changed and len(old.rereads) == MOST_REREADS:
+            raise UserError(f"a job takes at most {MOST_REREADS} rereads. Leave out --reread.")
+        if not is_lost and old.report.replaced is not None:
+            both = Counter(old.report.replaced) + Counter(new.report.replaced)
+            new.report.replaced = None if new.privacy == NAMES_KEPT else dict(both)
+        return replace(
+            copied,
+            held_out=new.held_out if is_lost else copied.held_out,
+            report=new.report,
+            privacy=new.privacy if is_lost or new.privacy == NAMES_KEPT else old.privacy,
+            later=(*copied.later, new.training) if new.training.sequences else copied.later,
+            rereads=(*old.rereads, new.digest[:16]) if changed else old.rereads,
+        )
+
+    def _withdraw(
+        self, source: Source, tokens: Tokens, present: Container[bytes], tokeniser: Tokeniser
+    ) -> NDArray[np.bool_]:
+        """Which of its tokens go. Passages are found by line breaks, which pseudonyms keep."""
+        stays = np.array([piece.digest in present for piece in source.pieces], bool)
+        if stays.all():
+            return np.zeros(len(tokens), bool)
+        ends, gone = np.cumsum([piece.lines for piece in source.pieces]), np.ones(len(tokens), bool)
+        if stays.any() and not source.is_chat:
+            count = cache(lambda token: tokeniser.decode([token]).count("\n"))
+            breaks = np.array([count(t) if t < NO_LOSS else 0 for t in tokens.tolist()], int)
+            if breaks.sum() == ends[-1]:
+                piece = np.searchsorted(ends[:-1], np.cumsum(breaks) - breaks, "right")
+                gone = ~stays[piece] & (tokens != tokeniser.end_of_text)
+        stays &= not gone.all()
+        self.contents.withdrawn |= {piece.digest for piece in compress(source.pieces, ~stays)}
+        source.pieces = list(compress(source.pieces, stays))
+        return gone
+
+
+def _without(row: Owned, columns: list[int], tokeniser: Tokeniser) -> Owned:
+    filler = np.array([tokeniser.end_of_text | NO_LOSS], np.uint64)
+    kept = np.delete(row, columns)
+    has_loss = kept.astype(np.uint32) < NO_LOSS
+    if not has_loss.any():
+        kept = kept[:0]
+    elif has_loss[0]:  # the first token of a sequence is never predicted
+        kept = np.concatenate([filler, kept])
+    return np.concatenate([kept, filler.repeat(len(row) - len(kept))])
+
+
+def lost(
+    account: Account, epochs: int, accepted: Manifest | None, recipe: Recipe, all_new: bool
+) -> Earlier:
+    """In place of the snapshot that `account` is of. `accepted` is the office's copy, if any."""
+    rereads, contents, is_blind = account.rereads, Contents(), False
+    if account.server_set.edges and not all_new:
+        if accepted and _tells_what_was_learnt(accepted, account):
+            contents = _without_untouched(accepted, account)
+        else:
+            is_blind = True
+    unlearnt = all_numbers(account.per_epoch, rereads.added, epochs) - account.server_set
+    emptied = Manifest(
+        recipe,
+        account.digest,
+        training=Part(0, 0, 0, lost=account.per_epoch),
+        held_out=Part(0, 0, 0),
+        report=Report(),
+        later=(Part(0, 0, 0, lost=rereads.added),),
+        rereads=rereads.digests,
+        is_blind=is_blind,
+        unlearnt=Ranges() if is_blind or all_new else unlearnt,
+    )
+    return Earlier(emptied, contents, None)
+
+
+def _tells_what_was_learnt(copy: Manifest, account: Account) -> bool:
+    is_current = (copy.digest, copy.rereads) == (account.digest, account.rereads.digests)
+    return is_current and not copy.is_blind and not copy.is_overtaken(account)
+
+
+def _without_untouched(manifest: Manifest, account: Account) -> Contents:
+    contents, spans = manifest.read_contents(), manifest.owners()
+    learnt = np.zeros(manifest.rows, bool)
+    for seq in account.server_set:
+        learnt[manifest.rows_of(*place(account.per_epoch, seq))] = True
+    touched = spans[learnt[spans[:, 1] // (manifest.recipe.sequence_length + 1)], 0]
+    untouched = set(spans[:, 0].tolist()) - set(touched.tolist())
+    contents.sources = [s for n, s in enumerate(contents.sources, 1) if n not in untouched]
+    return contents

@@ -1,0 +1,428 @@
+"""An office's text, tokenised once, so that a micro-batch's index always means the same tokens."""
+
+import hashlib
+import logging
+import mmap
+import os
+import sqlite3
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import closing, contextmanager, suppress
+from dataclasses import dataclass, field
+from pathlib import Path
+from tempfile import TemporaryFile
+from typing import IO, Literal, NamedTuple
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from splitlap.errors import UserError
+from splitlap.job import Job
+from splitlap.protocol.ledger import Account, Rereads, number
+from splitlap.protocol.ranges import Ranges
+from splitlap.records import packing
+from splitlap.records.contents import Contents, Source, Stamp, differences, stamps
+from splitlap.records.documents import Document, Unusable
+from splitlap.records.folder import read_with_places
+from splitlap.records.formats.readers import reader
+from splitlap.records.pseudonyms.options import PSEUDONYMS, Privacy, listed_names
+from splitlap.records.report import NoUsableText, Report
+from splitlap.records.rereading import Earlier, lost
+from splitlap.records.segment import Entry, Segment
+from splitlap.records.snapshot_file import (
+    FORMAT,
+    NAMES_KEPT,
+    Damaged,
+    Manifest,
+    Recipe,
+    Writer,
+    open_verified,
+    shuffled,
+)
+from splitlap.records.tokenising import NO_LOSS, Passage, Tokeniser, Tokens
+from splitlap.storage.files import locked, make_folder, sync_folder, write_file
+from splitlap.text import counted, printable
+
+Reread = Literal["", "changes", "all"]  # "all": none of the folder was learnt under this name
+Batch = tuple[NDArray[np.int64], NDArray[np.int64]]
+
+IGNORED_LABEL = -100
+SNAPSHOT = Path("snapshot/tokens.bin")
+TAGS = SNAPSHOT.with_name("tags.sqlite")
+ACCEPTED = "accepted.json"
+MOST_GAPS = 1500  # in the ledger, which each gap slows. Further empty micro-batches are sent.
+BYTES_A_TOKEN = 4  # of original text, roughly
+SAMPLE_TOKENS = 160
+TOKENIZER_FILES = ("tokenizer.json", "vocab.json", "merges.txt", "tokenizer.model")
+BLIND = (
+    "This office has lost its record of what it taught in this job, so it teaches nothing more "
+    "until the next. To add the whole folder now, though some of it may then be learnt twice, "
+    "start `client` with --reread-all."
+)
+
+log = logging.getLogger(__name__)
+
+
+class Decoded(NamedTuple):
+    text: str
+    learnt: str  # the part of the text that has a loss
+    marked: str  # safe to print, with the other parts in ⟦brackets⟧
+    held_out: bool
+
+
+class Snapshot:
+    def __init__(self, path: Path) -> None:
+        self.manifest, self._content = manifest, _ = open_verified(path)
+        self.recipe, self._made_at = manifest.recipe, path.stat().st_mtime_ns
+        self.digest, self.size = manifest.digest, len(self._content)
+        self.report, self.privacy = manifest.report, manifest.privacy
+        # By kind and original. Only a new snapshot has these: real names are not stored.
+        self.replaced: Counter[tuple[str, str]] = Counter()
+        self._parts = manifest.training, *manifest.later
+        self.tokens = sum(part.tokens for part in self._parts)  # with a loss, in one epoch
+        self.per_epoch = manifest.micro_batches(manifest.training)
+        held = shuffled(manifest.held_out.start, manifest.held_out.sequences, 0, 0)
+        self._held = held[~np.isin(held, manifest.empty)]
+        self.held_out = -(-len(self._held) // self.recipe.micro_batch)
+        rows, width = manifest.rows, self.recipe.sequence_length + 1
+        self.rows = np.frombuffer(self._content, "<u4", rows * width).reshape(rows, width)
+
+    @classmethod
+    def load(cls, node_dir: Path) -> "Snapshot":
+        try:
+            return cls(node_dir / SNAPSHOT)
+        except (Damaged, OSError) as error:
+            raise UserError(
+                f"{node_dir} has no whole snapshot of its text. Start that client to make one."
+            ) from error
+
+    def account(self, epochs: int) -> Account:
+        """What the servers are told of it."""
+        manifest, per_epoch, size = self.manifest, self.per_epoch, self.recipe.micro_batch
+        gone, emptied, first = Ranges(), [], 0
+        for part in self._parts:
+            for epoch in range(epochs if part.lost or manifest.empty else 0):
+                start = number(per_epoch, epoch, first)
+                if part.lost:
+                    gone |= Ranges((start, start + part.lost))
+                empty = np.isin(manifest.order(part, epoch), manifest.empty)
+                empty = np.append(empty, np.ones(-len(empty) % size, bool)).reshape(-1, size)
+                emptied += (start + np.flatnonzero(empty.all(1))).tolist()
+            first += manifest.micro_batches(part)
+        withdrawn = gone | Ranges(Ranges.of(emptied).edges[-2 * MOST_GAPS :])
+        rereads = Rereads(manifest.rereads, first - per_epoch, withdrawn)
+        return Account(self.digest, per_epoch, rereads=rereads)
+
+    def batch(self, epoch: int, index: int) -> Batch:
+        """Inputs and shifted labels."""
+        return self._gather(self.manifest.rows_of(epoch, index))
+
+    def held_out_batch(self, index: int) -> Batch:
+        """The order is shuffled, so the first few batches are a fair sample."""
+        size = self.recipe.micro_batch
+        return self._gather(self._held[index * size : (index + 1) * size])
+
+    def differences(self, data: Path, node_dir: Path) -> str:
+        """How the folder has changed since it was last read. Empty if that changes nothing."""
+        if self.manifest.is_blind:
+            return ""
+        known = self.manifest.read_contents().files if self.manifest.contents else {}
+        try:
+            now = stamps(data, node_dir, known)
+        except UserError:
+            return f"{printable(str(data))} cannot be read"
+        if not self.manifest.contents:  # release 0.1.0 kept only names
+            older = {name: each for name, each in now.items() if each.modified <= self._made_at}
+            names = filter(reader, [*self.report.read, *self.report.skipped])
+            known = {name: older.get(name, Stamp(0, 0, b"")) for name in names}
+        return differences(known, now)
+
+    def note_accepted(self, job_dir: Path) -> None:
+        """A copy of the manifest, which tells what was learnt if the snapshot is lost."""
+        if self.manifest.contents:
+            with suppress(OSError):
+                write_file(job_dir / ACCEPTED, msgspec.json.encode(self.manifest))
+
+    def describe(self) -> str:
+        """What was read, what was skipped and why, and how much will be trained on."""
+        if self.manifest.is_blind:
+            return BLIND
+        held = self.manifest.held_out
+        lines = [str(self.report)]
+        if self.report.repeats:
+            lines.append(f"Dropped {counted(self.report.repeats, 'repeated passage')}.")
+        if self.report.replaced is None:
+            lines.append("Names and numbers are kept as they are written.")
+        else:
+            kinds = ", ".join(f"{kind} {count:,}" for kind, count in self.report.replaced.items())
+            lines.append(f"Replaced with pseudonyms: {kinds or 'nothing'}.")
+        lines.append(
+            f"Training on {counted(self.tokens, 'token')} an epoch. Holding out "
+            f"{counted(held.documents, 'document')} ({counted(held.tokens, 'token')}) "
+            "to measure the loss."
+        )
+        return "\n".join(lines)
+
+    def describe_replaced(self, most: int | None = None) -> str:
+        """The commonest originals of each kind. They are for the office's eyes, never for a log."""
+        by_kind = defaultdict(list)
+        for (kind, original), count in self.replaced.most_common():
+            by_kind[kind].append(printable(original) + f" ({count:,})" * (count > 1))
+        lines = []
+        for kind, originals in by_kind.items():
+            shown = originals[:most]
+            more = len(originals) - len(shown)
+            lines.append(
+                f"Replaced {kind}: {'; '.join(shown)}" + f"; and {more:,} more" * bool(more)
+            )
+        return "".join(f"{line}\n\n" for line in lines)
+
+    def sequences(self, model_folder: Path) -> Iterator[Decoded]:
+        """Every sequence as text, without its padding."""
+        tokeniser, held = Tokeniser(model_folder), set(self._held.tolist())
+        for index in self._filled():
+            row = self.rows[index]
+            filled = np.flatnonzero(row != tokeniser.end_of_text | NO_LOSS)
+            tokens = row[: filled.max(initial=0) + 1].copy()
+            tokens[0] |= NO_LOSS  # nothing comes before it
+            yield _decoded(tokens, tokeniser, index in held)
+
+    def sample_text(self, model_folder: Path) -> str:
+        """The start of one training sequence. Text that is read but not learnt is in ⟦brackets⟧."""
+        if not len(filled := self._filled()):
+            return ""
+        row = self.rows[filled[0]].copy()
+        row[0] |= NO_LOSS
+        learnt = np.flatnonzero(row < NO_LOSS)
+        shown = row[max(0, learnt[0] - SAMPLE_TOKENS // 2) : learnt[-1] + 1][:SAMPLE_TOKENS]
+        return _decoded(shown, Tokeniser(model_folder), held_out=False).marked
+
+    def _filled(self) -> packing.Indices:
+        return np.delete(np.arange(len(self.rows)), self.manifest.empty or [])
+
+    def _gather(self, rows: packing.Indices) -> Batch:
+        tokens = np.full((self.recipe.micro_batch, self.rows.shape[1]), NO_LOSS)
+        tokens[: len(rows)] = self.rows[rows]
+        self._content.madvise(mmap.MADV_DONTNEED)  # or resident memory grows to the file's size
+        ids = (tokens & ~NO_LOSS).astype(np.int64)
+        return ids[:, :-1].copy(), np.where(tokens[:, 1:] < NO_LOSS, ids[:, 1:], IGNORED_LABEL)
+
+
+def open_snapshot(
+    data: Path,
+    node_dir: Path,
+    model_folder: Path,
+    job: Job,
+    cores: int | None = None,
+    tokeniser: Tokeniser | None = None,
+    privacy: Privacy = PSEUDONYMS,
+    columns: Sequence[str] = (),
+    keep: bool = True,
+    on_estimate: Callable[[int], object] | None = None,
+    job_dir: Path | None = None,
+    reread: Reread = "",
+    other: Account | None = None,
+) -> Snapshot:
+    """The snapshot in `node_dir`. `data` is read only if there is no good one for this job.
+
+    Without `keep`, a new one lasts only as long as the result, and so does not pin the text.
+    `on_estimate` hears about how many micro-batches an epoch has, before names are looked for.
+    With `reread` it is brought up to date with `data`. `other` is the servers' account of this
+    office, if they have found that it is of other text than this snapshot.
+    """
+    train, job_dir = job.train, job_dir or node_dir
+    path, tokenizer = job_dir / SNAPSHOT, _tokenizer_digest(model_folder)
+    recipe = Recipe(FORMAT, tokenizer, train.sequence_length, train.micro_batch, job.seed)
+    with _writing_in(node_dir):
+        make_folder(path.parent)
+        earlier = None
+        if kept := _kept(path, recipe):
+            _require_privacy(kept, privacy, path)
+            if kept.manifest.is_blind and reread == "all":
+                other = other or kept.account(train.epochs)
+            if not (other or (reread and kept.differences(data, node_dir))):
+                return kept
+            if kept.manifest.contents:  # one of release 0.1.0 can only be given up
+                earlier = Earlier(kept.manifest, kept.manifest.read_contents(), kept.rows)
+        if other:
+            earlier = lost(other, train.epochs, _accepted(job_dir), recipe, reread == "all")
+        cores, partial = cores or len(os.sched_getaffinity(0)), path.with_suffix(".partial")
+        tokeniser = tokeniser or Tokeniser(model_folder)
+        reading = _Reading(data, node_dir, recipe, tokeniser, cores, privacy, columns)
+        try:
+            with _private_file(partial) as file:
+                replaced = reading.write(Writer(file), path.parent, earlier, on_estimate)
+            snapshot = Snapshot(partial)
+            snapshot.replaced = replaced
+            if keep:
+                partial.replace(path)
+                sync_folder(path.parent)
+            return snapshot
+        finally:
+            partial.unlink(missing_ok=True)
+
+
+def find_names_ahead(
+    data: Path, node_dir: Path, cores: int | None, privacy: Privacy, columns: Sequence[str] = ()
+) -> Report:
+    """Does the slow part of `open_snapshot`, which needs no job and does not pin the text."""
+    cores, report = cores or len(os.sched_getaffinity(0)), Report()
+    with _writing_in(node_dir), TemporaryFile(dir=node_dir / SNAPSHOT.parent) as texts:
+        found = read_with_places(data, report, node_dir, columns, cores)
+        segment = Segment(texts, found, report, Contents())
+        with closing(segment.documents(privacy, node_dir / TAGS, cores)) as documents:
+            if next(documents, None) is None:  # the first comes when all have been searched
+                raise NoUsableText(data, report)
+    return report
+
+
+@dataclass
+class _Reading:
+    """One pass over the folder, which makes one segment."""
+
+    data: Path
+    node_dir: Path
+    recipe: Recipe
+    tokeniser: Tokeniser
+    cores: int
+    privacy: Privacy
+    columns: Sequence[str]
+    entries: list[Entry] = field(default_factory=list)  # the documents that the model can learn
+
+    def write(
+        self,
+        writer: Writer,
+        scratch: Path,
+        earlier: Earlier | None,
+        on_estimate: Callable[[int], object] | None,
+    ) -> Counter[tuple[str, str]]:
+        """Returns what was replaced."""
+        recipe, report, contents = (
+            self.recipe,
+            Report(),
+            earlier.contents if earlier else Contents(),
+        )
+        # First, so that a file that changes while it is read is seen to have changed.
+        contents.files = stamps(self.data, self.node_dir, contents.files)
+        found = read_with_places(self.data, report, self.node_dir, self.columns, self.cores)
+        if earlier and earlier.manifest.is_blind:
+            found = iter(())
+        with TemporaryFile(dir=scratch) as texts, TemporaryFile(dir=scratch) as tokens:
+            segment = Segment(texts, found, report, contents)
+            if on_estimate and segment.size and not self.privacy.keep_names:
+                each = BYTES_A_TOKEN * recipe.sequence_length * recipe.micro_batch
+                on_estimate(-(-segment.size // each))
+            tags = self.node_dir / TAGS
+            with closing(segment.documents(self.privacy, tags, self.cores)) as documents:
+                encoded = self.tokeniser.encode_all(self._laid_out(segment, documents), self.cores)
+                spool = packing.Spool(tokens, encoded, len(contents.sources) + 1)
+            if not (self.entries or earlier):
+                raise NoUsableText(self.data, report)
+            before = earlier and earlier.copy(segment.present, writer, self.tokeniser)
+            # Later segments hold nothing out, so that the loss is always measured on the same text.
+            split = self._split(hold_out=not earlier or earlier.sequences is None)
+            length = recipe.sequence_length
+            training, held_out = (
+                writer.add_part(packing.pack(spool, part, length, self.tokeniser)) for part in split
+            )
+        contents.sources += [Source(e.digest, e.is_chat, list(e.pieces)) for e in self.entries]
+        digest, mark = writer.digest(recipe, training), _privacy_mark(self.privacy)
+        made = Manifest(recipe, digest, training, held_out, report, mark)
+        writer.finish(earlier.joined(before, made) if earlier and before else made, contents)
+        return segment.replaced
+
+    def _laid_out(
+        self, segment: Segment, documents: Iterable[tuple[Entry, Document]]
+    ) -> Iterator[Passage]:
+        for entry, document in documents:
+            try:
+                passage = self.tokeniser.lay_out(document, self.recipe.sequence_length)
+            except Unusable as problem:
+                segment.skip(entry, str(problem))
+            else:
+                self.entries.append(entry)
+                yield passage
+
+    def _split(self, hold_out: bool) -> tuple[packing.Indices, packing.Indices]:
+        """By the original text alone, so that pseudonyms do not change what is held out."""
+        if not (hold_out and self.entries):
+            return np.arange(len(self.entries)), np.arange(0)
+        hashes = np.array([int.from_bytes(entry.digest[:8]) for entry in self.entries], np.uint64)
+        sizes = np.array([entry.size // BYTES_A_TOKEN for entry in self.entries])
+        return packing.split_held_out(hashes, sizes)
+
+
+@contextmanager
+def _writing_in(node_dir: Path) -> Iterator[None]:
+    try:
+        make_folder(folder := node_dir / SNAPSHOT.parent)
+        with locked(folder):
+            yield
+    except (OSError, sqlite3.OperationalError) as error:
+        cause = error.strerror if isinstance(error, OSError) else error
+        raise UserError(
+            f"cannot keep a snapshot of the text in {node_dir}: {cause}. "
+            "Use a folder that you can write to, with room for 24 bytes a token."
+        ) from error
+
+
+def _kept(path: Path, recipe: Recipe) -> Snapshot | None:
+    try:
+        with suppress(FileNotFoundError):
+            snapshot = Snapshot(path)
+            return snapshot if snapshot.recipe == recipe else None
+    except Damaged:
+        log.warning("%s is damaged. Making it again from the files.", path)
+    return None
+
+
+def _accepted(job_dir: Path) -> Manifest | None:
+    try:
+        return msgspec.json.decode((job_dir / ACCEPTED).read_bytes(), type=Manifest)
+    except (FileNotFoundError, msgspec.DecodeError):
+        return None
+
+
+def _privacy_mark(privacy: Privacy) -> str:
+    listed = msgspec.json.encode(listed_names(privacy))
+    return NAMES_KEPT if privacy.keep_names else hashlib.sha256(listed).hexdigest()
+
+
+def _require_privacy(kept: Snapshot, privacy: Privacy, path: Path) -> None:
+    """A job goes on with the text that it began with, but real names need consent each time.
+
+    An earlier release's snapshot has no mark. Its office joined knowing that names were sent.
+    """
+    if kept.privacy == NAMES_KEPT and not privacy.keep_names:
+        raise UserError(
+            f"{path} was made with --keep-names, and holds real names. To go on with it, give "
+            "--keep-names again (for `run`, local.pseudonymise = false). If this office has not "
+            "begun to train, you can delete it instead."
+        )
+    if kept.privacy != _privacy_mark(privacy) and not (privacy.keep_names and not kept.privacy):
+        log.warning(
+            "Your text was prepared %s. It stays as it is for this job.",
+            "with another --names or --keep-names"
+            if kept.privacy
+            else "by a release that kept names",
+        )
+
+
+def _private_file(path: Path) -> IO[bytes]:
+    return open(path, "wb", opener=lambda name, flags: os.open(name, flags, 0o600))
+
+
+def _decoded(tokens: Tokens, tokeniser: Tokeniser, held_out: bool) -> Decoded:
+    ids, has_loss = tokens & ~NO_LOSS, tokens < NO_LOSS
+    runs = np.split(np.arange(len(ids)), np.flatnonzero(np.diff(has_loss)) + 1)
+    pieces = ((has_loss[run[0]], tokeniser.decode(ids[run].tolist())) for run in runs)
+    marked = "".join(text if learnt else f"⟦{text}⟧" for learnt, text in pieces)
+    text, learnt = tokeniser.decode(ids.tolist()), tokeniser.decode(ids[has_loss].tolist())
+    return Decoded(text, learnt, printable(marked, keep="\n\t\xa0"), held_out)
+
+
+def _tokenizer_digest(model_folder: Path) -> str:
+    files = [model_folder / name for name in TOKENIZER_FILES]
+    content = next((file.read_bytes() for file in files if file.exists()), b"")
+    return hashlib.sha256(content).hexdigest()

@@ -1,0 +1,169 @@
+"""The snapshot on disk: one private file, replaced atomically and verified whenever it is opened.
+
+training | held out | later segments | manifest (JSON) | its length | SHA-256 of all before
+"""
+
+import hashlib
+import mmap
+import os
+import struct
+from array import array
+from collections.abc import Iterable
+from functools import lru_cache
+from itertools import pairwise
+from pathlib import Path
+from typing import IO
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from splitlap.protocol.ledger import Account, is_new
+from splitlap.protocol.ranges import Ranges
+from splitlap.records.contents import Contents
+from splitlap.records.packing import OWNER, Indices, Owned
+from splitlap.records.report import Report
+from splitlap.records.tokenising import NO_LOSS
+
+FORMAT = 1
+NAMES_KEPT = "kept"
+LENGTH = struct.Struct("<Q")
+CHECKSUM_BYTES = hashlib.sha256().digest_size
+
+
+class Damaged(Exception):
+    """The file is not a whole snapshot."""
+
+
+class Recipe(msgspec.Struct, frozen=True):
+    """Everything besides the text that decides what a micro-batch holds."""
+
+    format: int
+    tokenizer: str
+    sequence_length: int
+    micro_batch: int
+    seed: int
+
+
+class Part(msgspec.Struct, frozen=True):
+    documents: int
+    sequences: int
+    tokens: int  # those that have a loss
+    start: int = 0  # its first sequence in the file
+    lost: int = 0  # micro-batches that the ledger has, and this office no longer
+
+
+class Manifest(msgspec.Struct, frozen=True):
+    recipe: Recipe
+    digest: str  # of the first segment as it was made
+    training: Part
+    held_out: Part
+    report: Report
+    privacy: str = ""  # how names were treated; empty if made by a release that kept them all
+    later: tuple[Part, ...] = ()
+    rereads: tuple[str, ...] = ()
+    empty: tuple[int, ...] = ()  # sequences whose text was all withdrawn
+    spans: bytes = b""  # see `owners`
+    contents: bytes = b""  # release 0.1.0 kept none
+    is_blind: bool = False  # it stands in for a lost one, and cannot tell what that one taught
+    unlearnt: Ranges = Ranges()  # numbers of a lost one, whose text this one may hold again
+
+    @property
+    def rows(self) -> int:
+        return sum(part.sequences for part in (self.training, self.held_out, *self.later))
+
+    def is_overtaken(self, account: Account) -> bool:
+        """Whether the lost snapshot went on teaching, from another disk, after this was made."""
+        return not is_new(account.server_set, self.unlearnt)
+
+    def micro_batches(self, part: Part) -> int:
+        return part.lost or -(-part.sequences // self.recipe.micro_batch)
+
+    def order(self, part: Part, epoch: int) -> Indices:
+        """Each epoch covers every sequence once, in its own order."""
+        return shuffled(part.start, part.sequences, self.recipe.seed, epoch)
+
+    def rows_of(self, epoch: int, index: int) -> Indices:
+        size, rest = self.recipe.micro_batch, index
+        for part in (self.training, *self.later):
+            if 0 <= rest < self.micro_batches(part):
+                return self.order(part, epoch)[rest * size : (rest + 1) * size]
+            rest -= self.micro_batches(part)
+        raise IndexError(f"the snapshot has no micro-batch {index}")
+
+    def owners(self) -> Indices:
+        """A row for each stretch of tokens: its document, and its start and end in the file."""
+        return np.frombuffer(self.spans, "<i8").reshape(-1, 3)
+
+    def read_contents(self) -> Contents:
+        return msgspec.msgpack.decode(self.contents, type=Contents)
+
+
+@lru_cache(maxsize=8)
+def shuffled(start: int, count: int, seed: int, epoch: int) -> Indices:
+    # RandomState is frozen, where Generator may shuffle differently in another NumPy release.
+    return start + np.random.RandomState([*divmod(seed, 2**32), epoch]).permutation(count)
+
+
+class Writer:
+    def __init__(self, file: IO[bytes]) -> None:
+        self._file = file
+        self._checksum = hashlib.sha256()
+        self._rows = 0
+        self._spans = array("q")
+        self._empty: list[int] = []
+
+    def add_part(self, rows: Iterable[Owned]) -> Part:
+        start, tokens, spans = self._rows, 0, len(self._spans)
+        for owned in rows:
+            row, owners = owned.astype("<u4"), owned >> OWNER
+            self._write(row.tobytes())
+            cuts = [0, *(np.flatnonzero(owners[1:] != owners[:-1]) + 1).tolist(), len(row)]
+            at = self._rows * len(row)
+            for first, last in pairwise(cuts):
+                if owner := int(owners[first]):
+                    self._spans.extend((owner, at + first, at + last))
+            tokens += (learnt := int(np.count_nonzero(row[1:] < NO_LOSS)))
+            self._empty += [self._rows] * (not learnt)
+            self._rows += 1
+        return Part(len(set(self._spans[spans::3])), self._rows - start, tokens, start)
+
+    def digest(self, recipe: Recipe, training: Part) -> str:
+        """It leaves out the report, so renaming a file or adding a scan does not change it."""
+        shape = [recipe.sequence_length, recipe.micro_batch, recipe.seed, training.sequences]
+        return hashlib.sha256(self._checksum.digest() + msgspec.json.encode(shape)).hexdigest()
+
+    def finish(self, manifest: Manifest, contents: Contents) -> None:
+        spans, listed = np.array(self._spans, "<i8").tobytes(), msgspec.msgpack.encode(contents)
+        whole = replace(manifest, empty=tuple(self._empty), spans=spans, contents=listed)
+        encoded = msgspec.json.encode(whole)
+        self._write(encoded + LENGTH.pack(len(encoded)))
+        self._file.write(self._checksum.digest())
+        self._file.flush()
+        os.fsync(self._file.fileno())
+
+    def _write(self, content: bytes) -> None:
+        self._file.write(content)
+        self._checksum.update(content)
+
+
+def open_verified(path: Path) -> tuple[Manifest, mmap.mmap]:
+    with path.open("rb") as file:
+        checked = os.fstat(file.fileno()).st_size - CHECKSUM_BYTES
+        if checked < LENGTH.size:
+            raise Damaged
+        checksum = hashlib.sha256()
+        for start in range(0, checked, 2**20):
+            checksum.update(file.read(min(2**20, checked - start)))
+        if checksum.digest() != file.read():
+            raise Damaged
+        content = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+    end = checked - LENGTH.size
+    (length,) = LENGTH.unpack(content[end:checked])
+    try:
+        manifest = msgspec.json.decode(content[end - length : end], type=Manifest)
+    except msgspec.DecodeError as error:
+        raise Damaged from error
+    held_out = manifest.held_out  # release 0.1.0 wrote no starts
+    held_out = replace(held_out, start=held_out.start or manifest.training.sequences)
+    return replace(manifest, held_out=held_out), content

@@ -1,0 +1,102 @@
+"""Turns documents into token ids, each marked with whether it has a loss."""
+
+import os
+import re
+from collections import deque
+from collections.abc import Iterable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from functools import cached_property
+from pathlib import Path
+
+import numpy as np
+from tokenizers import Tokenizer
+
+from splitlap.learning.tokenizer import ModelTokenizer
+from splitlap.records.chats import NO_LOSS as NO_LOSS
+from splitlap.records.chats import ChatEncoder
+from splitlap.records.chats import Tokens as Tokens
+from splitlap.records.documents import Chat, Document, Unusable, strings
+
+# The library's own pool takes every core, and switches itself off in a forked process.
+# At import, before any thread starts: glibc's setenv can crash another thread's getenv.
+os.environ["TOKENIZERS_PARALLELISM"] = "false"
+
+TASK_SIZE = 2**16  # characters of prose, or tokens of chats
+
+# Prose may be cut anywhere. A chat is a list of examples, each of which stays whole.
+Passage = str | list[Tokens]
+Encoded = Tokens | list[Tokens]
+
+
+class Tokeniser:
+    def __init__(self, model_folder: Path) -> None:
+        self._model = model = ModelTokenizer(model_folder)
+        self._tokenizer = Tokenizer.from_str(model.stock.backend_tokenizer.to_str())
+        self._tokenizer.no_truncation()
+        self._tokenizer.no_padding()
+        self.end_of_text = model.end_of_text
+        self.start: Tokens = np.array(model.start, np.uint32) | NO_LOSS
+        names = sorted(model.controls, key=len, reverse=True)
+        self._control = re.compile("|".join(map(re.escape, names)))
+
+    def lay_out(self, document: Document, length: int) -> Passage:
+        """Raises `Unusable` for a document that cannot be learnt in sequences of that length."""
+        if isinstance(document, Chat):
+            self._refuse_controls(text for _, text in strings(document))
+            return self._chats.encode(document, length)
+        # Text prepared for other trainers often comes with the tokens that `_encode_task` adds.
+        text = document.text.removeprefix("".join(map(self._model.name, self._model.start)))
+        text = text.removesuffix(self._model.name(self.end_of_text))
+        self._refuse_controls([text])
+        if not text.strip():
+            raise Unusable("has no text")
+        return text
+
+    def encode_all(self, passages: Iterable[Passage], cores: int) -> Iterator[Encoded]:
+        """Each passage's tokens, in order, reading only a little ahead."""
+        with ThreadPoolExecutor(cores) as pool:
+            running: deque[Future[list[Encoded]]] = deque()
+            for task in _tasks(passages):
+                running.append(pool.submit(self._encode_task, task))
+                if len(running) > 2 * cores:
+                    yield from running.popleft().result()
+            for future in running:
+                yield from future.result()
+
+    def decode(self, ids: list[int]) -> str:
+        return str(self._tokenizer.decode(ids, skip_special_tokens=False))
+
+    @cached_property
+    def _chats(self) -> ChatEncoder:
+        return ChatEncoder(self._model, self._tokenizer)
+
+    def _refuse_controls(self, texts: Iterable[str]) -> None:
+        """As a token it would forge a turn. Spelt in pieces, it would teach the model to."""
+        if found := next(filter(None, map(self._control.search, texts)), None):
+            raise Unusable(
+                f"quotes the model's control token {found[0]}; remove it, or give a chat as "
+                "`messages` without its template"
+            )
+
+    def _encode_task(self, passages: list[Passage]) -> list[Encoded]:
+        texts = [passage for passage in passages if isinstance(passage, str)]
+        encodings = iter(self._tokenizer.encode_batch_fast(texts, add_special_tokens=False))
+        return [
+            np.array([*self.start, *next(encodings).ids, self.end_of_text], np.uint32)
+            if isinstance(passage, str)
+            else passage
+            for passage in passages
+        ]
+
+
+def _tasks(passages: Iterable[Passage]) -> Iterator[list[Passage]]:
+    task: list[Passage] = []
+    size = 0
+    for passage in passages:
+        task.append(passage)
+        size += len(passage) if isinstance(passage, str) else sum(map(len, passage))
+        if size >= TASK_SIZE:
+            yield task
+            task, size = [], 0
+    if task:
+        yield task

@@ -1,0 +1,128 @@
+"""Reads files on all of an office's cores, and gives their results in the order of the files.
+
+The formats that are read whole go to other processes, even on one core. Their parsers are native
+code, so there a file that crashes one, or takes too much time or memory, costs only itself.
+"""
+
+import io
+import os
+import resource
+import signal
+from collections import deque
+from collections.abc import Generator, Iterable, Iterator, Sequence
+from concurrent.futures import BrokenExecutor, Future
+from pathlib import Path
+from typing import Any
+
+from splitlap.records.documents import Unusable
+from splitlap.records.formats import readers
+from splitlap.records.formats.found import MIB, Attachment, damage
+from splitlap.records.formats.readers import Result
+
+MOST_MEMORY = 3072 * MIB  # for one file
+MOST_SECONDS = 1800  # of processor time, for one file
+AHEAD = 8  # files for each core
+IDLE_SECONDS = 20  # so that a worker does not outlive an office that was killed
+TOO_HARD = "crashed its reader, or needs too much time or memory; save it again or split it"
+
+Source = Path | Attachment
+
+
+class Workers:
+    def __init__(self, columns: Sequence[str], cores: int | None) -> None:
+        self._columns = tuple(columns)
+        self._cores = cores or len(os.sched_getaffinity(0))
+        self._pool: Any = None
+
+    def read(
+        self, files: Iterable[tuple[str, Path]]
+    ) -> Generator[tuple[str, list[Result]], None, None]:
+        """Yields each file's name with its results, or with each part of them in turn."""
+        waiting: deque[tuple[str, Source | list[Result], Future[list[Result]] | None]] = deque()
+        try:
+            for name, job in self._jobs(files):
+                waiting.append((name, job, None if isinstance(job, list) else self._submit(job)))
+                while waiting and (waiting[0][2] is None or len(waiting) > AHEAD * self._cores):
+                    yield self._collect(waiting)
+            while waiting:
+                yield self._collect(waiting)
+        finally:
+            self._stop()
+
+    def _jobs(
+        self, files: Iterable[tuple[str, Path]]
+    ) -> Iterator[tuple[str, Source | list[Result]]]:
+        for name, path in files:
+            yield name, []
+            if not path.is_file():
+                yield name, [(None, Unusable("is a broken link or not an ordinary file"))]
+            elif readers.reader(path.name) not in (*readers.STREAMED, None):
+                yield name, path
+            else:
+                try:
+                    with path.open("rb") as file:
+                        for place, found in readers.parts(path.name, file, self._columns):
+                            yield name, found if isinstance(found, Attachment) else [(place, found)]
+                except OSError as error:
+                    yield name, [(None, damage(error))]
+
+    def _submit(self, source: Source) -> Future[list[Result]]:
+        if self._pool is None:
+            # Unlike `multiprocessing`, it neither forks threads nor runs the caller's script again.
+            import loky
+
+            one_thread = {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"}
+            self._pool = loky.ProcessPoolExecutor(
+                self._cores, timeout=IDLE_SECONDS, initializer=_confine, env=one_thread
+            )
+        future: Future[list[Result]] = Future()
+        try:
+            future = self._pool.submit(_read, source, self._columns)
+        except BrokenExecutor as error:
+            future.set_exception(error)
+        return future
+
+    def _collect(self, waiting: deque[Any]) -> tuple[str, list[Result]]:
+        name, job, future = waiting.popleft()
+        if future is None:
+            return name, job
+        try:
+            return name, future.result()
+        except BrokenExecutor:
+            self._stop()
+        # Any of the files in hand may have been the cause, so this one is tried alone.
+        try:
+            results = self._submit(job).result()
+        except BrokenExecutor:
+            self._stop()
+            results = [(job.name if isinstance(job, Attachment) else None, Unusable(TOO_HARD))]
+        for at, (other, source, lost) in enumerate(list(waiting)):
+            if lost and (not lost.done() or lost.exception()):
+                waiting[at] = other, source, self._submit(source)
+        return name, results
+
+    def _stop(self) -> None:
+        if self._pool:
+            self._pool.shutdown(kill_workers=True)
+        self._pool = None
+
+
+def _confine() -> None:
+    signal.signal(signal.SIGINT, signal.SIG_IGN)  # the office stops its workers
+    os.dup2(os.open(os.devnull, os.O_WRONLY), 1)  # openpyxl prints, which spoilt `preview --json`
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))  # a dump would hold the file's text
+    limits = resource.getrlimit(resource.RLIMIT_DATA)
+    most = min([MOST_MEMORY, *(n for n in limits if n != resource.RLIM_INFINITY)])
+    resource.setrlimit(resource.RLIMIT_DATA, (most, most))
+
+
+def _read(source: Source, columns: Sequence[str]) -> list[Result]:
+    signal.setitimer(signal.ITIMER_PROF, MOST_SECONDS)  # its signal ends the process
+    if isinstance(source, Attachment):
+        results = readers.read(source.name, io.BytesIO(source.content), columns)
+        return readers.within(source.name, results)
+    try:
+        with source.open("rb") as file:
+            return readers.read(source.name, file, columns)
+    except OSError as error:
+        return [(None, damage(error))]

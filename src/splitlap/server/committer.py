@@ -1,0 +1,201 @@
+"""Carries out what the leader's rules decide, and makes every change to the commit record."""
+
+import asyncio
+import time
+from collections import deque
+from collections.abc import Callable, Mapping
+from pathlib import Path
+from typing import cast
+
+from msgspec.structs import replace
+
+from splitlap.job import Job
+from splitlap.protocol import tier_messages as t
+from splitlap.protocol.effects import Log
+from splitlap.protocol.leader.core import Leader
+from splitlap.protocol.leader.effects import Finish, Persist, ToShard
+from splitlap.protocol.leader.overview import overview
+from splitlap.protocol.messages import Message
+from splitlap.protocol.status import Status
+from splitlap.server.copies import Copies, Files, without_tensors
+from splitlap.server.engine import Engine
+from splitlap.server.member import Member
+from splitlap.server.peers import Begin, Sealed
+from splitlap.server.poller import Poller
+from splitlap.server.watch import GenerationOver, Notices, Watch
+from splitlap.storage.checkpoints import Reference, seal
+from splitlap.storage.commit import Commit, Kept
+from splitlap.storage.contents import Contents
+
+RATE_SECONDS = 20
+
+
+def waiting_status(job: Job, commit: Commit, notice: str) -> Status:
+    """While no generation can begin."""
+    return Status(
+        mode=job.train.mode,
+        notice=notice,
+        generation=commit.generation,
+        rollbacks=commit.rollbacks,
+        checkpoint=commit.checkpoints[-1].reference.number if commit.checkpoints else 0,
+    )
+
+
+async def newest_files(
+    job: Job, watch: Watch, copies: Copies, sources: Mapping[str, str], notices: Notices
+) -> Files | None:
+    """Of the newest commit, and never of an older one: that would lose saved steps.
+
+    None if a server that is down may have them. If none can, it ends the job.
+    """
+    commit = watch.own_commit
+    reference = commit.checkpoints[-1].reference
+    search = await copies.find(reference, sources)
+    if search.files:
+        return search.files
+    absent = sorted(sources.keys() - search.lacking)
+    notice = f"No server that is up has a good copy of checkpoint {reference.number}. "
+    status = waiting_status(job, commit, notice + f"Waiting for {', '.join(absent)}.")
+    if not absent:
+        status.ending = "failed"
+        status.notice = notice + "Restore a server's folder and resume, or export an older one."
+        await watch.swap(replace(commit, final=status))
+        raise GenerationOver(status.notice)
+    notices.publish(status)
+    return None
+
+
+async def open_generation(
+    job: Job, start: Contents, members: list[str], watch: Watch, model: str
+) -> Begin:
+    """From here on, no earlier leader can commit."""
+    commit, servers = watch.own_commit, watch.roster.servers
+    if not servers.keys() >= set(members):
+        raise GenerationOver("a server has been revoked")
+    unbroken = not commit.running and job == start.job
+    await watch.swap(
+        replace(
+            commit,
+            generation=commit.generation + 1,
+            leader=members[0],
+            model=model,
+            rollbacks=commit.rollbacks + commit.running,
+            running=True,
+            began_at=commit.began_at if commit.generation else time.time(),
+            score_in_seconds=commit.score_in_seconds if unbroken else 0,
+        )
+    )
+    reference = commit.checkpoints[-1].reference if commit.checkpoints else None
+    addresses = {name: servers[name] for name in members}
+    return Begin(commit.generation + 1, job, addresses, reference, commit.running)
+
+
+class Committer:
+    reference: Reference  # of the open checkpoint
+    _holders: asyncio.Future[tuple[str, ...]]
+
+    def __init__(
+        self,
+        begin: Begin,
+        start: Contents,
+        member: Member,
+        watch: Watch,
+        engine: Engine,
+        copies: Copies,
+        send: Callable[[str, Message], None],
+        replicate: Callable[[int], None],
+    ) -> None:
+        """`replicate` asks for a checkpoint's copies, and is answered with `replicated`."""
+        self.job, self.member, self.watch, self.copies = begin.job, member, watch, copies
+        self._engine, self._send, self._replicate = engine, send, replicate
+        self.leader = Leader(
+            begin.job,
+            begin.generation,
+            start.record,
+            watch.own_commit.next_checkpoint,
+            list(begin.members),
+            watch.own_commit.model,
+            time.monotonic(),
+            watch.own_commit.score_in_seconds,
+            begin.rollback,
+        )
+        self.leader.set_roster(watch.roster.clients, watch.not_awaited)
+        self.poller = Poller(self._poll)
+        self.finished = asyncio.Event()
+        self._samples: deque[tuple[float, int, float]] = deque(maxlen=RATE_SECONDS)
+
+    def from_shard(self, server: str, message: Message) -> None:
+        self.leader.from_shard(server, cast(t.ToLeaderMessage, message), time.monotonic())
+        self.poller.soon()
+
+    def replicated(self, holders: tuple[str, ...]) -> None:
+        self._holders.set_result(holders)
+
+    def status(self) -> Status:
+        leader = self.leader
+        now = (leader.seconds, leader.tokens, leader.progress)
+        self._samples.append(now)
+        seconds, tokens, progress = (a - b for a, b in zip(now, self._samples[0], strict=True))
+        status = overview(leader, tokens / (seconds or 1), progress / (seconds or 1))
+        status.time, status.rollbacks = time.time(), self.watch.own_commit.rollbacks
+        status.began_at = self.watch.own_commit.began_at
+        status.data = Path(self.job.local.data or "").name
+        status.notice = self.watch.obstacle or status.notice
+        return status
+
+    def _poll(self, now: float) -> None:
+        for effect in self.leader.poll(now):
+            match effect:
+                case ToShard(server, message):
+                    self._send(server, message)
+                case Log(event, fields):
+                    self.member.log.write(event, self.leader.generation, **fields)
+                    self.member.log.flush()
+                case Persist():
+                    self.poller.spawn(self._persist(effect))
+                case Finish():
+                    self.poller.spawn(self._finish(effect))
+
+    async def _persist(self, effect: Persist) -> None:
+        if len(effect.digests) != 1:
+            raise GenerationOver("the servers' copies of the weights differ")
+        saved = self._engine.at_cut(self.member, effect.record)
+        reference, files = await asyncio.to_thread(_seal, saved)
+        files = self.copies.share(reference, files)
+        for server in self.leader.servers:
+            self._send(server, Sealed(reference, without_tensors(files)))
+        self.reference, self._holders = reference, asyncio.Future()
+        self._replicate(reference.number)
+        holders = await self._holders
+        commit = self.watch.own_commit
+        kept = (*commit.checkpoints, Kept(reference, holders))
+        older, newer = kept[: -self.job.checkpoint.keep], kept[-self.job.checkpoint.keep :]
+        kept = (*(each for each in older if each.reference.number in effect.keep), *newer)
+        await self.watch.swap(
+            replace(commit, checkpoints=kept, next_checkpoint=reference.number + 1)
+        )
+        self.leader.committed(time.monotonic())
+        self.poller.now()
+
+    async def _finish(self, effect: Finish) -> None:
+        commit = replace(
+            self.watch.own_commit, running=False, score_in_seconds=effect.score_in_seconds
+        )
+        if effect.ending != "regroup":
+            final = self.status()
+            final.ending, final.seconds_left, final.bottleneck = effect.ending, None, None
+            final.tokens_per_second = final.tokens_saved / (final.seconds or 1)
+            if effect.ending in ("complete", "limit"):
+                final.progress = 1
+            commit = replace(commit, final=final)
+        if effect.ending == "diverged":
+            best = self.leader.history.best_checkpoint
+            good = tuple(each for each in commit.checkpoints if each.reference.number <= best)
+            # Checkpoint 0 is the base model. Any other stays, lest the job start afresh in silence.
+            commit = replace(commit, checkpoints=good or commit.checkpoints[: min(best, 1)])
+        await self.watch.swap(commit)
+        self.finished.set()
+
+
+def _seal(saved: Contents) -> tuple[Reference, dict[str, bytes]]:
+    return seal(saved.record.number, saved.record.generation, saved.to_files())

@@ -1,0 +1,126 @@
+"""Before the first generation: waits for the offices, and resolves the job from their profiles.
+
+The cut, rank, batch and the rest depend on each other and on the offices, and must never change
+once a step is saved. So they are filled in once, and no server loads its layers until then.
+"""
+
+import asyncio
+import time
+from contextlib import suppress
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from splitlap.cut import choose_cut, has_choice
+from splitlap.job import Job
+from splitlap.learning.base import Base
+from splitlap.learning.layout import Learnt
+from splitlap.learning.precision import is_delicate
+from splitlap.learning.speed import measure_speed
+from splitlap.learning.threads import executor
+from splitlap.learning.tokenizer import is_assistant
+from splitlap.profiles import Facts, OfficeProfile, Speed
+from splitlap.protocol.leader.measures import COST_WITHOUT_GRAPHS
+from splitlap.protocol.status import Status
+from splitlap.recipe import resolve
+from splitlap.server.lanes import NARROW_VALUES, count_lanes
+from splitlap.server.watch import GenerationOver, Watch
+from splitlap.storage import profiles
+from splitlap.storage.commit import STATUS_FILE
+from splitlap.storage.registry import RegistryUnavailable
+
+LOOK_SECONDS, LONGEST_SECONDS = 0.1, 1.0  # between looks at the registry
+
+
+class Gathering:
+    def __init__(self, watch: Watch) -> None:
+        self.watch, self.registry = watch, watch.registry
+        self.over = asyncio.Event()
+        if watch.commit.generation:
+            self.over.set()
+        self._introduced, self._newcomer_at = 0, time.monotonic()
+
+    async def introduce(self, name: str, profile: OfficeProfile) -> None:
+        """Returns once the job is resolved. Raises `RegistryUnavailable`."""
+        await asyncio.to_thread(profiles.note_office, self.registry, name, profile)
+        await self.over.wait()
+
+    async def run(self, folder: Path, cores: int, device: str) -> None:
+        base, noted = await asyncio.to_thread(Base, folder, self.watch.job), False
+        while not self.over.is_set():
+            began = time.monotonic()
+            with suppress(RegistryUnavailable, GenerationOver):
+                if await asyncio.to_thread(profiles.is_resolved, self.registry):
+                    await self.watch.look()
+                    self.over.set()
+                elif self.watch.stop_requested:
+                    await self._stop()
+                elif not noted:
+                    await self._note_speed(base, cores, device)
+                    noted = True
+                    continue
+                elif await asyncio.to_thread(self._resolve_if_gathered, base):
+                    continue
+            if not self.over.is_set():  # a look at hundreds of profiles takes a while
+                await asyncio.sleep(
+                    min(LONGEST_SECONDS, LOOK_SECONDS + 3 * (time.monotonic() - began))
+                )
+
+    async def _note_speed(self, base: Base, cores: int, device: str) -> None:
+        """A GPU counts as taking no time, which leaves the offices one layer."""
+        speed, job = Speed(), self.watch.job
+        if device == "cpu" and has_choice(job, base.width, len(base.layers)):
+            values = job.train.micro_batch * job.train.sequence_length * base.width
+            lanes = count_lanes(base.folder, values, cores)
+            with executor("timing", cores // lanes) as threads:
+                one = await asyncio.wrap_future(threads.submit(measure_speed, base.folder, job))
+            passes = COST_WITHOUT_GRAPHS if values <= NARROW_VALUES else 1  # those keep none
+            speed = Speed(passes * one.layer_seconds / lanes, one.fixed_seconds / lanes)
+        await asyncio.to_thread(profiles.note_server, self.registry, self.watch.server.name, speed)
+
+    async def _stop(self) -> None:
+        commit = await self.watch.take_commit()
+        final = commit.final or Status(mode=self.watch.job.train.mode, ending="stopped")
+        if not (commit.final or commit.generation):
+            await self.watch.swap(replace(commit, final=final))
+        self.watch.publish(STATUS_FILE, final)
+
+    def _resolve_if_gathered(self, base: Base) -> bool:
+        job, roster, now = self.watch.job, self.watch.roster, time.monotonic()
+        known = [
+            x for name, x in profiles.read_offices(self.registry).items() if name in roster.clients
+        ]
+        if len(known) > self._introduced:
+            self._introduced, self._newcomer_at = len(known), now
+        waited = now - self._newcomer_at >= job.clients.gather_seconds
+        if not known or not (waited or len(known) == len(roster.clients)):
+            return False
+        speeds = list(profiles.read_servers(self.registry).values())
+        facts = gathered_facts(base, job, known, len(roster.clients), speeds, len(roster.servers))
+        resolved = resolve(choose_cut(job, facts), facts)
+        profiles.store_resolved(self.registry, job, resolved)
+        return True
+
+
+def gathered_facts(
+    base: Base,
+    job: Job,
+    offices: list[OfficeProfile],
+    invited: int,
+    speeds: list[Speed],
+    servers: int,
+) -> Facts:
+    """Those that have not come yet are taken to be like an even sample of those that have."""
+    by_size, missing = sorted(offices, key=lambda each: each.per_epoch), invited - len(offices)
+    likes = (by_size[(2 * each + 1) * len(offices) // (2 * missing)] for each in range(missing))
+    learnt = Learnt(base.layouts()[0], job).layout.size // job.model.cut
+    return Facts(
+        base.width,
+        len(base.layers),
+        learnt // job.model.rank,
+        (*offices, *likes),
+        tuple(speeds[index % len(speeds)] for index in range(servers)),
+        len({base.layer_layout(index).shapes for index in range(len(base.layers))}) == 1,
+        assistant=is_assistant(base.folder),
+        delicate=job.wire.codec == "compact" and is_delicate(base.folder, job),
+    )

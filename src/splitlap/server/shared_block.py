@@ -1,0 +1,54 @@
+"""One server's copy of the shared client block: contributions in, coded blocks out."""
+
+from dataclasses import dataclass
+
+import torch
+from torch import Tensor
+
+from splitlap.job import Job
+from splitlap.learning.layout import Learnt
+from splitlap.protocol.tier_messages import Close
+from splitlap.server.collective import Collective
+from splitlap.server.replica import Replica
+from splitlap.storage.contents import Contents
+from splitlap.wire.codec import Codec, encode_news
+
+
+@dataclass(slots=True)
+class PartialMerge:
+    """The contributions that one server has taken for the open merge."""
+
+    gradient: Tensor
+    tokens: int = 0
+    count: int = 0
+
+    @classmethod
+    def empty(cls, size: int) -> "PartialMerge":
+        return cls(torch.zeros(size))
+
+    def add(self, gradient: Tensor, tokens: int, count: int) -> None:
+        self.gradient[: len(gradient)] += gradient.cpu()
+        self.tokens += tokens
+        self.count += count
+
+
+class SharedBlock:
+    """Use it from the thread that steps the server block, so that exchanges keep their order."""
+
+    def __init__(self, job: Job, start: Contents, collective: Collective, width: int) -> None:
+        self._learnt = learnt = Learnt(start.layouts[0], job)
+        weights, state = learnt.take(start.client), start.client_optimizer
+        self.replica = Replica(learnt.layout, job, collective, weights, state, True, width)
+        # As the coded news leave it at the offices. The rounding joins the next news.
+        self.held, self._layers = start.client, job.model.cut
+        # Every server draws the same signs, so an office may follow any server's news.
+        self._codec = Codec(job, width, seed=start.record.merges)
+
+    def merge(self, part: PartialMerge, ages: int, close: Close) -> tuple[bytes, bytes]:
+        """Steps it with the other servers. Returns it coded whole, and as news."""
+        learnt, codec = self._learnt, self._codec
+        self.replica.accumulate(part.gradient, part.tokens, part.count, ages)
+        weights = self.replica.step(close.batch, close.progress, close.share).cpu()
+        news, held = encode_news(codec, learnt.take(self.held), weights, self._layers)
+        self.held = learnt.put(self.held, held)
+        return codec.encode_block(self.held), news

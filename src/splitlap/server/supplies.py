@@ -1,0 +1,126 @@
+"""What a job needs besides text: its base model, the adapter that it starts from, the detector.
+
+A server gets the first two from its own disk, the hub, another server or the operator, and passes
+them on. An office may have the base model and the detector, but not the adapter.
+"""
+
+import asyncio
+import logging
+import random
+from collections import defaultdict
+from contextlib import closing, suppress
+from functools import partial
+from pathlib import Path
+
+from splitlap.errors import RunError, UserError
+from splitlap.learning.model_files import base_folder, fingerprint, has_digest, shared_files
+from splitlap.records.pseudonyms.detector import find_detector
+from splitlap.server import peers
+from splitlap.server.watch import Watch
+from splitlap.storage.commit import WANTS_LEASES
+from splitlap.storage.registry import RegistryUnavailable
+from splitlap.wire import transfer as t
+from splitlap.wire.channel import Channel, ChannelClosed
+from splitlap.wire.connect import dial
+
+WANT_SECONDS = 10.0
+ASK_GAP_SECONDS = 1.0
+HUB_GAP_SECONDS = 60.0
+
+_log = logging.getLogger(__name__)
+
+
+class Supplies:
+    def __init__(self, watch: Watch, folder: Path, given: Path | None) -> None:
+        self._watch, self._kept, self._given = watch, folder / t.FILES_FOLDER, given
+        self._found: dict[str, Path] = {}
+        self._listings: dict[str, t.Listing] = {}
+        self._busy: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self.model = watch.commit.model
+        if not self.model:  # the first server to lead will name it
+            folder = base_folder(watch.job, given)
+            self.model = fingerprint(folder)
+            self._found[self.model] = folder
+
+    async def base(self) -> Path:
+        job, given = self._watch.job, self._given
+        if given and not await self._find(self.model, given) and not self._watch.other_jobs:
+            raise UserError(
+                f"{given} is not the base model that this job began with. "
+                "Give that one with --model."
+            )
+        while not await self._find(self.model):
+            try:
+                own = await asyncio.to_thread(base_folder, job, patient=False)
+                await self._find(self.model, own)
+            except (UserError, RunError) as error:
+                _log.info("Asking the other servers for the base model, since %s", error)
+            await self._ask_around(self.model, "base model")
+        return self._found[self.model]
+
+    async def start(self) -> Path | None:
+        model = self._watch.job.model
+        if not (model.start_from and model.start_digest):
+            return None
+        while not await self._find(model.start_digest, Path(model.start_from)):
+            await self._ask_around(model.start_digest, "adapter that the job starts from")
+        return self._found[model.start_digest]
+
+    async def serve(self, channel: Channel) -> None:
+        """One that has nothing to give hangs up."""
+        role, earlier = channel.peer.role, [each.commit.model for each in self._watch.other_jobs]
+        match await channel.receive(t.OPENING):
+            case t.Offered(key, path) if role == "operator":
+                if await self._find(key, Path(path)):
+                    await t.decline(channel)
+                else:
+                    await self._receive(channel, key)
+            case t.Wanted(key) if role != "client" or key in (self.model, t.DETECTOR, *earlier):
+                with suppress(UserError, OSError):
+                    if listing := await self._listing(key):
+                        await t.send_folder(channel, self._found[key], listing)
+
+    async def _listing(self, key: str) -> t.Listing | None:
+        if key != t.DETECTOR and not await self._find(key):
+            return None
+        async with self._busy[key]:
+            if key not in self._found:
+                self._found[key] = await asyncio.to_thread(find_detector, None)
+            if key not in self._listings:
+                files = shared_files(self._found[key])
+                self._listings[key] = await asyncio.to_thread(t.list_files, files)
+        return self._listings[key]
+
+    async def _find(self, key: str, *places: Path) -> bool:
+        for folder in (self._kept / key, *places):
+            if key not in self._found and await asyncio.to_thread(has_digest, key, folder):
+                self._found[key] = folder
+        return key in self._found
+
+    async def _ask_around(self, key: str, what: str) -> None:
+        """For a while. The lease tells the operator's commands what to send."""
+        watch, loop = self._watch, asyncio.get_running_loop()
+        until, lease = loop.time() + HUB_GAP_SECONDS, f"{WANTS_LEASES}{key}/{watch.server.name}"
+        while key not in self._found and loop.time() < until:
+            others = [at for name, at in watch.roster.servers.items() if name != watch.server.name]
+            for address in random.sample(others, len(others)):
+                with suppress(ChannelClosed):
+                    return await self._download(address, key)
+            with suppress(RegistryUnavailable):
+                await asyncio.to_thread(watch.registry.hold, lease, "waiting", WANT_SECONDS)
+            await asyncio.sleep(ASK_GAP_SECONDS)
+        if key not in self._found:
+            _log.warning("Waiting for the %s. `splitlap status` sends it from the operator.", what)
+
+    async def _download(self, address: str, key: str) -> None:
+        credentials, silence = self._watch.server.credentials, peers.SILENCE_SECONDS
+        with closing(await dial(address, credentials, silence=silence, path=t.FILES_PATH)) as link:
+            link.send(t.Wanted(key))
+            await self._receive(link, key)
+
+    async def _receive(self, channel: Channel, key: str) -> None:
+        async with self._busy[key]:
+            if key in self._found:
+                return await t.decline(channel)
+            await t.receive_folder(channel, self._kept / key, partial(has_digest, key))
+            self._found[key] = self._kept / key

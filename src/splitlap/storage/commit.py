@@ -1,0 +1,124 @@
+"""The registry's one commit record, and the keys beside it."""
+
+from collections.abc import Iterable
+
+import msgspec
+from msgspec import Struct
+
+from splitlap.errors import UserError
+from splitlap.job import FIRST_JOB, Job, JobId
+from splitlap.protocol.status import Status
+from splitlap.storage.checkpoints import Reference
+from splitlap.storage.registry import Registry
+
+HEAD_KEY = "head"
+JOB_KEY = "job"
+STOP_KEY = "stop"
+APPROVED_KEY = "approved"  # the checkpoint that may be fetched, if the job needs approval
+DISMISSED_KEYS = "dismissed/"
+LEADER_LEASE = "leader"
+ALIVE_LEASES = "alive/"
+AHEAD_LEASES = "ahead/"
+WANTS_LEASES = "wants/"  # the digest of what a server lacks, and its name
+
+RECOVER = "Rebuild it with `splitlap recover CLUSTER --from FOLDER...`"
+
+# In a server's folder.
+CHECKPOINTS_FOLDER = "checkpoints"
+HEAD_FILE = "head.json"  # a copy, for when the registry is not running
+STATUS_FILE = "status.json"
+
+Position = tuple[float, int, int, int]
+
+
+class RegistryLost(UserError):
+    """It answers, but has nothing of this cluster."""
+
+
+class Kept(Struct, frozen=True):
+    reference: Reference
+    holders: tuple[str, ...]
+
+
+class Commit(Struct, frozen=True, kw_only=True):
+    """Every change is a compare-and-swap, so a leader that was replaced can commit nothing."""
+
+    job: JobId = FIRST_JOB
+    turn: int = 0  # how often the cluster has moved to another job
+    generation: int = 0
+    leader: str = ""
+    model: str = ""  # the base model's fingerprint
+    checkpoints: tuple[Kept, ...] = ()  # oldest first; the last is where a generation starts
+    next_checkpoint: int = 1
+    rollbacks: int = 0
+    running: bool = False  # the generation may have unsaved work
+    score_in_seconds: float = 0  # from a regrouping until the next evaluation is due
+    began_at: float | None = None  # Unix time of the first generation
+    final: Status | None = None
+    # A restored backup uses generation and checkpoint numbers again, so offices go by this too.
+    resumed_at: float = 0
+    recovered_at: float = 0
+
+    @property
+    def position(self) -> Position:
+        """Never goes down, unless the registry has lost data."""
+        return self.recovered_at, self.turn, self.generation, self.next_checkpoint
+
+    @property
+    def recency(self) -> tuple[Position, float, bool]:
+        return self.position, self.resumed_at, self.final is not None
+
+
+class Ahead(Struct, frozen=True):
+    """A server's word that it has seen a newer commit than the registry has."""
+
+    position: Position
+    newest: tuple[Kept, ...]  # its last checkpoint, if any
+    job: JobId = FIRST_JOB
+
+
+def read_ahead(registry: Registry, commit: Commit) -> dict[str, Ahead]:
+    """By server. A lease outlives the recovery that it asked for by some seconds."""
+    told = {
+        key.removeprefix(AHEAD_LEASES): msgspec.json.decode(text, type=Ahead)
+        for key, text in registry.holders(AHEAD_LEASES).items()
+    }
+    return {name: ahead for name, ahead in told.items() if ahead.position > commit.position}
+
+
+def read_commit(registry: Registry) -> tuple[Commit, int]:
+    """With its revision."""
+    entry = registry.get(HEAD_KEY)
+    return (
+        (msgspec.json.decode(entry.value, type=Commit), entry.revision) if entry else (Commit(), 0)
+    )
+
+
+def swap_commit(registry: Registry, revision: int, commit: Commit) -> int | None:
+    """The new revision, or None if another writer came first. Safe to repeat after a timeout."""
+    if new_revision := registry.swap(HEAD_KEY, revision, msgspec.json.encode(commit)):
+        return new_revision
+    entry = registry.get(HEAD_KEY)
+    return entry.revision if entry and entry.value == msgspec.json.encode(commit) else None
+
+
+def read_dismissed(registry: Registry) -> frozenset[str]:
+    """The offices that this job does not wait for."""
+    return frozenset(key.removeprefix(DISMISSED_KEYS) for key in registry.scan(DISMISSED_KEYS))
+
+
+def add_dismissed(registry: Registry, names: Iterable[str]) -> None:
+    for name in names:
+        registry.put(DISMISSED_KEYS + name, b"dismissed")
+
+
+def is_approved(registry: Registry, reference: Reference) -> bool:
+    entry = registry.get(APPROVED_KEY)
+    return entry is not None and msgspec.json.decode(entry.value, type=Reference) == reference
+
+
+def read_job(registry: Registry) -> Job:
+    entry = registry.get(JOB_KEY)
+    if entry is None:
+        raise RegistryLost(f"the registry has no job, so it has lost its data. {RECOVER}.")
+    return msgspec.json.decode(entry.value, type=Job)

@@ -1,0 +1,47 @@
+"""The registry's record of a job's offices and servers, from which it is resolved once."""
+
+import msgspec
+from msgspec.structs import replace
+
+from splitlap.job import Job
+from splitlap.profiles import OfficeProfile, Speed
+from splitlap.storage.commit import JOB_KEY, read_commit
+from splitlap.storage.registry import Registry
+
+_OFFICES, _SERVERS, _RESOLVED = "profiles/clients/", "profiles/servers/", "resolved"
+
+
+def note_office(registry: Registry, name: str, profile: OfficeProfile) -> None:
+    registry.put(_OFFICES + name, msgspec.json.encode(replace(profile, name=name)))
+
+
+def note_server(registry: Registry, name: str, speed: Speed) -> None:
+    registry.put(_SERVERS + name, msgspec.json.encode(speed))
+
+
+def read_offices(registry: Registry) -> dict[str, OfficeProfile]:
+    return {
+        key.removeprefix(_OFFICES): msgspec.json.decode(entry.value, type=OfficeProfile)
+        for key, entry in registry.scan(_OFFICES).items()
+    }
+
+
+def read_servers(registry: Registry) -> dict[str, Speed]:
+    return {
+        key.removeprefix(_SERVERS): msgspec.json.decode(entry.value, type=Speed)
+        for key, entry in registry.scan(_SERVERS).items()
+    }
+
+
+def is_resolved(registry: Registry) -> bool:
+    """A job that release 0.1.0 began has no mark, and keeps the values that it had."""
+    return registry.get(_RESOLVED) is not None or read_commit(registry)[0].generation > 0
+
+
+def store_resolved(registry: Registry, job: Job, resolved: Job) -> None:
+    """Unless the job has changed. Resolving it again changes nothing, so any server may try."""
+    entry = registry.get(JOB_KEY)
+    if entry is None or msgspec.json.decode(entry.value, type=Job) != job:
+        return
+    if registry.swap(JOB_KEY, entry.revision, msgspec.json.encode(resolved)) is not None:
+        registry.put(_RESOLVED, b"")

@@ -1,0 +1,47 @@
+"""What every server keeps of the registry, beside its checkpoints, and what a backup holds.
+
+With it a server can tell that the registry has gone back in time, and `recover` can rebuild it.
+"""
+
+import hashlib
+from pathlib import Path
+
+from msgspec import Struct
+
+from splitlap.job import Job
+from splitlap.storage.checkpoints import Reference
+from splitlap.storage.commit import Commit
+from splitlap.storage.files import encode_sealed, read_sealed, write_file
+from splitlap.storage.jobs import KeptJob
+from splitlap.storage.roster import Member
+
+REGISTRY_FILE = "registry.json"
+
+
+class RegistryCopy(Struct, frozen=True, kw_only=True):
+    cluster: str
+    commit: Commit
+    job: Job
+    members: dict[str, Member]
+    dismissed: frozenset[str] = frozenset()
+    other_jobs: tuple[KeptJob, ...] = ()
+    # In this folder, but from another cluster, or from a history that a recovery has left behind.
+    strays: tuple[Reference, ...] = ()
+    endpoints: tuple[str, ...] = ()  # etcd's members
+    invite: str = ""  # the serial of the invite from which they were learnt
+
+
+def cluster_id(root: str) -> str:
+    return hashlib.sha256(root.encode()).hexdigest()
+
+
+def read_copy(folder: Path) -> RegistryCopy | None:
+    """Raises `OSError`, or `ValueError` for damage."""
+    try:
+        return read_sealed(folder / REGISTRY_FILE, RegistryCopy)
+    except FileNotFoundError:
+        return None
+
+
+def write_copy(folder: Path, copy: RegistryCopy) -> None:
+    write_file(folder / REGISTRY_FILE, encode_sealed(copy))

@@ -1,0 +1,79 @@
+"""What the servers last saw of each office and server: one registry entry each, across all jobs.
+
+These are only for the operator's eyes, but for the date on which an office's credential ends. Every
+sentence in them is a server's own, so they cannot hold an office's text or the name of a file.
+"""
+
+import threading
+import time
+from typing import Any
+
+import msgspec
+from msgspec.structs import replace
+
+from splitlap.protocol.status import Sighting
+from splitlap.storage.registry import Registry
+from splitlap.storage.roster import Member
+from splitlap.wire.credentials import INVITE_LIFETIME
+
+_FOLDER = "seen/"
+OFFICE_SECONDS, OWN_SECONDS = 60, 10  # between writes that only say "still there"
+
+_decode = msgspec.json.Decoder(Sighting).decode
+
+
+def read_sightings(registry: Registry) -> dict[str, Sighting]:
+    entries = registry.scan(_FOLDER).items()
+    return {key.removeprefix(_FOLDER): _decode(entry.value) for key, entry in entries}
+
+
+def expiry(office: Member, seen: Sighting | None) -> float | None:
+    """When its invite ends, or else its certificate. None if that is not known."""
+    if not office.key:
+        return office.invited_at + INVITE_LIFETIME.total_seconds() if office.invited_at else None
+    return seen.expires_at if seen and seen.serial == office.serial else None
+
+
+class Sightings:
+    """One server's, until they are written."""
+
+    def __init__(self, registry: Registry, name: str) -> None:
+        self._registry, self._name = registry, name
+        self.process = f"{name}/{time.time():.3f}"
+        self._unwritten: dict[str, dict[str, Any]] = {}
+        self._written_at: dict[str, float] = {}
+        self._lock = threading.Lock()
+
+    def note(self, name: str, **fields: Any) -> None:
+        """Returns at once. With no fields, it only says that the node is still there."""
+        if not fields and time.monotonic() < self._written_at.get(name, 0) + self._gap(name):
+            return
+        with self._lock:
+            self._unwritten[name] = self._unwritten.get(name, {}) | fields | {"at": time.time()}
+
+    def write(self) -> None:
+        """Blocks, and raises `RegistryUnavailable`. What is not written stays for the next call."""
+        with self._lock:
+            unwritten = dict(self._unwritten)
+        for name, fields in unwritten.items():
+            if self._write(name, fields):
+                self._written_at[name] = time.monotonic()
+                with self._lock:
+                    if self._unwritten.get(name) is fields:
+                        del self._unwritten[name]
+
+    def _gap(self, name: str) -> float:
+        return OWN_SECONDS if name == self._name else OFFICE_SECONDS
+
+    def _write(self, name: str, fields: dict[str, Any]) -> bool:
+        entry = self._registry.get(_FOLDER + name)
+        old = _decode(entry.value) if entry else Sighting()
+        new = replace(old, **fields)
+        if fields.get("event") == "left" and new.process != self.process:
+            return True  # it has come to another server since
+        if new.serial == old.serial and old.enrolled_at:
+            new = replace(new, enrolled_at=old.enrolled_at, enrolled_from=old.enrolled_from)
+        if new == replace(old, at=new.at) and abs(new.at - old.at) < self._gap(name):
+            return True
+        revision = entry.revision if entry else 0
+        return self._registry.swap(_FOLDER + name, revision, msgspec.json.encode(new)) is not None

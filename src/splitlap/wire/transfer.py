@@ -1,0 +1,124 @@
+"""A folder of large files crosses one connection, from disk to disk, checked by digest.
+
+The receiver asks for what it lacks of each file, so a transfer that broke off carries on. The
+folder gets its name only once all of it is right.
+"""
+
+import asyncio
+import errno
+import hashlib
+import os
+import shutil
+from collections.abc import Callable, Iterable
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta
+
+from splitlap.errors import UserError
+from splitlap.protocol.messages import Message, Number
+from splitlap.wire.channel import DEFAULT_LIMIT, PIECE_BYTES, Channel, ChannelClosed
+
+FILES_PATH = "/files"
+FILES_FOLDER = "files"  # in a node's or the operator's folder, with a folder for each key
+DETECTOR = "detector"  # any other key is a digest
+
+Key = Annotated[str, Meta(pattern=r"\A([0-9a-f]{64}|detector)\Z")]
+Name = Annotated[str, Meta(pattern=r"\A[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}\Z")]
+
+
+class Wanted(Message, frozen=True):
+    key: Key
+
+
+class Offered(Message, frozen=True):
+    """By the operator. The server may have it already, at `path`."""
+
+    key: Key
+    path: str = ""
+
+
+class Listing(Message, frozen=True):
+    files: dict[Name, tuple[Number, str]]  # size and SHA-256
+
+
+class Rest(Message, frozen=True):
+    name: str
+    start: Number
+
+
+class Bytes(Message, frozen=True):
+    data: bytes
+
+
+class Enough(Message, frozen=True):
+    pass
+
+
+OPENING = msgspec.msgpack.Decoder(Wanted | Offered)
+_LISTING, _BYTES = msgspec.msgpack.Decoder(Listing), msgspec.msgpack.Decoder(Bytes)
+_ANSWER = msgspec.msgpack.Decoder(Rest | Enough)
+
+
+def list_files(paths: Iterable[Path]) -> Listing:
+    return Listing({path.name: (path.stat().st_size, _sha256(path)) for path in paths})
+
+
+async def send_folder(channel: Channel, folder: Path, listing: Listing) -> None:
+    """Returns once the other end has it all. Raises `ChannelClosed` or `OSError`."""
+    channel.send(listing)
+    while isinstance(rest := await channel.receive(_ANSWER), Rest):
+        if rest.name not in listing.files:
+            raise ChannelClosed("it asked for a file that is not listed")
+        with (folder / rest.name).open("rb") as file:
+            file.seek(rest.start)
+            while data := await asyncio.to_thread(file.read, PIECE_BYTES):
+                await channel.send_and_wait(Bytes(data))
+            if file.tell() != listing.files[rest.name][0]:  # or each end would wait for the other
+                raise ChannelClosed(f"{rest.name} has changed since it was listed")
+
+
+async def receive_folder(channel: Channel, folder: Path, is_right: Callable[[Path], bool]) -> None:
+    """`is_right` judges by what was known beforehand. Raises `ChannelClosed` or `UserError`."""
+    channel.limit = PIECE_BYTES + DEFAULT_LIMIT
+    files, partial = (await channel.receive(_LISTING)).files, folder.with_suffix(".partial")
+    try:
+        partial.mkdir(parents=True, exist_ok=True)
+        had = sum(path.stat().st_size for path in partial.iterdir())
+        needed = sum(size for size, _ in files.values())
+        if needed > had + shutil.disk_usage(partial).free:
+            raise OSError(errno.ENOSPC, f"it needs {needed / 2**20:,.0f} MiB")
+        for name, (size, _) in files.items():
+            await _receive_file(channel, partial / name, size)
+        if not await asyncio.to_thread(
+            lambda: list_files(partial.iterdir()).files == files and is_right(partial)
+        ):
+            shutil.rmtree(partial)
+            raise ChannelClosed("its copy fails the check of its digest")
+        shutil.rmtree(folder, ignore_errors=True)  # a damaged one
+        partial.rename(folder)
+    except OSError as error:
+        raise UserError(f"cannot write to {partial}: {error.strerror}. Make room.") from error
+    channel.send(Enough())
+
+
+async def decline(channel: Channel) -> None:
+    """For a receiver that has it already."""
+    await channel.receive(_LISTING)
+    channel.send(Enough())
+
+
+async def _receive_file(channel: Channel, path: Path, size: int) -> None:
+    with path.open("ab") as file:
+        if file.tell() < size:
+            channel.send(Rest(path.name, file.tell()))
+        while file.tell() < size:
+            await asyncio.to_thread(file.write, (await channel.receive(_BYTES)).data)
+        file.flush()
+        await asyncio.to_thread(os.fsync, file.fileno())
+
+
+def _sha256(path: Path) -> str:
+    with path.open("rb") as file:
+        return hashlib.file_digest(file, "sha256").hexdigest()

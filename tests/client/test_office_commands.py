@@ -1,0 +1,204 @@
+"""The commands as a person at an office meets them, against a real server."""
+
+import dataclasses
+import logging
+import shutil
+import socket
+import subprocess
+import sys
+import time
+from contextlib import contextmanager, suppress
+
+import pytest
+from peft import AutoPeftModelForCausalLM
+
+from splitlap.cli.main import main
+from splitlap.client.preparation import office_snapshot
+from splitlap.job import with_settings
+from splitlap.learning.builtin import write_builtin_model
+from splitlap.learning.card import read_provenance
+from splitlap.operator.control import read_status, resume
+from splitlap.records import snapshot
+from splitlap.records.snapshot import SNAPSHOT
+from splitlap.wire.sockets import split_address
+
+
+@contextmanager
+def started(*words):
+    command = [sys.executable, "-m", "splitlap", *map(str, words)]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def wait_until_listening(process, address):
+    while process.poll() is None:
+        with suppress(OSError), socket.create_connection(split_address(address)):
+            return
+        time.sleep(0.05)
+    pytest.fail(process.stderr.read())
+
+
+@pytest.mark.parametrize("command", ["client", "check"])
+@pytest.mark.parametrize(("folder", "cause"), [("absent", "Check the path"), ("scans", "scan.pdf")])
+def test_a_wrong_folder_is_named_before_anything_is_dialled(site, capsys, command, folder, cause):
+    (site.folder / "scans").mkdir()
+    (site.folder / "scans" / "scan.pdf").write_bytes(b"not a PDF")
+    assert main(site.words(command, "--data", str(site.folder / folder))) == 2
+    assert cause in capsys.readouterr().err
+    assert not site.options.folder.exists()
+
+
+def test_with_no_server_up_each_command_ends_and_names_the_cure(site, capsys):
+    assert main(site.words("check", "--data", str(site.options.data))) == 1
+    assert "firewall" in capsys.readouterr().out
+    for words in (site.words("leave"), site.words("fetch", "--out", str(site.folder / "out"))):
+        assert main(words) == 2
+        assert "firewall" in capsys.readouterr().err
+
+
+def test_an_office_checks_trains_fetches_and_leaves(site, capsys, caplog):
+    caplog.set_level(logging.INFO, "splitlap")
+    data, out = ("--data", str(site.options.data)), site.folder / "trained"
+    (site.options.data / "scan.tiff").write_bytes(b"II")
+    with started("server", site.folder / "server-0.invite", "--cores=1") as server:
+        wait_until_listening(server, site.addresses[0])
+
+        assert main(site.words("check", *data)) == 1
+        lines = capsys.readouterr().out.splitlines()
+        verdicts = [tuple(line.split()[:2]) for line in lines[:8]]
+        assert verdicts == [
+            *(("ok", "credentials"), ("ok", "reach"), ("FAILED", "reach"), ("ok", "link")),
+            *(("ok", "base"), ("ok", "memory"), ("ok", "disk"), ("note", "files")),
+        ]
+        assert site.addresses[1] in lines[2]
+        assert "    scan.tiff" in lines and "A sample, as it is trained on:" in lines
+        left = [path.name for path in site.options.folder.rglob("*") if path.is_file()]
+        assert left == ["credentials.json"]
+
+        assert main(site.words("fetch", "--out", str(out))) == 2
+        assert "no finished model yet" in capsys.readouterr().err
+
+        site.cluster.revoke("server-1")
+        assert main(site.words("client", *data)) == 0
+        assert "The job has ended" in capsys.readouterr().out
+        assert "scan.tiff" in caplog.text and (site.options.folder / SNAPSHOT).exists()
+
+        # As an office that was away, and whose files have moved since.
+        assert main(site.words("client", "--data", str(site.folder / "moved"))) == 0
+        assert "The job has ended" in capsys.readouterr().out
+
+        assert main(site.words("fetch", "--out", str(out))) == 0
+        assert read_provenance(out).steps == {"office": read_status(site.cluster.folder).saved}
+        trained = dict(AutoPeftModelForCausalLM.from_pretrained(out).named_parameters())
+        assert all(tensor.any() for name, tensor in trained.items() if "lora_B" in name)
+
+        assert main(site.words("leave")) == 0
+        assert "office" not in site.cluster.roster.read().clients
+
+
+def test_a_held_model_is_fetched_only_once_it_is_approved(site, capsys):
+    write_builtin_model(deep := site.folder / "deep", layers=3, width=32)
+    site.options = dataclasses.replace(site.options, model=deep)
+    settings = ["clients.fetch=approved", "train.max_tokens=2048", f"model.name='{deep}'"]
+    # The office sees another cut than the checkpoint has.
+    settings += ["model.client_layers=2", "model.cuts=[{client='office',layers=1,window=2}]"]
+    resume(site.cluster.folder, with_settings(site.job, settings))
+    site.cluster.revoke("server-1")
+    fetch = site.words("fetch", "--out", str(site.folder / "trained"))
+    approve = ["approve", str(site.cluster.folder)]
+    assert main(approve) == 2
+    with started("server", site.folder / "server-0.invite", "--cores=1") as server:
+        wait_until_listening(server, site.addresses[0])
+        assert main(site.words("client", "--data", str(site.options.data))) == 0
+        assert main(fetch) == 2
+        assert "yet to approve" in capsys.readouterr().err
+        assert main(approve) == 0
+        assert main(fetch) == 0
+        assert main(["export", str(site.cluster.folder), "--out", str(site.folder / "true")]) == 0
+    fetched, true = (site.folder / x / "adapter_model.safetensors" for x in ("trained", "true"))
+    assert fetched.read_bytes() == true.read_bytes()
+
+
+def test_sigterm_ends_a_client_that_is_stuck_reading_its_files(site):
+    stuck = (
+        "import sys, threading, splitlap.client.node as node, splitlap.cli.main as cli\n"
+        "async def work(options):\n"
+        "    await node.asyncio.wrap_future(node.executor('stuck', 1).submit(block))\n"
+        "def block():\n"
+        "    print('stuck', flush=True), threading.Event().wait()\n"
+        "node.run_client = work\n"
+        "sys.exit(cli.main(sys.argv[1:]))\n"
+    )
+    command = [sys.executable, "-c", stuck, *site.words("client", "--data", site.options.data)]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process:
+        try:
+            assert process.stdout.readline() == b"stuck\n"
+            process.terminate()
+            assert b"carries on" in process.communicate(timeout=60)[1]
+            assert process.returncode == 0
+        finally:
+            process.kill()
+
+
+@pytest.mark.parametrize("loses_snapshot", [False, True])
+def test_an_office_is_told_that_its_notes_changed_and_rereads_them(
+    site, capsys, caplog, monkeypatch, loses_snapshot
+):
+    caplog.set_level(logging.INFO, "splitlap")
+    monkeypatch.setattr(snapshot, "MOST_GAPS", 1)  # so that empty micro-batches are sent too
+    notes, data = site.options.data, ("--data", str(site.options.data))
+    for name in "gone", "new":
+        text = "".join(f"The {name} matter had its hearing number {n} today.\n" for n in range(80))
+        (site.folder / f"{name}.txt").write_text(text)
+    (site.folder / "gone.txt").rename(notes / "gone.txt")
+    site.cluster.revoke("server-1")
+    resume(site.cluster.folder, with_settings(site.job, ["train.max_tokens=2000"]))
+    with started("server", site.folder / "server-0.invite", "--cores=1") as server:
+        wait_until_listening(server, site.addresses[0])
+        assert main(site.words("client", *data)) == 0
+        (notes / "gone.txt").unlink()
+        (site.folder / "new.txt").rename(notes / "new.txt")
+        resume(site.cluster.folder, with_settings(site.job, ["train.max_tokens=10000000"]))
+        if loses_snapshot:
+            (site.options.folder / SNAPSHOT).unlink()
+            assert main(site.words("check", *data)) == 1
+            assert "`client` would be refused" in capsys.readouterr().out
+            assert main(site.words("client", *data)) == 2
+            assert "give --reread" in capsys.readouterr().err
+        else:
+            assert main(site.words("check", *data)) == 0
+            said = capsys.readouterr().out
+            assert "1 file deleted (gone.txt), 1 file added" in said and "Ready" not in said
+        assert main(site.words("client", *data, "--reread")) == 0
+        status = read_status(site.folder / "cluster")
+        assert status.ending == "complete" and status.saved == status.micro_batches
+        nodes = site.cluster.folder / "nodes"
+        changing = shutil.ignore_patterns(".*", "checkpoints")  # the server is still running
+        shutil.copytree(site.folder / "server-0.state", nodes / "server-0", ignore=changing)
+        assert main(["ledger", str(site.options.invite), "--out", str(nodes / "a.ledger")]) == 0
+        capsys.readouterr()
+        assert main(["audit", str(site.folder / "cluster")]) == 0
+        said = capsys.readouterr().out
+        assert "once      held: " in said and "withdrawn" in said
+
+
+def test_a_new_box_that_the_old_one_overtook_teaches_nothing_twice(site, capsys, caplog):
+    options, data = site.options, ("--data", str(site.options.data))
+    site.cluster.revoke("server-1")
+    resume(site.cluster.folder, with_settings(site.job, ["train.max_tokens=2000"]))
+    with started("server", site.folder / "server-0.invite", "--cores=1") as server:
+        wait_until_listening(server, site.addresses[0])
+        assert main(site.words("client", *data)) == 0
+        taught = read_status(site.folder / "cluster").saved
+        before = snapshot.Snapshot.load(options.folder).account(site.job.train.epochs)
+        office_snapshot(options, options.model, site.job, other=before)
+        resume(site.cluster.folder, with_settings(site.job, ["train.max_tokens=10000000"]))
+        assert main(site.words("client", *data)) == 2
+        assert "would be learnt twice" in capsys.readouterr().err
+        assert main(site.words("client", *data, "--reread")) == 0
+        assert "teaches nothing more" in caplog.text
+        status = read_status(site.folder / "cluster")
+        assert (status.ending, status.saved) == ("complete", taught)

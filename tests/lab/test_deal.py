@@ -1,0 +1,97 @@
+"""A local run's data reaches its clients whole, in the shares asked for, or is refused at once."""
+
+import json
+
+import numpy as np
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from splitlap.errors import UserError
+from splitlap.job import Job, Local, Model
+from splitlap.lab.deal import assign, prepare_offices
+from splitlap.lab.notes import write_case_notes
+from splitlap.records.folder import read_documents
+from splitlap.records.report import Report
+
+
+def job(data, **local):
+    return Job(model=Model(name="m"), local=Local(data=str(data), **local))
+
+
+def documents(*paths):
+    return sorted(one for path in paths for one in read_documents(path, Report(), repr))
+
+
+@pytest.fixture
+def corpus(tmp_path):
+    lines = [{"text": f"note {n} " * (1 + n % 9)} for n in range(40)]
+    lines += [{"prompt": "Due?", "completion": " Now."}]
+    lines += [{"messages": [{"role": role, "content": "Hi"} for role in ("user", "assistant")]}]
+    file = tmp_path / "flat/corpus.jsonl"
+    file.parent.mkdir()
+    file.write_text("\n".join(map(json.dumps, lines)))
+    return file
+
+
+@given(st.lists(st.integers(1, 10**6), min_size=1), st.floats(0, 10), st.data())
+def test_every_client_gets_a_document(sizes, skew, draw):
+    clients = draw.draw(st.integers(1, len(sizes)))
+    assert set(assign(np.array(sizes), clients, skew)) == set(range(clients))
+
+
+@pytest.mark.parametrize("skew", [0, 0.7, 1.2])
+def test_shares_follow_zipf(skew):
+    sizes = np.random.default_rng(1).integers(2_000, 60_000, 1500)
+    dealt = np.bincount(assign(sizes, 16, skew), weights=sizes)
+    assert dealt / dealt[0] == pytest.approx(np.arange(1.0, 17) ** -skew, rel=0.02)
+
+
+def test_a_file_or_a_flat_folder_is_dealt_whole(corpus, tmp_path):
+    for data in (corpus, corpus.parent):
+        offices = prepare_offices(job(data, clients=12), tmp_path / "run")
+        assert list(offices) == [f"client-{number}" for number in range(12)]
+        assert documents(*offices.values()) == documents(corpus)
+        assert offices["client-0"].stat().st_mode & 0o777 == 0o700
+
+
+def test_a_deal_is_fixed_once_nodes_have_started(corpus, tmp_path):
+    out = tmp_path / "run"
+    prepare_offices(job(corpus, clients=5), out)
+    offices, before = prepare_offices(job(corpus, clients=3), out), documents(corpus)
+    (out / "nodes").mkdir()
+    corpus.write_text('{"text": "edited"}')
+    assert prepare_offices(job(corpus, clients=3), out) == offices
+    assert (len(offices), documents(*offices.values())) == (3, before)
+    with pytest.raises(UserError, match="cannot change"):
+        prepare_offices(job(corpus, clients=4), out)
+
+
+def test_sub_folders_are_clients_and_loose_files_are_named(tmp_path, caplog):
+    write_case_notes(tmp_path, offices=2, notes=3, seed=1)
+    (tmp_path / ".git").mkdir()
+    (tmp_path / "run").mkdir()
+    (tmp_path / "loose.txt").write_text("note")
+    offices = prepare_offices(job(tmp_path), tmp_path / "run")
+    assert offices == {name: tmp_path / name for name in ("client-0", "client-1")}
+    assert "loose.txt" in caplog.text
+
+
+def test_mistakes_are_refused_by_name(corpus, tmp_path):
+    (tmp_path / "offices/ashford").mkdir(parents=True)
+    mistakes = {
+        "names no data": Job(model=Model(name="m")),
+        "missing: No such file": job(tmp_path / "missing"),
+        "42 documents, too few for 43": job(corpus, clients=43),
+        "ashford has no usable text": job(tmp_path / "offices"),
+    }
+    for message, mistake in mistakes.items():
+        with pytest.raises(UserError, match=message):
+            prepare_offices(mistake, tmp_path / "run")
+
+
+def test_case_notes_follow_their_seed(tmp_path):
+    for name, seed in {"a": 1, "b": 1, "c": 2}.items():
+        write_case_notes(tmp_path / name, offices=3, notes=20, seed=seed)
+    assert documents(tmp_path / "a") == documents(tmp_path / "b") != documents(tmp_path / "c")
+    assert len(set(documents(tmp_path / "a"))) == 60

@@ -1,0 +1,60 @@
+"""Data and models that a program holds in memory."""
+
+import datetime
+
+import numpy as np
+import pyarrow
+import pyarrow.parquet
+import pytest
+
+import splitlap
+from splitlap.lab.given import write_data
+from splitlap.records.folder import read_documents
+from splitlap.records.report import Report
+
+NOTES = ["The tenant paid late.", "The landlord gave notice."]
+CHAT = {"messages": [{"role": "user", "content": "Hi"}, {"role": "assistant", "content": "Hello"}]}
+
+
+def documents(folder):
+    report = Report()
+    found = list(read_documents(folder, report, lambda document: document))
+    assert not report.skipped
+    return found
+
+
+def test_texts_records_and_parquet_are_read_alike(tmp_path):
+    rows = [{"text": note, "id": np.int64(7), "day": datetime.date(2020, 1, 2)} for note in NOTES]
+    pyarrow.parquet.write_table(pyarrow.Table.from_pylist(rows), tmp_path / "notes.parquet")
+    expected = documents(write_data(iter(NOTES), tmp_path))
+    assert [each.text for each in expected] == NOTES
+    assert documents(write_data(rows, tmp_path)) == expected
+    assert documents(tmp_path / "notes.parquet") == expected
+
+    pyarrow.parquet.write_table(pyarrow.Table.from_pylist([CHAT]), tmp_path / "chats.parquet")
+    assert documents(tmp_path / "chats.parquet") == documents(write_data([CHAT], tmp_path))
+
+
+def test_a_mapping_is_by_office_and_other_data_gets_another_folder(tmp_path):
+    folder = write_data({"north": NOTES[:1], "south": NOTES[1:]}, tmp_path)
+    assert [each.text for each in documents(folder / "south")] == NOTES[1:]
+    assert write_data({"north": NOTES[:1], "south": NOTES[1:]}, tmp_path) == folder
+    assert write_data({"north": NOTES[1:], "south": NOTES[:1]}, tmp_path) != folder
+
+
+@pytest.mark.parametrize(
+    ("given", "cure"),
+    [
+        ({"data": {"train": NOTES, "test": NOTES}}, "one split"),
+        ({"data": {"text": NOTES}}, "list of records"),
+        ({"data": {"../up": NOTES}}, "cannot name an office"),
+        ({"data": "notes.txt"}, "local.data"),
+        ({"data": [NOTES[0], object()]}, "record 1"),
+        ({"data": NOTES}, "names no model"),
+        ({"model": object()}, "its tokenizer"),
+        ({"settings": {"train.optimizer": dict}}, "entry point"),
+    ],
+)
+def test_what_cannot_be_used_is_refused_with_the_cure(given, cure, tmp_path):
+    with pytest.raises(splitlap.UserError, match=cure):
+        splitlap.run(None, tmp_path, **given)

@@ -1,0 +1,112 @@
+"""Loaded as docs/models.md says, an export is asked as it was taught, and stops there."""
+
+import json
+import re
+from pathlib import Path
+
+import pytest
+import torch
+from huggingface_hub import ModelCard
+from safetensors.torch import load_file, save_file
+from tiny_models import job_for, write_model
+from transformers import AutoTokenizer
+
+from splitlap.errors import UserError
+from splitlap.learning import stock
+from splitlap.learning.base import Base
+from splitlap.learning.export import export
+from splitlap.learning.model import initial_weights
+from splitlap.learning.tokenizer import PLAIN_TEMPLATE, ModelTokenizer
+from splitlap.records.documents import Chat, Message
+from splitlap.records.tokenising import NO_LOSS, Tokeniser
+
+CHATML = (
+    "{% for m in messages %}<|start|>{{ m.role }}\n{{ m.content }}<|stop|>\n{% endfor %}"
+    "{% if add_generation_prompt %}<|start|>assistant\n{% endif %}"
+)
+DOCS = Path(__file__).parents[2] / "docs/models.md"
+
+
+def base_model(folder, template=None, twins=()):
+    """Like phi-1_5, it is in fp16 and names no stop token. Pretraining left `twins` alike."""
+    write_model(folder, "phi", dtype=torch.float16)
+    tokenizer = AutoTokenizer.from_pretrained(folder)
+    tokenizer.add_tokens(["<|start|>", "<|stop|>"])
+    tokenizer.chat_template = template
+    tokenizer.save_pretrained(folder)
+    config = json.loads((folder / "config.json").read_text())
+    (folder / "config.json").write_text(
+        json.dumps(config | {"vocab_size": 259, "eos_token_id": None})
+    )
+    (folder / "generation_config.json").write_text('{"_from_model_config": true}')
+    weights = load_file(folder / "model.safetensors")
+    for name in ("model.embed_tokens.weight", "lm_head.weight", "lm_head.bias"):
+        weights[name] = torch.cat([weights[name], -weights[name][1:3]])
+        weights[name][list(twins)] = weights[name][5].clone()
+    save_file(weights, folder / "model.safetensors", {"format": "pt"})
+    return folder
+
+
+def taught(folder, job, chat):
+    (tokens,) = Tokeniser(folder).lay_out(chat, 64)
+    ids, has_loss = torch.tensor((tokens & ~NO_LOSS).astype(int)), torch.tensor(tokens < NO_LOSS)
+    base, weights = Base(folder, job), initial_weights(folder, job)
+    model, optimizer = stock.load_unsplit(base), torch.optim.Adam(weights, 0.02)
+    for _ in range(40):
+        stock.set_weights(base, model, *weights)
+        loss = stock.loss_sum(model, ids[None, :-1], ids.where(has_loss, -100)[None, 1:])
+        weights[0].grad, weights[1].grad = stock.gradients(base, model, loss)
+        optimizer.step()
+    return weights
+
+
+@pytest.mark.parametrize(
+    ("template", "twins", "stop"),
+    [(None, (), "<|endoftext|>"), (CHATML, (), "<|stop|>"), (CHATML, (257, 258), "<|endoftext|>")],
+)
+def test_the_documented_code_stops_after_the_answer(tmp_path, monkeypatch, template, twins, stop):
+    folder = base_model(tmp_path / "base", template, twins)
+    job = job_for(folder)
+    (code,) = re.findall(r"```python\n(.*?)```", DOCS.read_text(), re.DOTALL)
+    chat = Chat((Message("user", "When is the reply due?"), Message("assistant", "May")))
+    weights = taught(folder, job, chat)
+    monkeypatch.chdir(tmp_path)
+    for merged in (False, True):
+        export(folder, job, *weights, tmp_path / "runs/first/model", merged)
+        exec(code, names := {})
+        assert names["tokenizer"].decode(names["answer"]).strip() == f"May{stop}"
+        assert names["model"].dtype == torch.float32
+
+
+def test_an_older_exports_template_does_not_outlive_it(tmp_path):
+    out = tmp_path / "out"
+    for name, template in (("old", {"default": CHATML, "tool_use": CHATML}), ("new", None)):
+        folder = base_model(tmp_path / name, template)
+        export(folder, job_for(folder), *initial_weights(folder, job_for(folder)), out)
+    assert AutoTokenizer.from_pretrained(out).chat_template == PLAIN_TEMPLATE
+
+
+@pytest.mark.parametrize("merged", [False, True])
+def test_an_export_has_a_card_and_one_mode_and_spares_the_users_readme(tmp_path, merged):
+    folder, out = base_model(tmp_path / "base"), tmp_path / "out"
+    job = job_for(folder, revision="abc123")
+    for _ in range(2):
+        export(
+            folder, job, *initial_weights(folder, job), out, merged, 7, {"leeds": 1200, "york": 3}
+        )
+    (tmp_path / "usual").touch()
+    assert {file.stat().st_mode for file in out.iterdir()} == {(tmp_path / "usual").stat().st_mode}
+    card = ModelCard.load(out / "README.md")
+    assert card.data.base_model == str(folder) and not (out / "MODEL_CARD.md").exists()
+    for fact in ("abc123", "1,200  leeds", "3  york", "model.lora_rank = 4", "checkpoint 7"):
+        assert fact in card.text
+
+    (out / "README.md").write_text("mine")
+    export(folder, job, *initial_weights(folder, job), out, merged)
+    assert (out / "README.md").read_text() == "mine" and (out / "MODEL_CARD.md").exists()
+
+
+def test_a_model_that_could_never_stop_is_refused(tmp_path):
+    tokenizer = ModelTokenizer(base_model(tmp_path, CHATML, twins=(0, 258)))
+    with pytest.raises(UserError, match=re.escape("its end-of-text token, <|endoftext|>")):
+        tokenizer.require_learnable()

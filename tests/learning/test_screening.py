@@ -1,0 +1,175 @@
+"""A real model's trips through a server's passes: the faulty are refused, and no honest one is."""
+
+import inspect
+import random
+import textwrap
+from functools import cache
+
+import numpy as np
+import pytest
+import torch
+from msgspec.structs import replace
+from tiny_models import job_for, random_batch, relative_error, write_model
+from tokenizers import Tokenizer
+
+from splitlap.job import Job, Model, with_settings
+from splitlap.lab.faults import nonsense
+from splitlap.lab.faults.plan import Fault
+from splitlap.learning.base import Base
+from splitlap.learning.blocks import NO_LOSS, ClientBlock, ServerBlock
+from splitlap.learning.known_answer import KnownAnswer
+from splitlap.learning.model import initial_weights
+from splitlap.learning.model_files import resolve_model
+from splitlap.learning.screening import ABSURD, MISFIT, REPEAT, SURPRISE, ContributionScreen
+from splitlap.protocol.shard.conduct import OVERFLOW
+from splitlap.server.worker import Item, Sizes, Task, Worker
+from splitlap.wire.codec import output_kind
+
+JOB = Job(model=Model(name="EleutherAI/pythia-14m"))
+LENGTH = JOB.train.sequence_length
+WAYS = {
+    "drafts": [],
+    "two bits": ["wire.bits=[2,2,2,2]"],
+    "lockstep": ["train.mode=sync"],
+    "bf16": ["wire.codec=bf16", "train.correction=none"],
+    "kept graphs": ["wire.codec=fp32"],
+}
+
+
+@cache
+def pythia():
+    folder = resolve_model(JOB.model.name)
+    tokenizer = Tokenizer.from_file(str(folder / "tokenizer.json"))
+    # An office in fp32 and a server in int16, so that they round differently.
+    client = ClientBlock(folder, with_settings(JOB, ["model.precision=fp32"]))
+    return client, ServerBlock(folder, JOB), initial_weights(folder, JOB), tokenizer
+
+
+def text(number):
+    """Code and its prose."""
+    ids = torch.tensor(pythia()[3].encode(inspect.getsource(textwrap)).ids)
+    row = ids[number * LENGTH :][: LENGTH + 1]
+    return row[None, :-1], row[None, 1:]
+
+
+def one_word_answers(number):
+    encode, draws, ids, labels = pythia()[3].encode, random.Random(number), [], []
+    while len(ids) <= LENGTH:
+        question = encode(f"User: Was appeal {draws.randrange(999)} allowed?\nAssistant:").ids
+        answer = [*encode(draws.choice([" Yes", " No"])).ids, 0]
+        ids, labels = ids + question + answer, labels + [NO_LOSS] * len(question) + answer
+    return torch.tensor([ids[:LENGTH]]), torch.tensor([labels[1 : LENGTH + 1]])
+
+
+class Desk:
+    def __init__(self, way, blocks=None, job=JOB):
+        self.client, server, self.weights = blocks or pythia()[:3]
+        self.worker = Worker(server, with_settings(job, WAYS[way]), "cpu")
+        self.spare = 2**30 * (way == "kept graphs")
+        self.worker.pass_size = 1 if self.spare else 8
+
+    def run(self, batches, kinds=(), examine=True, scale=1):
+        """One pass, in which the first trips have these kinds of fault."""
+        codec, kinds = self.worker.codec, [*kinds, *[None] * len(batches)]
+        inputs = [self.client.forward(self.weights[0], ids)[0] * scale for ids, _ in batches]
+        items = [Item(*codec.encode(1, each), examine=examine) for each in inputs]
+        outputs = self.worker.run(Task("forward", items, self.spare), self.weights[1]).outcomes
+        for item, output, (_, labels), kind in zip(items, outputs, batches, kinds, strict=False):
+            received = codec.decode(output_kind(output.draft), [output.payload])
+            fault = kind and Fault(kind=kind)
+            answer = nonsense.answer(self.client, received, labels, output.draft, lambda f=fault: f)
+            item.output, item.graph = output.payload, output.graph
+            (item.gradient,) = codec.encode(3, answer)
+            item.mask = np.packbits((labels != NO_LOSS).numpy()).tobytes()
+        return self.worker.run(Task("backward", items, draft=outputs[0].draft), self.weights[1])
+
+    def refusal(self, batch, *kinds, **options):
+        return self.run([batch], kinds, **options).outcomes[0].refusal
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_each_kind_of_nonsense_is_refused_and_no_honest_trip(way):
+    desk = Desk(way)
+    for number in range(3):
+        assert desk.refusal(text(number)) == desk.refusal(one_word_answers(number)) == ""
+    assert desk.refusal(text(3), "bias") == desk.refusal(text(3), "negated") == MISFIT
+    for kind, reason in [
+        ("stuck", MISFIT),
+        ("random_labels", SURPRISE),
+        ("shifted_labels", SURPRISE),
+    ]:
+        assert desk.refusal(text(4), kind, examine=False) == reason, kind
+    assert desk.refusal(one_word_answers(5), "stuck") == MISFIT
+
+
+def test_a_refused_trip_leaves_nothing_in_its_neighbours_gradient():
+    desk, batches = Desk("bf16"), [text(number) for number in range(3)]
+    done = desk.run(batches, ["stuck"])
+    assert [outcome.refusal for outcome in done.outcomes] == [MISFIT, "", ""]
+    assert relative_error(done.gradient, desk.run(batches[1:]).gradient) < 0.02
+
+
+def test_a_trip_whose_gradient_blows_up_is_refused_and_not_rescaled(tmp_path):
+    write_model(tmp_path, "llama")
+    job = job_for(tmp_path)
+    blocks = ClientBlock(tmp_path, job), ServerBlock(tmp_path, job), initial_weights(tmp_path, job)
+    desk = Desk("bf16", blocks, job)
+    assert [desk.refusal(random_batch(seed, 1)) for seed in range(3)] == [""] * 3
+    done = desk.run([random_batch(3, 1)], scale=1e-4)  # which the first norm magnifies
+    assert (done.outcomes[0].refusal, done.gradient) == (OVERFLOW, None)
+
+
+def test_a_model_that_every_text_surprises_is_trained(tmp_path):
+    write_model(tmp_path, "llama", initializer_range=1.0)
+    job = job_for(tmp_path, length=LENGTH)
+    blocks = ClientBlock(tmp_path, job), ServerBlock(tmp_path, job), initial_weights(tmp_path, job)
+    desk, batches = Desk("drafts", blocks, job), [random_batch(s, 1, LENGTH) for s in range(4)]
+    outputs = blocks[1].forward(blocks[2][1], blocks[0].forward(blocks[2][0], batches[0][0])[0])[0]
+    assert blocks[0].loss(outputs, batches[0][1])[0] / LENGTH > 12
+    assert [desk.refusal(batch) for batch in batches] == [""] * 4
+
+
+@pytest.mark.parametrize("codec", ["compact", "fp32"])
+def test_a_repeated_contribution_is_noticed_only_within_an_epoch(codec):
+    sizes = Sizes(with_settings(JOB, [f"wire.codec={codec}"]), 128, "cpu")
+    screen, codec = ContributionScreen(sizes.codec_errors()[1]), sizes.codec
+    fixed, other = torch.randn(2, 20_000, generator=torch.Generator().manual_seed(0))
+
+    def repeats(flat, epoch, office="a"):
+        received = codec.decode_change(codec.encode_change(flat), 20_000)
+        if not (refusal := screen.refusal(office, received, epoch, 1)):
+            screen.take(office, received, epoch, 1, 1)
+        return refusal == REPEAT
+
+    assert [repeats(fixed * scale, 0) for scale in (1, 3, 1)] == [False, True, True]
+    assert not repeats(fixed, 0, office="b")
+    assert not repeats(fixed, 1)  # which may be the same text again
+    assert not repeats(fixed + 0.3 * other, 1)
+
+
+def test_a_long_contribution_is_cut_to_four_times_the_usual():
+    screen, unit = ContributionScreen(0), torch.tensor([0.6, 0.8])
+    assert [screen.take(name, unit, 0, 1, 128) for name in "abcde"] == [1] * 5
+    assert screen.take("f", 40 * unit, 0, 1, 128) == pytest.approx(0.1)
+    assert screen.take("large", 30 * unit, 0, 100, 12_800) == 1
+    assert screen.take("short answers", 2 * unit, 0, 1, 2) == 1
+
+
+def test_the_first_contribution_is_bounded_by_the_servers_own_gradients():
+    screen = ContributionScreen(0)
+    screen.note_pass(2)
+    refusals = [screen.refusal("a", torch.tensor([length]), 0, 3) for length in (599.0, 601.0)]
+    assert refusals == ["", ABSURD]
+
+
+@pytest.mark.parametrize("precision", ["auto", "bf16"])
+@pytest.mark.parametrize("adapter", ["lora", "full"])
+def test_damaged_weights_give_a_wrong_answer(adapter, precision, monkeypatch):
+    job = replace(JOB, model=replace(JOB.model, adapter=adapter, precision=precision))
+    folder, fault = resolve_model(job.model.name), Fault(kind="damaged_weights")
+    known, honest = KnownAnswer(folder, job), ClientBlock(folder, job).known_answer
+    monkeypatch.setattr(Base, "stored", lambda *given: nonsense.stored(*given, lambda: fault))
+    assert known.accepts(honest)
+    assert not known.accepts(ClientBlock(folder, job).known_answer)
+    assert not known.accepts(honest[:-4])
+    assert not known.accepts(np.full(len(honest) // 4, np.nan, "<f4").tobytes())

@@ -1,0 +1,194 @@
+"""The terminal view, the live page and the metrics."""
+
+import io
+from urllib.error import HTTPError
+from urllib.request import Request, urlopen
+
+import msgspec
+import pytest
+from prometheus_client.parser import text_string_to_metric_families
+from rich.console import Console
+from selenium.webdriver.common.by import By
+from selenium.webdriver.support.ui import Select, WebDriverWait
+from tensorboard.backend.event_processing.event_accumulator import EventAccumulator
+
+from splitlap.errors import UserError
+from splitlap.operator.monitoring import live_page
+from splitlap.operator.monitoring.curves import Curves
+from splitlap.operator.monitoring.live_page import parse_address, serve
+from splitlap.operator.monitoring.terminal import render
+from splitlap.protocol.status import LossPoint, Status
+
+
+def printed(status, width=200, **options):
+    console = Console(file=io.StringIO(), width=width)
+    console.print(render(status, **options))
+    return console.file.getvalue()
+
+
+def get(url, **headers):
+    with urlopen(Request(url, headers=headers), timeout=10) as answer:
+        return answer.read().decode()
+
+
+def samples(text):
+    return {
+        (sample.name, *sorted(sample.labels.values())): sample.value
+        for family in text_string_to_metric_families(text)
+        for sample in family.samples
+    }
+
+
+def names_on(browser):
+    cells = "[...document.querySelectorAll('#offices tbody td:first-child')]"
+    return browser.execute_script(f"return {cells}.map(cell => cell.textContent)")
+
+
+def test_the_terminal_shows_the_headline_and_the_offices_in_trouble(status, markup):
+    text = printed(status)
+    for fact in (
+        "376,000 of 940,000",
+        "3.8 h",
+        "2.5156",
+        "upload",
+        "server-7 (slow)",
+        "48 refused",
+    ):
+        assert fact in text
+    assert markup in text
+    assert text.count("office-") == 19
+    assert printed(status, every_office=True).count("office-") == 399
+
+
+def test_names_and_notices_cannot_steer_the_terminal(status):
+    nasty = "a\x1b[2J\x9b1m\x07\r\n\u202eb"
+    status.clients[-1].name = status.servers[0].name = status.notice = nasty
+    text = printed(status)
+    assert text.count(r"a\x1b[2J\x9b1m\x07\r\n\u202eb") == 3
+    assert all(line.isprintable() for line in text.split("\n"))
+
+
+def test_a_killed_run_is_not_shown_as_running(status):
+    status.time = 1
+    text = printed(status)
+    assert "not reporting" in text
+    assert "Bottleneck" not in text
+    status.ending = "complete"
+    assert "report" not in printed(status)
+
+
+def test_no_figure_is_cut_on_a_narrow_terminal(status):
+    status.clients.pop()
+    text = printed(status, width=80)
+    assert "200.0/512 MiB" in text
+    assert "…" not in text
+
+
+@pytest.mark.parametrize("early", [None, Status(mode="sync", time=4e9)])
+def test_a_job_that_has_not_begun_has_a_page_and_metrics(early):
+    with serve(lambda: early, "127.0.0.1", 0) as url:
+        assert ("sync job" if early else "No server has reported") in get(url)
+        assert samples(get(url + "metrics"))["splitlap_up",] == (early is not None)
+
+
+def test_a_loss_that_is_not_finite_stays_off_the_chart(status):
+    status.losses.insert(3, LossPoint(4, 20_000_000, 1000, float("nan")))
+    with serve(lambda: status, "127.0.0.1", 0) as url:
+        assert ",nan" not in get(url)
+
+
+def test_metrics_and_json_carry_the_status(status):
+    status.clients[-1].name = name = 'a"} 1\nsplitlap_up 0\\'
+    with serve(lambda: status, "127.0.0.1", 0) as url:
+        found = samples(get(url + "metrics"))
+        assert msgspec.json.decode(get(url + "status.json"), type=Status) == status
+    assert found["splitlap_up",] == 1
+    assert found["splitlap_checkpoint",] == 31
+    assert found["splitlap_bottleneck", "upload"] == 1
+    assert found["splitlap_bottleneck", "servers"] == 0
+    assert found["splitlap_server_refused_total", "server-3"] == 3
+    assert found["splitlap_server_held_bytes", "server-3"] == 200 << 20
+    assert found["splitlap_update_age_bucket", "4", "server-3"] == 70
+    assert found["splitlap_update_age_count", "server-3"] == 200
+    assert found["splitlap_office_state", name, "absent"] == 1
+
+
+def test_the_last_status_stays_while_no_leader_answers(status, monkeypatch):
+    answers = [status, None, UserError("The registry does not answer."), status]
+
+    def read():
+        if isinstance(answer := answers.pop(0), UserError):
+            raise answer
+        return answer
+
+    monkeypatch.setattr(live_page, "FRESH_SECONDS", 0)
+    with serve(read, "127.0.0.1", 0) as url:
+        seen = [msgspec.json.decode(get(url + "status.json")) for _ in range(4)]
+    assert {each["saved"] for each in seen} == {status.saved}
+    assert "regrouping" in seen[1]["notice"]
+    assert "registry" in seen[2]["notice"]
+    assert seen[3] == seen[0]
+
+
+def test_the_server_only_reads_and_only_under_its_own_name(status):
+    with serve(lambda: status, *parse_address("0")) as url:
+        assert url.startswith("http://127.0.0.1:")
+        assert "async job" in get(url, Host="localhost:8000")
+        for request, code in (
+            (Request(url, headers={"Host": "elsewhere.example"}), 403),
+            (Request(url, data=b"stop"), 501),
+            (Request(url + "../job.py"), 404),
+        ):
+            with pytest.raises(HTTPError) as refusal:
+                urlopen(request, timeout=10)
+            refusal.value.close()
+            assert refusal.value.code == code
+
+
+@pytest.mark.parametrize("text", ["", "localhost", "70000", "host:", "-1", "9" * 5000])
+def test_a_bad_address_names_the_cure(text):
+    with pytest.raises(UserError, match="HOST:PORT"):
+        parse_address(text)
+
+
+def test_a_port_in_use_names_the_cure():
+    with serve(lambda: None, "127.0.0.1", 0) as url:
+        port = int(url.rstrip("/").rpartition(":")[2])
+        with pytest.raises(UserError, match="another port"), serve(lambda: None, "127.0.0.1", port):
+            pass
+
+
+def test_the_live_page_in_a_browser(browser, status, markup):
+    def until(condition):
+        WebDriverWait(browser, 30, poll_frequency=0.1).until(lambda _: condition())
+
+    with serve(lambda: status, "127.0.0.1", 0) as url:
+        browser.get(url)
+        assert len(names_on(browser)) == 400
+        assert names_on(browser)[0] == markup
+
+        Select(browser.find_element(By.NAME, "order")).select_by_visible_text("size")
+        until(lambda: names_on(browser)[0] == "office-0")
+        browser.find_element(By.NAME, "find").send_keys("<IMG")
+        until(lambda: names_on(browser) == [markup])
+
+        status.bottleneck = "servers"
+        until(lambda: "Bottleneck now: servers" in browser.page_source)
+        assert names_on(browser) == [markup]
+        assert browser.find_elements(By.TAG_NAME, "img") == []
+        assert browser.title == "splitlap status"
+        assert browser.get_log("browser") == []
+    until(browser.find_element(By.ID, "lost").is_displayed)
+    browser.get("about:blank")
+    browser.get_log("browser")
+
+
+def test_tensorboard_has_each_point_once(status, tmp_path):
+    for _ in range(2):
+        curves = Curves(tmp_path)
+        curves.add(status)
+        curves.add(status)
+        curves.close()
+    points = EventAccumulator(str(tmp_path)).Reload().Scalars("held_out_loss")
+    assert [point.step for point in points] == [point.tokens for point in status.losses]
+    assert [point.value for point in points] == pytest.approx([p.loss for p in status.losses])

@@ -1,0 +1,422 @@
+"""A real cluster's route: init, invite, server, client and export, with its registry lost too."""
+
+import asyncio
+import json
+import shutil
+import socket
+import time
+from types import SimpleNamespace
+
+import pytest
+import torch
+from peft import PeftModel
+from safetensors.torch import load_file
+from transformers import AutoConfig, AutoModelForCausalLM, AutoTokenizer
+
+from splitlap.cli.main import main
+from splitlap.client.enrol import enrol
+from splitlap.errors import UserError
+from splitlap.job import load_job
+from splitlap.lab.etcd import LocalEtcd
+from splitlap.lab.forkserver import Launch
+from splitlap.lab.launcher import Launcher
+from splitlap.lab.network.base import loopback_hosts
+from splitlap.lab.notes import write_case_notes
+from splitlap.learning.builtin import byte_tokenizer, write_builtin_model
+from splitlap.learning.export import export
+from splitlap.learning.model import initial_weights
+from splitlap.operator import control
+from splitlap.operator.audit.folder import audit_folder
+from splitlap.operator.cluster import Cluster, init_cluster
+from splitlap.operator.monitoring.fleet import with_fleet
+from splitlap.storage import roster
+from splitlap.storage.events import read_events
+from splitlap.storage.registry import RegistrySettings
+
+JOB = """
+model.name = "model"
+train.sequence_length = 64
+train.learning_rate = 5e-3
+checkpoint.every_seconds = 0.3
+"""
+
+
+@pytest.fixture(scope="module")
+def launcher():
+    with Launcher() as launcher:
+        launcher.preload(["splitlap.cli.main", "splitlap.cli.server", "splitlap.cli.client"])
+        yield launcher
+
+
+class Site:
+    """The operator's commands run in this process, and each node in its own."""
+
+    def __init__(self, folder, launcher):
+        self.folder, self.cluster, self.nodes = folder, folder / "cluster", {}
+        self._launcher = launcher
+        write_builtin_model(folder / "model", layers=2, width=32)
+        (folder / "job.toml").write_text(JOB)
+
+    def run(self, command):
+        assert main(command.split()) == 0
+
+    def invite(self, servers, offices):
+        for name in servers:
+            with socket.create_server(("127.0.0.1", 0)) as free:
+                self.run(f"invite cluster {name} --server 127.0.0.1:{free.getsockname()[1]}")
+        write_case_notes(self.folder / "notes", len(offices), 4, seed=1)
+        self.data = dict(zip(offices, sorted((self.folder / "notes").iterdir()), strict=True))
+        self.run(f"invite cluster {' '.join(offices)}")
+
+    def start(self, *names, more=()):
+        for name in names:
+            words = [f"{self.folder / name}.invite", f"--dir={self.cluster}/nodes/{name}"]
+            words += ["--cores=1", *more]
+            if name in self.data:
+                words = ["client", *words, f"--data={self.data[name]}", "--proxy=none"]
+                words += [f"--model={self.folder / 'model'}"] * ("--stay" not in more)
+            else:
+                words = ["server", *words]
+            log = str(self.folder / f"{name}.log")
+            self.nodes[name] = self._launcher.start(Launch("splitlap.cli.main:main", words, log))
+
+    def status_once(self, condition):
+        while True:
+            try:
+                if (status := control.read_status(self.cluster)) and condition(status):
+                    return status
+            except UserError:
+                pass
+            time.sleep(0.1)
+
+    def status_refuses(self, words):
+        while True:
+            try:
+                control.read_status(self.cluster)
+            except UserError as error:
+                if words in str(error):
+                    return
+            time.sleep(0.1)
+
+    def events(self, name, event):
+        return [e for e in read_events(self.cluster / "nodes" / name) if e["event"] == event]
+
+
+@pytest.fixture
+def site(tmp_path, launcher, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    site = Site(tmp_path, launcher)
+    yield site
+    for process in site.nodes.values():
+        process.kill()
+
+
+def write_gemma2(folder):
+    """It soft-caps its logits, which a refresh would leave out."""
+    sizes = {"hidden_size": 32, "intermediate_size": 48, "num_attention_heads": 4}
+    config = AutoConfig.for_model("gemma2", vocab_size=257, num_hidden_layers=2, **sizes)
+    torch.manual_seed(0)
+    AutoModelForCausalLM.from_config(config).save_pretrained(folder)
+    byte_tokenizer().save_pretrained(folder)
+
+
+def stock_loss(model, text):
+    ids = AutoTokenizer.from_pretrained("model")(text, return_tensors="pt").input_ids[:, :64]
+    return model(input_ids=ids, labels=ids).loss.item()
+
+
+def test_a_cluster_trains_a_model_and_comes_back_from_a_backup_alone(site, capsys):
+    site.run("init job.toml --out cluster --set train.epochs=2")
+    site.invite(["s0"], ["a", "b", "gone"])
+    site.run("revoke cluster gone")
+    site.start("s0", "a", "b")
+    done = site.status_once(lambda status: status.ending)
+    assert (done.ending, done.saved) == ("complete", done.micro_batches)
+    assert [site.nodes[name].exit_code.result() for name in "ab"] == [0, 0]
+    site.run("audit cluster")
+    site.run("export cluster --out tuned")
+    text = next(path for path in site.data["a"].rglob("*") if path.is_file()).read_text()
+    before = stock_loss(base := AutoModelForCausalLM.from_pretrained("model"), text)
+    assert stock_loss(PeftModel.from_pretrained(base, "tuned"), text) < before - 0.05
+
+    site.run("backup cluster --out backup")
+    assert main(["backup", "cluster", "--out", "model"]) == 2
+    site.nodes["s0"].kill()
+    for file in site.cluster.glob("registry.sqlite*"):
+        file.unlink(missing_ok=True)  # SQLite removes its own log as the last reader closes
+    assert main(["export", "cluster", "--out", "none"]) == 2
+    assert "splitlap recover" in capsys.readouterr().err
+    for source in "cluster/nodes/s0", "backup":
+        site.run(f"export {source} --out again")
+        weights = [load_file(f"{out}/adapter_model.safetensors") for out in ("tuned", "again")]
+        torch.testing.assert_close(*weights, rtol=0, atol=0)
+
+    shutil.rmtree("cluster/nodes/s0")
+    shutil.copytree("backup", "cluster/nodes/s0")
+    site.run("recover cluster --from backup")
+    assert control.read_status(site.cluster) == done
+    site.run("resume cluster --set train.epochs=3")
+    site.start("s0", "a", "b", "gone")
+    more = site.status_once(lambda status: status.ending)
+    assert (more.ending, more.saved) == ("complete", done.saved * 3 // 2)
+    assert len(site.events("s0", "apply")) == done.saved // 2
+    assert site.nodes["gone"].exit_code.result() == 2
+
+
+def test_status_says_why_each_box_is_not_at_work(site, monkeypatch, capsys):
+    def once(**states):
+        def has_them(status):
+            whole = with_fleet(site.cluster, None, status)
+            return (
+                states.items() <= {x.name: x.state for x in whole.clients + whole.servers}.items()
+            )
+
+        return site.status_once(has_them)
+
+    site.run("init job.toml --out cluster --set clients.gather_seconds=0")
+    site.invite(["s0"], ["good", "changed", "asleep", "gone"])
+    site.run("revoke cluster gone")
+    with monkeypatch.context() as patch:
+        last_month = SimpleNamespace(
+            time=lambda: time.time() - 31 * 86400, monotonic=time.monotonic
+        )
+        patch.setattr(roster, "time", last_month)
+        site.run("invite cluster expired")
+    site.start("s0", "good", "changed", "gone")
+    site.start("asleep", more=[time.strftime("--hours=%a", time.gmtime(time.time() + 3 * 86400))])
+    site.status_once(lambda status: sum(each.saved > 0 for each in status.clients) == 2)
+    site.nodes["changed"].kill()
+    site.nodes["changed"].exit_code.result()
+    shutil.rmtree("cluster/nodes/changed/snapshot")
+    site.data["changed"] = site.data["gone"]
+    site.start("changed")
+    once(changed="refused", asleep="sleeping", gone="revoked", expired="expired", s0="serving")
+    capsys.readouterr()
+    site.run("status cluster")
+    said = " ".join(capsys.readouterr().out.split())
+    for words in ("has other data", "Outside its --hours until", "Its invite expired", "127.0.0."):
+        assert words in said
+    assert "Refused changed at 127.0.0." in (site.folder / "s0.log").read_text()
+
+    site.run("dismiss cluster changed asleep")
+    done = site.status_once(lambda status: status.ending)
+    (good,) = (office for office in done.clients if office.name == "good")
+    assert done.ending == "incomplete" and good.loss_after < good.loss_before
+    site.nodes["good"].exit_code.result()
+    told = f"now: {good.loss_after:.4f}, from {good.loss_before:.4f} before"
+    assert told in (site.folder / "good.log").read_text()
+
+
+def test_status_says_what_stopped_an_office_and_nothing_of_its_files(site):
+    site.run("init job.toml --out cluster --set clients.gather_seconds=0")
+    site.invite(["s0"], ["unreadable", "misled"])
+    shutil.rmtree(site.data["unreadable"])
+    site.data["unreadable"].mkdir()
+    german = "Der Mandant hat heute angerufen und gesagt, dass er die Wohnung nicht verlassen wird."
+    (site.data["unreadable"] / "secret.txt").write_text(german)
+    site.start("s0")
+    site.start("unreadable", more=["--stay"])
+    write_builtin_model(site.folder / "other", layers=2, width=64)
+    assert main(f"client misled.invite --data {site.data['misled']} --model other".split()) == 2
+
+    def whole(status):
+        return with_fleet(site.cluster, None, status)
+
+    status = site.status_once(lambda x: {each.state for each in whole(x).clients} == {"failed"})
+    misled, unreadable = whole(status).clients
+    assert "could not get the base model" in misled.why
+    assert "could not prepare its files" in unreadable.why
+    assert "secret" in (site.folder / "unreadable.log").read_text()
+    assert "secret" not in repr(whole(status))
+
+
+def test_init_finds_that_etcd_is_down_before_it_looks_for_the_model(site, capsys):
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        etcd = f"--etcd=http://127.0.0.1:{free.getsockname()[1]}"
+    assert main(["init", "job.toml", "--out=cluster", etcd, "--set=model.name=./missing"]) == 2
+    assert "the registry did not answer" in capsys.readouterr().err
+
+
+def test_a_running_job_outlives_an_outdated_etcd_and_a_lost_one(site, tmp_path):
+    data, servers = tmp_path / "etcd/member-0", ["s0", "s1", "s2"]
+    recover = "recover cluster --from " + " ".join(f"cluster/nodes/{name}" for name in servers)
+
+    def with_etcd_down(*changes):
+        etcd.stop()
+        for change in changes:
+            change()
+        etcd.start()
+
+    def saves_again(after):
+        return site.status_once(lambda now: now.checkpoint > after + 3 and now.saved).checkpoint
+
+    def newest():
+        return max(e["checkpoint"] for name in servers for e in site.events(name, "commit"))
+
+    with LocalEtcd(tmp_path / "etcd", list(loopback_hosts(["etcd"]).values())) as etcd:
+        tls = "--etcd-ca etcd/certificate.pem --etcd-cert etcd/certificate.pem"
+        tls += f" --etcd-key etcd/key.pem --etcd {etcd.settings.endpoints[0]}"
+        site.run(f"init job.toml --out cluster {tls} --set train.epochs=10000")
+        site.invite(servers, ["a", "b", "gone"])
+        site.start(*servers, "a", "b", "gone")
+        saves_again(0)
+        with_etcd_down(lambda: shutil.copytree(data, "snapshot"))
+        site.run("revoke cluster gone")
+        saves_again(newest())
+        site.run("backup cluster --out backup")
+
+        for restore in [lambda: shutil.copytree("snapshot", data)], []:
+            with_etcd_down(lambda: shutil.rmtree(data), *restore)
+            site.status_refuses("splitlap recover")
+            saved = newest()
+            site.run(recover)
+            assert control.kept_checkpoints(site.cluster)[-1] >= saved
+            saves_again(saved)
+            assert Cluster.open(site.cluster).roster.read().clients == {"a", "b"}
+        assert all(site.nodes[name].running for name in [*servers, "a", "b"])
+        assert site.nodes["gone"].exit_code.result() == 2
+
+        site.run("stop cluster")
+        site.status_once(lambda status: status.ending)
+        reached = max(e["epoch"] for name in servers for e in site.events(name, "apply"))
+        site.run(f"resume cluster --set train.epochs={reached + 1}")
+        site.status_once(lambda status: not status.ending)
+        for name in "ab":  # or they would sleep for a while before they look again
+            site.nodes[name].kill()
+            site.start(name)
+        done = site.status_once(lambda status: status.ending)
+        assert all(each.saved == each.micro_batches for each in done.clients if each.name != "gone")
+        for name in "ab":
+            site.nodes[name].exit_code.result()
+        assert audit_folder(site.cluster).violations == []
+
+
+@pytest.mark.parametrize(
+    ("setting", "words"),
+    [
+        ("model.name=gemma2", "soft-caps"),
+        ("model.name=adapter", "is an adapter"),
+        ("model.name=./mistyped", "is not a folder"),
+        ("model.client_layers=2", "the server needs one"),
+        ("server.memory_mib=0.0001", "server.memory_mib"),
+    ],
+)
+def test_init_refuses_what_cannot_be_trained(site, tmp_path, capsys, setting, words):
+    write_gemma2(tmp_path / "gemma2")
+    (tmp_path / "adapter").mkdir()
+    (tmp_path / "adapter/adapter_config.json").write_text(json.dumps({"peft_type": "LORA"}))
+    assert main(["init", "job.toml", "--out", "cluster", "--set", setting]) == 2
+    assert words in capsys.readouterr().err
+    site.run("init job.toml --out cluster")
+
+
+def test_a_server_checks_a_model_that_init_did_not(site, tmp_path):
+    write_gemma2(tmp_path / "gemma2")
+    job = load_job(tmp_path / "job.toml", ["model.name=gemma2"])
+    init_cluster(site.cluster, job, RegistrySettings(path="cluster/registry.sqlite"))
+    site.invite(["s0"], ["a"])
+    site.start("s0")
+    assert site.nodes["s0"].exit_code.result() == 2
+    assert "soft-caps" in (tmp_path / "s0.log").read_text()
+
+
+@pytest.mark.skipif(torch.backends.cuda.is_built(), reason="needs a torch without CUDA")
+def test_a_server_that_cannot_use_a_gpu_says_so_before_any_office_comes(site, tmp_path):
+    site.run("init job.toml --out cluster")
+    site.invite(["s0"], ["a"])
+    site.start("s0", more=["--device=cuda"])
+    assert site.nodes["s0"].exit_code.result() == 2
+    assert "without CUDA" in (tmp_path / "s0.log").read_text()
+
+
+def test_a_resume_that_overtakes_a_stop_is_not_lost(site):
+    site.run("init job.toml --out cluster --set train.epochs=10000")
+    site.invite(["s0"], ["a", "b"])
+    site.start("s0", "a", "b")
+    site.status_once(lambda status: status.saved)
+    site.nodes["b"].kill()  # the stop now waits for it
+    site.run("stop cluster")
+    time.sleep(2)
+    site.run("resume cluster")
+    stopped = site.status_once(lambda status: status.saved)
+    later = site.status_once(lambda now: now.ending or now.generation > 1)
+    assert later.ending is None
+    site.start("b")
+    site.status_once(lambda status: status.saved > stopped.saved)
+
+
+def test_one_enrolment_serves_many_jobs(site, capsys):
+    def ends():
+        return site.status_once(lambda status: status.ending == "complete")
+
+    site.run("init job.toml --out cluster --set train.epochs=10000")
+    site.invite(["s0"], ["a", "b"])
+    site.start("s0", "b")
+    site.start("a", more=["--stay"])
+    site.status_once(lambda status: [each.saved > 0 for each in status.clients] == [True] * 2)
+    assert main(["submit", "cluster", "job.toml"]) == 2
+    site.run("stop cluster")
+    first = site.status_once(lambda status: status.ending)
+
+    (site.data["a"] / "new.txt").write_text(" ".join(f"clause {n} holds." for n in range(200)))
+    write_builtin_model(site.folder / "other", layers=3, width=16)
+    site.run("submit cluster job.toml --set model.lora_rank=4 --set model.name=other")
+    assert site.nodes["b"].exit_code.result() == 0  # it had agreed to one job
+    site.start("b")
+    second = ends()
+    assert second.clients[0].micro_batches > first.clients[0].micro_batches // 10000
+    assert second.clients[1].micro_batches == first.clients[1].micro_batches // 10000
+    assert site.nodes["b"].exit_code.result() == 0
+    assert control.read_status(site.cluster, 1) == first
+    site.run("status cluster")
+    assert "Job 1: " in capsys.readouterr().out
+    for number, rank in (1, 16), (2, 4):
+        site.run(f"audit cluster --job {number}")
+        for command in "export cluster", "fetch a.invite --dir cluster/nodes/a --proxy none":
+            site.run(f"{command} --job {number} --out tuned")
+            assert json.loads((site.folder / "tuned/adapter_config.json").read_text())["r"] == rank
+            shutil.rmtree("tuned")
+
+    reached = max(event["epoch"] for event in site.events("s0", "apply"))
+    site.run(f"resume cluster --job 1 --set train.epochs={reached + 2}")
+    site.start("b", more=["--stay"])
+    again = ends()
+    assert again.saved == first.micro_batches // 10000 * (reached + 2)
+    site.run("audit cluster")
+    assert control.read_status(site.cluster, 2) == second
+    assert site.nodes["a"].running
+
+
+def test_an_adapter_reaches_servers_that_cannot_read_its_folder(site):
+    job = load_job(site.folder / "job.toml", ["model.lora_rank=4"])
+    draw = torch.Generator().manual_seed(0)
+    blocks = initial_weights(site.folder / "model", job)
+    blocks = [each + 0.1 * torch.randn(len(each), generator=draw) for each in blocks]
+    export(site.folder / "model", job, *blocks, site.folder / "start")
+    start = load_file("start/adapter_model.safetensors")
+    site.run("init job.toml --out cluster --set model.start_from=start --set model.lora_rank=4")
+    shutil.rmtree("start")
+    site.run("resume cluster --set train.learning_rate=1e-9")
+    site.invite(["s0", "s1"], ["a", "b"])
+    site.start("s0", "s1", "a", "b")
+    site.status_once(lambda status: control.supply_servers(site.cluster) or status.ending)
+    site.run("export cluster --out tuned")
+    torch.testing.assert_close(
+        load_file("tuned/adapter_model.safetensors"), start, atol=1e-3, rtol=0
+    )
+    assert not (site.cluster / "nodes/a/files").exists()
+
+
+def test_inviting_a_name_that_is_in_use_needs_replace(site, capsys):
+    site.run("init job.toml --out cluster")
+    site.invite(["s0"], ["a", "b"])
+    site.start("s0")
+    asyncio.run(enrol(site.folder / "a.invite", site.folder / "a.state"))
+    before = Cluster.open(site.cluster).roster.read()
+    assert main(["invite", "cluster", "a", "b", "c"]) == 2
+    assert main(["invite", "cluster", "s0", "--server=127.0.0.1:1"]) == 2
+    assert "already in use: 'a'. " in capsys.readouterr().err
+    assert Cluster.open(site.cluster).roster.read() == before
+    site.run("invite cluster b c")
+    site.run("invite cluster a --replace")
+    asyncio.run(enrol(site.folder / "a.invite", site.folder / "another.state"))

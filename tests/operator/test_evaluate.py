@@ -1,0 +1,114 @@
+"""An export that has learnt one note by heart, beside its random base."""
+
+import json
+import shutil
+from html.parser import HTMLParser
+
+import pytest
+import torch
+from transformers import AutoModelForCausalLM
+
+from splitlap.cli.main import main
+from splitlap.job import Job, Model, Train
+from splitlap.learning import stock
+from splitlap.learning.base import Base
+from splitlap.learning.builtin import write_builtin_model
+from splitlap.learning.export import export
+from splitlap.learning.model import initial_weights
+from splitlap.operator.evaluate import evaluation
+from splitlap.operator.evaluate.instructions import instructions
+from splitlap.records.pseudonyms import detector
+from splitlap.records.pseudonyms.options import KEEP_NAMES
+from splitlap.records.snapshot import open_snapshot
+
+NOTE = "We met Orla Venkatrell, who said <script>alert(1)</script> and would not sign the lease."
+
+
+@pytest.fixture(scope="module")
+def site(tmp_path_factory):
+    site = tmp_path_factory.mktemp("evaluate")
+    write_builtin_model(site / "base", layers=2, width=64)
+    (site / "notes").mkdir()
+    (site / "notes/note.txt").write_text(NOTE)
+    (site / "names.txt").write_text("Orla Venkatrell")
+    job = Job(Model(str(site / "base"), lora_rank=16), train=Train(sequence_length=96))
+    text = open_snapshot(site / "notes", site / "node", site / "base", job, 1, privacy=KEEP_NAMES)
+    base, weights = Base(site / "base", job), initial_weights(site / "base", job)
+    model, optimizer = stock.load_unsplit(base), torch.optim.Adam(weights, 0.01)
+    batch = [*map(torch.tensor, text.batch(0, 0))]
+    for _ in range(120):
+        stock.set_weights(base, model, *weights)
+        loss = stock.loss_sum(model, *batch)
+        weights[0].grad, weights[1].grad = stock.gradients(base, model, loss)
+        optimizer.step()
+    for form in ("adapter", "merged"):
+        export(site / "base", job, *weights, site / form, form == "merged")
+    torch.save(batch, site / "batch.pt")
+    return site
+
+
+@pytest.fixture(autouse=True)
+def quickly(monkeypatch):
+    monkeypatch.setattr(detector, "load_tagger", lambda folder: lambda window: [])
+    monkeypatch.setattr(evaluation, "instructions", lambda: instructions()[:3])
+
+
+def evaluate(site, out, *more, model="adapter"):
+    words = ["evaluate", site / model, "--data", site / "notes", "--out", out, *more]
+    return main(list(map(str, words)))
+
+
+@pytest.mark.parametrize("form", ["adapter", "merged"])
+def test_the_report_shows_what_was_learnt_by_heart(site, tmp_path, form):
+    (prompts := tmp_path / "prompts.txt").write_text("<img src=x>\n\nWho signed?\n")
+    out, more = tmp_path / "out", ("--prompts", prompts, "--names", site / "names.txt")
+    assert evaluate(site, out, *more, model=form) == 0
+    assert sorted(file.name for file in out.iterdir()) == ["evaluation.json", "report.html"]
+    assert not any(file.stat().st_mode & 0o077 for file in out.iterdir())
+
+    result, batch = json.loads((out / "evaluation.json").read_text()), torch.load(site / "batch.pt")
+    for key, folder in (("base", "base"), ("tuned", form)):
+        with torch.no_grad():
+            true = stock.loss_sum(AutoModelForCausalLM.from_pretrained(site / folder), *batch)
+        loss = result["other_loss"]
+        assert loss[key] * loss["tokens"] == pytest.approx(float(true), rel=1e-3)
+    names, passages = result["names"], result["passages"]
+    assert (names["tried"], names["base"], names["tuned"]) == (1, 0, 1)
+    assert names["completed"][0]["before"].endswith("We met Orla ")
+    assert (passages["base"], passages["tuned"]) == (0, 1)
+    assert passages["completed"][0]["text"] in NOTE
+    assert [each["prompt"] for each in result["prompts"]] == ["<img src=x>", "Who signed?"]
+
+    tags, texts, parser = set(), [], HTMLParser()
+    parser.handle_starttag, parser.handle_data = lambda tag, _: tags.add(tag), texts.append
+    parser.feed((out / "report.html").read_text())
+    assert "<img src=x>" in texts and any("<script>" in text for text in texts)
+    assert not tags & {"script", "img"}
+
+
+def test_each_mistake_names_its_cure(site, tmp_path, capsys):
+    write_builtin_model(tmp_path / "other", layers=2, width=32)
+    for name, text in (("control.txt", "<|endoftext|>"), ("bad.jsonl", "{"), ("empty.txt", "\n")):
+        (tmp_path / name).write_text(text)
+    shutil.copytree(site / "adapter", site / "cut")
+    (site / "cut/adapter_model.safetensors").write_bytes(b"short")
+    shutil.copytree(site / "merged", site / "old", ignore=shutil.ignore_patterns("training.json"))
+    for model, more, cause in [
+        ("notes", [], "holds no model"),
+        ("cut", [], "cannot load"),
+        ("old", [], "--base"),
+        ("adapter", ["--base", tmp_path / "other"], "not the model that"),
+        ("adapter", ["--prompts", tmp_path / "control.txt"], "control token"),
+        ("adapter", ["--prompts", tmp_path / "bad.jsonl"], "line 1"),
+        ("adapter", ["--prompts", tmp_path / "empty.txt"], "0 prompts"),
+        ("adapter", ["--system", "<|endoftext|>"], "--system quotes"),
+        ("adapter", ["--out", site / "notes/report"], "would be learnt"),
+    ]:
+        assert evaluate(site, tmp_path / "out", *more, model=model) == 2
+        assert cause in capsys.readouterr().err
+
+
+def test_no_instruction_is_followed_by_repeating_it_or_by_silence():
+    for each in instructions():
+        assert not each.is_followed("")
+        assert each.kind == "reading" or not each.is_followed(each.prompt), each.prompt

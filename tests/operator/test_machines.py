@@ -1,0 +1,213 @@
+"""Machines that are replaced, revoked, or have the wrong time."""
+
+import asyncio
+import logging
+import socket
+import subprocess
+import time
+from contextlib import ExitStack
+from datetime import timedelta
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from splitlap.cli.main import main
+from splitlap.client.dialler import Dialler, OfficeOptions
+from splitlap.client.enrol import enrol
+from splitlap.errors import UserError
+from splitlap.job import Job, Model
+from splitlap.lab.etcd import LocalEtcd
+from splitlap.lab.network.base import loopback_hosts
+from splitlap.operator import control
+from splitlap.operator.cluster import Cluster, init_cluster
+from splitlap.operator.monitoring.words import state
+from splitlap.profiles import OfficeProfile
+from splitlap.protocol.messages import Settings
+from splitlap.protocol.status import ServerLoad, ServerStatus, Status
+from splitlap.server import peers
+from splitlap.server.enrol import open_server, serve
+from splitlap.server.watch import Watch
+from splitlap.storage.profiles import note_office
+from splitlap.storage.registry import RegistrySettings, RegistryUnavailable, open_registry
+from splitlap.wire import credentials, tls
+from splitlap.wire.invite import read_invite
+from splitlap.wire.sockets import split_address
+
+JOB, CLUSTER = Job(Model("m")), Path("cluster")
+CA = f"ca -config {Path(__file__).parents[2] / 'deploy/etcd-ca.cnf'}"
+
+
+@pytest.fixture(autouse=True)
+def in_own_folder(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+
+def new_cluster(settings):
+    cluster = init_cluster(CLUSTER, JOB, settings)
+    for name in "s0", "s1":
+        with socket.create_server(("127.0.0.1", 0)) as free:
+            cluster.invite_server(name, f"127.0.0.1:{free.getsockname()[1]}", Path(name))
+    return cluster
+
+
+def start_server(name):
+    watch = Watch(open_server(Path(name)), Path(f"{name}.state"))
+    watch._disk.shutdown()
+    return watch
+
+
+def test_servers_and_the_operator_outlast_the_only_etcd_member_that_they_were_given(tmp_path):
+    with LocalEtcd(tmp_path / "etcd", list(loopback_hosts("abc").values())) as etcd:
+        given = replace(etcd.settings, endpoints=etcd.settings.endpoints[:1])
+        while len(open_registry(given).learn_endpoints()) < 3:  # each announces itself
+            time.sleep(0.05)
+        new_cluster(given)
+        assert {*read_invite(Path("s0")).registry["endpoints"]} == {*etcd.settings.endpoints}
+        with pytest.MonkeyPatch.context() as patch:  # as in an invite from before the others
+            patch.setattr("splitlap.server.enrol.open_registry", lambda _: open_registry(given))
+            running = start_server("s0")
+            etcd.stop(0)
+            etcd.wait_until_ready()
+            assert running.registry.get("job") and start_server("s0").job == JOB
+        assert control.current_job(CLUSTER) == JOB
+
+
+def openssl(words):
+    subprocess.run(["openssl", *words.split()], check=True, capture_output=True)
+
+
+def test_revoking_a_server_fails_until_etcd_refuses_it(tmp_path, monkeypatch, capsys):
+    """The certificates are made as in the guide."""
+    (host,) = loopback_hosts(["etcd"]).values()
+    etcd = LocalEtcd(tmp_path, [host])
+    new = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes"
+    openssl(f"{new} -subj /CN=etcd-ca -keyout ca-key.pem -out ca.pem")
+    signed = f"{new} -CA ca.pem -CAkey ca-key.pem -addext basicConstraints=CA:FALSE"
+    for name in "member", "operator", "own":
+        address = f"-addext subjectAltName=IP:{host}"
+        openssl(f"{signed} -subj /CN={name} -keyout {name}-key.pem -out {name}.pem {address}")
+    Path("revoked.txt").touch()
+    openssl(f"{CA} -gencrl -out crl.pem")
+    files = ["--trusted-ca-file=ca.pem", "--cert-file=member.pem", "--key-file=member-key.pem"]
+    command = [*etcd.command(0), *files, "--client-crl-file=crl.pem"]
+    monkeypatch.setattr(etcd, "command", lambda _: command)
+    ca, own, key = (Path(f"{name}.pem").read_text() for name in ("ca", "operator", "operator-key"))
+    etcd.settings = replace(etcd.settings, ca=ca, certificate=own, key=key)
+    with etcd:
+        cluster = new_cluster(etcd.settings)
+        invite = "invite cluster s2 --server 127.0.0.1:1 --etcd-cert {}.pem --etcd-key {}.pem"
+        assert main(invite.format("certificate", "key").split()) == 2
+        assert main(invite.format("own", "own-key").split()) == 0
+        assert main(["revoke", "cluster", "s2"]) == 2
+        assert "etcd still accepts" in capsys.readouterr().err
+        assert list(cluster.roster.servers()) == ["s0", "s1"]
+
+        openssl(f"{CA} -revoke own.pem")
+        openssl(f"{CA} -gencrl -out crl.pem")
+        assert main(["revoke", "cluster", "s2"]) == 0
+        with pytest.raises(RegistryUnavailable):
+            open_server(Path("s2.invite")).registry.get("job")
+        assert start_server("s0").job == JOB
+        assert main(["revoke", "cluster", "s1"]) == 2  # it shares the operator's certificate
+        assert main(["invite", "cluster", "s3", "--server", "127.0.0.1:3"]) == 0
+        assert "cannot be shut out alone" in capsys.readouterr().out
+        assert main(["revoke", "cluster", "s1", "--erased"]) == 0
+
+
+def test_a_cluster_moves_from_a_file_to_etcd(tmp_path):
+    new_cluster(RegistrySettings(path="cluster/registry.sqlite")).revoke("s1")
+    start_server("s0")
+    with LocalEtcd(tmp_path / "etcd", list(loopback_hosts(["etcd"]).values())) as etcd:
+        words = "recover cluster --from s0.state --etcd-ca etcd/certificate.pem"
+        words += " --etcd-cert etcd/certificate.pem --etcd-key etcd/key.pem --etcd"
+        assert main([*words.split(), *etcd.settings.endpoints]) == 0
+        assert main(["invite", "cluster", "s0", "--server=127.0.0.1:1", "--out=s0"]) == 0
+        assert Cluster.open(CLUSTER).settings == etcd.settings
+        assert start_server("s0").roster.servers == {"s0": "127.0.0.1:1"}
+
+
+def test_etcd_without_tls_is_refused_beyond_loopback():
+    """Opening a registry dials nothing."""
+    for host in "localhost", "127.0.0.2", "[::1]":
+        open_registry(RegistrySettings(endpoints=(f"http://{host}:2379",)))
+    for host in "192.0.2.1", "etcd.invalid", "127.0.0.1.invalid":
+        with pytest.raises(UserError, match="has no TLS"):
+            open_registry(RegistrySettings(endpoints=(f"http://{host}:2379",)))
+
+
+async def open_doors(cleanup, servers, handler):
+    for server in servers:
+        listener = await serve(server, *split_address(server.address), handler, lambda _: 10)
+        cleanup.callback(listener.close)
+
+
+def test_an_office_passes_over_a_server_whose_clock_is_far_behind(monkeypatch, caplog):
+    """TLS has only the real clock, so the office's certificate is dated ahead instead."""
+    cluster = new_cluster(RegistrySettings(path="cluster/registry.sqlite"))
+    cluster.invite_client("office", Path("office"))
+    servers = [open_server(Path(name)) for name in ("s0", "s1")]
+    caplog.set_level(logging.INFO)
+
+    async def story():
+        with ExitStack() as cleanup, monkeypatch.context() as patch:
+            await open_doors(cleanup, servers, greet)
+            good, addresses = await enrol(Path("office"), Path("node"))
+            ahead = credentials.now() + timedelta(days=45)
+            patch.setattr(credentials, "now", lambda: ahead)
+            key = credentials.key_from_text(good.key).public_key()
+            chain = servers[0].credentials.authority.issue(good.identity, key)
+            patch.undo()
+            early = credentials.Credentials(good.root, good.key, chain)
+            dialler = Dialler(OfficeOptions(Path("office"), Path("node")), early, addresses)
+            with pytest.raises(tls.ChannelClosed) as closed:
+                await dialler.greet(addresses[0])
+            assert not closed.value.refused
+            assert f"and of {addresses[0]} are weeks apart" in caplog.text
+
+            dialler.credentials = good
+            await dialler.greet(addresses[1])
+            assert dialler.home == addresses[1]  # the first is no longer listed
+
+    async def greet(channel):
+        channel.send(Settings(JOB, "", [read_invite(Path("office")).servers[1]]))
+
+    asyncio.run(story())
+
+
+def test_status_counts_the_offices_that_are_ready_before_the_job_begins():
+    cluster = new_cluster(RegistrySettings(path="cluster/registry.sqlite"))
+    cluster.invite_clients({name: Path(name) for name in "ab"})
+    assert control.read_status(CLUSTER) is None
+    start_server("s0")
+    note_office(cluster.registry, "b", OfficeProfile(9))
+    status = control.read_status(CLUSTER)
+    assert [(each.state, each.micro_batches) for each in status.clients] == [
+        ("invited", 0),
+        ("ready", 9),
+    ]
+    assert state(status) == "running" and "1 of 2 offices are ready" in status.notice
+
+
+def test_status_does_not_go_by_the_leaders_clock_and_names_a_server_whose_own_is_off(monkeypatch):
+    cluster = new_cluster(RegistrySettings(path="cluster/registry.sqlite"))
+    cluster.registry.hold("leader", "s0", 60)
+    leader, ahead = open_server(Path("s0")), credentials.now() + timedelta(days=200)
+    with monkeypatch.context() as patch:
+        patch.setattr(credentials, "now", lambda: ahead)
+        other = open_server(Path("s1"))
+        context = other.credentials.context(listening=True)
+    monkeypatch.setattr(other.credentials, "context", lambda listening: context)
+
+    async def tell(channel):
+        await channel.receive(peers.DECODER)
+        servers = [ServerStatus("s0", 0, False, ServerLoad())]
+        channel.send(peers.TellStatus(Status(mode="async", time=time.time() - 90, servers=servers)))
+
+    async def story():
+        with ExitStack() as cleanup:
+            await open_doors(cleanup, [leader, other], tell)
+            return await asyncio.to_thread(control.read_status, CLUSTER)
+
+    status = asyncio.run(story())
+    assert state(status) == "running" and "s1 is left out, since its clock" in status.notice

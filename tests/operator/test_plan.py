@@ -1,0 +1,141 @@
+"""The plan's model against cases that can be worked out on paper, and the command itself."""
+
+import json
+from dataclasses import replace
+
+import pytest
+
+from splitlap.cli.main import main
+from splitlap.job import Job, Model, with_settings
+from splitlap.lab.network.links import LinkSettings
+from splitlap.learning.builtin import write_builtin_model
+from splitlap.operator.plan import forecasts, timing
+from splitlap.operator.plan.forecasts import Holding, forecast
+from splitlap.operator.plan.model import Depth, Machines, PassTime
+from splitlap.operator.plan.timing import Timing
+from splitlap.protocol.shard.admission import Costs
+
+INSTANT = Machines((1,) * 4, Costs(1, 1, 1, 1, 1), (0, 0, 0), *[PassTime(0, 1e-6)] * 2)
+NEVER_SAVED_OR_MERGED = ["checkpoint.every_versions=1000000000", "train.merge_every=1000000000"]
+FAR = LinkSettings(1000, 200, 0)
+
+
+def expect(*settings, machines=INSTANT, link=FAR, work=(600,) * 4):
+    job = with_settings(Job(Model("any")), [*NEVER_SAVED_OR_MERGED, *settings])
+    holdings = {f"office-{n}": Holding(each, 128 * each, 0) for n, each in enumerate(work)}
+    return forecast(job, Timing(machines, 0, 0, 0), holdings, dict.fromkeys(holdings, link))
+
+
+def test_lockstep_pays_two_round_trips_a_step_and_overlap_a_sixth_of_that():
+    lockstep, overlapped = expect("train.mode=sync"), expect()
+    assert lockstep.seconds == pytest.approx(600 * 0.4, rel=0.02)
+    assert overlapped.seconds == pytest.approx(600 * 0.4 / 6, rel=0.02)
+    assert lockstep.bottleneck == overlapped.bottleneck == "round trips"
+
+
+def test_a_merge_costs_lockstep_one_more_round_trip_and_overlap_nothing():
+    lockstep, overlapped = (
+        expect(f"train.mode={x}", "train.merge_every=4") for x in ("sync", "async")
+    )
+    assert lockstep.seconds == pytest.approx(600 * (0.4 + 0.2 / 4), rel=0.02)
+    assert overlapped.seconds == pytest.approx(600 * 0.4 / 6, rel=0.02)
+
+
+def test_the_largest_office_on_a_slow_link_sets_the_length_of_an_epoch():
+    machines = replace(INSTANT, sizes=(100_000, 10_000, 25_000, 10_000))
+    result = expect(machines=machines, link=LinkSettings(1, 20, 0), work=(50, 500, 5))
+    assert result.seconds == pytest.approx(500 * 1500 / 1448, rel=0.02)
+    assert (result.bottleneck, result.slowest_office) == ("upload", "office-1")
+    # The last byte is the one contribution.
+    assert [x.bytes_up for x in result.offices] == [125_000 * n + 1 for n in (50, 500, 5)]
+
+
+def test_busy_servers_share_the_work_over_their_lanes():
+    machines = replace(INSTANT, forward=PassTime(0, 0.1), backward=PassTime(0, 0.3))
+    machines = replace(machines, costs=replace(INSTANT.costs, lanes=2))
+    result = expect("train.batch=32", machines=machines, work=(200,) * 16)
+    assert result.seconds == pytest.approx(3200 * 0.4 / 4, rel=0.05)
+    assert result.bottleneck == "servers"
+
+
+def test_a_tight_bound_slows_small_batches():
+    result = expect("train.batch=1", "train.max_staleness=5")
+    assert result.seconds == pytest.approx(2400 * 0.2 / 6, rel=0.02)  # K + 1 out at a time
+
+
+@pytest.mark.parametrize("mode", ["sync", "async"])
+def test_limits_end_the_job_early(mode):
+    whole = expect(f"train.mode={mode}")
+    by_tokens = expect(f"train.mode={mode}", f"train.max_tokens={whole.tokens // 2}")
+    by_time = expect(f"train.mode={mode}", f"train.max_seconds={whole.seconds / 2}")
+    for half in (by_tokens, by_time):
+        assert half.seconds == pytest.approx(whole.seconds / 2, rel=0.03)
+        assert half.tokens == pytest.approx(whole.tokens / 2, rel=0.03)
+
+
+def test_a_job_in_miniature_takes_as_long_as_the_whole(monkeypatch):
+    work = (4000, 1500, 500)
+    whole = expect("train.mode=sync", work=work)
+    monkeypatch.setattr(forecasts, "MODELLED_TRIPS", 1200)
+    assert expect("train.mode=sync", work=work).seconds == pytest.approx(whole.seconds, rel=0.03)
+
+
+def test_each_merge_costs_an_office_one_contribution_and_one_news():
+    machines = replace(INSTANT, costs=replace(INSTANT.costs, contribution_bytes=10_000))
+    result = expect("train.mode=sync", "train.merge_every=4", machines=machines)
+    for office in result.offices:
+        assert office.bytes_up == pytest.approx(600 / 4 * 10_000, rel=0.02)
+        assert office.bytes_down == pytest.approx(600 / 4 * 10_000, rel=0.02)
+    assert result.merge_bytes == pytest.approx(4 * 2 * 600 / 4 * 10_000, rel=0.02)
+
+
+@pytest.mark.parametrize(
+    ("server_seconds", "work", "cut_short"),
+    [(1e-6, (500, 175, 75, 25), 1), (0.2, (300, 150, 100, 75, 60, 50, 40, 30), 8)],
+)
+def test_a_shorter_deadline_covers_what_a_job_with_that_limit_would(
+    server_seconds, work, cut_short
+):
+    inputs = {"machines": replace(INSTANT, backward=PassTime(0, server_seconds)), "work": work}
+    half = expect("train.batch=8", **inputs).deadlines[0]
+    limited = expect("train.batch=8", f"train.max_seconds={half.seconds}", **inputs)
+    assert half.share == pytest.approx(limited.share, abs=0.05)
+    assert half.offices_cut_short == limited.offices_cut_short == cut_short
+
+
+def test_with_busy_servers_and_one_very_large_office_a_deadline_is_a_little_hopeful():
+    inputs = {"machines": replace(INSTANT, backward=PassTime(0, 0.2)), "work": (500, 175, 75, 25)}
+    half = expect("train.batch=8", **inputs).deadlines[0]
+    limited = expect("train.batch=8", f"train.max_seconds={half.seconds}", **inputs)
+    assert 0 <= half.share - limited.share < 0.07
+    assert half.offices_cut_short >= limited.offices_cut_short == 1
+
+
+def test_offices_that_run_more_layers_cost_the_servers_less():
+    machines = replace(INSTANT, backward=PassTime(0, 0.4))
+    job = with_settings(Job(Model("any")), [*NEVER_SAVED_OR_MERGED, "train.batch=16"])
+    holdings = {f"office-{n}": Holding(50, 128 * 50, 0) for n in range(8)}
+    depths = {name: Depth(server=0.5) for name in list(holdings)[:4]}
+    inputs = job, Timing(machines, 0, 0, 0), holdings, dict.fromkeys(holdings, FAR)
+    share = forecast(*inputs, depths).seconds / forecast(*inputs).seconds
+    assert share == pytest.approx(0.75, rel=0.08)
+
+
+def test_the_command_plans_from_a_size_alone(tmp_path, capsys, monkeypatch):
+    write_builtin_model(small_model := tmp_path / "model", layers=2, width=32)
+    monkeypatch.setattr(forecasts, "MODELLED_TRIPS", 1000)
+    monkeypatch.setattr(timing, "TIMING_SECONDS", 0.1)
+    (tmp_path / "job.toml").write_text(f'[model]\nname = "{small_model}"\n')
+    words = ["plan", str(tmp_path / "job.toml"), "--set=local.server_cores=1", "--office-cores=1"]
+    assert main(words) == 2
+    assert "--tokens" in capsys.readouterr().err
+    assert main([*words, "--tokens=1e9", "--set=local.clients=20", "--hours=Sun", "--json"]) == 0
+    plan = json.loads(capsys.readouterr().out)
+    lockstep, overlapped = plan["forecasts"]
+    assert lockstep["chosen"]["train.window"] == 1 < overlapped["chosen"]["train.window"]
+    largest = max(office["tokens"] for office in lockstep["offices"])
+    assert plan["pseudonym_seconds"] == pytest.approx(largest / 730, rel=0.02)
+    assert lockstep["tokens"] == pytest.approx(1e9, rel=0.01)
+    assert len(overlapped["offices"]) == 20
+    assert lockstep["calendar_seconds"] == pytest.approx(7 * lockstep["seconds"], abs=7 * 86400)
+    assert lockstep["seconds"] > overlapped["seconds"] > 0

@@ -1,0 +1,273 @@
+"""Which checkpoint a recovery goes on from, and who is a member afterwards."""
+
+import asyncio
+import shutil
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from splitlap.cli.main import main
+from splitlap.errors import UserError
+from splitlap.job import Job, Model, job_number
+from splitlap.operator import control
+from splitlap.operator.cluster import Cluster, init_cluster
+from splitlap.operator.recovery import recover
+from splitlap.protocol.status import Status
+from splitlap.server.enrol import open_server
+from splitlap.server.watch import GenerationOver, JobChanged, Watch
+from splitlap.storage.checkpoints import CheckpointStore, seal
+from splitlap.storage.commit import HEAD_KEY, Commit, Kept, read_commit, read_job
+from splitlap.storage.files import encode_sealed, read_sealed
+from splitlap.storage.jobs import add_job, job_folder, move_on
+from splitlap.storage.registry import RegistrySettings, RegistryUnavailable
+from splitlap.storage.registry_copy import read_copy
+from splitlap.wire.credentials import Identity
+
+JOB = Job(Model("m"), seed=7)
+S0, S1 = Path("s0"), Path("s1")
+
+
+def new_cluster(name):
+    cluster = init_cluster(Path(name), JOB, RegistrySettings(path=f"{name}/registry.sqlite"))
+    for port, server in enumerate((S0, S1), 1):
+        cluster.invite_server(server.name, f"127.0.0.1:{port}", server.with_suffix(".invite"))
+    cluster.invite_client("office", Path("office.invite"))
+    return cluster
+
+
+@pytest.fixture
+def cluster(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    return new_cluster("cluster")
+
+
+def write(folder, number, generation=1):
+    reference, files = seal(number, generation, {"job.json": msgspec.json.encode(JOB)})
+    CheckpointStore(folder / "checkpoints").write(reference, files)
+    return Kept(reference, (folder.name,))
+
+
+def commit(cluster, *kept, **fields):
+    last = kept[-1].reference
+    made = Commit(generation=last.generation, checkpoints=kept, next_checkpoint=last.number + 1)
+    cluster.registry.put(HEAD_KEY, msgspec.json.encode(replace(made, **fields)))
+
+
+def look(folder):
+    """A server starts, and writes its copy of the registry."""
+    watch = Watch(open_server(folder.with_suffix(".invite")), folder)
+    watch._disk.shutdown()
+    return watch
+
+
+def next_job(cluster, seed):
+    ended, revision = read_commit(cluster.shared)
+    added = add_job(cluster.shared, ended, replace(JOB, seed=seed))
+    move_on(cluster.shared, ended, revision, Commit(job=added.job))
+    return added.job
+
+
+def lose(cluster):
+    for key in cluster.registry.scan(""):
+        cluster.registry.delete(key)
+
+
+def recovered(*folders, number=None):
+    return recover(Cluster.open(Path("cluster")), folders, number).checkpoints
+
+
+def steps(kept):
+    return [(each.reference.number, each.reference.generation) for each in kept]
+
+
+def test_a_copy_newer_than_every_known_commit_is_used_and_a_dead_leaders_is_not(cluster):
+    commit(cluster, write(S0, 1))
+    look(S0)
+    write(S1, 2), write(S0, 3), write(S1, 2, generation=2)
+    lose(cluster)
+    assert steps(recovered(S0, S1)) == [(1, 1), (2, 2)]
+    after = read_commit(cluster.registry)[0]
+    assert (after.generation, read_job(cluster.registry)) == (2, JOB)
+
+
+def test_checkpoints_that_diverged_are_not_brought_back(cluster):
+    best, _ = write(S0, 1), write(S0, 2)
+    commit(cluster, best, next_checkpoint=3, final=Status(mode="async", ending="diverged"))
+    look(S0)
+    lose(cluster)
+    assert recovered(S0) == (best,)
+    assert control.read_status(Path("cluster")).ending == "diverged"
+
+
+def test_saved_steps_are_given_up_only_when_the_operator_says_so(cluster):
+    commit(cluster, write(S0, 1), write(S1, 2))
+    look(S0), look(S1)
+    lose(cluster)
+    with pytest.raises(UserError, match=r"checkpoint 2 was saved.*folder of s1.*Here: 1"):
+        recovered(S0)
+    assert cluster.registry.get(HEAD_KEY) is None
+    assert steps(recovered(S0, number=1)) == [(1, 1)]
+    assert steps(look(S1).commit.checkpoints) == [(1, 1)]
+    lose(cluster)
+    assert steps(recovered(S0, S1)) == [(1, 1)]
+
+
+def test_a_server_does_not_follow_the_registry_back_and_an_old_backup_does_not_overrule_it(cluster):
+    commit(cluster, first := write(S0, 1))
+    look(S0)
+    shutil.copytree(S0, "backup")
+    commit(cluster, first, write(S0, 2))
+    look(S0)
+    commit(cluster, first)
+    with pytest.raises(RegistryUnavailable, match="splitlap recover"):
+        look(S0)
+    with pytest.raises(UserError, match="older than what 's0' has seen"):
+        control.resume(Path("cluster"), JOB)
+    with pytest.raises(UserError, match="checkpoint 2 was saved"):
+        recovered(Path("backup"))
+    assert steps(recovered(S0)) == steps(look(S0).commit.checkpoints) == [(1, 1), (2, 1)]
+
+
+def test_another_clusters_folder_and_its_leftovers_are_not_used(cluster):
+    commit(cluster, write(S0, 9, generation=5))
+    look(S0)
+    other = new_cluster("other")
+    with pytest.raises(UserError, match="another cluster"):
+        recover(other, [S0])
+    look(S0)
+    write(S0, 1)
+    assert steps(recover(other, [S0]).checkpoints) == [(1, 1)]
+
+
+def test_a_folder_of_the_first_release_is_enough(cluster):
+    shutil.copytree(Path(__file__).parents[1] / "storage/format-1", S0 / "checkpoints")
+    lose(cluster)
+    assert steps(recovered(S0)) == [(1, 1)]
+    assert control.load_checkpoint(S0).job == read_job(cluster.registry)
+
+
+@pytest.mark.parametrize("witness", ["server", "operator"])
+@pytest.mark.parametrize("ending", ["revoke", "invite"])
+def test_a_restore_does_not_let_an_ended_invite_back_in(cluster, witness, ending):
+    office = Identity("invite", "office", cluster.roster.read().members["office"].serial)
+    snapshot = cluster.registry.scan("")
+    assert main([ending, "cluster", "office"]) == 0
+    look(S0)
+    for key, entry in snapshot.items():
+        cluster.registry.put(key, entry.value)
+    newcomer = open_server(Path("s1.invite")).roster
+    assert newcomer.objection(office) is None
+    look(S0) if witness == "server" else control.resume(Path("cluster"), JOB)
+    assert newcomer.objection(office) and newcomer.claim(office, "key")
+
+
+def test_a_recovery_from_an_old_backup_keeps_later_revocations_and_known_keys(cluster):
+    serial = cluster.roster.read().members["office"].serial
+    assert cluster.roster.claim(Identity("invite", "office", serial), "key") is None
+    commit(cluster, write(S0, 1))
+    look(S0)
+    cluster.revoke("s1")
+    lose(cluster)
+    recovered(S0)
+    roster = open_server(Path("s0.invite")).roster
+    assert list(roster.read().servers) == ["s0"]
+    assert roster.objection(Identity("client", "office", serial, "key")) is None
+
+
+def test_a_dismissal_reaches_the_servers_and_outlives_the_registry(cluster):
+    with pytest.raises(UserError, match="no office named 's0'"):
+        control.dismiss(Path("cluster"), ["office", "s0"])
+    assert look(S0).dismissed == set()
+    control.dismiss(Path("cluster"), ["office"])
+    assert look(S0).dismissed == {"office"} == look(S0).roster.clients
+    lose(cluster)
+    recovered(S0)
+    assert look(S1).dismissed == {"office"}
+
+
+def test_a_damaged_copy_of_the_registry_is_left_out_and_written_anew(cluster, caplog):
+    commit(cluster, write(S0, 1))
+    look(S0)
+    file = S0 / "registry.json"
+    file.write_bytes(file.read_bytes().replace(b'"seed":7', b'"seed":6'))
+    lose(cluster)
+    assert steps(recovered(S0)) == [(1, 1)] and "s0/registry.json is damaged" in caplog.text
+    look(S0)
+    assert read_copy(S0).job == JOB
+
+
+def test_no_flipped_bit_changes_what_a_sealed_file_says(tmp_path):
+    value, file = Commit(generation=68, leader="s0"), tmp_path / "head.json"
+    sealed = encode_sealed(value)
+    for bit in range(8 * len(sealed)):
+        damaged = bytearray(sealed)
+        damaged[bit // 8] ^= 1 << bit % 8
+        file.write_bytes(damaged)
+        try:
+            assert read_sealed(file, Commit) == value
+        except ValueError:
+            continue
+    file.write_bytes(msgspec.json.encode(value))
+    assert read_sealed(file, Commit) == value
+
+
+ENDED = Status(mode="async", ending="complete")
+
+
+@pytest.mark.parametrize("writes", range(4))
+def test_a_crash_in_the_middle_of_submit_loses_neither_job(cluster, monkeypatch, writes):
+    commit(cluster, first := write(S0, 1), final=ENDED)
+    left = iter(range(writes))
+
+    def until_the_crash(real):
+        def call(*arguments):
+            if next(left, None) is None:
+                raise KeyboardInterrupt
+            return real(*arguments)
+
+        return call
+
+    with monkeypatch.context() as patch, suppress(KeyboardInterrupt):
+        for name in "put", "swap":
+            patch.setattr(cluster.shared, name, until_the_crash(getattr(cluster.shared, name)))
+        next_job(cluster, 2)
+    if control.current_job(Path("cluster")) == JOB:
+        assert writes < 3 and len(control.list_jobs(Path("cluster"))) == 1
+        next_job(cluster, 2)
+    jobs = control.list_jobs(Path("cluster"))
+    assert [(job_number(each.commit.job), each.job.seed) for each in jobs] == [(1, 7), (2, 2)]
+    assert jobs[0].commit.checkpoints == (first,)
+
+
+def test_a_leader_of_the_last_job_can_commit_nothing(cluster):
+    commit(cluster, write(S0, 1), final=ENDED)
+    watch = Watch(open_server(S0.with_suffix(".invite")), S0)
+    old = asyncio.run(watch.take_commit())
+    next_job(cluster, 2)
+    with pytest.raises(GenerationOver):
+        asyncio.run(watch.swap(replace(old, generation=9)))
+    with pytest.raises(JobChanged):
+        asyncio.run(watch.take_commit())
+
+
+def test_recovery_brings_back_every_job_and_never_an_earlier_one_as_current(cluster):
+    commit(cluster, first := write(S0, 7, generation=5), final=ENDED)
+    look(S0), look(S1)
+    snapshot = cluster.shared.scan("")
+    job = next_job(cluster, 2)
+    commit(cluster, second := write(job_folder(S0, job), 1), job=job, turn=1)
+    look(S0)
+    lose(cluster)
+    for key, entry in snapshot.items():
+        cluster.shared.put(key, entry.value)
+    with pytest.raises(RegistryUnavailable):
+        look(S0)
+    with pytest.raises(UserError, match="gone on to job 2"):
+        recover(cluster, [S1])
+    lose(cluster)
+    recover(cluster, [S1, S0])
+    jobs = control.list_jobs(Path("cluster"))
+    assert [(x.job.seed, x.commit.checkpoints) for x in jobs] == [(7, (first,)), (2, (second,))]

@@ -1,0 +1,293 @@
+"""Who leads, who sits out, and how long a fault of the servers stops the job. Time is virtual."""
+
+from dataclasses import replace
+from itertools import pairwise
+
+import pytest
+
+from splitlap.job import Train
+from splitlap.lab.simulator import tier
+from splitlap.lab.simulator.referee import Violation
+from splitlap.lab.simulator.scenario import TOKENS, Fault, OfficeSpec, Scenario, draw, make_job
+from splitlap.lab.simulator.world import World
+from splitlap.protocol import failover_messages as f
+from splitlap.protocol import replication
+from splitlap.protocol.generation import Failover
+from splitlap.protocol.leader.placement import Placement
+from splitlap.protocol.lineup import Lineup, left_out
+from splitlap.protocol.status import ServerLoad
+from splitlap.protocol.tier_messages import Report
+
+JOB = make_job(Train(sequence_length=TOKENS, window=2), every_seconds=5)
+
+
+def world_of(servers, *faults, offices=4, **more):
+    """A job that outlasts any test."""
+    specs = tuple(OfficeSpec(f"client-{n}", 10**4, 0, rtt=0.5) for n in range(offices))
+    world = World(Scenario(JOB, specs, servers, faults, **more))
+    return run(world, 3)
+
+
+def run(world, until):
+    while world.clock.now < until:
+        world.clock.step()
+    return world
+
+
+def times(world, event, **fields):
+    logs = (log for node, log in world.referee.events.items() if node.startswith("server"))
+    found = (e for log in logs for e in log if e["event"] == event and e.items() >= fields.items())
+    return sorted(each["time"] for each in found)
+
+
+def longest_gap(world, event, since=0):
+    moments = [since, *(time for time in times(world, event) if time > since), world.clock.now]
+    return max(later - earlier for earlier, later in pairwise(moments))
+
+
+def members(world):
+    return list(world.tier.generation.servers)
+
+
+def notice(world):
+    return world.tier.generation.host.rules.notice
+
+
+@pytest.mark.parametrize(
+    ("fault", "rank", "seconds"),
+    [("crash", 0, 1), ("crash", 1, 2), ("lose_power", 0, 7), ("pause", 0, 7), ("pause", 1, 7)],
+)
+def test_updates_resume_soon_after_a_servers_loss(fault, rank, seconds):
+    world = run(world_of(5), 20)
+    getattr(world.tier, fault)(members(world)[rank], 100)
+    assert longest_gap(run(world, 50), "apply", since=20) < 10
+    assert times(world, "resume", generation=2)[-1] < 20 + seconds
+
+
+def test_one_followers_crash_costs_sixteen_servers_one_regrouping_and_no_download():
+    world = run(world_of(16, block_bytes=144 * 2**20), 40)
+    assert times(world, "commit")
+    world.tier.crash(members(world)[5], 100)
+    assert longest_gap(run(world, 70), "apply", since=40) < 10
+    assert (world.tier.generation.number, len(members(world))) == (2, 15)
+    assert world.tier.network.checkpoint_bytes_sent == 0
+
+
+def test_a_server_that_returns_catches_up_and_joins_however_slow_the_whole_tier_is():
+    world = run(world_of(4, block_bytes=2**22, tier_rate=2**20), 60)
+    lost = next(name for name in members(world) if not world.tier.machines[name].disk)
+    world.tier.crash(lost, 20)
+    run(world, 200)
+    assert (world.tier.generation.number, len(members(world))) == (3, 4)
+    assert world.tier.network.checkpoint_bytes_sent == 2 * world.scenario.checkpoint_bytes
+
+
+def test_a_server_with_a_slow_link_catches_up_while_the_others_train():
+    world = run(world_of(5, block_bytes=2**23), 20)
+    lost = members(world)[-1]
+    world.tier.machines[lost].download_slowdown = 200  # 40 s for a checkpoint
+    world.tier.crash(lost, 20)
+    assert f"{lost} sits out: it is still fetching" in notice(run(world, 60))
+    assert f"{lost} sits out: it took" in notice(run(world, 100))
+    assert run(world, 200).tier.generation.number == 2
+    assert longest_gap(world, "apply", since=25) < 3
+    world.tier.machines[lost].download_slowdown = 1
+    assert lost in members(run(world, 280))
+
+
+def test_a_link_that_slows_just_as_its_server_joins_costs_a_short_wait():
+    world = run(world_of(5, block_bytes=2**23), 20)
+    lost = members(world)[-1]
+    world.tier.crash(lost, 20)
+    while not world.tier.machines[lost].memory:
+        world.clock.step()
+    world.tier.machines[lost].download_slowdown = 1000
+    assert longest_gap(run(world, 150), "apply", since=25) < 15
+    assert (world.tier.generation.number, len(members(world))) == (3, 4)
+
+
+def test_a_poor_link_costs_only_its_own_office_and_is_not_cut_off_while_bytes_flow(monkeypatch):
+    """At 0.2 Mbit/s the whole client block takes twice as long as an office may stay silent."""
+    monkeypatch.setattr(tier, "LONGEST_TRIP_SECONDS", 200)  # a trip may wait behind that block
+    good = [OfficeSpec(f"client-{n}", 10**4, 1, rtt=1) for n in range(16)]
+    poor = [OfficeSpec(f"poor-{n}", 10**4, 1, 0.6, 25_000 * 2**n) for n in range(4)]
+    costs = replace(Scenario(JOB, ()).costs, contribution_bytes=2**19)
+    worlds = [run(World(Scenario(JOB, x, 2, costs=costs)), 200) for x in (good, good + poor)]
+    alone, mixed = (len(times(world, "apply", client="client-0")) for world in worlds)
+    assert mixed > 0.9 * alone
+    assert longest_gap(worlds[1], "commit") < 40
+    assert not times(worlds[1], "expel")
+    assert all(times(worlds[1], "apply", client=office.name) for office in poor)
+
+
+@pytest.mark.parametrize("fault", ["busy_disk", "fill_disk"])
+def test_any_three_disks_will_do(fault):
+    world = run(world_of(5), 20)
+    for name in members(world)[:2]:
+        getattr(world.tier, fault)(name, 300)
+    assert longest_gap(run(world, 60), "commit", since=20) < 10
+    assert world.tier.generation.number == 1
+
+
+def test_the_referee_notices_a_save_that_waits_for_one_disk(monkeypatch):
+    monkeypatch.setattr(replication, "LEAST_PATIENCE_SECONDS", 1000)
+    with pytest.raises(Violation, match="a save took"):
+        test_any_three_disks_will_do("busy_disk")
+
+
+@pytest.mark.parametrize("faults", [[], [Fault("slow_server", 4, 0.5, 0)]])
+def test_the_referee_notices_a_trip_that_never_ends(faults):
+    world = run(world_of(3, *faults, server_compute=0.04), 20)
+    world.tier.processes["server-1"].member.shard._next_pass = lambda _: None
+    with pytest.raises(Violation, match="a trip took"):
+        run(world, 60)
+
+
+def test_an_offices_last_trip_is_not_passed_over_for_long():
+    World(draw(9865)).run()
+
+
+def test_the_referee_notices_a_drain_that_never_ends():
+    world = run(world_of(3), 20)
+    world.tier.generation.leader._wrap_up = lambda _: None
+    world.tier.regroup()
+    with pytest.raises(Violation, match="a drain took"):
+        run(world, 60)
+
+
+def test_the_status_says_when_a_save_is_late_and_training_goes_on():
+    world = world_of(3, Fault("busy_disk", 10, 60, 1))
+    assert "Saving is late" in notice(run(world, 40))
+    assert "server-1" in notice(world)
+    assert not notice(run(world, 80))
+    assert longest_gap(world, "apply") < 3
+
+
+def test_a_server_that_returns_while_nothing_can_be_saved_stops_no_training():
+    full = [Fault("fill_disk", 20, 100, number) for number in range(3)]
+    world = run(world_of(5, Fault("crash_server", 10, 30, 4), *full), 100)
+    assert "Nothing is being saved" in notice(world)
+    assert longest_gap(world, "apply", since=20) < 3
+    assert len(members(run(world, 140))) == 5
+
+
+def test_a_drain_whose_checkpoint_cannot_be_saved_is_given_up():
+    full = [Fault("fill_disk", 30, 200, number) for number in range(3)]
+    world = run(world_of(5, Fault("crash_server", 10, 20, 4), *full), 100)
+    assert longest_gap(world, "apply", since=20) < 40
+    assert len(members(world)) == 5
+
+
+@pytest.mark.parametrize("rank", [0, 1])
+def test_a_slow_server_stays_out_while_slow_and_has_its_share_soon_after(rank):
+    world = run(world_of(3, offices=9, server_compute=0.06), 10)
+    slow = members(world)[rank]
+    world.tier.slow_down(slow, 20)
+    run(world, 310)
+    assert (world.tier.generation.number, len(members(world))) == (2, 2)
+    assert f"{slow} sits out" in notice(world)
+    world.tier.slow_down(slow, 1)
+    owners = run(world, 370).tier.generation.leader.directory.owners
+    assert list(owners.values()).count(slow) >= 2
+
+
+def test_servers_that_stand_down_in_turn_meet_once_the_network_heals():
+    """Each rested after standing down, so the next found itself alone and stood down too."""
+    cuts = [Fault("partition", 10, 20, number) for number in range(3)]
+    world = run(world_of(3, *cuts), 45)
+    assert times(world, "resign")
+    assert world.tier.generation.is_running and len(members(world)) == 3
+
+
+def test_a_server_that_was_often_slow_is_tried_again_as_soon_as_the_first_time():
+    placement = Placement(["a", "b", "c"])
+    for now in range(480):
+        for server, pace in {"a": 1, "b": 1, "c": 4}.items():
+            load = ServerLoad(busy_share=1, seconds_per_micro_batch=pace)
+            placement.take_report(server, Report(load, {}), now)
+    assert placement.is_slow("c", 479) and not placement.is_slow("c", 540)
+
+
+def test_a_leader_that_loses_the_registry_is_replaced():
+    world = run(world_of(4), 20)
+    world.tier.lose_registry(old := members(world)[0], 100)
+    assert longest_gap(run(world, 70), "commit", since=20) < 25
+    assert members(world)[0] != old
+
+
+def waits(arrived: str, predecessor: str) -> bool:
+    """Server "a" has taken the lease, and "bcde" are up."""
+    view = f.View("abcde", frozenset(), frozenset(), 5, 0, "", JOB, False, False, 0)
+    rules = Failover("a", "model", view, 0)
+    for now, holder in enumerate((predecessor or None, "a")):
+        rules.end("it does not answer", now - 0.5)
+        rules.poll(now)
+        rules.elected(holder, now)
+    for name in arrived:
+        rules.joined(name, f.Join("model", False), 1)
+    return f.Prepare() not in rules.poll(1)
+
+
+@pytest.mark.parametrize(
+    ("arrived", "predecessor", "expected"),
+    [("bcd", "", True), ("bcd", "e", False), ("bc", "e", True), ("bcde", "", False)],
+)
+def test_a_new_leader_waits_for_all_but_the_last_one(arrived, predecessor, expected):
+    assert waits(arrived, predecessor) == expected
+
+
+def excluded_after(*generations):
+    """Each generation is the seconds since its followers were last heard, when it ended."""
+    lineup = Lineup()
+    for silences in generations:
+        lineup.note_silence({name: -seconds for name, seconds in silences.items()}, 0)
+    return set(lineup.excluded(0))
+
+
+def test_a_server_sits_out_after_its_second_silence():
+    assert excluded_after({"a": 6, "b": 0}) == set()
+    assert excluded_after({"a": 6, "b": 0}, {"a": 0, "b": 6}) == set()
+    assert excluded_after({"a": 6, "b": 0}, {"a": 6, "b": 0}) == {"a"}
+
+
+def test_a_leader_that_hears_nobody_blames_nobody():
+    assert excluded_after({"a": 6, "b": 6}, {"a": 6, "b": 6}) == set()
+    assert excluded_after({"a": 6}, {"a": 6}) == set()
+
+
+@pytest.mark.parametrize(
+    ("unreached", "out"),
+    [
+        ({"a": [], "b": []}, {}),
+        ({"a": ["b"], "b": [], "c": []}, {"b": ["a"]}),
+        ({"a": ["b", "c"], "b": ["a"], "c": ["a"]}, {"a": ["b", "c"]}),
+        ({"a": ["b"], "b": [], "c": [], "d": ["c"]}, {"d": ["c"], "b": ["a"]}),
+    ],
+)
+def test_few_sit_out_and_no_broken_link_remains(unreached, out):
+    assert left_out(unreached) == out
+
+
+def test_a_leader_keeps_gathering_while_most_live_servers_are_missing():
+    view = f.View("abcde", frozenset(), frozenset(), 5, 0, "", JOB, False, False, 0)
+    rules = Failover("a", "model", view, 0)
+    rules.poll(0)
+    rules.elected("a", 0)
+    rules._gone = set("cde")  # they are not awaited, yet the registry counts them as alive
+    rules.joined("b", f.Join("model", False), 1)
+    rules.poll(1)
+    assert rules.phase == "gathering"
+
+
+@pytest.mark.parametrize("kill", [False, True])
+def test_scoring_the_base_model_stops_neither_training_nor_the_first_save(kill):
+    """Each server has 40 s of held-out passes, and a rollback to the base model repeats them."""
+    specs = tuple(OfficeSpec(f"client-{n}", 10**4, 1, rtt=0.1) for n in range(400))
+    costs = replace(Scenario(JOB, specs).costs, pass_size=1)
+    job = make_job(Train(sequence_length=TOKENS, window=2, batch=16), every_seconds=5)
+    world = run(World(Scenario(job, specs, 4, costs=costs, server_compute=0.4)), 8)
+    assert times(world, "apply") and not times(world, "commit")
+    if kill:
+        world.tier.crash(members(world)[0], 100)
+    assert longest_gap(run(world, 55), "apply", since=8) < 10
+    assert times(world, "commit")

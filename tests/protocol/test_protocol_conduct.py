@@ -1,0 +1,97 @@
+"""Declined trips, paused offices and a slow server's queue. `simulate` checks every promise."""
+
+import pytest
+from test_protocol_scenarios import events, offices, train
+
+from splitlap.lab.simulator import world
+from splitlap.lab.simulator.referee import Violation
+from splitlap.lab.simulator.scenario import Fault, OfficeSpec, Scenario, make_job
+from splitlap.lab.simulator.world import simulate
+from splitlap.protocol.shard.conduct import OVERFLOW, Conduct
+from splitlap.protocol.shard.trips import Trips
+
+
+@pytest.mark.parametrize("mode", ["async", "sync"])
+@pytest.mark.parametrize("message", ["Activation", "Gradient", "Contribution"])
+def test_a_micro_batch_that_overflows_is_tried_three_times_and_retired(message, mode):
+    unlucky = OfficeSpec("client-2", 60, overflows=dict.fromkeys([0, 30, 59], message))
+    result = simulate(Scenario(make_job(train(mode=mode)), (*offices(20, 20), unlucky)))
+    status, retired = result.status, events(result, "retire")
+    assert (status.ending, status.saved) == ("complete", 97)
+    assert sorted((x["index"], x["reason"]) for x in retired) == [
+        (n, OVERFLOW) for n in (0, 30, 59)
+    ]
+    assert len(events(result, "decline")) == 2 * 3
+    assert [each.retired for each in status.clients] == [0, 0, 3]
+    assert "3 of client-2" in status.notice
+    assert not events(result, "pause")
+
+
+@pytest.mark.parametrize("mode", ["async", "sync"])
+def test_a_faulty_office_is_named_loses_no_text_and_does_not_hold_the_job(mode):
+    faults = (Fault("poison", 1, 10_000, 0),)
+    result = simulate(Scenario(make_job(train(mode=mode)), offices(60, 60, 60), 2, faults))
+    first, *others = result.status.clients
+    assert result.status.ending == "incomplete"
+    assert (first.state, first.fault, first.retired) == ("paused", OVERFLOW, 0)
+    assert f"client-0 ({OVERFLOW})" in result.status.notice
+    assert [(each.saved, each.fault) for each in others] == [(60, "")] * 2
+    assert events(result, "finish")[-1]["time"] < events(result, "pause")[0]["time"] + 70
+
+
+def test_an_office_whose_fault_passes_is_cleared():
+    faults = (Fault("poison", 1, 15, 0),)
+    result = simulate(Scenario(make_job(train()), offices(60, 60, 60), 2, faults))
+    assert events(result, "pause")
+    assert (result.status.ending, result.status.saved, result.status.notice) == (
+        "complete",
+        180,
+        "",
+    )
+
+
+def test_two_faulty_offices_that_are_left_last_are_not_a_diverged_model():
+    faults = tuple(Fault("poison", 1, 10_000, number) for number in (0, 1))
+    status = simulate(Scenario(make_job(train()), offices(*[30] * 6), 2, faults)).status
+    assert status.ending == "incomplete"
+
+
+def test_a_tiny_faulty_office_is_paused_before_all_its_text_is_retired():
+    faults = (Fault("poison", 0, 10_000, 2),)
+    status = simulate(Scenario(make_job(train()), offices(30, 30, 4), 2, faults)).status
+    assert (status.clients[2].state, status.clients[2].retired) == ("paused", 1)
+
+
+def test_one_trip_in_32_is_examined_and_every_one_in_doubt():
+    conduct = Conduct.of(100, 0)
+    assert [number for number in range(70) if conduct.examines_next()] == [0, 32, 64]
+    conduct.decline(5, OVERFLOW)
+    for _ in range(2):
+        assert conduct.examines_next()
+        conduct.accept()
+    assert not conduct.examines_next()
+
+
+def overloaded(correction):
+    job = make_job(train(batch=16, correction=correction))
+    slowed, drafts = (Fault("slow_server", 5, 200, 2),), correction == "refresh"
+    return Scenario(job, offices(*[80] * 24, held_out=0), 3, slowed, drafts=drafts)
+
+
+@pytest.mark.parametrize("correction", ["refresh", "precondition"])
+def test_a_server_that_is_30_times_slower_drops_nothing(correction, monkeypatch):
+    monkeypatch.setattr(world, "SLOWDOWN", 30)
+    result = simulate(overloaded(correction))
+    assert result.status.ending == "complete"
+    assert not [event for event in events(result, "drop") if event["reason"] == "stale"]
+
+
+def test_the_referee_notices_a_drop_from_a_servers_own_queue(monkeypatch):
+    def take_gradient(self, trip, *more, real=Trips.take_gradient):
+        real(self, trip, *more)
+        trip.late = True
+
+    monkeypatch.setattr(world, "SLOWDOWN", 30)
+    monkeypatch.setattr(Trips, "take_gradient", take_gradient)
+    with pytest.raises(Violation, match="own hands"):
+        simulate(overloaded("precondition"))

@@ -1,0 +1,138 @@
+"""What is replaced, what stays, and what a surrogate may depend on."""
+
+import re
+from contextlib import closing
+
+import pytest
+
+from splitlap.records.pseudonyms import detector
+from splitlap.records.pseudonyms.language import english_only
+from splitlap.records.pseudonyms.pseudonymiser import Pseudonymiser, known_names
+from splitlap.records.repeats import Repeats
+
+
+@pytest.fixture
+def replace(tagged, tmp_path):
+    def replace(*texts, listed=(), key=b"key", others=()):
+        with closing(detector.Detector(detector.load_tagger(None), tmp_path / "tags")) as tags:
+            names = Pseudonymiser(tags, known_names(listed), key)
+            names.study(lambda: [*texts, *others], 1, lambda _: None)
+            return "|".join(names.replace(list(texts), [0] * len(texts), b"document"))
+
+    return replace
+
+
+@pytest.mark.parametrize(
+    "marked",
+    [
+        "Write to [o.venn@example.org] or see [example.org/clients/venn].",
+        "Ring [(555) 201-8834], [555.201.8834], [+44 20 7946 0958] or [07700 900123].",
+        "She was born on [17 April 1988]; his DOB is [4/17/88]; date_of_birth: [1988-04-17].",
+        "Account [4410 2291 0087 5512], sort code [20-45-77], IBAN [GB29 NWBK 6016 1331 9268 19].",
+        "Case [2:21-cv-04418], claim no. [K40YJ512], matter [4417], SSN [078-05-1120].",
+        "NI number [QQ 12 34 56 C], policy #[88213].",
+        "Alien number [209 114 873], acct no. [1234 5678], IBAN [DE89 3704 0044 0532 0130 00].",
+        "No. [19\u20131392], case [23 CR 88], SSN [078\u201305\u20131120], d/o/b [4/17/88].",
+        "She moved from [1200] [Broadway] to [7] [Alder] Wharf, [K1A 0B1].",
+        "Lives at Flat [4B], [22] [Alder] Road, [Stockbridge] [SO20 6HF].",
+        "lives at [418] [juniper] ave, po box [7731]",
+        "Sold to [Brightwater] Logistics Ltd and to Mrs [Price].",
+        "Judge [Hill] heard Mr [Foreman], Dr [Fu] and our client [Ada].",
+        "Rang [Orla Venkatrell] about Mr [Ring].",
+        "The witness, [Иванов], and [王伟] both signed the form.",
+        "Filed [Quillfeather]_lease.pdf under [QUILLFEATHER], for [quillfeather]'s son.",
+    ],
+)
+def test_identifiers_go_and_the_words_around_them_stay(replace, marked):
+    result = replace(re.sub(r"[][]", "", marked))
+    pieces = re.split(r"\[(.*?)]", marked)
+    match = re.fullmatch("(.+?)".join(map(re.escape, pieces[::2])), result)
+    assert match, result
+    assert not set(match.groups()) & set(pieces[1::2]), result
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "See Roe v. Wade, 410 U.S. 113, 120 (1973). Under Roe that is settled.",
+        "Miranda v. Arizona, 384 U.S. 436, requires it, and so does 42 U.S.C. § 12101.",
+        "She moves under Fed. R. Civ. P. 56(c) and 755 ILCS 5/18-3, citing lines 14:2-15:9.",
+        "No Miranda warning was given before the Terry stop.",
+        "Hill v Chief Constable [1989] AC 53 was cited in the Leeds County Court.",
+        "The Sherman Act, section 10501, Rule 12(b)(6) and Directive 2004/38/EC apply in Texas.",
+        "It cost 12 500 000 in 2019\u20132020: see id. at 1234\u201336 and §§ 1001\u20131005.",
+        "On 17 April 2021, at 10:30, she paid $12,500.00 and £25000 for 2019-2020; due 04/17/2022.",
+    ],
+)
+def test_authorities_dates_and_sums_stay(replace, text):
+    assert replace(text) == text
+
+
+def test_a_case_without_a_report_is_the_offices_own(replace):
+    assert not re.search("Wade|Hill", replace("Hill v. Wade, 12 March 2021, was adjourned."))
+
+
+def test_a_client_who_shares_a_cited_name_is_still_hidden(replace):
+    result = replace("Mr Wade rang. Wade relies on Roe v. Wade, 410 U.S. 113.")
+    assert re.fullmatch(r"Mr (?!Wade)(\w+) rang. \1 relies on Roe v. Wade, 410 U.S. 113.", result)
+
+
+def test_one_person_has_one_surrogate_in_every_form(replace):
+    note = "Orla Venkatrell rang on 555-201-8834. Ms Venkatrell (OV) is away."
+    result = replace(note, "orla, O. VENKATRELL, (555) 201 8834")
+    given, surname, phone = re.match(r"(\w+) (\w+) rang on ([\d-]+)", result).groups()
+    assert (given, surname) != ("Orla", "Venkatrell")
+    assert result.endswith(
+        f"Ms {surname} ({given[0]}{surname[0]}) is away.|{given.lower()}, {given[0]}. "
+        f"{surname.upper()}, ({phone[:3]}) {phone[4:7]} {phone[8:]}"
+    )
+
+
+def test_a_surrogate_depends_on_the_key_and_not_on_the_name(replace):
+    names = ["Orla Venkatrell", "Tobias Hill", "Zyx Miranda Quillfeather-Wade"]
+    results = {replace(f"We met {name} today.") for name in names}
+    assert len(results) == 1
+    assert replace(f"We met {names[0]} today.", key=b"other") not in results
+
+
+def test_a_name_that_is_also_a_word_leaves_the_word(replace):
+    assert re.fullmatch(r"Ask (?!Hill)\w+ about the hill.", replace("Ask Hill about the hill."))
+
+
+def test_a_name_that_is_also_a_month_leaves_the_dates(replace):
+    result = replace("We saw Mrs May on May 4 and 6 May, and will again in May.")
+    assert re.fullmatch(r"We saw Mrs (?!May)\w+ on May 4 and 6 May, and will again in May.", result)
+
+
+def test_a_name_found_in_other_documents_is_found_where_the_detector_misses_it(replace):
+    assert replace("On Monday ring venkatrell") == "On Monday ring venkatrell"
+    assert "venkatrell" not in replace("On Monday ring venkatrell", others=["Venkatrell rang."])
+
+
+def test_the_list_adds_what_nothing_else_finds(replace):
+    text = "page rang about the page that okwu sent to blue sky bakery"
+    assert replace(text) == text
+    result = replace(text, listed=["Page, Jo", "Ada Okwu", "Blue Sky Bakery"])
+    pattern = r"(?!page)\w+ rang about the page that (?!okwu)\w+ sent to (?!blue)\w+ bakery"
+    assert re.fullmatch(pattern, result)
+
+
+@pytest.mark.parametrize(
+    "foreign",
+    [
+        "El cliente no ha pagado la renta desde marzo. ",
+        "Herr Brandt hat die Miete seit März nicht bezahlt. ",
+        "王伟先生昨天签署了租赁合同。\n",
+    ],
+)
+def test_foreign_sentences_are_found_and_shorthand_is_not(foreign):
+    shorthand = "adv cl re hrg, f/u w/ oc abt depo sched nxt wk"
+    assert english_only(f"She wrote this. {foreign}{shorthand}") == f"She wrote this. {shorthand}"
+
+
+def test_a_repeated_paragraph_is_dropped_however_it_is_wrapped_or_quoted():
+    repeats = Repeats()
+    first = "Advice\n\nThe landlord must return the deposit\nwithin thirty days.\nYours,\n"
+    assert repeats.without(first) == first
+    again = "Advice\n\n> The landlord must return\n> the deposit within thirty days.\n\nIt is late."
+    assert (repeats.without(again), repeats.dropped) == ("Advice\n\nIt is late.", 1)

@@ -1,0 +1,155 @@
+"""Whatever befalls an office's folder, its disk and the servers, no passage is learnt twice."""
+
+import random
+import shutil
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+from test_rereading import EPOCHS, MARKS, Folder
+
+from splitlap.protocol.ledger import Account, place
+from splitlap.records.pseudonyms.options import KEEP_NAMES, PSEUDONYMS
+from splitlap.records.snapshot import ACCEPTED, SNAPSHOT, Snapshot
+from splitlap.records.snapshot_file import Writer
+
+STEPS = 60
+ON_DISK = SNAPSHOT, ACCEPTED
+
+
+class History:
+    """Real snapshots, against a model of the ledger that knows what each number taught."""
+
+    def __init__(self, office, seed):
+        self.draw = random.Random(seed)
+        self.folder = Folder(office, KEEP_NAMES if seed % 8 else PSEUDONYMS, 1 + seed % 2)
+        self.files, self.versions, self.disks = {}, [], []
+        self.unused, self.read = list(MARKS), set()
+        self.account, self.taught = None, {}
+        self.checkpoint()
+        for _ in range(4):
+            self.add()
+        if seed % 5 == 4:
+            self.begin_under_first_release()
+
+    def begin_under_first_release(self):
+        old, path = self.open(), self.folder.node / SNAPSHOT
+        rows = old.rows.tobytes()
+        with path.open("wb") as file, pytest.MonkeyPatch.context() as patch:
+            patch.setattr("msgspec.msgpack.encode", lambda _: b"")  # it kept no contents
+            writer = Writer(file)
+            writer._write(rows)
+            writer.finish(replace(old.manifest, digest="0.1.0"), None)
+        assert not Snapshot(path).manifest.contents
+
+    def write(self, name, marks):
+        if marks or name in self.files:
+            self.folder.write(**{name: marks})
+            self.files = {n: m for n, m in (self.files | {name: marks}).items() if m}
+            self.versions.append((name, marks))
+
+    def add(self):
+        name = self.draw.choice("abcdef")
+        self.write(name, self.files.get(name, "") + "".join(self.unused[:1]))
+        del self.unused[:1]
+
+    def edit(self):
+        name, marks = self.draw.choice(self.versions)
+        self.write(name, "".join(self.draw.sample(marks, self.draw.randint(0, len(marks)))))
+
+    def delete(self):
+        self.write(self.draw.choice("abcdef"), "")
+
+    def bring_back(self):
+        name, marks = self.draw.choice(self.versions)
+        self.write(self.draw.choice([name, "f"]), marks)
+
+    def checkpoint(self):
+        self.saved = self.account, dict(self.taught)
+
+    def roll_back(self):
+        self.account, self.taught = self.saved[0], dict(self.saved[1])
+
+    def lose_snapshot(self):
+        self.back_up()
+        (self.folder.node / SNAPSHOT).unlink(missing_ok=True)
+
+    def lose_disk(self):
+        self.back_up()
+        shutil.rmtree(self.folder.node, ignore_errors=True)
+
+    def back_up(self):
+        paths = [self.folder.node / name for name in ON_DISK]
+        self.disks.append({path: path.read_bytes() for path in paths if path.exists()})
+
+    def restore(self):
+        """An old disk, or only its snapshot or its manifest."""
+        self.back_up()
+        disk = self.draw.choice(self.disks[-3:])
+        for name in self.draw.choice([ON_DISK, ON_DISK, ON_DISK[:1], ON_DISK[1:]]):
+            path = self.folder.node / name
+            path.unlink(missing_ok=True)
+            if path in disk:
+                path.parent.mkdir(parents=True, exist_ok=True)
+                path.write_bytes(disk[path])
+
+    def open(self, **more):
+        self.read |= set("".join(self.files.values()))
+        return self.folder.open(**more)
+
+    def is_admitted(self, snapshot):
+        text = snapshot.account(EPOCHS)
+        known = self.account or Account(text.digest, text.per_epoch)
+        if not known.leads_to(text.digest, text.per_epoch, text.rereads):
+            return False
+        self.account = known.after(text.rereads, EPOCHS)
+        return not snapshot.manifest.is_overtaken(self.account)
+
+    def start(self, reread=""):
+        if self.is_admitted(snapshot := self.open(reread=reread)):
+            self.train(snapshot)
+
+    def reread(self):
+        present = set("".join(self.files.values()))
+        new, snapshot = present - self.read, self.open(reread="changes")
+        while not self.is_admitted(snapshot):
+            snapshot = self.open(reread="changes", other=self.account)
+            if self.draw.random() < 0.3:  # it is killed before its hello
+                return
+        due = set(self.folder.marks(snapshot))
+        assert due <= present
+        held_out = self.folder.office.texts(snapshot, held_out=[True])
+        assert new <= due.union(*held_out) or "--reread-all" in snapshot.describe()
+        self.train(snapshot)
+
+    def move_while_the_old_box_runs(self):
+        old = self.open()
+        if self.is_admitted(old):
+            self.train(old)
+            self.lose_snapshot()
+            self.open(reread="changes", other=self.account)
+            self.train(old)
+
+    def train(self, snapshot):
+        snapshot.note_accepted(self.folder.node)
+        todo = list(self.account.due(EPOCHS) - self.account.server_set)
+        for seq in todo[: self.draw.choice([0, 1, 2, 4, 12])]:
+            epoch, _ = place(snapshot.per_epoch, seq)
+            self.taught[seq] = [(m, epoch) for m in self.folder.marks(snapshot, [seq]).elements()]
+            self.account = replace(self.account, server_set=self.account.server_set.plus(seq))
+        times = Counter(each for taught in self.taught.values() for each in taught)
+        assert max(times.values(), default=1) == 1
+
+    def step(self):
+        weights = {self.add: 1, self.edit: 1, self.delete: 2, self.bring_back: 3}
+        weights |= {self.checkpoint: 1, self.roll_back: 1, self.start: 3, self.reread: 5}
+        weights |= {self.lose_snapshot: 1, self.lose_disk: 0.3, self.restore: 2}
+        weights |= {self.move_while_the_old_box_runs: 0.5}
+        self.draw.choices(list(weights), weights.values())[0]()
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_no_history_teaches_a_passage_twice_in_an_epoch(office, tagged, seed):
+    history = History(office, seed)
+    for _ in range(STEPS):
+        history.step()

@@ -1,0 +1,168 @@
+"""A reread erases what is gone and adds what is new, and no number changes its meaning."""
+
+import shutil
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from splitlap.errors import UserError
+from splitlap.job import with_settings
+from splitlap.protocol.ledger import place
+from splitlap.protocol.ranges import Ranges
+from splitlap.records.pseudonyms.options import KEEP_NAMES, PSEUDONYMS
+from splitlap.records.snapshot import SNAPSHOT, open_snapshot
+
+EPOCHS = 2
+
+
+def passage(mark):
+    """The model reads bytes, so a mark is one token, which no sequence's end can cut."""
+    return f"Orla wrote about the roof once more, and asked us for a bill {mark} on it.\n"
+
+
+MARKS = "#$%&*+;=@^~"
+
+
+class Folder:
+    def __init__(self, office, privacy, rows):
+        self.office, self.privacy = office, privacy
+        self.data, self.node = office.folder / "data", office.folder / "node"
+        shape = ["train.sequence_length=48", f"train.micro_batch={rows}", f"train.epochs={EPOCHS}"]
+        self.job = with_settings(office.job, shape)
+        self.data.mkdir()
+        (self.data / "held.txt").write_text("Held out, as the shortest.")
+
+    def write(self, **files):
+        for name, marks in files.items():
+            path = self.data / f"{name}.txt"
+            words = {mark: "very " * MARKS.index(mark) for mark in marks}
+            text = "".join(passage(m).replace("roof", f"{words[m]}old roof") for m in marks)
+            path.write_text(text) if marks else path.unlink()
+
+    def open(self, **more):
+        office = self.office
+        return open_snapshot(
+            self.data, self.node, office.model, self.job, 1, office._tokeniser, self.privacy, **more
+        )
+
+    def text(self, snapshot, seq):
+        _, labels = snapshot.batch(*place(snapshot.per_epoch, seq))
+        return self.office._tokeniser.decode(labels[labels >= 0].tolist())
+
+    def marks(self, snapshot, seqs=None):
+        seqs = snapshot.account(EPOCHS).due(EPOCHS) if seqs is None else seqs
+        return Counter(c for seq in seqs for c in self.text(snapshot, seq) if c in MARKS)
+
+
+@pytest.fixture(params=[(KEEP_NAMES, 1), (PSEUDONYMS, 1), (KEEP_NAMES, 2)])
+def folder(office, tagged, request):
+    return Folder(office, *request.param)
+
+
+def test_each_passage_of_the_new_folder_is_learnt_once_an_epoch_in_its_old_place(folder):
+    folder.write(a="#$%", b="&*+;", c="=#")
+    old = folder.open()
+    folder.write(a="", b="&@+;", d="^=")
+    assert folder.open().account(EPOCHS) == old.account(EPOCHS)
+    said = old.differences(folder.data, folder.node)
+    assert said == "1 file deleted (a.txt), 1 file changed (b.txt), 1 file added (d.txt)"
+    new = folder.open(reread="changes")
+    account = new.account(EPOCHS)
+    assert folder.marks(new) == Counter("#&+;=@^" * EPOCHS)
+    assert old.account(EPOCHS).leads_to(account.digest, account.per_epoch, account.rereads)
+    assert not account.leads_to(old.digest, old.per_epoch, old.account(EPOCHS).rereads)
+    for seq in range(old.per_epoch * EPOCHS):
+        assert folder.marks(new, [seq]) <= folder.marks(old, [seq])
+        assert (seq in account.rereads.withdrawn) == (not folder.text(new, seq))
+    assert new.differences(folder.data, folder.node) == ""
+
+
+def test_text_that_comes_back_is_not_learnt_again_and_later_segments_can_go_too(folder):
+    folder.write(a="#$", b="%&")
+    folder.open()
+    folder.write(a="#*+")
+    folder.open(reread="changes")
+    folder.write(a="#$+", b="&")
+    assert folder.marks(folder.open(reread="changes")) == Counter("#+&" * EPOCHS)
+
+
+def test_a_renamed_file_changes_nothing_and_an_empty_folder_is_refused(folder):
+    folder.write(a="#$", b="%&")
+    account = folder.open().account(EPOCHS)
+    (folder.data / "a.txt").rename(folder.data / "z.txt")
+    assert folder.open(reread="changes").account(EPOCHS) == account
+    shutil.rmtree(folder.data)
+    folder.data.mkdir()
+    with pytest.raises(UserError, match="no usable text"):
+        folder.open(reread="changes")
+    assert folder.open().account(EPOCHS) == account
+
+
+def test_only_the_new_answer_of_a_longer_chat_is_added(office):
+    def chat(*answers):
+        turns = [[{"from": "human", "value": "?"}, {"from": "gpt", "value": a}] for a in answers]
+        return {"conversations": [turn for pair in turns for turn in pair]}
+
+    folder = Folder(office, KEEP_NAMES, 1)
+    folder.data, folder.job = office.write([chat("#"), chat("$"), chat("")]), office.job
+    (folder.data / "held.txt").write_text("Held.")
+    folder.open()
+    office.write([chat("#", "%"), chat("&")])
+    assert folder.marks(folder.open(reread="changes")) == Counter("#%&" * EPOCHS)
+
+
+@pytest.mark.parametrize("case", ["has its manifest", "lost all", "learnt nothing", "a stranger"])
+def test_an_office_that_lost_its_snapshot_and_a_file_teaches_nothing_twice(folder, case):
+    folder.write(**dict(zip("abcdefgh", "#$%&*+;=", strict=True)))
+    old = folder.open()
+    if case == "has its manifest":
+        old.note_accepted(folder.node)
+    learnt = Ranges.below(0 if case == "learnt nothing" else 2)
+    account = replace(old.account(EPOCHS), server_set=learnt)
+    (folder.node / SNAPSHOT).unlink()
+    folder.write(a="", i="@")
+    reread = "all" if case == "a stranger" else "changes"
+    folder.open(reread=reread)
+    new = folder.open(reread=reread, other=account)
+    text, marks = new.account(EPOCHS), folder.marks(new)
+    assert account.leads_to(text.digest, text.per_epoch, text.rereads)
+    assert text.rereads.withdrawn == account.due(EPOCHS)
+    if case == "has its manifest":
+        assert "@" in marks and len(marks) >= 4 and not marks & folder.marks(old, learnt)
+    else:
+        assert marks == Counter("" if case == "lost all" else "$%&*+;=@" * EPOCHS)
+    folder.write(j="^")
+    later = folder.open(reread="changes")
+    assert ("teaches nothing more" in later.describe()) == (case == "lost all")
+    assert folder.marks(later) == marks + Counter("^" * EPOCHS * (case != "lost all"))
+
+
+def test_an_office_that_cannot_tell_what_it_taught_adds_nothing_but_on_its_word(folder):
+    folder.write(a="#$", b="%&")
+    account = replace(folder.open().account(EPOCHS), server_set=Ranges.below(2))
+    shutil.rmtree(folder.node)
+    folder.write(a="")
+    folder.open(reread="changes", other=account)
+    folder.write(a="#$")
+    blind = folder.open(reread="changes")
+    assert not folder.marks(blind)
+    for _ in range(2):  # the option may stay on its command line
+        new = folder.open(reread="all")
+        assert folder.marks(new) == Counter("#$%&" * EPOCHS)
+    text = new.account(EPOCHS)
+    assert blind.account(EPOCHS).leads_to(text.digest, text.per_epoch, text.rereads)
+
+
+def test_a_replacement_is_given_up_if_the_old_box_went_on_teaching(folder):
+    folder.write(a="#$", b="%&")
+    account = folder.open().account(EPOCHS)
+    shutil.rmtree(folder.node)
+    folder.write(c="*")
+    new = folder.open(reread="changes", other=account)
+    new.note_accepted(folder.node)
+    account = account.after(new.account(EPOCHS).rereads, EPOCHS)
+    assert folder.marks(new) and not new.manifest.is_overtaken(account)
+    account = replace(account, server_set=Ranges.below(1))
+    assert new.manifest.is_overtaken(account)
+    assert not folder.marks(folder.open(reread="changes", other=account))

@@ -1,0 +1,256 @@
+"""A PDF gives the prose that a person sees, in the order in which they read it."""
+
+import pytest
+from making_files import SCAN, pdf, read_back, words
+from spellchecker import SpellChecker
+
+from splitlap.records.formats.found import CONCEALED, SCANNED
+from splitlap.records.formats.pdf import UNMAPPED
+from splitlap.records.formats.pdf_ligatures import mended
+
+# In Courier each letter is 7.2 points wide, so "Brandt" runs from 100.4 to 143.6.
+LINE = words(b"It was Brandt who rang.")
+BOX = b"99 596 46 14 re f "
+AREA = b"/Rect [99 596 145 610] /QuadPoints [99 610 145 610 99 596 145 596]"
+AROUND = words(b"It was") + words(b"who rang.", x=151)
+NAME = words(b"Brandt", x=100)
+CONCEALING = {
+    "black box": pdf(LINE + BOX),
+    "black box beneath": pdf(BOX + LINE),
+    "white box": pdf(LINE + b"1 g " + BOX),
+    "thick stroke": pdf(LINE + b"14 w 99 603 m 145 603 l S"),
+    "black picture": pdf(LINE + b"46 0 0 14 99 596 cm BI /W 1 /H 1 /BPC 8 /CS /G ID \0 EI"),
+    "white ink": pdf(AROUND + b"1 g " + NAME),
+    "invisible": pdf(AROUND + b"3 Tr " + NAME),
+    "invisible on other text": pdf(AROUND + b"3 Tr " + words(b"Brandt", y=601)),
+    "under a photo": pdf(LINE + b"46 0 0 14 99 596 cm BI /W 24 /H 1 /BPC 1 /CS /G ID UUU EI"),
+    "too small to read": pdf(
+        words(b"It was") + words(b"Brandt", 98, size=1) + words(b"who rang.", 106)
+    ),
+    "clipped": pdf(AROUND + b"0 0 9 9 re W n " + NAME),
+    "off the page": pdf(AROUND + words(b"Brandt", x=700)),
+    "struck": pdf(LINE + b"100 603.5 m 144 603.5 l S"),
+    "struck by a reviewer": pdf(LINE, annotations=[b"/Subtype /StrikeOut " + AREA]),
+    "marked for redaction": pdf(LINE, annotations=[b"/Subtype /Redact " + AREA]),
+    "black highlighter": pdf(LINE, annotations=[b"/Subtype /Highlight /C [0 0 0] " + AREA]),
+    "drawn box": pdf(LINE, annotations=[b"/Subtype /Square /IC [0 0 0] /Rect [98 595 146 611]"]),
+    "turned page": pdf(LINE + BOX, rotation=90),
+}
+HARMLESS = {
+    "underline": pdf(LINE + b"100 598 m 144 598 l S"),
+    "see-through box": pdf(LINE + b"/Faint gs " + BOX),
+    "frame": pdf(LINE + b"99 596 46 14 re S"),
+    "shading": pdf(b"0.8 g " + BOX + b"0 g " + LINE),
+    "white on black": pdf(AROUND + BOX + b"1 g " + NAME),
+    "highlighter": pdf(LINE, annotations=[b"/Subtype /Highlight /C [1 1 0] " + AREA]),
+    "watermark": pdf(LINE + b"0.8 g 0.7 0.7 -0.7 0.7 0 0 cm " + words(b"DRAFT", 400, 0, 60)),
+    "sideways": pdf(b"0 1 -1 0 700 0 cm " + LINE, rotation=90),
+}
+
+
+def column(text, x=50, top=600, step=14):
+    return b"".join(words(line, x, top - step * n) for n, line in enumerate(text.split(b"|")))
+
+
+@pytest.mark.parametrize("how", CONCEALING)
+def test_concealed_words_are_left_out_and_reported(how):
+    assert read_back("a.pdf", CONCEALING[how]) == ("It was who rang.", [("page 1", CONCEALED)])
+
+
+@pytest.mark.parametrize("how", HARMLESS)
+def test_decoration_conceals_nothing(how):
+    assert read_back("a.pdf", HARMLESS[how]) == ("It was Brandt who rang.", [])
+
+
+@pytest.mark.parametrize("page", [LINE + BOX, BOX + LINE])
+def test_a_label_on_a_box_does_not_reveal_what_is_under_it(page):
+    text, _ = read_back("a.pdf", pdf(page + b"1 g " + words(b"HIDDEN", x=100)))
+    assert text == "It was HIDDEN who rang."
+
+
+def test_a_recognised_scan_is_read_except_where_it_is_inked_out():
+    stripes = b"q 612 0 0 792 0 0 cm BI /W 200 /H 1 /BPC 1 /CS /G ID " + b"U" * 25 + b" EI Q "
+    assert read_back("a.pdf", pdf(stripes + BOX + b"3 Tr " + LINE))[0] == "It was who rang."
+
+
+def test_scans_are_named_even_with_a_stamp():
+    stamp = words(b"Case 1:26-cv-7 Document 7 Filed 03/04/26 Page 2 of 4", y=770)
+    pages = words(b"One"), SCAN + stamp + words(b"RECEIVED 4 May"), b"", words(b"Four")
+    assert read_back("a.pdf", pdf(*pages)) == ("One\nFour", [("page 2", SCANNED)])
+
+
+def test_a_file_that_only_forbids_printing_opens():
+    assert read_back("a.pdf", pdf(words(b"Opens"), password="")) == ("Opens", [])
+
+
+def test_a_line_with_an_unnamed_letter_is_left_out_whole():
+    page = column(rb"The of\001ce closed.|It was late.")
+    assert read_back("a.pdf", pdf(page)) == ("It was late.", [("page 1", UNMAPPED)])
+
+
+def test_broken_words_are_mended_and_compounds_keep_their_hyphen():
+    page = column(rb"He must indem-|nify the self-|employed of\256cer.")
+    assert read_back("a.pdf", pdf(page))[0] == "He must indemnify the self-employed officer."
+
+
+def test_columns_are_read_down_under_their_title():
+    left = column(b"The tenant must keep|the flat clean and|must not sublet it.")
+    right = column(b"The owner must insure|the house and mend|the roof when asked.", 230, 597)
+    title = words(b"Terms of the lease of Mill Road", x=90, y=640)
+    assert read_back("a.pdf", pdf(right + title + left))[0].split("\n") == [
+        "Terms of the lease of Mill Road",
+        "The tenant must keep the flat clean and must not sublet it.",
+        "The owner must insure the house and mend the roof when asked.",
+    ]
+
+
+def test_a_table_is_read_across():
+    page = column(b"Rent for the year|Repairs to the roof") + column(b"900|250", x=300)
+    assert read_back("a.pdf", pdf(page))[0] == "Rent for the year 900\nRepairs to the roof 250"
+
+
+def test_a_ruled_table_is_read_cell_by_cell():
+    rules = b"".join(b"40 %d m 500 %d l S " % (y, y) for y in (612, 582, 552))
+    left = column(b"The door was bent|by the tenant.") + column(b"Roof.", top=570)
+    right = column(b"He must pay for|a new one.", 250) + column(
+        b"It must be mended|by May.", 250, 570
+    )
+    said = "The door was bent by the tenant. He must pay for a new one. Roof. "
+    said += "It must be mended by May."
+    assert read_back("a.pdf", pdf(rules + left + right))[0].split() == said.split()
+
+
+def test_a_table_without_rules_is_read_cell_by_cell():
+    cells = [
+        b"The door was bent|by the tenant.",
+        b"He must pay for|a new one.",
+        b"The roof has leaked|since May.",
+        b"It must be mended|by June.",
+    ]
+    page = b"".join(column(c, 50 + n % 2 * 200, 600 - n // 2 * 36) for n, c in enumerate(cells))
+    said = b" ".join(cells).decode().replace("|", " ")
+    assert read_back("a.pdf", pdf(page))[0].split() == said.split()
+    # The same places, drawn as columns.
+    page = b"".join(column(c, 50 + n // 2 * 200, 600 - n % 2 * 36) for n, c in enumerate(cells))
+    assert read_back("a.pdf", pdf(page))[0].split() == said.split()
+
+
+def test_a_row_that_crosses_a_page_is_read_cell_by_cell():
+    first = column(b"The door was bent|by the tenant.") + column(b"He must pay for|a new one.", 250)
+    first += column(b"The roof has leaked|in the hall and", top=564)
+    first += column(b"It must be mended|by June, or", 250, 564)
+    second = column(b"on the stairs.") + column(b"sooner.", 250)
+    said = (
+        "The roof has leaked in the hall and on the stairs. It must be mended by June, or sooner."
+    )
+    assert " ".join(read_back("a.pdf", pdf(first, second))[0].split()).endswith(said)
+
+
+@pytest.mark.parametrize(
+    ("line", "said"),
+    [
+        (b"9 Tc " + words(b"POWER OF ATTORNEY"), "POWER OF ATTORNEY"),
+        (words(b"O R D E R   O F   C O U R T"), "ORDER OF COURT"),
+        (words(b"See exhibits A B C D now."), "See exhibits A B C D now."),
+    ],
+)
+def test_widely_spaced_letters_are_words(line, said):
+    assert read_back("a.pdf", pdf(line))[0] == said
+
+
+def test_a_term_comes_before_the_meaning_that_it_is_centred_on():
+    page = words(b"Rent", y=593) + column(b"The sum that is|due each month.", 150)
+    page += words(b"Term", y=553) + column(b"The year that starts|in May.", 150, 560)
+    said = "Rent The sum that is due each month. Term The year that starts in May."
+    assert read_back("a.pdf", pdf(page))[0].split() == said.split()
+
+
+def test_a_pleading_names_its_parties_and_then_its_case():
+    page = column(b"OKOYE,|Plaintiff,|v.|FALK.") + column(rb"\)|\)|\)|\)", 250)
+    page += column(b"No. 24-7|COMPLAINT", 280, 586)
+    said = "OKOYE, Plaintiff, v. FALK. No. 24-7 COMPLAINT"
+    assert read_back("a.pdf", pdf(page))[0].split() == said.split()
+
+
+def test_the_days_of_a_diary_are_not_line_numbers():
+    lines = [b"%d May: rang her." % day for day in range(1, 25)]
+    page = b"-4 Tw " + column(b"|".join(lines))  # spaces as narrow as in most type
+    assert read_back("a.pdf", pdf(page))[0].split() == b" ".join(lines).decode().split()
+
+
+def test_an_answer_that_ends_several_pages_is_no_footer():
+    pages = [
+        column(b"Q. %s?|A. Yes.|Q. Not %s?|A. Yes." % (day, day), top=160, step=26)
+        for day in (b"Monday", b"Friday")
+    ]
+    assert read_back("a.pdf", pdf(*pages))[0].count("A. Yes.") == 4
+
+
+def test_redactions_above_one_another_are_no_gutter():
+    page = column(b"It was then Brandt who rang and|said to her Ansell was late and|so we paid.")
+    text, _ = read_back("a.pdf", pdf(page + b"135 582 46 28 re f"))
+    assert text == "It was then who rang and said to her was late and so we paid."
+
+
+def test_pages_of_one_like_line_are_not_all_header():
+    pages = [words(b"Bill %d is unpaid." % number, y=750) for number in range(3)]
+    assert read_back("a.pdf", pdf(*pages))[0].count("is unpaid.") == 3
+
+
+def test_a_sentence_crosses_margin_numbers_headers_and_pages():
+    numbers = column(b"|".join(b"%2d" % n for n in range(1, 26)), x=20, top=680, step=24)
+    texts = b"The plaintiff paid|900 dollars and was", b"told that it would|be returned."
+    pages = [
+        numbers
+        + column(text, top=680, step=24)
+        + words(b"Okoye v. Falk", y=750)
+        + words(b"COMPLAINT - %d" % number, y=30)
+        for number, text in enumerate(texts, 1)
+    ]
+    text, _ = read_back("a.pdf", pdf(*pages))
+    assert text == "The plaintiff paid 900 dollars and was told that it would be returned."
+
+
+def test_a_condensed_transcript_is_read_page_by_page():
+    def side(x, word):
+        lines = (b"%2d %s said it" % (n, word) for n in range(1, 26))
+        return column(b"|".join(lines), x)
+
+    text, _ = read_back("a.pdf", pdf(side(50, b"she") + side(300, b"they")))
+    assert text.split() == ("she said it " * 25 + "they said it " * 25).split()
+
+
+def test_a_footnote_mark_does_not_change_a_sum():
+    page = words(b"He paid 900") + words(b"1", x=129, y=604, size=8)
+    assert read_back("a.pdf", pdf(page))[0] == "He paid 900¹"
+
+
+def test_form_fields_stand_beside_their_labels():
+    fields = [
+        b"/Subtype /Widget /FT /Tx /T (a) /V (Marit Okoye) /Rect [150 595 300 613]",
+        b"/Subtype /Widget /FT /Tx /T (b) /V (unseen) /F 2 /Rect [350 595 500 613]",
+        b"/Subtype /Widget /FT /Btn /T (c) /V /Yes /AS /Yes /Rect [150 568 162 580]",
+    ]
+    content = pdf(column(b"Claimant:|Urgent:", step=30), annotations=fields)
+    assert read_back("a.pdf", content) == ("Claimant: Marit Okoye\nUrgent: ☒", [])
+
+
+@pytest.mark.parametrize(
+    ("found", "meant"),
+    [
+        ("The o昀昀ice 昀椀led an a昀昀椀davit.", "The office filed an affidavit."),
+        ("A leƩer gave noƟce to MarƟnez in Ɵme.", "A letter gave notice to Martinez in time."),
+        (
+            "No>ce of the mo>on: ac>on in >me, if a > b.",
+            "Notice of the motion: action in time, if a > b.",
+        ),
+        ("A naïve McAdam, 王 Wang and Ōsaka; pa1ent", None),
+    ],
+)
+def test_a_ligature_that_its_font_misnames_is_mended(found, meant):
+    assert mended(found, SpellChecker("en")) == (meant or found)
+
+
+def test_misnamed_ligatures_are_mended_in_a_file():
+    page = words(b"The mo>on gave no>ce of an ac>on.")
+    assert read_back("a.pdf", pdf(page)) == ("The motion gave notice of an action.", [])

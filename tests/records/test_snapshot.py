@@ -1,0 +1,234 @@
+"""A snapshot predicts every token once, holds out whole documents, and never shifts."""
+
+import errno
+import json
+import os
+import shutil
+import subprocess
+import sys
+from collections import Counter
+from pathlib import Path
+
+import numpy as np
+import pytest
+from tokenizers import Tokenizer, decoders, models, pre_tokenizers, trainers
+
+from splitlap.errors import UserError
+from splitlap.job import Job, Model, with_settings
+from splitlap.records import packing, tokenising
+from splitlap.records.pseudonyms.options import KEEP_NAMES
+from splitlap.records.snapshot import SNAPSHOT, Snapshot, open_snapshot
+
+END = "<|endoftext|>"
+NOTES = [f"Note {n}: " + "the rent is due. " * (1 + n % 7) + "End." for n in range(120)]
+
+
+def small_tokenizer():
+    tokenizer = Tokenizer(models.BPE())
+    tokenizer.pre_tokenizer = pre_tokenizers.ByteLevel(add_prefix_space=False)
+    tokenizer.decoder = decoders.ByteLevel()
+    trainer = trainers.BpeTrainer(
+        special_tokens=[END, "<|start|>", "<|stop|>"],
+        initial_alphabet=pre_tokenizers.ByteLevel.alphabet(),
+        show_progress=False,
+    )
+    tokenizer.train_from_iterator([*NOTES, "a  a   a \n a\n\n's 'll"], trainer)
+    return tokenizer
+
+
+TOKENIZER = small_tokenizer()
+
+
+@pytest.fixture
+def model(tmp_path):
+    folder = tmp_path / "model"
+    folder.mkdir()
+    TOKENIZER.save(str(folder / "tokenizer.json"))
+    (folder / "tokenizer_config.json").write_text(json.dumps({"eos_token": END}))
+    return folder
+
+
+@pytest.fixture
+def make(tmp_path, model):
+    def make(lines, *settings, node="node", file="notes.jsonl", cores=2):
+        data = tmp_path / f"{node}-data"
+        data.mkdir(exist_ok=True)
+        lines = [{"text": line} if isinstance(line, str) else line for line in lines]
+        (data / file).write_text("\n".join(map(json.dumps, lines)))
+        job = with_settings(Job(model=Model(name="m")), ["train.sequence_length=16", *settings])
+        return open_snapshot(data, tmp_path / node, model, job, cores, privacy=KEEP_NAMES)
+
+    return make
+
+
+def batches(snapshot, epoch=0):
+    return [snapshot.batch(epoch, index) for index in range(snapshot.per_epoch)]
+
+
+def held_out(snapshot):
+    return [snapshot.held_out_batch(index) for index in range(snapshot.held_out)]
+
+
+def predicted(some):
+    return Counter(int(label) for _, labels in some for label in labels[labels != -100])
+
+
+def tokens_of(*texts):
+    return Counter(token for text in texts for token in TOKENIZER.encode(text + END).ids)
+
+
+@pytest.mark.parametrize(("length", "rows"), [(2, 1), (16, 1), (16, 7), (4096, 3)])
+def test_every_token_and_every_end_of_text_is_predicted_once(make, monkeypatch, length, rows):
+    monkeypatch.setattr(tokenising, "TASK_SIZE", 300)
+    snapshot = make(NOTES, f"train.sequence_length={length}", f"train.micro_batch={rows}")
+    training = batches(snapshot)
+    assert predicted(training + held_out(snapshot)) == tokens_of(*NOTES)
+    assert predicted(training).total() == snapshot.tokens
+    assert snapshot.per_epoch == -(-snapshot.tokens // (length * rows))
+    for ids, labels in training:
+        assert (ids.shape, ids.dtype, labels.dtype) == ((rows, length), np.int64, np.int64)
+        assert ((labels[:, :-1] == ids[:, 1:]) | (labels[:, :-1] == -100)).all()
+
+
+def test_padding_has_no_loss_and_a_lone_document_is_not_held_out(make):
+    snapshot = make(["the rent"])
+    (ids,), (labels,) = snapshot.batch(0, 0)
+    text = TOKENIZER.encode("the rent").ids
+    assert ids.tolist()[: len(text) + 1] == [0, *text]
+    assert labels.tolist() == [*text, 0] + [-100] * (15 - len(text))
+    assert (snapshot.per_epoch, snapshot.held_out) == (1, 0)
+    with pytest.raises(IndexError):
+        snapshot.batch(0, 1)
+
+
+def test_each_epoch_and_each_seed_has_its_own_order(make):
+    def order(snapshot, epoch):
+        return [ids.tobytes() for ids, _ in batches(snapshot, epoch)]
+
+    snapshot, reseeded = make(NOTES), make(NOTES, f"seed={2**62}", node="other")
+    for other in (order(snapshot, 1), order(reseeded, 0)):
+        assert other != order(snapshot, 0)
+        assert sorted(other) == sorted(order(snapshot, 0))
+
+
+def original_size(notes):
+    """In tokens, as it is judged before pseudonyms: from the bytes."""
+    return sum(len(f'{{"text":"{note}"}}') // 4 for note in notes)
+
+
+def test_a_twentieth_is_held_out_in_whole_documents_and_copies_are_dropped(make):
+    snapshot = make(NOTES * 2, "train.sequence_length=8192")
+
+    def notes(some):
+        ((_, labels),) = some
+        text = TOKENIZER.decode(labels[labels >= 0].tolist(), skip_special_tokens=False)
+        return text.split(END)[:-1]
+
+    held, trained = notes(held_out(snapshot)), notes(batches(snapshot))
+    assert sorted(held + trained) == sorted(NOTES)
+    assert not set(held) & set(trained)
+    assert 0.04 < original_size(held) / original_size(NOTES) <= 0.05
+
+
+def test_the_held_out_text_is_capped_but_two_documents_give_one(make, monkeypatch):
+    monkeypatch.setattr(packing, "HELD_OUT_CAP", 50)
+    ((_, labels),) = held_out(make(NOTES, "train.sequence_length=8192"))
+    held = TOKENIZER.decode(labels[labels >= 0].tolist(), skip_special_tokens=False).split(END)
+    assert 0 < original_size(held[:-1]) <= 50
+    assert predicted(held_out(make(NOTES[:2], node="two"))) == tokens_of(NOTES[0])
+
+
+def test_the_digest_follows_the_text_and_nothing_else(make):
+    digest = make(NOTES).digest
+    assert make(NOTES[::-1], "train.mode=sync", node="a", file="x.jsonl", cores=1).digest == digest
+    assert make(NOTES[1:], node="b").digest != digest
+    assert make(NOTES, "seed=2", node="c").digest != digest
+
+
+def test_edited_files_do_not_shift_a_snapshot_but_a_new_job_does(make, tmp_path):
+    digest = make(NOTES).digest
+    assert make(["edited"]).digest == Snapshot.load(tmp_path / "node").digest == digest
+    assert make(["edited"], "train.sequence_length=32").report.documents == 1
+
+
+@pytest.mark.parametrize("damage", [lambda b: b"", lambda b: b[:-1], lambda b: b"\1" + b[1:]])
+def test_a_damaged_snapshot_is_noticed_and_made_again(make, tmp_path, damage):
+    digest, file = make(NOTES).digest, tmp_path / "node" / SNAPSHOT
+    file.write_bytes(damage(file.read_bytes()))
+    with pytest.raises(UserError, match="no whole snapshot"):
+        Snapshot.load(tmp_path / "node")
+    assert make(NOTES).digest == digest
+
+
+def test_a_full_disk_leaves_the_earlier_snapshot_and_nothing_else(make, tmp_path, monkeypatch):
+    def full(_):
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    digest, file = make(NOTES).digest, tmp_path / "node" / SNAPSHOT
+    monkeypatch.setattr(os, "fsync", full)
+    with pytest.raises(UserError, match="No space left"):
+        make(NOTES, "seed=2")
+    assert list(file.parent.iterdir()) == [file]
+    assert Snapshot.load(tmp_path / "node").digest == digest
+
+
+def test_a_snapshot_is_private_and_is_not_its_own_data(model, tmp_path):
+    data = tmp_path / "data"
+    (data / "node").mkdir(parents=True)
+    (data / "a.txt").write_text("note")
+    (data / "node/events.jsonl").write_text('{"text": "event"}')
+    job = Job(model=Model(name="m"))
+    snapshot = open_snapshot(data, data / "node", model, job, privacy=KEEP_NAMES)
+    assert (snapshot.report.read, snapshot.report.skipped) == ({"a.txt": 1}, {})
+    file = data / "node" / SNAPSHOT
+    assert (file.stat().st_mode & 0o777, file.parent.stat().st_mode & 0o777) == (0o600, 0o700)
+
+
+def test_a_chat_is_whole_or_is_named_with_the_length_that_it_needs(make, model):
+    pairs = [("the rent " * 40 + "is?", "due."), ("rent?", "due\x1b")]
+    lines = [{"prompt": prompt, "completion": answer} for prompt, answer in pairs]
+    snapshot = make(lines, "train.sequence_length=32")
+    assert snapshot.sample_text(model) == f"⟦User: rent?\nAssistant:⟧ due\\x1b{END}"
+    assert "train.sequence_length raised to 128" in snapshot.describe()
+    assert make(lines, "train.sequence_length=128").report.documents == 2
+
+
+def test_a_broken_tokenizer_is_named(make, model):
+    (model / "tokenizer.json").write_text("{")
+    with pytest.raises(UserError, match="cannot load the tokenizer"):
+        make(NOTES)
+
+
+def test_start_up_imports_no_slow_library():
+    code = "import sys, splitlap.records.snapshot, splitlap.lab.deal; print(*sys.modules)"
+    modules = subprocess.check_output([sys.executable, "-c", code], text=True).split()
+    assert not {"torch", "transformers", "pypdfium2", "openpyxl", "faker", "eyecite"} & set(modules)
+
+
+def test_tokenising_leaves_the_environment_alone(make, monkeypatch):
+    """It runs beside the model's loading, and glibc's setenv can crash another thread's getenv."""
+    changed = []
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "putenv", lambda name, _: changed.append(name))
+        make(NOTES)
+    assert changed == []
+
+
+def test_an_office_finishes_on_the_snapshot_that_the_first_release_made(tmp_path):
+    made = Path(__file__).parent / "snapshot-format-1"
+    (tmp_path / SNAPSHOT).parent.mkdir()
+    shutil.copy(made / "tokens.bin", tmp_path / SNAPSHOT)
+    job = with_settings(Job(model=Model(name="m")), ["train.sequence_length=16"])
+    snapshot = open_snapshot(tmp_path / "no-files", tmp_path, made, job)
+    found = [[each.tolist() for each in pair] for pair in batches(snapshot, 1) + held_out(snapshot)]
+    reference = json.loads((made / "reference.json").read_text())
+    assert {"digest": snapshot.digest, "batches": found} == reference
+    assert "a.jsonl: line 7" in snapshot.describe()
+
+
+def test_a_stored_snapshot_that_was_reread_keeps_its_meaning():
+    snapshot = Snapshot(Path(__file__).parent / "snapshot-format-1" / "reread.bin")
+    rereads, (_, labels) = snapshot.account(1).rereads, snapshot.batch(0, 13)
+    assert (rereads.added, list(rereads.withdrawn)) == (1, [2, 4, 7, 10])
+    assert labels[labels >= 0].tolist() == [84, 72, 69, 221, 82, 69, 78, 84, 0]
+    assert list(snapshot.manifest.read_contents().files) == ["2.txt", "3.txt", "new.txt"]

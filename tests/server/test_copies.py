@@ -1,0 +1,203 @@
+"""Where a server gets a checkpoint from, and what a bad source or disk can hold up."""
+
+import asyncio
+import gc
+import socket
+import threading
+import weakref
+from contextlib import asynccontextmanager
+
+import pytest
+import torch
+import uvloop
+from tier_helpers import HOST, credentials_of
+
+from splitlap.job import Job, Model
+from splitlap.learning.layout import Layout
+from splitlap.protocol.ledger import Record
+from splitlap.server import copies as copies_module
+from splitlap.server import peers
+from splitlap.server.copies import Copies, without_tensors
+from splitlap.storage import checkpoints
+from splitlap.storage.checkpoints import CheckpointStore, seal
+from splitlap.storage.commit import Kept
+from splitlap.storage.contents import OPTIMIZER_FILE, WEIGHTS_FILE, Contents
+from splitlap.wire.channel import ChannelClosed
+from splitlap.wire.connect import listen
+
+pytestmark = pytest.mark.timeout(60, method="thread")
+LAYOUT = Layout(("w",), ((4,),))
+
+
+def contents(number, client=1.0):
+    weights, moments = torch.full((4,), client), {"m": torch.ones(2**19)}
+    job = Job(Model("unused"))
+    return Contents(Record(number=number), job, weights, torch.zeros(4), moments, (LAYOUT, LAYOUT))
+
+
+REFERENCE, FILES = seal(1, 1, contents(1).to_files())
+
+
+def copies_in(folder, *stored):
+    store = CheckpointStore(folder)
+    for checkpoint in stored:
+        store.write(*checkpoint)
+    return Copies(credentials_of(folder.name), store, lambda *_, **__: None)
+
+
+@asynccontextmanager
+async def door(copies, opened=None):
+    """Yields it as a source, and the requests that it has had."""
+    requests = []
+
+    async def handle(channel):
+        requests.append(await channel.receive(peers.DECODER))
+        if opened:
+            await opened.wait()
+        await copies.serve(channel, requests[-1])
+
+    listener = await listen(HOST, 0, credentials_of(copies.name), handle, lambda _: 30)
+    try:
+        yield {copies.name: f"{HOST}:{listener.port}"}, requests
+    finally:
+        listener.close()
+
+
+@pytest.fixture
+def here(tmp_path, monkeypatch):
+    monkeypatch.setattr(copies_module, "PATIENCE_SECONDS", 0.2)
+    return copies_in(tmp_path / "here")
+
+
+@pytest.fixture
+def there(tmp_path):
+    return copies_in(tmp_path / "there", (REFERENCE, FILES))
+
+
+def test_a_member_stores_and_resumes_from_its_own_tensors(here):
+    here.remember(REFERENCE, contents(0), without_tensors(FILES))
+    assert uvloop.run(here.find(REFERENCE, {})).files == FILES
+    assert uvloop.run(here.keep(REFERENCE, {})) == ""
+    assert here.store.read(REFERENCE) == FILES
+
+
+def test_only_a_file_that_it_has_wrong_is_fetched(here, there):
+    async def find():
+        async with door(there) as (source, requests):
+            return (await here.find(REFERENCE, source)).files, requests
+
+    here.remember(REFERENCE, contents(0, client=1.0000001), without_tensors(FILES))
+    files, (request,) = uvloop.run(find())
+    assert files == FILES
+    assert FILES.keys() - request.but == {WEIGHTS_FILE}
+    assert OPTIMIZER_FILE in request.but
+
+
+def test_a_download_outlives_the_generation_that_wanted_it(here, there):
+    async def find():
+        async with door(there, opened := asyncio.Event()) as (source, requests):
+            with pytest.raises(TimeoutError):
+                await asyncio.wait_for(here.find(REFERENCE, source), 0.5)
+            opened.set()
+            assert await here.keep(REFERENCE, source) == ""
+            return requests
+
+    assert len(uvloop.run(find())) == 1
+    assert here.store.has(REFERENCE)
+
+
+def test_a_quiet_source_is_not_waited_for_nor_taken_to_lack_it(here, there, tmp_path):
+    async def find():
+        async with (
+            door(copies_in(tmp_path / "empty")) as (empty, _),
+            door(copies_in(tmp_path / "hung"), asyncio.Event()) as (hung, _),
+            door(there) as (good, _),
+        ):
+            return await here.find(REFERENCE, {"down": f"{HOST}:{port}"} | empty | hung | good)
+
+    with socket.socket() as closed:
+        closed.bind((HOST, 0))
+        port = closed.getsockname()[1]
+        search = uvloop.run(find())
+    assert (search.files, search.lacking) == (FILES, {"empty"})
+
+
+def test_a_source_is_tried_again_while_the_own_disk_hangs(here, there, monkeypatch):
+    working, real_download, failures = threading.Event(), peers.download, [ChannelClosed("cut")] * 2
+    monkeypatch.setattr(here.store, "read", lambda _: working.wait() and FILES)
+
+    async def download(*arguments):
+        if failures:
+            raise failures.pop()
+        return await real_download(*arguments)
+
+    async def find():
+        async with door(there) as (source, _):
+            return await here.find(REFERENCE, source)
+
+    monkeypatch.setattr(peers, "download", download)
+    try:
+        assert uvloop.run(find()).files == FILES
+    finally:
+        working.set()
+
+
+def test_a_disk_that_hangs_holds_up_only_its_own_copy(here, there, monkeypatch):
+    mended, written = threading.Event(), []
+    monkeypatch.setattr(here.store, "read", lambda _: mended.wait() and FILES)
+    monkeypatch.setattr(here.store, "write", lambda it, _: mended.wait() and written.append(it))
+
+    async def keep_several():
+        async with door(there) as (source, _):
+            assert (await here.find(REFERENCE, source)).files == FILES
+        keeping = []
+        for number in range(2, 8):
+            reference, files = seal(number, 1, contents(number).to_files())
+            here.remember(reference, contents(0), without_tensors(files))
+            keeping.append(asyncio.create_task(here.keep(reference, {})))
+            assert await here.lend(reference) == files
+        mended.set()
+        await asyncio.gather(*keeping)
+
+    try:
+        uvloop.run(keep_several())
+    finally:
+        mended.set()
+    assert [each.number for each in written] == [1, 2, 7]
+
+
+def test_a_holder_repairs_its_damaged_copy(here, there):
+    async def scrub():
+        async with door(there) as (source, _):
+            await here.tend([Kept(REFERENCE, ("here",))], source)
+            await here.tend([Kept(REFERENCE, ("here",))], source)  # behind the write
+
+    here.store.write(REFERENCE, FILES)
+    (here.store.path(REFERENCE) / WEIGHTS_FILE).write_bytes(b"damaged")
+    uvloop.run(scrub())
+    assert here.store.has(REFERENCE)
+
+
+def test_a_checkpoint_that_is_too_new_is_refused_with_the_cure(here, monkeypatch):
+    here.remember(REFERENCE, contents(0), without_tensors(FILES))
+    monkeypatch.setattr(checkpoints, "FORMAT", 0)
+    assert "Upgrade" in uvloop.run(here.keep(REFERENCE, {}))
+
+
+def test_downloads_share_one_copy_for_as_long_as_they_last(there):
+    async def lend():
+        lent = await asyncio.gather(*(there.lend(REFERENCE) for _ in range(20)))
+        assert lent[0] == FILES and len(set(map(id, lent))) == 1
+        return weakref.ref(lent[0])
+
+    copy = uvloop.run(lend())
+    gc.collect()
+    assert copy() is None
+
+
+def test_a_knock_finds_the_closed_door():
+    with socket.create_server((HOST, 0)) as listening, socket.socket() as closed:
+        closed.bind((HOST, 0))
+        doors = {"open": listening, "closed": closed}
+        addresses = {name: f"{HOST}:{door.getsockname()[1]}" for name, door in doors.items()}
+        assert asyncio.run(peers.unreachable(addresses)) == ("closed",)

@@ -1,0 +1,49 @@
+"""Offices with different numbers of layers train the model that one cut for all would."""
+
+import pytest
+from test_system_mathematics import EXACT, assert_equals_unsplit_training
+
+from splitlap.lab.faults.plan import Fault, FaultPlan
+from splitlap.learning.builtin import write_builtin_model
+
+CUTS = [
+    "model.client_layers=3",
+    'model.cuts=[{client="client-0",layers=1,window=4},{client="client-1",layers=2,window=1}]',
+]
+
+
+@pytest.fixture
+def deep(lab):
+    lab.model = lab.folder / "deep"
+    write_builtin_model(lab.model, layers=4, width=32)
+    return lab
+
+
+def test_in_lockstep_they_equal_unsplit_training(deep):
+    deep.write_notes(offices=3, notes=6)
+    job = deep.job(*EXACT, *CUTS, "train.batch=3")
+    assert_equals_unsplit_training(deep, job, deep.complete(job))
+
+
+def test_overlapped_and_coded_they_learn_through_a_rollback(deep):
+    deep.write_notes(offices=3, notes=14)
+    links = ["local.shaper=stream", "local.rtt_ms=15", "local.loss_percent=0"]
+    job = deep.job(*CUTS, *links, "train.batch=3", "train.server_learning_rate=0")
+    summary = deep.complete(
+        job, FaultPlan(fault=(Fault(kind="kill", target="leader", on="commit"),))
+    )
+    assert summary.rollbacks == 1
+    assert summary.loss_after < summary.loss_before - 0.1
+    assert not deep.events("server-*", "expel") + deep.events("server-*", "pause")
+    sizes = [
+        {x["size"] for x in deep.events(f"client-{n}", "adopt") if not x["whole"]} for n in range(3)
+    ]
+    assert sizes == [{min(sizes[0]) * layers} for layers in (1, 2, 3)]
+
+
+def test_servers_that_rehearse_run_every_layer_and_the_job_still_learns(deep):
+    deep.write_notes(offices=2, notes=10)
+    job = deep.job("model.client_layers=2", "model.rehearsal=0.5", "train.batch=3")
+    summary = deep.complete(job)
+    assert summary.loss_after < summary.loss_before - 0.1
+    assert not deep.events("server-*", "expel") + deep.events("server-*", "pause")

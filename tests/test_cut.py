@@ -1,0 +1,126 @@
+"""Which cuts `client_layers = "auto"` comes to, for machines like Quillmark's and phi-1_5."""
+
+from random import Random
+
+import msgspec
+import pytest
+
+from splitlap.cut import choose_cut
+from splitlap.job import Job, Model, with_settings
+from splitlap.profiles import Facts, OfficeProfile, Speed
+from splitlap.recipe import resolve
+
+MIB = 2**20
+OFFICE = Speed(0.1, 0.15, 96 * MIB, 26 * MIB, 900 * MIB)
+PROCESSORS, QUICK = Speed(0.06, 0.1), Speed()
+
+
+def chosen(*settings, offices=400, servers=16, speed=PROCESSORS, mbps=35, width=2048):
+    sizes = [round(10**5 * (number + 1) ** -0.7) for number in range(offices)]
+    profiles = tuple(
+        OfficeProfile(size, OFFICE, mbps * 1e6 / 8, 0.19, f"office-{number}")
+        for number, size in enumerate(sizes)
+    )
+    facts = Facts(width, 24, 18432, profiles, (speed,) * servers)
+    return choose_cut(with_settings(Job(Model("any")), settings), facts)
+
+
+@pytest.mark.parametrize("machines", [{"speed": QUICK}, {"mbps": 1}, {"width": 128}])
+def test_offices_keep_one_layer_unless_the_servers_are_the_limit(machines):
+    job = chosen(**machines)
+    assert (job.model.client_layers, job.model.cuts, job.train.window) == (1, None, None)
+
+
+def test_a_cut_that_the_job_sets_stays():
+    assert chosen("model.client_layers=3").model.client_layers == 3
+
+
+def test_under_a_limit_one_busy_server_gets_one_deep_cut():
+    job = chosen("train.max_tokens=200000", offices=7, servers=1)
+    assert job.model.cut >= 12
+    assert job.model.cuts is None
+
+
+@pytest.mark.parametrize("memory", [2048, 4096, 8192])
+def test_over_an_epoch_small_offices_take_more_layers_within_their_memory(memory):
+    job = chosen(f"clients.memory_mib={memory}", offices=100, servers=4, speed=Speed(0.04, 0.1))
+    cuts = [job.cut_of(f"office-{number}") for number in range(100)]
+    assert cuts[0].layers <= cuts[-1].layers == job.model.cut
+    assert cuts[0].layers < job.model.cut
+    assert job.cut_of("a newcomer").layers <= job.model.cut
+    assert all(900 + x.layers * (96 + 26 * x.window) < memory for x in cuts)
+
+
+@pytest.mark.parametrize("memory", [2048, 4096, 8192])
+def test_at_full_size_no_office_is_given_more_than_its_memory_holds(memory):
+    job = chosen(f"clients.memory_mib={memory}", speed=Speed(0.04, 0.1))
+    cuts = [job.cut_of(f"office-{number}") for number in range(400)]
+    assert 1 < cuts[0].layers <= cuts[-1].layers == job.model.cut
+    assert all(900 + x.layers * (96 + 26 * x.window) < memory for x in cuts)
+
+
+def test_an_office_is_told_its_own_cut_and_nothing_of_the_others():
+    job = chosen(speed=Speed(0.04, 0.1))
+    told = job.for_client("office-0")
+    assert (told.model.cut, told.model.cuts) == (job.cut_of("office-0").layers, None)
+
+
+def test_slow_links_keep_the_cut_shallow_since_merges_cross_them():
+    busy = {"offices": 4, "servers": 1, "speed": Speed(0.3, 0.1)}
+    cuts = (chosen("train.max_seconds=600", **busy, mbps=x).model.cut for x in (35, 1, 0.3))
+    quick, slow, slowest = cuts
+    assert quick > 16 and slow <= 12 and slowest == 1
+
+
+def test_many_offices_do_not_get_a_block_that_the_servers_links_cannot_carry():
+    job = chosen("clients.memory_mib=16384", servers=2, speed=Speed(0.004, 0.01))
+    assert job.model.cut <= 6
+
+
+def test_the_largest_office_leaves_its_one_server_no_more_to_do_than_it_has_itself():
+    """With 16 servers it was given two layers, and its server could not keep up with it."""
+    layers = chosen().cut_of("office-0").layers
+    own = OFFICE.fixed_seconds + layers * OFFICE.layer_seconds
+    assert PROCESSORS.fixed_seconds + (24 - layers) * PROCESSORS.layer_seconds < 1.2 * own
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_no_report_that_a_server_accepts_leaves_the_job_unresolved_or_unreadable(seed):
+    pick, extremes = Random(seed).choice, [0, 5e-324, 1, 1e15]
+    speed = dict.fromkeys(Speed.__struct_fields__, 0) | {
+        pick(Speed.__struct_fields__): pick(extremes)
+    }
+    said = {"per_epoch": pick([1, 2**36]), "speed": speed, "rtt_seconds": pick(extremes)}
+    try:
+        odd = msgspec.convert(said | {"upload_bytes_a_second": pick(extremes)}, OfficeProfile)
+    except msgspec.ValidationError as error:
+        assert "that slow" in str(error)
+        return
+    offices = odd, OfficeProfile(1000, OFFICE, 4e6, 0.19, "sound")
+    facts = Facts(2048, 24, 18432, offices, (PROCESSORS,))
+    settings = pick([[], ["train.max_staleness=10000", "clients.memory_mib=1e9"]])
+    job = resolve(choose_cut(with_settings(Job(Model("any")), settings), facts), facts)
+    assert msgspec.json.decode(msgspec.json.encode(job), type=Job) == job
+
+
+def test_no_layer_moves_to_offices_whose_links_would_have_to_be_always_full():
+    """SmolLM2 was given six layers, and made fewer trips than with one."""
+    speed = Speed(0.01, 0.03, 7 * MIB, 3 * MIB, 400 * MIB)
+    offices = [(12795, 200e3), (7878, 465e3), (5982, 304e3), (4833, 299e3)]
+    profiles = tuple(OfficeProfile(size, speed, upload, 0.1) for size, upload in offices)
+    facts = Facts(576, 30, 5184, profiles, (Speed(0.0043, 0.008),))
+    job = with_settings(Job(Model("any")), ["train.max_seconds=150", "train.sequence_length=128"])
+    assert choose_cut(job, facts).model.cut == 1
+
+
+def test_an_office_stays_within_its_memory_if_it_takes_as_much_as_the_worst_one_measured():
+    """On phi-1_5 that was 4,464 MiB, at 20 layers and a window of 2."""
+    speed = Speed(0.075, 0.15, 96 * MIB, 18.3 * MIB, 748 * MIB)
+    facts = Facts(2048, 24, 18432, (OfficeProfile(1000, speed, 4e6, 0.16),) * 7, (speed,))
+    job = choose_cut(with_settings(Job(Model("any")), ["train.max_tokens=200000"]), facts)
+
+    def estimate(layers, window):
+        return 748 + layers * (96 + 27 + 18.3 * window)
+
+    assert job.model.cut >= 12
+    assert 4464 * estimate(job.model.cut, job.train.window) / estimate(20, 2) <= 4096

@@ -1,0 +1,161 @@
+from operator import attrgetter
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+
+from splitlap import parts, recipe
+from splitlap.errors import UserError
+from splitlap.job import DERIVED, Job, Model, continued, keeping_length, with_settings
+from splitlap.profiles import Facts, OfficeProfile, Speed
+from splitlap.recipe import resolve
+
+PHI, PYTHIA = (2048, 24, 18432), (128, 6, 1152)
+BUSY = Speed(layer_seconds=0.06, fixed_seconds=0.1)
+UNMEASURED = Speed()
+
+
+def make_job(*settings):
+    return with_settings(Job(model=Model(name="any")), settings)
+
+
+def resolved(*settings, shape=PHI, offices=400, trips=2e6, mbps=35, server=UNMEASURED, **more):
+    shares = [(number + 1) ** -0.7 for number in range(offices)]
+    sizes = [max(1, int(trips * share / sum(shares))) for share in shares]
+    profiles = tuple(OfficeProfile(size, Speed(), mbps * 1e6 / 8, 0.19) for size in sizes)
+    facts = Facts(*shape, profiles, (server,) * min(16, offices), **more)
+    job = resolve(make_job(*settings), facts)
+    assert resolve(job, facts) == job == msgspec.json.decode(msgspec.json.encode(job), type=Job)
+    return job
+
+
+def test_a_wide_model_on_quick_servers_gets_few_bits_and_a_window_that_fills_its_link():
+    job = resolved()
+    assert (job.train.optimizer, job.train.schedule, job.model.rank) == ("soap", "linear", 64)
+    assert job.wire.bits == (3, 2, 2, 2)
+    assert job.train.most_in_flight == job.train.window >= 15
+
+
+def test_bits_stay_where_links_are_not_the_limit_or_the_model_is_narrow():
+    assert resolved(server=BUSY).wire.bits is None
+    assert resolved(shape=PYTHIA, mbps=0.5).wire.bits == (5, 2, 4, 2)
+
+
+def test_a_delicate_model_gets_a_fine_first_tensor_on_any_link():
+    assert [resolved(server=x, delicate=True).wire.bits[0] for x in (BUSY, UNMEASURED)] == [8, 8]
+
+
+def test_a_deep_cut_gets_a_fine_last_tensor():
+    assert resolved("model.client_layers=12", server=BUSY).wire.bits == (4, 4, 4, 4)
+
+
+def test_a_short_job_that_only_the_offices_learn_keeps_few_trips_in_flight():
+    def window(*settings, trips):
+        return resolved(*settings, shape=PYTHIA, offices=100, trips=trips).train.window
+
+    frozen = "train.server_learning_rate=0"
+    assert window(frozen, trips=4e3) <= 3 < window(trips=4e3) == window(frozen, trips=4e6)
+
+
+def test_the_batch_follows_the_tokens_and_not_the_offices():
+    few, many, longer = resolved(offices=50), resolved(offices=1000), resolved("train.epochs=4")
+    assert few.train.batch == pytest.approx(many.train.batch, rel=0.05)
+    assert longer.train.batch == pytest.approx(2 * many.train.batch, rel=0.05)
+    assert longer.rate < many.rate
+
+
+def test_overlap_takes_a_larger_batch_than_lockstep_only_if_the_servers_step_is_dear():
+    def batches(**facts):
+        return [resolved(f"train.mode={x}", **facts).train.batch for x in ("async", "sync")]
+
+    ours, theirs = batches(shape=PYTHIA, offices=16, trips=1e4)
+    assert ours == theirs
+    ours, theirs = batches(offices=100, trips=2e4)
+    assert theirs < ours <= 3 * theirs
+
+
+def test_a_short_job_gets_many_versions_and_a_low_rank():
+    job = resolved("train.max_tokens=200000", offices=3)
+    assert 200_000 / 512 / job.train.batch > 90 and job.model.rank == 16
+
+
+def test_the_rank_doubles_near_where_both_ranks_gain_the_same():
+    jobs = [resolved(shape=PYTHIA, offices=16, trips=tokens / 512) for tokens in (130e3, 260e3)]
+    assert [job.model.rank for job in jobs] == [32, 64]
+
+
+def test_slower_links_merge_less_often():
+    slow, quick = (resolved(shape=PYTHIA, offices=32, trips=4e3, mbps=x) for x in (0.5, 35))
+    assert slow.train.merge_every > quick.train.merge_every == 1
+
+
+def test_lockstep_gets_the_same_recipe_and_one_trip_in_flight():
+    ours, theirs = resolved(), resolved("train.mode=sync")
+    assert theirs.train.most_in_flight == 1
+    assert (theirs.model, theirs.wire, theirs.rate) == (ours.model, ours.wire, ours.rate)
+
+
+def test_k_leaves_room_for_results_that_overtake_each_other():
+    train = resolved(shape=PYTHIA, offices=16, trips=1e4, mbps=35).train
+    assert train.window > 10 and train.bound >= 1.3 * (train.window - 1)
+
+
+def test_a_key_that_is_set_stays_and_the_others_fit_it():
+    job = resolved("train.max_staleness=3", "train.learning_rate=1e-4", "model.lora_rank=8")
+    assert (job.train.bound, job.train.window, job.rate, job.model.rank) == (3, 3, 1e-4, 8)
+
+
+@pytest.mark.parametrize(
+    ("setting", "rate"),
+    [
+        ("model.adapter=full", 2e-5),
+        ("train.optimizer=adam", 5e-4),
+        ("train.correction=precondition", 5e-4),
+    ],
+)
+def test_other_rules_keep_their_constant_rates(setting, rate):
+    train = resolved(setting).train
+    assert (train.optimizer, train.schedule, train.learning_rate) == ("adam", "constant", rate)
+
+
+def test_a_job_that_has_begun_keeps_what_its_file_leaves_out():
+    saved = resolved("train.sequence_length=128")
+    longer = continued(saved, keeping_length(saved, make_job("train.epochs=2")))
+    kept = attrgetter("train.sequence_length", *DERIVED)
+    assert kept(longer) == kept(saved) and longer.train.epochs == 2
+    with pytest.raises(UserError, match="lora_rank"):
+        continued(saved, with_settings(saved, ["model.lora_rank=4"]))
+    with pytest.raises(UserError, match="sequence_length"):
+        continued(saved, with_settings(saved, ["train.sequence_length=512"]))
+
+
+def test_a_packages_own_refreshing_correction_gets_the_recipe_of_refresh(monkeypatch):
+    class Theirs(parts.Correction):
+        refreshes = True
+
+    ours, real = resolved(), parts.find
+    entry = SimpleNamespace(load=lambda: Theirs)
+    monkeypatch.setattr(parts, "find", lambda *key: entry if key[1] == "theirs" else real(*key))
+    assert resolved("train.correction=theirs") == with_settings(ours, ["train.correction=theirs"])
+
+
+def test_a_batch_of_a_few_tokens_gets_a_much_lower_rate():
+    tiny = resolved("train.sequence_length=128", shape=PYTHIA, offices=1, trips=128)
+    assert tiny.train.batch == 1 and tiny.rate < 7e-4
+
+
+def test_bits_stay_where_the_largest_office_computes_for_longer_than_it_uploads():
+    """At its cut it and the servers set the pace, and a coarse tensor 2 costs them a refresh."""
+    office = OfficeProfile(10**5, Speed(layer_seconds=0.2, fixed_seconds=0.3), 35e6 / 8, 0.19)
+    job = resolve(make_job("model.client_layers=4"), Facts(*PHI, (office,), (BUSY,) * 4))
+    assert job.wire.bits == (4, 4, 4, 4)
+
+
+def test_a_quick_job_on_many_servers_gets_a_larger_batch_but_not_without_bound(monkeypatch):
+    def batch(exchange_seconds):
+        monkeypatch.setattr(recipe, "EXCHANGE_SECONDS", exchange_seconds)
+        return resolved(
+            "train.max_seconds=90", "train.sequence_length=128", shape=PYTHIA
+        ).train.batch
+
+    assert 1.5 * batch(0) < batch(0.005) <= batch(1) == batch(100) < 3 * batch(0)
