@@ -1,10 +1,10 @@
 """A small model, one office's notes, and a cluster whose servers have yet to start."""
 
-import socket
 from dataclasses import dataclass
 from pathlib import Path
 
 import pytest
+from ports import reserved_address
 
 from splitlap.client.dialler import OfficeOptions
 from splitlap.job import Checkpoint, Job, Model, Train
@@ -49,11 +49,7 @@ def site(tmp_path, small_model, monkeypatch):
     cluster = init_cluster(tmp_path / "cluster", job, registry)
     # Or the servers, which share this process, would check at once, and peft is not thread-safe.
     mark_checked(cluster.registry, fingerprint(small_model), job)
-    with (
-        socket.create_server(("127.0.0.1", 0)) as one,
-        socket.create_server(("127.0.0.1", 0)) as two,
-    ):
-        addresses = [f"127.0.0.1:{each.getsockname()[1]}" for each in (one, two)]
+    addresses = [reserved_address(), reserved_address()]
     for number, address in enumerate(addresses):
         cluster.invite_server(f"server-{number}", address, tmp_path / f"server-{number}.invite")
     cluster.invite_client("office", tmp_path / "office.invite")

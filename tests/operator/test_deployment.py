@@ -3,13 +3,13 @@
 import asyncio
 import json
 import shutil
-import socket
 import time
 from types import SimpleNamespace
 
 import pytest
 import torch
 from peft import PeftModel
+from ports import reserved_address
 from safetensors.torch import load_file
 from transformers import AutoConfig, AutoModelForCausalLM, AutoTokenizer
 
@@ -62,8 +62,7 @@ class Site:
 
     def invite(self, servers, offices):
         for name in servers:
-            with socket.create_server(("127.0.0.1", 0)) as free:
-                self.run(f"invite cluster {name} --server 127.0.0.1:{free.getsockname()[1]}")
+            self.run(f"invite cluster {name} --server {reserved_address()}")
         write_case_notes(self.folder / "notes", len(offices), 4, seed=1)
         self.data = dict(zip(offices, sorted((self.folder / "notes").iterdir()), strict=True))
         self.run(f"invite cluster {' '.join(offices)}")
@@ -231,8 +230,7 @@ def test_status_says_what_stopped_an_office_and_nothing_of_its_files(site):
 
 
 def test_init_finds_that_etcd_is_down_before_it_looks_for_the_model(site, capsys):
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        etcd = f"--etcd=http://127.0.0.1:{free.getsockname()[1]}"
+    etcd = f"--etcd=http://{reserved_address()}"
     assert main(["init", "job.toml", "--out=cluster", etcd, "--set=model.name=./missing"]) == 2
     assert "the registry did not answer" in capsys.readouterr().err
 

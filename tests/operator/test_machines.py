@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import socket
 import subprocess
 import time
 from contextlib import ExitStack
@@ -11,6 +10,7 @@ from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
+from ports import reserved_address
 
 from splitlap.cli.main import main
 from splitlap.client.dialler import Dialler, OfficeOptions
@@ -46,8 +46,7 @@ def in_own_folder(tmp_path, monkeypatch):
 def new_cluster(settings):
     cluster = init_cluster(CLUSTER, JOB, settings)
     for name in "s0", "s1":
-        with socket.create_server(("127.0.0.1", 0)) as free:
-            cluster.invite_server(name, f"127.0.0.1:{free.getsockname()[1]}", Path(name))
+        cluster.invite_server(name, reserved_address(), Path(name))
     return cluster
 
 

@@ -1,6 +1,8 @@
 """The plan's model against cases that can be worked out on paper, and the command itself."""
 
+import itertools
 import json
+import time
 from dataclasses import replace
 
 import pytest
@@ -125,6 +127,7 @@ def test_the_command_plans_from_a_size_alone(tmp_path, capsys, monkeypatch):
     write_builtin_model(small_model := tmp_path / "model", layers=2, width=32)
     monkeypatch.setattr(forecasts, "MODELLED_TRIPS", 1000)
     monkeypatch.setattr(timing, "TIMING_SECONDS", 0.1)
+    monkeypatch.setattr(time, "perf_counter", itertools.count(step=0.005).__next__)
     (tmp_path / "job.toml").write_text(f'[model]\nname = "{small_model}"\n')
     words = ["plan", str(tmp_path / "job.toml"), "--set=local.server_cores=1", "--office-cores=1"]
     assert main(words) == 2

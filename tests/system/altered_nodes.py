@@ -2,6 +2,8 @@
 
 import asyncio
 import dataclasses
+import os
+import signal
 import time
 from pathlib import Path
 
@@ -11,15 +13,19 @@ import torch
 from msgspec.structs import replace
 
 from splitlap.cli.main import main
+from splitlap.client import dialler
 from splitlap.client.learner import Learner
 from splitlap.job import Job, Model
 from splitlap.lab.faults import nonsense
+from splitlap.lab.run_folder import FAULTS
 from splitlap.learning.blocks import ClientBlock, ServerBlock
 from splitlap.learning.layout import Learnt
 from splitlap.operator.control import request_stop
 from splitlap.protocol import ledger
 from splitlap.protocol import messages as m
+from splitlap.protocol.client import Client
 from splitlap.protocol.leader import directory
+from splitlap.protocol.shard import scoring, session
 from splitlap.records.snapshot import Snapshot
 from splitlap.server import peers
 from splitlap.server.member import Member
@@ -30,6 +36,10 @@ from splitlap.wire.channel import Channel
 
 WEIGHTS_A_CLIENT = 1300
 NEVER_FULL = 1024
+FOR_EVER = 3600
+KILLED_AT = "killed-at"  # in an office's folder
+FAULTS_DUE = "faults-due"  # beside the run's folder
+LAST_STRETCH = 100  # micro-batches
 
 
 def folder_of(words):
@@ -76,8 +86,45 @@ def with_known_gradients(words):
 
 
 def with_once_broken(words):
-    ledger.is_new = lambda applied, offered: True
+    """client-0 dies once, when the server has applied a micro-batch and the office has not."""
+    mark, real_receive = folder_of(words) / KILLED_AT, Client.receive
+
+    def receive(self, message):
+        if isinstance(message, m.Result) and mark.parent.name == "client-0" and not mark.exists():
+            mark.write_text(str(message.seq))
+            os.kill(os.getpid(), signal.SIGKILL)
+        return real_receive(self, message)
+
+    ledger.is_new, Client.receive = lambda applied, offered: True, receive
     return with_known_gradients(words)
+
+
+def with_no_deadlines(words):
+    """For a job whose exact result is checked: no office is given up for a busy machine's delay."""
+    session.LEAST_STALL_SECONDS = scoring.LEAST_SECONDS_AWAITED = dialler.DOUBT_SECONDS = FOR_EVER
+    return main(words)
+
+
+def outlasting_faults(words, start=main):
+    """An office crawls through its last micro-batches until all the faults due have begun."""
+    run, real_forward = folder_of(words).parents[1], Learner._forward
+    due = int((run.parent / FAULTS_DUE).read_text())
+
+    def begun():
+        record = run / FAULTS
+        return record.read_text().count('"begin"') if record.exists() else 0
+
+    def forward(self, seq):
+        left = self.snapshot.per_epoch * self.job.train.epochs - seq
+        time.sleep(0.5 if left <= LAST_STRETCH and begun() < due else 0)
+        return real_forward(self, seq)
+
+    Learner._forward = forward
+    return start(words)
+
+
+def with_known_gradients_outlasting_faults(words):
+    return outlasting_faults(words, with_known_gradients)
 
 
 def with_wiretap(words):

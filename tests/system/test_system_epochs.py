@@ -36,7 +36,8 @@ def test_a_job_saves_every_micro_batch_and_learns(lab, kind):
 @pytest.mark.parametrize("window", [1, 3])
 def test_a_sync_job_on_uneven_links_drops_nothing(lab, window):
     lab.write_notes(offices=3, notes=4)
-    summary = lab.complete(lab.job(*SHAPED, "train.mode=sync", f"train.window={window}"))
+    job = lab.job(*SHAPED, "train.mode=sync", f"train.window={window}")
+    summary = lab.complete(job, entry="altered_nodes:with_no_deadlines")
     assert [lab.events("*", event) for event in ("drop", "discard", "reject")] == [[], [], []]
     assert len(lab.events("server-*", "accept")) == summary.micro_batches
 

@@ -5,7 +5,7 @@ from collections import Counter
 
 import pytest
 import torch
-from altered_nodes import NEVER_FULL, weight_of
+from altered_nodes import FAULTS_DUE, KILLED_AT, NEVER_FULL, weight_of
 
 from splitlap.lab.faults.plan import Draw, Fault, FaultPlan
 from splitlap.learning.layout import Learnt
@@ -13,7 +13,7 @@ from splitlap.learning.model import initial_weights
 from splitlap.operator.audit.folder import audit_folder
 from splitlap.operator.control import load_checkpoint
 
-# The round trip sets the least time that a job takes, so that it outlasts its faults anywhere.
+# The round trip keeps many trips in flight when a fault comes.
 LINKS = ["local.shaper=stream", "local.rtt_ms=60", "local.loss_percent=0"]
 COUNTABLE = [
     *LINKS,
@@ -53,7 +53,9 @@ def test_each_micro_batch_is_in_each_block_once_whatever_fails(lab):
         Fault(kind="pause", target="leader", on="commit", nth=8, at=0.25, seconds=6),
     )
     job = lab.job(*COUNTABLE, "local.servers=3", "train.epochs=2")
-    summary = lab.complete(job, FaultPlan(fault=faults), "altered_nodes:with_known_gradients")
+    (lab.folder / FAULTS_DUE).write_text(str(len(faults)))
+    entry = "altered_nodes:with_known_gradients_outlasting_faults"
+    summary = lab.complete(job, FaultPlan(fault=faults), entry)
     assert faults_suffered(lab)["begin"] == len(faults)
     assert summary.rollbacks >= 2
     assert lab.events("server-*", "replay")
@@ -66,9 +68,10 @@ def test_each_micro_batch_is_in_each_block_once_whatever_fails(lab):
 def test_the_weights_and_the_audit_both_show_a_broken_ledger(lab):
     lab.write_notes(offices=2, notes=12)
     job = lab.job(*COUNTABLE, "local.servers=1", "checkpoint.every_seconds=30")
-    faults = FaultPlan(fault=(Fault(kind="kill", on="apply", nth=20),))
-    assert lab.run(job, faults, "altered_nodes:with_once_broken").ending == "complete"
-    assert times_counted(lab, job)[2].max() == pytest.approx(2, abs=1e-4)
+    assert lab.run(job, entry="altered_nodes:with_once_broken").ending == "complete"
+    repeated = weight_of("client-0", int((lab.out / "nodes/client-0" / KILLED_AT).read_text()))
+    counted = times_counted(lab, job)[2]
+    assert [counted[repeated], counted.max()] == pytest.approx([2, 2], abs=1e-4)
     assert audit_folder(lab.out).broken == {"once"}
 
 
@@ -101,7 +104,9 @@ def test_a_seeded_plan_of_faults_with_etcd_costs_no_promise(lab):
         ),
         random=Draw(count=6, seconds=3, longest=2),
     )
-    summary = lab.complete(lab.job(*LINKS, "local.servers=3", "local.registry=etcd"), faults)
+    (lab.folder / FAULTS_DUE).write_text("5")
+    job = lab.job(*LINKS, "local.servers=3", "local.registry=etcd")
+    summary = lab.complete(job, faults, "altered_nodes:outlasting_faults")
     assert faults_suffered(lab)["begin"] >= 5
     assert summary.rollbacks > 0
     assert summary.loss_after < summary.loss_before - 1

@@ -1,10 +1,15 @@
 """What a job resumes from, after a kill, damage or divergence."""
 
+import os
+import signal
 import subprocess
 import sys
 import time
+from contextlib import suppress
+from pathlib import Path
 
 import msgspec
+import psutil
 import pytest
 import torch
 
@@ -15,11 +20,15 @@ from splitlap.storage.checkpoints import CheckpointStore
 from splitlap.storage.commit import CHECKPOINTS_FOLDER, HEAD_FILE, Commit
 from splitlap.storage.contents import WEIGHTS_FILE
 
+PATIENT = "altered_nodes:with_no_deadlines"
 RUN = """
 import os, pathlib, sys, msgspec
 os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])  # more threads would round differently
 from splitlap.job import Job
+from splitlap.lab import local_cluster
 from splitlap.lab.run import run_job
+launch = local_cluster.Launch
+local_cluster.Launch = lambda entry, *more, **options: launch(sys.argv[3], *more, **options)
 run_job(msgspec.json.decode(sys.argv[1], type=Job), pathlib.Path(sys.argv[2]), progress=False)
 """
 
@@ -44,29 +53,40 @@ def damage(lab, server, reference):
     path.write_bytes(content)
 
 
+def signal_all(processes, number):
+    for process in processes:
+        with suppress(psutil.NoSuchProcess):
+            process.send_signal(number)
+
+
 def test_a_run_that_is_killed_and_resumed_ends_with_the_tensors_of_one_that_was_not(lab):
     lab.write_notes(offices=1, notes=8)
     exact = ["train.mode=sync", "checkpoint.every_versions=1", "wire.codec=fp32"]
     exact += ["local.servers=1", "train.held_out_batches=0"]
     exact += ["train.merge_every=1"]  # merges that overlap trips depend on the link, by 4e-6
     slow = lab.job(*exact, "local.shaper=stream", "local.rtt_ms=50", "local.loss_percent=0")
-    with subprocess.Popen([sys.executable, "-c", RUN, msgspec.json.encode(slow), lab.out]) as run:
+    words = [sys.executable, "-c", RUN, msgspec.json.encode(slow), lab.out, PATIENT]
+    with subprocess.Popen(words, env=os.environ | {"PYTHONPATH": Path(__file__).parent}) as run:
         try:
             while run.poll() is None and len(lab.events("server-0", "commit")) < 12:
                 time.sleep(0.02)
+            # All at once: a server that outlived its office would rightly commit half a step.
+            processes = [psutil.Process(run.pid), *psutil.Process(run.pid).children(recursive=True)]
+            signal_all(processes, signal.SIGSTOP)
             with pytest.raises(UserError, match="is running"):
                 audit_folder(lab.out)
+            signal_all(reversed(processes), signal.SIGKILL)
         finally:
             run.kill()
     told = lab.events("server-0", "commit")[-1]["checkpoint"]
 
-    resumed = lab.complete(lab.job(*exact))
+    resumed = lab.complete(lab.job(*exact), entry=PATIENT)
     (start,) = {line["checkpoint"] for line in lab.events("*", "resume") if line["generation"] == 2}
     assert told <= start < resumed.checkpoint
     interrupted = load_checkpoint(lab.out)
 
     lab.out = lab.folder / "undisturbed"
-    lab.complete(lab.job(*exact))
+    lab.complete(lab.job(*exact), entry=PATIENT)
     torch.testing.assert_close(
         tensors(interrupted), tensors(load_checkpoint(lab.out)), rtol=0, atol=0
     )

@@ -3,7 +3,8 @@
 from msgspec.structs import replace
 
 from splitlap.job import Job, Model, with_settings
-from splitlap.lab import run
+from splitlap.lab import local_cluster, run
+from splitlap.lab.network import open_network
 from splitlap.lab.notes import write_case_notes
 from splitlap.operator.audit.folder import audit_folder
 from splitlap.storage.events import read_events
@@ -37,6 +38,8 @@ class Lab:
         self.data, self.out = folder / "offices", folder / "run"
         self._launcher, self._monkeypatch = launcher, monkeypatch
         monkeypatch.setattr(run, "usable_cores", lambda: [0])
+        # The relays are unpinned, as the nodes are.
+        monkeypatch.setattr(local_cluster, "open_network", lambda *given: open_network(*given[:-1]))
 
     def write_notes(self, offices, notes):
         """A note makes about eight micro-batches."""

@@ -3,11 +3,11 @@
 import asyncio
 import json
 import shutil
-import socket
 from collections import Counter
 from contextlib import asynccontextmanager
 
 import pytest
+from ports import reserved_address
 from wire_helpers import HOST, NOTE, Note, Proxy, credentials_for, on_uvloop, shift_clock
 
 from splitlap.cli.main import main
@@ -33,15 +33,10 @@ def cluster(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     settings = RegistrySettings(path=str(tmp_path / "cluster/registry.sqlite"))
     cluster = init_cluster(tmp_path / "cluster", Job(model=Model(name="m")), settings)
-    with socket.socket() as first, socket.socket() as second:
-        for index, reserved in enumerate((first, second)):
-            # Bound and not listening: the port stays ours, and a server can still take it.
-            reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-            reserved.bind((HOST, 0))
-            address = f"{HOST}:{reserved.getsockname()[1]}"
-            cluster.invite_server(f"s{index}", address, tmp_path / f"s{index}")
-        cluster.invite_client(OFFICE, tmp_path / "invite")
-        yield cluster
+    for name in "s0", "s1":
+        cluster.invite_server(name, reserved_address(), tmp_path / name)
+    cluster.invite_client(OFFICE, tmp_path / "invite")
+    return cluster
 
 
 @asynccontextmanager
