@@ -123,6 +123,7 @@ def test_without_the_detector_nothing_is_prepared(office, monkeypatch):
 
     monkeypatch.setattr(detector, "snapshot_download", unreachable)
     monkeypatch.setattr(detector, "knock", unreachable)
+    monkeypatch.setattr(detector.constants, "HF_ASSETS_CACHE", office.folder)  # none from a server
     detector.load_tagger.cache_clear()
     with pytest.raises(UserError, match=r"did not supply.*--detector.*--keep-names"):
         office.prepare(NOTES)
