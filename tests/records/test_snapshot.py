@@ -11,13 +11,15 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from tokenizers import Tokenizer, decoders, models, pre_tokenizers, trainers
 
 from splitlap.errors import UserError
 from splitlap.job import Job, Model, with_settings
+from splitlap.protocol.ranges import Ranges
 from splitlap.records import packing, tokenising
 from splitlap.records.pseudonyms.options import KEEP_NAMES
-from splitlap.records.snapshot import SNAPSHOT, Snapshot, open_snapshot
+from splitlap.records.snapshot import ACCEPTED, SNAPSHOT, Snapshot, open_snapshot
 
 END = "<|endoftext|>"
 NOTES = [f"Note {n}: " + "the rent is due. " * (1 + n % 7) + "End." for n in range(120)]
@@ -158,6 +160,54 @@ def test_a_damaged_snapshot_is_noticed_and_made_again(make, tmp_path, damage):
     with pytest.raises(UserError, match="no whole snapshot"):
         Snapshot.load(tmp_path / "node")
     assert make(NOTES).digest == digest
+
+
+def fail_to_read(monkeypatch, path, code, times):
+    real, left = Path.open, [code] * times
+
+    def open_it(self, *arguments, **options):
+        if self == path and left:
+            raise OSError(left.pop(), os.strerror(code))
+        return real(self, *arguments, **options)
+
+    monkeypatch.setattr(Path, "open", open_it)
+
+
+@pytest.mark.parametrize("code", [errno.EIO, errno.EBADMSG, errno.EUCLEAN])
+def test_a_snapshot_on_a_bad_sector_is_made_again(make, tmp_path, monkeypatch, code):
+    digest = make(NOTES).digest
+    fail_to_read(monkeypatch, tmp_path / "node" / SNAPSHOT, code, 1000)
+    assert make(NOTES).digest == digest
+
+
+def test_one_read_error_does_not_cost_a_snapshot_whose_files_have_changed(
+    make, tmp_path, monkeypatch
+):
+    digest = make(NOTES).digest
+    fail_to_read(monkeypatch, tmp_path / "node" / SNAPSHOT, errno.EIO, 1)
+    assert make(["edited"]).digest == digest
+    fail_to_read(monkeypatch, tmp_path / "node" / SNAPSHOT, errno.EACCES, 1)
+    with pytest.raises(UserError, match="Permission denied"):
+        make(["edited"])
+    assert make(["edited"]).digest == digest
+
+
+@pytest.mark.parametrize("fault", ["none", "a changed digit", "a bad sector"])
+def test_a_damaged_record_of_what_was_taught_counts_as_lost(
+    make, model, tmp_path, monkeypatch, fault
+):
+    node, first = tmp_path / "node", make(NOTES)
+    first.note_accepted(node)
+    (node / SNAPSHOT).unlink()
+    if fault == "a changed digit":
+        (node / ACCEPTED).write_bytes((node / ACCEPTED).read_bytes().replace(b":16,", b":17,", 1))
+    fail_to_read(monkeypatch, node / ACCEPTED, errno.EIO, 1000 * (fault == "a bad sector"))
+    account = replace(first.account(1), server_set=Ranges((0, 1)))
+    job = with_settings(Job(model=Model(name="m")), ["train.sequence_length=16"])
+    again = open_snapshot(
+        tmp_path / "node-data", node, model, job, 1, privacy=KEEP_NAMES, other=account
+    )
+    assert again.manifest.is_blind == (fault != "none")
 
 
 def test_a_full_disk_leaves_the_earlier_snapshot_and_nothing_else(make, tmp_path, monkeypatch):

@@ -37,11 +37,19 @@ from splitlap.records.snapshot_file import (
     Manifest,
     Recipe,
     Writer,
+    insisting,
     open_verified,
     shuffled,
 )
 from splitlap.records.tokenising import NO_LOSS, Passage, Tokeniser, Tokens
-from splitlap.storage.files import locked, make_folder, sync_folder, write_file
+from splitlap.storage.files import (
+    encode_sealed,
+    locked,
+    make_folder,
+    read_sealed,
+    sync_folder,
+    write_file,
+)
 from splitlap.text import counted, printable
 
 Reread = Literal["", "changes", "all"]  # "all": none of the folder was learnt under this name
@@ -73,7 +81,7 @@ class Decoded(NamedTuple):
 
 class Snapshot:
     def __init__(self, path: Path) -> None:
-        self.manifest, self._content = manifest, _ = open_verified(path)
+        self.manifest, self._content = manifest, _ = insisting(lambda: open_verified(path))
         self.recipe, self._made_at = manifest.recipe, path.stat().st_mtime_ns
         self.digest, self.size = manifest.digest, len(self._content)
         self.report, self.privacy = manifest.report, manifest.privacy
@@ -142,7 +150,7 @@ class Snapshot:
         """A copy of the manifest, which tells what was learnt if the snapshot is lost."""
         if self.manifest.contents:
             with suppress(OSError):
-                write_file(job_dir / ACCEPTED, msgspec.json.encode(self.manifest))
+                write_file(job_dir / ACCEPTED, encode_sealed(self.manifest))
 
     def describe(self) -> str:
         """What was read, what was skipped and why, and how much will be trained on."""
@@ -379,8 +387,8 @@ def _kept(path: Path, recipe: Recipe) -> Snapshot | None:
 
 def _accepted(job_dir: Path) -> Manifest | None:
     try:
-        return msgspec.json.decode((job_dir / ACCEPTED).read_bytes(), type=Manifest)
-    except (FileNotFoundError, msgspec.DecodeError):
+        return insisting(lambda: read_sealed(job_dir / ACCEPTED, Manifest))
+    except (FileNotFoundError, ValueError, Damaged):
         return None
 
 

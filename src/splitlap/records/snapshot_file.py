@@ -3,16 +3,17 @@
 training | held out | later segments | manifest (JSON) | its length | SHA-256 of all before
 """
 
+import errno
 import hashlib
 import mmap
 import os
 import struct
 from array import array
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from functools import lru_cache
 from itertools import pairwise
 from pathlib import Path
-from typing import IO
+from typing import IO, TypeVar
 
 import msgspec
 import numpy as np
@@ -29,6 +30,11 @@ FORMAT = 1
 NAMES_KEPT = "kept"
 LENGTH = struct.Struct("<Q")
 CHECKSUM_BYTES = hashlib.sha256().digest_size
+READS = 3
+# File systems that keep checksums report a bad one with the last two.
+DISK_FAULTS = (errno.EIO, errno.EBADMSG, errno.EUCLEAN)
+
+T = TypeVar("T")
 
 
 class Damaged(Exception):
@@ -145,6 +151,17 @@ class Writer:
     def _write(self, content: bytes) -> None:
         self._file.write(content)
         self._checksum.update(content)
+
+
+def insisting(read: Callable[[], T]) -> T:
+    """A read error is damage only if it lasts: the files may no longer give the same snapshot."""
+    for _ in range(READS):
+        try:
+            return read()
+        except OSError as error:
+            if error.errno not in DISK_FAULTS:
+                raise
+    raise Damaged
 
 
 def open_verified(path: Path) -> tuple[Manifest, mmap.mmap]:
