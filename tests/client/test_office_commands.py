@@ -202,3 +202,24 @@ def test_a_new_box_that_the_old_one_overtook_teaches_nothing_twice(site, capsys,
         assert "teaches nothing more" in caplog.text
         status = read_status(site.folder / "cluster")
         assert (status.ending, status.saved) == ("complete", taught)
+
+
+def test_the_rightful_office_teaches_all_its_text_after_a_stranger(site, capsys):
+    (other := site.folder / "other.txt").write_text(
+        "".join(f"The stranger's remark number {n} is of no use.\n" for n in range(200))
+    )
+    stranger = site.words("client", "--data", str(other), "--dir", str(site.folder / "stranger"))
+    rightful = site.words("client", "--data", str(site.options.data))
+    site.cluster.revoke("server-1")
+    resume(site.cluster.folder, with_settings(site.job, ["train.max_tokens=2000"]))
+    with started("server", site.folder / "server-0.invite", "--cores=1") as server:
+        wait_until_listening(server, site.addresses[0])
+        assert main(stranger) == 0
+        stolen = read_status(site.folder / "cluster").saved
+        site.cluster.invite_client("office", site.options.invite)
+        resume(site.cluster.folder, with_settings(site.job, ["train.max_tokens=10000000"]))
+        assert main(rightful) == 2 and "give --reread-all" in capsys.readouterr().err
+        assert main([*rightful, "--reread-all"]) == 0
+        own = snapshot.Snapshot.load(site.options.folder).account(1).rereads.added
+        status = read_status(site.folder / "cluster")
+        assert own and (status.ending, status.saved) == ("complete", stolen + own)

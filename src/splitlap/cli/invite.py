@@ -11,7 +11,7 @@ from splitlap.errors import UserError
 from splitlap.operator.cluster import Cluster, reaching_registry
 from splitlap.operator.control import supply_servers
 from splitlap.wire.credentials import INVITE_LIFETIME
-from splitlap.wire.invite import check_name, is_invite_for
+from splitlap.wire.invite import check_name
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -47,8 +47,11 @@ def run(arguments: argparse.Namespace) -> int:
     files = {name: arguments.out or Path(f"{name}.invite") for name in arguments.names}
     for name, out in files.items():
         check_name(name)
-        if os.path.lexists(out) and not is_invite_for(out, name):
-            raise UserError(f"{out} exists and is not {name!r}'s invite. Choose another --out.")
+        if os.path.lexists(out) and not cluster.has_written(out, name):
+            raise UserError(
+                f"{out} exists and is not {name!r}'s invite to this cluster. Choose another --out, "
+                "or run this in another folder."
+            )
     if not arguments.replace and (in_use := cluster.in_use(files)):
         raise UserError(
             f"already in use: {', '.join(map(repr, in_use))}. A new invite would shut out the box "

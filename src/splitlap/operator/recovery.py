@@ -87,6 +87,7 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
         if copy.cluster != cluster.id:
             raise UserError(f"{folder} belongs to another cluster. Leave it out.")
     with reaching_registry():
+        cluster.require_own_registry(claim=True)
         current, revision = read_commit(shared)
         known = folders.newest_commit(current)
         registry = JobRegistry(shared, known.job)

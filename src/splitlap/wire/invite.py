@@ -75,13 +75,6 @@ def read_invite(path: Path, role: str | None = None) -> Invite:
     return invite
 
 
-def is_invite_for(path: Path, name: str) -> bool:
-    try:
-        return path.is_file() and read_invite(path).name == name
-    except UserError:
-        return False
-
-
 def _check(invite: Invite) -> None:
     if invite.checksum != _checksum(invite):
         raise ValueError("wrong checksum")

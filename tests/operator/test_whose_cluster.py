@@ -1,0 +1,120 @@
+"""A command never replaces another cluster's job or invite, nor an invite that is in use."""
+
+from pathlib import Path
+
+import pytest
+
+from splitlap.cli.main import main
+from splitlap.errors import UserError
+from splitlap.job import Job, Model
+from splitlap.operator.cluster import Cluster, init_cluster
+from splitlap.storage.commit import JOB_KEY, Commit, read_job
+from splitlap.storage.registry import RegistrySettings, RegistryUnavailable, open_registry
+from splitlap.storage.registry_copy import RegistryCopy, write_copy
+from splitlap.storage.sqlite import SqliteRegistry
+from splitlap.wire.credentials import Identity
+from splitlap.wire.invite import read_invite
+
+SHARED = RegistrySettings(path="shared.sqlite")
+
+
+@pytest.fixture(autouse=True)
+def in_a_folder(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+
+def init(name, registry=SHARED):
+    return init_cluster(Path(name), Job(model=Model(name=name)), registry)
+
+
+def entries():
+    return open_registry(SHARED).scan("")
+
+
+@pytest.mark.parametrize("by_first_release", [False, True])
+def test_a_second_init_leaves_the_first_clusters_job(by_first_release):
+    first = init("first")
+    for key in entries().keys() - {JOB_KEY} if by_first_release else ():
+        first.shared.delete(key)
+    before = entries()
+    with pytest.raises(UserError, match="another cluster"):
+        init("second")
+    assert entries() == before and not Path("second/cluster.json").exists()
+
+
+@pytest.mark.parametrize("write", ["swap", "put"])
+def test_of_two_inits_at_once_one_wins(monkeypatch, write):
+    real, won = getattr(SqliteRegistry, write), []
+
+    def attempt(name):
+        try:
+            won.append(init(name).folder.name)
+        except UserError as error:
+            assert "another cluster" in str(error)
+
+    def overtaken(*arguments):
+        monkeypatch.setattr(SqliteRegistry, write, real)
+        attempt("second")
+        return real(*arguments)
+
+    monkeypatch.setattr(SqliteRegistry, write, overtaken)
+    attempt("first")
+    assert won == [read_job(open_registry(SHARED)).model.name]
+
+
+@pytest.mark.parametrize("write", ["swap", "put"])
+def test_an_init_whose_answer_was_lost_can_be_run_again(monkeypatch, write):
+    real = getattr(SqliteRegistry, write)
+
+    def unanswered(*arguments):
+        real(*arguments)
+        raise RegistryUnavailable
+
+    with monkeypatch.context() as patch, pytest.raises(UserError, match="run this again"):
+        patch.setattr(SqliteRegistry, write, unanswered)
+        init("first")
+    assert init("first").id == Cluster.open(Path("first")).id
+
+
+def test_a_cluster_does_not_write_to_a_registry_that_has_become_anothers(capsys):
+    first = init("first")
+    first.invite_server("server", "127.0.0.1:1", Path("server.invite"))
+    job, members = read_job(first.registry), first.refresh().members
+    copy = RegistryCopy(cluster=first.id, commit=Commit(), job=job, members=members)
+    write_copy(Path("backup"), copy)
+    for key in entries():
+        first.shared.delete(key)
+    init("second")
+    before = entries()
+    with pytest.raises(UserError, match="another cluster"):
+        Cluster.open(Path("first")).refresh()
+    for words in ("invite first office", "revoke first server", "stop first", "resume first"):
+        assert main(words.split()) == 2 and "another cluster" in capsys.readouterr().err
+    assert main(["recover", "first", "--from", "backup"]) == 2
+    assert "already serves another cluster" in capsys.readouterr().err
+    assert entries() == before
+
+
+@pytest.mark.parametrize("words", [["server", "--server", "127.0.0.1:2"], ["office"]])
+def test_another_clusters_invite_is_never_overwritten(words, capsys):
+    for name in ("first", "second"):
+        cluster = init(name, RegistrySettings(path=f"{name}/registry.sqlite"))
+        cluster.invite_server("any", "127.0.0.1:1", Path(name, "any.invite"))
+    assert main(["invite", "first", *words]) == 0
+    before = (file := Path(f"{words[0]}.invite")).read_bytes()
+    assert main(["invite", "second", *words, "--replace"]) == 2
+    assert "to this cluster" in capsys.readouterr().err and file.read_bytes() == before
+    assert main(["invite", "first", *words]) == 0
+
+
+def test_a_repeated_invite_line_leaves_an_enrolled_office_in(capsys):
+    cluster = init("first")
+    cluster.invite_server("server", "127.0.0.1:1", Path("server.invite"))
+    assert main(["invite", "first", "ashby"]) == 0
+    invite = read_invite(Path("ashby.invite"))
+    assert cluster.roster.claim(identity := Identity("invite", "ashby", invite.serial), "k") is None
+    assert main(["invite", "first", "hale", "ashby"]) == 2
+    assert "--replace" in capsys.readouterr().err and not Path("hale.invite").exists()
+    assert cluster.roster.read().allows(identity) and read_invite(Path("ashby.invite")) == invite
+    assert main(["invite", "first", "ashby", "--replace"]) == 0
+    assert not cluster.roster.read().allows(identity)
