@@ -1,5 +1,6 @@
 """Mail loses no text, and what a thread repeats is learnt once."""
 
+import base64
 import textwrap
 from email.message import EmailMessage
 
@@ -8,7 +9,7 @@ import pytest
 from making_files import compound_file, pdf, read_back, words
 
 from splitlap.records.folder import read_documents
-from splitlap.records.formats.found import CONCEALED
+from splitlap.records.formats.found import ATTACHED, CONCEALED
 from splitlap.records.report import Report
 
 SAID = [
@@ -72,14 +73,14 @@ def test_a_careless_label_loses_no_letter(label, encoding):
     assert read_back("a.eml", content.encode(encoding)) == ("Café\n\nA “final” €900.", [])
 
 
-def test_a_body_split_by_a_picture_is_whole_and_attachments_are_read():
+def test_a_body_split_by_a_picture_is_whole_and_attachments_are_named():
     message = mail("Here is the wall:")
     message.add_attachment(b"x", "image", "png", filename="wall.png", disposition="inline")
     message.add_attachment("Mend it.", disposition="inline")
     message.add_attachment(pdf(words(b"The lease.")), "application", "pdf", filename="lease.pdf")
     text, problems = read_back("a.eml", bytes(message))
-    assert text == "Roof\n\nHere is the wall:\nMend it.\nThe lease."
-    assert [place for place, _ in problems] == ["wall.png"]
+    assert text == "Roof\n\nHere is the wall:\nMend it."
+    assert [place for place, _ in problems] == ["wall.png", "lease.pdf"]
 
 
 def test_html_is_preferred_since_its_plain_twin_shows_what_was_struck_out():
@@ -91,18 +92,18 @@ def test_html_is_preferred_since_its_plain_twin_shows_what_was_struck_out():
 
 def test_a_mailbox_gives_each_message_and_what_it_forwards(tmp_path):
     first, second = mail("One.\n>From here on."), mail("Two.")
-    second.add_attachment(mail("The keys are with Ines."))
+    second.add_attachment(mail("The keys are with Ines."), disposition="inline")
     start = b"From a@example.com Mon Jun  1 09:00:00 2026\n"
     found = texts(tmp_path, {"a.mbox": b"\n".join(start + bytes(m) for m in (first, second))})
     assert found == ["Roof\n\nOne.\nFrom here on.", "Roof\n\nTwo.", "The keys are with Ines."]
 
 
-def test_attachments_nest_only_so_deep():
-    message = mail("Bottom.")
+def test_forwarded_messages_nest_only_so_deep():
+    message = bytes(mail("Bottom."))
     for _ in range(10):
-        message, inner = mail("Up."), bytes(message)
-        message.add_attachment(inner, "application", "octet-stream", filename="a.eml")
-    text, [(_, why)] = read_back("a.eml", bytes(message))
+        header = b"Content-Type: message/rfc822\nContent-Transfer-Encoding: base64\n\n"
+        message = header + base64.encodebytes(message)
+    text, [(_, why)] = read_back("a.eml", message)
     assert "Bottom" not in text and "nested" in why
 
 
@@ -129,14 +130,14 @@ WRAPPED += rb"{\strike \htmlrtf0 65\htmlrtf }\htmlrtf0 {\*\htmltag </s>} \'a340.
 def test_outlook_messages(body):
     attached = streams(8, p3707001F="note.txt", p37010102=b"A note.")
     tree = streams(32, p0037001F="Roof", **body) | {"__attach_version1.0_#00000000": attached}
-    assert read_back("a.msg", compound_file(tree))[0] == "Roof\n\nPay £40.\nA note."
+    assert read_back("a.msg", compound_file(tree))[0] == "Roof\n\nPay £40."
+    assert ("note.txt", ATTACHED) in read_back("a.msg", compound_file(tree))[1]
 
 
-def test_an_outlook_message_inside_another(tmp_path):
+def test_an_outlook_message_inside_another_is_named():
     attached = streams(8, p3701000D=streams(24, p1000001F="The keys are with Ines."))
     tree = streams(32, p1000001F="See below.") | {"__attach_version1.0_#00000000": attached}
-    found = texts(tmp_path, {"a.msg": compound_file(tree)})
-    assert found == ["See below.", "The keys are with Ines."]
+    assert read_back("a.msg", compound_file(tree)) == ("See below.", [("attachment", ATTACHED)])
 
 
 def test_a_writers_own_block_quotation_stays_in_its_place():
@@ -145,10 +146,10 @@ def test_a_writers_own_block_quotation_stays_in_its_place():
     assert text == "Roof\n\nThe Act says:\nRent may be withheld.\nSo we may."
 
 
-def test_an_attached_note_is_read_in_its_declared_character_set():
-    message = mail("See this.")
-    message.add_attachment("Łukasz paid.", filename="note.txt", charset="iso-8859-2")
-    assert read_back("a.eml", bytes(message)) == ("Roof\n\nSee this.\nŁukasz paid.", [])
+@pytest.mark.parametrize("charset", ["iso-8859-2", "utf-7", "cp852"])
+def test_a_body_is_read_in_its_declared_character_set(charset):
+    message = mail("Łukasz paid.", charset=charset)
+    assert read_back("a.eml", bytes(message)) == ("Roof\n\nŁukasz paid.", [])
 
 
 @pytest.mark.parametrize("run", [".", "[cid:", "On 1 "])

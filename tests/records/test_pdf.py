@@ -5,7 +5,7 @@ from making_files import SCAN, pdf, read_back, words
 from spellchecker import SpellChecker
 
 from splitlap.records.formats.found import CONCEALED, SCANNED
-from splitlap.records.formats.pdf import UNMAPPED
+from splitlap.records.formats.pdf import EMPTY, UNMAPPED
 from splitlap.records.formats.pdf_ligatures import mended
 
 # In Courier each letter is 7.2 points wide, so "Brandt" runs from 100.4 to 143.6.
@@ -76,7 +76,10 @@ def test_a_recognised_scan_is_read_except_where_it_is_inked_out():
 def test_scans_are_named_even_with_a_stamp():
     stamp = words(b"Case 1:26-cv-7 Document 7 Filed 03/04/26 Page 2 of 4", y=770)
     pages = words(b"One"), SCAN + stamp + words(b"RECEIVED 4 May"), b"", words(b"Four")
-    assert read_back("a.pdf", pdf(*pages)) == ("One\nFour", [("page 2", SCANNED)])
+    assert read_back("a.pdf", pdf(*pages)) == (
+        "One\nFour",
+        [("page 2", SCANNED), ("page 3", EMPTY)],
+    )
 
 
 def test_a_file_that_only_forbids_printing_opens():

@@ -202,7 +202,7 @@ def test_the_order_does_not_depend_on_the_cores(tmp_path):
 
 
 def test_a_file_that_crashes_its_reader_costs_only_itself(tmp_path, monkeypatch):
-    def crashing(source, columns):
+    def crashing(source, *_):
         return os._exit(1) if source.name == "3.html" else [(None, Text(source.read_text()))]
 
     monkeypatch.setattr(workers, "_read", crashing)

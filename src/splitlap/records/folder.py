@@ -1,6 +1,7 @@
 """Walks an office's folder and yields its documents. Every file ends up in the report."""
 
 import io
+import os
 import re
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing
@@ -20,14 +21,21 @@ T = TypeVar("T")
 
 DEEPEST_FOLDER = 64
 CLUTTER = re.compile(
-    r"\..*|~\$.*|~.*\.tmp|.*\.lock|.*~|thumbs\.db|ehthumbs\.db|desktop\.ini|__macosx|\$recycle\.bin",
+    r"\..*|~\$.*|~.*\.tmp|.*\.lock|.*~|thumbs\.db|ehthumbs\.db|desktop\.ini",
+    re.IGNORECASE | re.DOTALL,
+)
+# Where systems and file servers keep deleted files, old versions and their own.
+SYSTEM_FOLDERS = re.compile(
+    r"\..*|__macosx|lost\+found|system volume information|dfsrprivate|@eadir|@tmp"
+    r"|[#@$]recycle(\.bin)?|recycle[rd]|(network )?recycle bin|network trash folder|trashbox"
+    r"|[#@~](recently-)?snapshots?|@sharesnap|@gmt-[-.\d]+",
     re.IGNORECASE | re.DOTALL,
 )
 
 
 def is_clutter(path: Path) -> bool:
-    """Hidden files, editors' lock files and what file managers leave behind."""
-    return CLUTTER.fullmatch(path.name) is not None
+    """Hidden files, editors' lock files, bins, and what file managers leave behind."""
+    return (SYSTEM_FOLDERS if os.path.isdir(path) else CLUTTER).fullmatch(path.name) is not None
 
 
 def read_documents(
@@ -124,7 +132,7 @@ def list_files(data: Path, report: Report, ignore: Path | None) -> Iterator[tupl
             name = printable(str(path.relative_to(data)))
             try:
                 if is_clutter(path):
-                    report.passed_over.append(name)
+                    report.passed_over.append(name + "/" * os.path.isdir(path))
                 elif not path.is_dir():
                     yield name, path
                 elif depth == DEEPEST_FOLDER:

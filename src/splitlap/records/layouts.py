@@ -57,6 +57,21 @@ NOT_TEXT = "has a picture, a recording or another part that is not text; remove 
 NO_PROMPT = "has an answer but no prompt; add the question"
 
 
+class _Twice(str):
+    """What two columns of one name hold, where they differ. It matters only if it is to be read."""
+
+
+def by_name(cells: Iterable[tuple[str, Any]]) -> dict[str, Any]:
+    fields: dict[str, Any] = {}
+    for written, cell in cells:
+        name = field_name(written)
+        if name not in fields or _first(fields, [name]) is None:
+            fields[name] = cell
+        elif _first({name: cell}, [name]) is not None and cell != fields[name]:
+            fields[name] = _Twice(f"{fields[name]} {cell}")
+    return fields
+
+
 def names_a_document(names: Iterable[str]) -> bool:
     names = set(map(field_name, names))
     pair = (names & set(QUESTIONS) and names & set(ANSWERS)) or {"q", "a"} <= names
@@ -171,7 +186,7 @@ def _turns(fields: dict[str, Any]) -> list[Any]:
         raise Unusable("has choices apart from its question; write them into the question")
     parts = [_text(fields.get(name), name) for name in QUESTIONS]
     if isinstance(answer, str) and "completion" not in fields:
-        parts += [tidy(fields[name]) for name in SOURCES if _is_prose([fields.get(name)])]
+        parts += [_text(fields[name], name) for name in SOURCES if _is_prose([fields.get(name)])]
         text = _text(fields.get("text"), "text")
         parts.append("" if answer.strip() in text and _repeats(text, parts) else text)
     question = "\n\n".join(dict.fromkeys(filter(None, parts)))
@@ -318,7 +333,7 @@ def _call(written: dict[str, Any]) -> ToolCall:
 
 
 def _by_name(fields: Row) -> dict[str, Any]:
-    return {field_name(key): value for key, value in fields.items()}
+    return by_name(fields.items())
 
 
 def _first(fields: Row, names: Iterable[str]) -> Any:
@@ -329,6 +344,8 @@ def _first(fields: Row, names: Iterable[str]) -> Any:
 
 
 def _string(value: Any, name: str) -> str:
+    if isinstance(value, _Twice):
+        raise Unusable(f"has different text in two columns that are both `{name}`; rename one")
     if not isinstance(value, str | None):
         raise Unusable(f"`{name}` is not a string; put it in quotes")
     return value or ""

@@ -24,7 +24,7 @@ class Report(msgspec.Struct):
 
     read: dict[str, int] = field(default_factory=dict)  # documents in each file
     skipped: dict[str, dict[str, Skipped]] = field(default_factory=dict)  # by file, then reason
-    passed_over: list[str] = field(default_factory=list)
+    passed_over: list[str] = field(default_factory=list)  # a folder's name ends in a slash
     repeats: int = 0  # passages and documents dropped as repeats
     replaced: dict[str, int] | None = None  # counts by kind; None if names are kept
 
@@ -44,18 +44,19 @@ class Report(msgspec.Struct):
     def lines(self, most_names: int | None = None) -> list[str]:
         """The totals, then each reason with the files (at most `most_names`) that it applies to."""
         lines = [f"Read {counted(self.documents, 'document')} from {_files(len(self.read))}."]
-        if self.passed_over:
-            lines.append(f"Passed over {_files(len(self.passed_over))} (hidden, lock or system).")
+        folders = [name for name in self.passed_over if name.endswith("/")]
+        if files := len(self.passed_over) - len(folders):
+            lines.append(f"Passed over {_files(files)} (hidden, lock or system).")
+        if folders:
+            lines.append(f"Passed over {counted(len(folders), 'folder')} (hidden, bin or system):")
+            lines += _listed(folders, most_names)
         if self.skipped:
             partly = len(self.skipped.keys() & self.read.keys())
             whole = _files(len(self.skipped) - partly)
             lines.append(f"Skipped {whole}" + (f", and parts of {partly:,}:" if partly else ":"))
         for reason, names in self._names_by_reason().items():
-            shown = names[:most_names]
             lines.append(f"  {reason} ({_files(len(names))})")
-            lines += [f"    {name}" for name in shown]
-            if len(shown) < len(names):
-                lines.append(f"    and {len(names) - len(shown):,} more")
+            lines += _listed(names, most_names)
         return lines
 
     def _names_by_reason(self) -> dict[str, list[str]]:
@@ -76,6 +77,12 @@ class NoUsableText(UserError):
         summary = f"{data} has no usable text. {cure}".rstrip()
         super().__init__("\n".join([summary, *report.lines(most_names=10)[1:]]))
         self.report = report
+
+
+def _listed(names: list[str], most: int | None) -> list[str]:
+    shown = [f"    {name}" for name in names[:most]]
+    more = len(names) - len(shown)
+    return shown + [f"    and {more:,} more"] * bool(more)
 
 
 def _files(number: int) -> str:

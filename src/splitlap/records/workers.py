@@ -12,18 +12,21 @@ from collections import deque
 from collections.abc import Generator, Iterable, Iterator, Sequence
 from concurrent.futures import BrokenExecutor, Future
 from pathlib import Path
+from tempfile import NamedTemporaryFile
 from typing import Any
 
 from splitlap.records.documents import Unusable
-from splitlap.records.formats import readers
+from splitlap.records.formats import guard, readers
 from splitlap.records.formats.found import MIB, Attachment, damage
+from splitlap.records.formats.guard import TOO_HARD, Attempt
 from splitlap.records.formats.readers import Result
 
 MOST_MEMORY = 3072 * MIB  # for one file
-MOST_SECONDS = 1800  # of processor time, for one file
+LEAST_SECONDS, MOST_SECONDS = 60, 1800  # of processor time, for one file
+BYTES_A_SECOND = 1000  # between those; a page of a PDF has more, and takes a tenth as long
+MOST_FATAL_PARTS = 3
 AHEAD = 8  # files for each core
 IDLE_SECONDS = 20  # so that a worker does not outlive an office that was killed
-TOO_HARD = "crashed its reader, or needs too much time or memory; save it again or split it"
 
 Source = Path | Attachment
 
@@ -33,6 +36,7 @@ class Workers:
         self._columns = tuple(columns)
         self._cores = cores or len(os.sched_getaffinity(0))
         self._pool: Any = None
+        self._prover: Any = None
 
     def read(
         self, files: Iterable[tuple[str, Path]]
@@ -48,6 +52,8 @@ class Workers:
                 yield self._collect(waiting)
         finally:
             self._stop()
+            if self._prover:
+                self._prover.shutdown(kill_workers=True)
 
     def _jobs(
         self, files: Iterable[tuple[str, Path]]
@@ -58,6 +64,8 @@ class Workers:
                 yield name, [(None, Unusable("is a broken link or not an ordinary file"))]
             elif readers.reader(path.name) not in (*readers.STREAMED, None):
                 yield name, path
+            elif problem := self._prove(path):
+                yield name, [(None, problem)]
             else:
                 try:
                     with path.open("rb") as file:
@@ -66,18 +74,22 @@ class Workers:
                 except OSError as error:
                     yield name, [(None, damage(error))]
 
-    def _submit(self, source: Source) -> Future[list[Result]]:
-        if self._pool is None:
-            # Unlike `multiprocessing`, it neither forks threads nor runs the caller's script again.
-            import loky
+    def _prove(self, path: Path) -> Unusable | None:
+        """Parquet is streamed, but by native code. So a worker of its own decodes it first."""
+        if readers.reader(path.name) != "parquet:read":
+            return None
+        self._prover = self._prover or _new_pool(1)
+        try:
+            problem: Unusable | None = self._prover.submit(_decode_parquet, path).result()
+        except BrokenExecutor:
+            self._prover, problem = None, Unusable(TOO_HARD)
+        return problem
 
-            one_thread = {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"}
-            self._pool = loky.ProcessPoolExecutor(
-                self._cores, timeout=IDLE_SECONDS, initializer=_confine, env=one_thread
-            )
+    def _submit(self, source: Source, *attempt: Attempt) -> Future[list[Result]]:
+        self._pool = self._pool or _new_pool(self._cores)
         future: Future[list[Result]] = Future()
         try:
-            future = self._pool.submit(_read, source, self._columns)
+            future = self._pool.submit(_read, source, self._columns, *attempt)
         except BrokenExecutor as error:
             future.set_exception(error)
         return future
@@ -91,20 +103,39 @@ class Workers:
         except BrokenExecutor:
             self._stop()
         # Any of the files in hand may have been the cause, so this one is tried alone.
-        try:
-            results = self._submit(job).result()
-        except BrokenExecutor:
-            self._stop()
-            results = [(job.name if isinstance(job, Attachment) else None, Unusable(TOO_HARD))]
+        results = self._alone(job)
         for at, (other, source, lost) in enumerate(list(waiting)):
             if lost and (not lost.done() or lost.exception()):
                 waiting[at] = other, source, self._submit(source)
         return name, results
 
+    def _alone(self, source: Source) -> list[Result]:
+        fatal: tuple[str, ...] = ()
+        with NamedTemporaryFile("r") as note:
+            while len(fatal) <= MOST_FATAL_PARTS:
+                try:
+                    return self._submit(source, Attempt(Path(note.name), fatal)).result()
+                except BrokenExecutor:
+                    self._stop()
+                if (place := Path(note.name).read_text()) in ("", *fatal):
+                    break
+                fatal += (place,)
+        return [(source.name if isinstance(source, Attachment) else None, Unusable(TOO_HARD))]
+
     def _stop(self) -> None:
         if self._pool:
             self._pool.shutdown(kill_workers=True)
         self._pool = None
+
+
+def _new_pool(size: int) -> Any:
+    # Unlike `multiprocessing`, it neither forks threads nor runs the caller's script again.
+    import loky
+
+    one_thread = {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"}
+    return loky.ProcessPoolExecutor(
+        size, timeout=IDLE_SECONDS, initializer=_confine, env=one_thread
+    )
 
 
 def _confine() -> None:
@@ -116,12 +147,31 @@ def _confine() -> None:
     resource.setrlimit(resource.RLIMIT_DATA, (most, most))
 
 
-def _read(source: Source, columns: Sequence[str]) -> list[Result]:
-    signal.setitimer(signal.ITIMER_PROF, MOST_SECONDS)  # its signal ends the process
+def _allow_time(size: int) -> None:
+    seconds = min(MOST_SECONDS, LEAST_SECONDS + size / BYTES_A_SECOND)
+    signal.setitimer(signal.ITIMER_PROF, seconds)  # its signal ends the process
+
+
+def _decode_parquet(path: Path) -> Unusable | None:
+    try:
+        _allow_time(path.stat().st_size)
+        from splitlap.records.formats import parquet
+
+        with path.open("rb") as file:
+            deque(parquet.batches(file), maxlen=0)
+    except Exception as error:
+        return damage(error)
+    return None
+
+
+def _read(source: Source, columns: Sequence[str], attempt: Attempt | None = None) -> list[Result]:
+    guard.attempt = attempt or Attempt()
     if isinstance(source, Attachment):
+        _allow_time(len(source.content))
         results = readers.read(source.name, io.BytesIO(source.content), columns)
         return readers.within(source.name, results)
     try:
+        _allow_time(source.stat().st_size)
         with source.open("rb") as file:
             return readers.read(source.name, file, columns)
     except OSError as error:

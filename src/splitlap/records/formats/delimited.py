@@ -34,21 +34,37 @@ def read(file: IO[bytes], columns: Sequence[str]) -> Iterator[Found]:
 
 
 def _header(lines: list[str], columns: Sequence[str]) -> tuple[int, str, list[str]]:
-    """The number of lines above the header, the delimiter that splits it most, and its cells."""
+    """The number of the header's last line, the delimiter that splits it most, and its cells."""
     choices = []
     # A sheet of one column has no delimiter, and its commas and semicolons are text.
     for delimiter in NO_DELIMITER + DELIMITERS:
-        table = [next(csv.reader([x], delimiter=delimiter, skipinitialspace=True)) for x in lines]
+        ends, table = zip(*_first_rows(lines, delimiter), strict=True)
         try:
-            at = rows.find_header(table, columns)
+            at = rows.find_header(list(table), columns)
         except Unusable:
             continue
-        named = at == rows.named_header(table, columns)
+        named = at == rows.named_header(list(table), columns)
         if delimiter == NO_DELIMITER or len(table[at]) > 1:
-            choices.append(((named, len(table[at])), at, delimiter, table[at]))
+            choices.append(((named, len(table[at])), ends[at], delimiter, table[at]))
     if not choices:
         raise Unusable(rows.NO_HEADER)
     return max(choices, key=lambda choice: choice[0])[1:]
+
+
+def _first_rows(lines: list[str], delimiter: str) -> Iterator[tuple[int, list[str]]]:
+    """Each with its last line. A cell may have line breaks, but a stray quote spoils one line."""
+    at = 0
+    while at < len(lines):
+        reader = csv.reader(lines[at:], delimiter=delimiter, skipinitialspace=True, strict=True)
+        try:
+            row, length = next(reader), reader.line_num
+        except csv.Error:
+            row, length = None, 1
+        if row is None or (delimiter == "\t" and _swallows_rows(row, lines[at].count("\t") + 1)):
+            row = next(csv.reader([lines[at]], delimiter=delimiter, skipinitialspace=True))
+            length = 1
+        at += length
+        yield at - 1, row
 
 
 def _rows(

@@ -23,12 +23,13 @@ COMMENTS = "has comments, which are left out"
 SYMBOLS = "has signs from a symbol font, which are left out; type them as Unicode"
 DRAWN = "has a diagram, a chart or an embedded object, whose text is not read"
 CHOICES = "has tick boxes or lists whose choices are not read; save it as DOCX or PDF"
+ATTACHED = "has an attachment, which is not read; save it as a file if it is to be learnt"
 LOCKED = "is encrypted; save a copy without the password"
 SCANNED = "has pictures but no text, like a scan; run text recognition (OCR) on it"
 
 
 class Attachment(msgspec.Struct, frozen=True):
-    """A file inside a file. Its name chooses its reader."""
+    """A part that is read as a file, such as a mailbox's message. Its name chooses its reader."""
 
     name: str
     content: bytes

@@ -31,6 +31,7 @@ from splitlap.records.formats.colours import (
 )
 from splitlap.records.formats.found import (
     CONCEALED,
+    DRAWN,
     LARGEST_MARKUP,
     Found,
     prose,
@@ -39,7 +40,9 @@ from splitlap.records.formats.found import (
 )
 from splitlap.records.formats.numerals import SUPERSCRIPT, ordinal
 
-NOT_PROSE = {"head", "title", "script", "style", "template", "noscript", "svg", "nav", "xml"}
+# Not "head", where the parser leaves any tag that it does not know.
+NOT_PROSE = {"title", "script", "style", "template", "noscript", "svg", "nav", "xml"}
+NOT_PROSE |= {"iframe", "noframes", "noembed"}
 STRUCK = {"s", "strike", "del"}
 BLOCKS = re.compile(
     "p|div|br|hr|li|[oud]l|d[td]|tr|table|caption|blockquote|pre|h[1-6]|address|article|aside|section"
@@ -78,10 +81,14 @@ def decoded(content: bytes, label: str | None = None) -> str:
     Programs often write `us-ascii` without looking, so that label says nothing.
     """
     label = label or (meta[1].decode() if (meta := CHARSET.search(content[:4096])) else "ascii")
-    if "ascii" in label.lower() or not webencodings.lookup(label):
+    if "ascii" in label.lower():
         return plain.decoded(content)
     try:
-        return str(webencodings.decode(content, label, "strict")[0])
+        if webencodings.lookup(label):
+            return str(webencodings.decode(content, label, "strict")[0])
+        return content.decode(label).encode().decode()  # UTF-7 lets half a character through
+    except LookupError:
+        return plain.decoded(content)
     except UnicodeError as error:
         raise Unusable("is not in its declared character set; save it again") from error
 
@@ -101,11 +108,13 @@ class Page:
         if any(error.level_name == "FATAL" for error in parser.error_log):
             raise RecursionError  # the parser forgives all else
         if root is not None:
+            root.extend(list(root.itersiblings()))  # what follows </html>, which browsers show
             self._styles = _styles(root)
             self._visit(root, Look())
             self._end_line(Look())
             linked = root.xpath("//link[contains(@rel, 'stylesheet')] and //@class")
-            self.problems = [CONCEALED] * self._concealed + [LINKED] * linked
+            drawn = root.xpath("boolean(//svg//text[normalize-space()])")
+            self.problems = [CONCEALED] * self._concealed + [LINKED] * linked + [DRAWN] * drawn
         self.text = "\n".join(self._lines)
 
     def _visit(self, element: Any, around: Look) -> None:

@@ -1,17 +1,17 @@
-"""E-mail in EML and MBOX files: the subject, every part of the body, and the attachments."""
+"""E-mail in EML and MBOX files: the subject and every part of the body. Attachments are named."""
 
 import base64
 import email.policy
-import mimetypes
 import re
 from collections.abc import Iterator
-from contextlib import suppress
+from email import errors
 from itertools import chain, count, pairwise
 from typing import IO, Any
 
 from splitlap.records.documents import Unusable
 from splitlap.records.formats import html, plain, threads
 from splitlap.records.formats.found import (
+    ATTACHED,
     MIB,
     Attachment,
     Found,
@@ -21,6 +21,10 @@ from splitlap.records.formats.found import (
 )
 
 ENCRYPTED = "is encrypted; save its text or attachments as files"
+BROKEN_HEADER = "has a broken header, so its headers cannot be told from its text; save it again"
+CUT_SHORT = "is cut short, so its end may be missing; save it again"
+DELETED = "has messages that are marked as deleted, which are left out"
+CODINGS = ("", "7bit", "8bit", "binary", "base64", "quoted-printable")
 SIGNATURES = re.compile(r"application/(x-)?(pkcs7|pgp)-signature")
 MBOX_START = re.compile(rb"(\xef\xbb\xbf)?From \S+(\s*$| .*\d:\d\d)")
 HEADER = re.compile(rb">?[\w-]+:")
@@ -56,7 +60,22 @@ def _read(content: bytes) -> Iterator[Found]:
     message = email.message_from_bytes(content, policy=_Policy())
     if not message.keys():
         raise Unusable("has no e-mail headers; save it again as EML")
+    if _is_deleted(message):
+        raise Unusable(DELETED)
     return _message(message, forwarded=False)
+
+
+def _is_deleted(message: Any) -> bool:
+    """Mail programs only mark a message, until its mailbox is compacted."""
+    return bool(
+        re.fullmatch(r"\w{3}[89a-fA-F]", str(message.get("x-mozilla-status", "")).strip())
+        or re.fullmatch("[AFT]*D[AFT]*", str(message.get("x-status", "")).strip())
+        or re.search(r"(^|,)(Trash|Bin)(,|$)", str(message.get("x-gmail-labels", "")))
+    )
+
+
+def _has(part: Any, *defects: type[errors.MessageDefect]) -> bool:
+    return any(isinstance(each, defects) for each in part.defects)
 
 
 def _message(message: Any, forwarded: bool) -> Iterator[Found]:
@@ -75,8 +94,16 @@ def _message(message: Any, forwarded: bool) -> Iterator[Found]:
 def _parts(part: Any, bodies: list[str]) -> Iterator[Found]:
     """Adds each inline text to `bodies`, since a picture in the middle splits a body in two."""
     kind, name = part.get_content_type(), part.get_filename()
-    if kind == "multipart/encrypted" or kind.endswith("pkcs7-mime"):
+    if _has(part, errors.CloseBoundaryNotFoundDefect):
+        yield None, Unusable(CUT_SHORT)
+    if _has(part, errors.MissingHeaderBodySeparatorDefect):
+        yield "body", Unusable(BROKEN_HEADER)
+    elif kind == "multipart/encrypted" or kind.endswith("pkcs7-mime"):
         yield None, Unusable(ENCRYPTED)
+    elif SIGNATURES.fullmatch(kind):
+        return
+    elif name or part.is_attachment():
+        yield name or "attachment", Unusable(ATTACHED)
     elif kind == "multipart/alternative" and part.is_multipart():
         # HTML says what is struck out or hidden, and its plain twin does not.
         for choice in sorted(part.iter_parts(), key=_plainness):
@@ -93,7 +120,7 @@ def _parts(part: Any, bodies: list[str]) -> Iterator[Found]:
     elif part.is_multipart():
         for child in part.get_payload():
             yield from _parts(child, bodies)
-    elif kind in ("text/plain", "text/html") and not name and not part.is_attachment():
+    elif kind in ("text/plain", "text/html"):
         try:
             text = _text(part)
             if kind == "text/html":
@@ -103,14 +130,8 @@ def _parts(part: Any, bodies: list[str]) -> Iterator[Found]:
             bodies.append(text.strip("\r\n"))
         except Exception as error:
             yield "body", damage(error)
-    elif not SIGNATURES.fullmatch(kind):
-        content = part.get_payload(decode=True) or b""
-        if "." not in (name := name or "attachment"):
-            name += mimetypes.MimeTypes().guess_extension(kind) or ""
-        if kind == "text/plain" and part.get_content_charset():
-            with suppress(Unusable):  # its own reader will then judge it
-                content = html.decoded(content, part.get_content_charset()).encode()
-        yield None, Attachment(name, content)
+    else:
+        yield "attachment", Unusable(ATTACHED)
 
 
 def _plainness(part: Any) -> int:
@@ -120,7 +141,13 @@ def _plainness(part: Any) -> int:
 
 def _text(part: Any) -> str:
     label = part.get_content_charset(None if part.get_content_subtype() == "html" else "ascii")
-    text = html.decoded(part.get_payload(decode=True), label).replace("\r\n", "\n")
+    content = part.get_payload(decode=True)  # which gives what it cannot decode as it is
+    coding = str(part.get("content-transfer-encoding", "")).lower()
+    if coding not in CODINGS or _has(part, errors.InvalidBase64LengthDefect):
+        raise ValueError
+    text = html.decoded(content, label).replace("\r\n", "\n")
+    if "-----BEGIN PGP MESSAGE-----" in text:
+        raise Unusable(ENCRYPTED)
     if str(part.get_param("format")).lower() == "flowed":
         # A space at a line's end says that the sender's program wrapped it.
         space = "" if str(part.get_param("delsp")).lower() == "yes" else " "

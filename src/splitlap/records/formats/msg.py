@@ -11,10 +11,10 @@ import olefile
 
 from splitlap.records.documents import Text, Unusable
 from splitlap.records.formats import html, plain, rtf, threads, word
-from splitlap.records.formats.found import Attachment, Found, whole
+from splitlap.records.formats.found import ATTACHED, Found, whole
 
 SUBJECT, BODY, RTF, HTML = "0037", "1000", "1009", "1013"
-DATA, SHORT_NAME, LONG_NAME = "3701", "3704", "3707"
+SHORT_NAME, LONG_NAME = "3704", "3707"
 CODE_PAGE = 0x3FDE0003
 LABELS = {65001: "utf-8", 20127: "ascii", 932: "shift_jis", 936: "gbk", 950: "big5"}
 LABELS |= {28590 + part: f"iso-8859-{part}" for part in range(1, 16)}
@@ -22,18 +22,17 @@ LABELS |= {28590 + part: f"iso-8859-{part}" for part in range(1, 16)}
 
 def read(file: IO[bytes]) -> Iterator[Found]:
     with olefile.OleFileIO(io.BytesIO(whole(file))) as ole:
-        yield from _message(ole, "")
+        yield from _message(ole)
 
 
-def _message(ole: Any, folder: str) -> Iterator[Found]:
-    # The table's header is shorter in an attached message.
-    table = ole.openstream(f"{folder}__properties_version1.0").read()[24 if folder else 32 :]
+def _message(ole: Any) -> Iterator[Found]:
+    table = ole.openstream("__properties_version1.0").read()[32:]
     page = dict(iter_unpack("<I4xI4x", table[: len(table) // 16 * 16])).get(CODE_PAGE, 20127)
-    body, source = _string(ole, folder, BODY), _string(ole, folder, HTML)
-    if content := _stream(ole, folder, HTML, "0102"):
+    body, source = _string(ole, BODY), _string(ole, HTML)
+    if content := _stream(ole, HTML, "0102"):
         source = html.decoded(content, LABELS.get(page, f"windows-{page}"))
     # The plain body does not say what is struck out or hidden, so it is the last choice.
-    if not source and (content := _stream(ole, folder, RTF, "0102")):
+    if not source and (content := _stream(ole, RTF, "0102")):
         rich = compressed_rtf.decompress(content)
         if b"\\fromhtml" in rich[:256]:
             source = rtf.wrapped_html(rich)
@@ -45,28 +44,18 @@ def _message(ole: Any, folder: str) -> Iterator[Found]:
         shown = html.Page(source, threads.QUOTE_MARK)
         body = shown.text
         yield from ((None, Unusable(why)) for why in shown.problems)
-    yield from threads.mail(_string(ole, folder, SUBJECT), body, forwarded=bool(folder))
+    yield from threads.mail(_string(ole, SUBJECT), body)
     for path in sorted("/".join(path) for path in ole.listdir(streams=False, storages=True)):
-        if re.fullmatch(rf"{re.escape(folder)}__attach_version1\.0_#\w+", path):
-            yield from _attachment(ole, f"{path}/")
+        if re.fullmatch(r"__attach_version1\.0_#\w+", path):
+            name = _string(ole, LONG_NAME, f"{path}/") or _string(ole, SHORT_NAME, f"{path}/")
+            yield name or "attachment", Unusable(ATTACHED)
 
 
-def _attachment(ole: Any, folder: str) -> Iterator[Found]:
-    name = _string(ole, folder, LONG_NAME) or _string(ole, folder, SHORT_NAME) or "attachment"
-    inner = f"{folder}__substg1.0_{DATA}000D/"
-    if ole.exists(f"{inner}__properties_version1.0"):
-        yield from _message(ole, inner)
-    elif content := _stream(ole, folder, DATA, "0102"):
-        yield None, Attachment(name, content)
-    else:
-        yield name, Unusable("has an attachment that is a link or an object; save it as a file")
-
-
-def _string(ole: Any, folder: str, name: str) -> str:
-    wide, narrow = _stream(ole, folder, name, "001F"), _stream(ole, folder, name, "001E")
+def _string(ole: Any, name: str, folder: str = "") -> str:
+    wide, narrow = _stream(ole, name, "001F", folder), _stream(ole, name, "001E", folder)
     return wide.decode("utf-16-le").rstrip("\0") or plain.decoded(narrow.rstrip(b"\0"))
 
 
-def _stream(ole: Any, folder: str, name: str, kind: str) -> bytes:
+def _stream(ole: Any, name: str, kind: str, folder: str = "") -> bytes:
     path = f"{folder}__substg1.0_{name}{kind}"
     return bytes(ole.openstream(path).read()) if ole.exists(path) else b""

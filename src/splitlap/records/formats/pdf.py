@@ -10,9 +10,12 @@ A line with a letter that its font does not name is left out and reported, never
 
 import ctypes
 import math
+import re
 import unicodedata
+import zlib
 from collections import Counter
 from collections.abc import Iterator
+from contextlib import suppress
 from itertools import groupby, pairwise
 from statistics import fmean, median
 from typing import IO, Any, NamedTuple
@@ -22,13 +25,13 @@ import pypdfium2 as pdfium
 from pypdfium2 import raw
 
 from splitlap.records.documents import Unusable
-from splitlap.records.formats import pdf_columns, pdf_layout, pdf_marks
+from splitlap.records.formats import guard, pdf_columns, pdf_layout, pdf_marks
 from splitlap.records.formats.colours import LEAST_CONTRAST, is_tiny
 from splitlap.records.formats.found import (
+    ATTACHED,
     CONCEALED,
     LOCKED,
     SCANNED,
-    Attachment,
     Found,
     damage,
     prose,
@@ -46,6 +49,9 @@ STAMP_WORDS = 30  # a scan may bear this many words, besides those in its margin
 WIDEST_SPACING = 3  # between the words of a spaced heading, in letters' sizes
 UNMAPPED = "has text in fonts that do not map to letters; run text recognition (OCR) on it"
 TURNED = "has text at an angle to the rest of its page, which is left out"
+EMPTY = "has a page with nothing on it; if that is not meant to be blank, the file is damaged"
+TORN = "has a damaged part, so some of its text may be missing or wrong; find a whole copy"
+PACKED = re.compile(rb"/Filter\s*\[?\s*/FlateDecode[^\0]{0,1024}?>>\s*stream\r?\n(?!\s*endstream)")
 LIGATURES = {code: unicodedata.normalize("NFKC", chr(code)) for code in range(0xFB00, 0xFB07)}
 
 
@@ -59,7 +65,7 @@ class Letter(NamedTuple):
 
 def read(file: IO[bytes]) -> Iterator[Found]:
     try:
-        document = pdfium.PdfDocument(whole(file))
+        document = pdfium.PdfDocument(content := whole(file))
     except pdfium.PdfiumError as error:
         if error.err_code in (raw.FPDF_ERR_PASSWORD, raw.FPDF_ERR_SECURITY):
             raise Unusable(LOCKED) from error
@@ -71,11 +77,15 @@ def read(file: IO[bytes]) -> Iterator[Found]:
             raise Unusable("is a dynamic (XFA) form; print it to a new PDF file")
         if document.get_formtype() == raw.FORMTYPE_ACRO_FORM:
             document.init_forms()
+        is_encrypted = raw.FPDF_GetSecurityHandlerRevision(document) != -1
+        if not (is_encrypted or _unpacks(content)):
+            yield None, Unusable(TORN)
         pages, length = [], 0
         for index in range(len(document)):
             problems: list[str] = []
             try:
-                pages.append(_page(document, index, problems))
+                with guard.part(f"page {index + 1}"):
+                    pages.append(_page(document, index, problems))
                 length += sum(len(word.text) + 1 for word in pages[-1].words)
             except Exception as error:
                 problems = [str(damage(error))]
@@ -84,7 +94,19 @@ def read(file: IO[bytes]) -> Iterator[Found]:
                 raise Unusable(f"has over {LONGEST_TEXT:,} characters; split it")
         yield from prose(pdf_layout.text(pages))
         for attached in map(document.get_attachment, range(document.count_attachments())):
-            yield None, Attachment(attached.get_name(), bytes(attached.get_data()))
+            yield attached.get_name(), Unusable(ATTACHED)
+
+
+def _unpacks(content: bytes) -> bool:
+    """PDFium takes what it can from a damaged stream, and does not say so."""
+    for start in PACKED.finditer(content):
+        stream, at = zlib.decompressobj(), start.end()
+        with suppress(zlib.error):
+            while not stream.eof and at < len(content):
+                stream.decompress(content[at : (at := at + 2**14)])
+        if not stream.eof:
+            return False
+    return True
 
 
 def _page(document: Any, index: int, problems: list[str]) -> Page:
@@ -94,6 +116,8 @@ def _page(document: Any, index: int, problems: list[str]) -> Page:
         marks, drawn = Marks(page), _Drawn(page)
         groups = list(_closed_up(_spelt(page, marks)))
         fields = list(pdf_marks.fields(page, document.formenv, marks))
+        if not (fields or raw.FPDFPage_CountObjects(page)):
+            problems.append(EMPTY)
         frame = page.get_bbox()
     finally:
         page.close()

@@ -70,7 +70,7 @@ def parts(
 
 
 def read(name: str, file: IO[bytes], columns: Sequence[str] = (), depth: int = 0) -> list[Result]:
-    """All that a file holds, its attachments included."""
+    """All that a file holds, with the files that are parts of it."""
     results: list[Result] = []
     for place, found in parts(name, file, columns):
         if not isinstance(found, Attachment):

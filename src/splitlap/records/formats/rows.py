@@ -49,8 +49,11 @@ def find_header(rows: list[list[str]], columns: Sequence[str]) -> int:
     usual = max(median_high(map(_filled, used)), min(2, median_high(map(len, used))), 1)
     first = next((at for at, row in enumerate(rows) if _filled(row) >= usual), None)
     named = named_header(rows, columns)
-    # Further down, "text" is only a value, as in a column that says how a client was reached.
-    if named is not None and (first is None or named <= first or not _has_names(rows[first], 2)):
+    # "Text" may be only a value, as in a column that says how a client was reached.
+    is_top = named is not None and (
+        first is None or named <= first or not _has_names(rows[first], 2)
+    )
+    if named is not None and is_top and not _is_data(rows, named, columns):
         return named
     if first is None or not _has_names(rows[first], 1):
         raise Unusable(NO_HEADER)
@@ -60,26 +63,28 @@ def find_header(rows: list[list[str]], columns: Sequence[str]) -> int:
 def under(header: list[str], rows: Iterable[tuple[str, list[str] | Unusable]]) -> Iterator[Placed]:
     """Names each row's cells. Blank rows and repeats of the header are passed over."""
     header = names(header)
-    keys = _distinct(header)
+    keys = [name or f"column {at}" for at, name in enumerate(header, 1)]
     for place, row in rows:
         if isinstance(row, Unusable):
             yield place, row
         elif _filled(row[len(header) :]):
             yield place, Unusable(TOO_WIDE)
         elif _filled(row) and not (len(row) == len(header) and names(row) == header):
-            yield place, dict(zip(keys, map(str.strip, row), strict=False))
+            yield place, layouts.by_name(zip(keys, map(str.strip, row), strict=False))
 
 
 def names(row: Sequence[str]) -> list[str]:
     return [field_name(cell) for cell in row]
 
 
-def _distinct(header: list[str]) -> list[str]:
-    """A column with no name, or another's, must not vanish."""
-    first = {name: at for at, name in reversed(list(enumerate(header)))}
-    return [
-        name if name and first[name] == at else f"column {at + 1}" for at, name in enumerate(header)
-    ]
+def _is_data(rows: list[list[str]], at: int, columns: Sequence[str]) -> bool:
+    """Its other cells are not like names, and what its one known name stands over is not text."""
+    row = rows[at]
+    if _has_names(row, 1) or set(names(row)) & set(names(columns)):
+        return False
+    known = [place for place, cell in enumerate(row) if layouts.names_a_document([cell])]
+    below = (cell for each in rows[at + 1 :] for p in known for cell in each[p : p + 1])
+    return bool(known) and not any(len(x.split()) > 3 or x.startswith("[") for x in below)
 
 
 def _filled(row: list[str]) -> int:
