@@ -12,7 +12,7 @@ from splitlap.lab.simulator.connection import Connection
 from splitlap.lab.simulator.scenario import Fault, Scenario, make_job
 from splitlap.lab.simulator.world import World, simulate
 from splitlap.protocol.effects import Core
-from splitlap.protocol.evaluation import MOST_POINTS, History, Sums
+from splitlap.protocol.evaluation import MOST_POINTS, Candidate, History, Sums
 from splitlap.protocol.leader.attendance import Attendance
 from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.leader.directory import Directory
@@ -98,7 +98,8 @@ def test_the_rate_follows_the_text_that_is_being_trained_on():
 
 def scored(history, checkpoint, full, **losses):
     scores = {name: Sums(10 * loss, 10) for name, loss in losses.items()}
-    return history.with_scores(checkpoint, 0, 0, checkpoint, scores if full else {}, scores)
+    candidate = Candidate(checkpoint, seconds=checkpoint)
+    return history.with_scores(candidate, scores if full else {}, scores, len(scores))
 
 
 def test_the_curve_does_not_move_when_offices_come_and_go():
@@ -108,7 +109,7 @@ def test_the_curve_does_not_move_when_offices_come_and_go():
     history = scored(history, 3, False, new=8.9)
     history = scored(history, 4, True, easy=1.6, hard=3.6, new=8.8)
     assert [point.loss for point in history.points] == pytest.approx([3, 2.9, 2.8, 2.7, 2.6])
-    assert history.before_and_after() == pytest.approx((3, 2.6))
+    assert history.before_and_after(4) == pytest.approx((3, 2.6))
 
 
 def test_a_long_curve_stays_evenly_spread():

@@ -21,7 +21,7 @@ from splitlap.lab.simulator.scenario import (
 from splitlap.lab.simulator.world import simulate
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Core
-from splitlap.protocol.evaluation import History, Sums
+from splitlap.protocol.evaluation import Candidate, History, Sums
 from splitlap.protocol.leader import evaluator
 from splitlap.protocol.leader.directory import Directory
 from splitlap.protocol.leader.placement import Placement
@@ -350,7 +350,7 @@ def test_an_idle_tier_scores_its_checkpoint_while_one_office_sends_bad_tensors()
 def test_a_score_is_not_set_against_one_on_text_that_the_office_has_since_changed():
     def scored(history, checkpoint, loss):
         scores = {"office": Sums(loss, 1)}
-        return history.with_scores(checkpoint, 0, 0, 0, scores, scores)
+        return history.with_scores(Candidate(checkpoint), scores, scores, 1)
 
     start = scored(History(), 0, 2.0)
     assert scored(start, 1, 3.0).diverged

@@ -47,10 +47,11 @@ def _checked(job: Job, folder: Path, imported: set[str]) -> CheckedModel:
 
 
 def export_model(out_json: bytes) -> None:
-    from splitlap.operator.control import export_checkpoint
+    from splitlap.operator.control import export_checkpoint, last_commit
 
     out = Path(msgspec.json.decode(out_json, type=str))
-    export_checkpoint(out, out / "model")
+    if last_commit(out).preferred:
+        export_checkpoint(out, out / "model")
 
 
 def start_step(

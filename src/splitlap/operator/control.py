@@ -21,7 +21,7 @@ from splitlap.learning.model_files import base_folder, fingerprint
 from splitlap.learning.start import with_start
 from splitlap.operator.cluster import CLUSTER_FILE, Cluster, reaching_registry
 from splitlap.operator.delivery import deliver, deliver_wanted, keep_start
-from splitlap.operator.folders import Folders, choose, is_server_folder, listed
+from splitlap.operator.folders import Choice, Folders, is_server_folder, listed, pick
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.messages import Message
 from splitlap.protocol.status import ClientLoad, ClientStatus, Status
@@ -142,7 +142,7 @@ def approve(folder: Path, job: int | None = None) -> int:
         commit = read_commit(cluster.registry)[0]
         if commit.final is None or not commit.checkpoints:
             raise UserError("the job has no finished model yet. Approve it when it has ended.")
-        reference = commit.checkpoints[-1].reference
+        reference = pick(commit, None, folder)
         cluster.registry.put(keys.APPROVED_KEY, msgspec.json.encode(reference))
         return reference.number
 
@@ -203,7 +203,7 @@ def _ended(cluster: Cluster) -> tuple[Commit, int]:
     commit, revision = read_commit(registry)
     if commit.final is None and commit.job == registry.job and registry.get(keys.STOP_KEY):
         # No server leads it, as when none could load its model. The swap keeps any from starting.
-        number = commit.checkpoints[-1].reference.number if commit.checkpoints else 0
+        number = commit.start.number if commit.start else 0
         final = Status(mode=read_job(registry).train.mode, ending="stopped", checkpoint=number)
         commit = replace(commit, final=final)
     if commit.final is None:
@@ -276,7 +276,7 @@ def kept_checkpoints(folder: Path, job: int | None = None) -> list[int]:
     return [each.reference.number for each in last_commit(folder, job).checkpoints]
 
 
-def load_checkpoint(folder: Path, number: int | None = None, job: int | None = None) -> "Contents":
+def load_checkpoint(folder: Path, number: Choice = None, job: int | None = None) -> "Contents":
     from splitlap.storage.contents import Contents  # torch, which `status` does not need
 
     return Contents.from_files(_good_copy(folder, number, job))
@@ -286,9 +286,9 @@ def load_record(folder: Path, number: int, job: int | None = None) -> Record:
     return msgspec.json.decode(_good_copy(folder, number, job)[RECORD_FILE], type=Record)
 
 
-def _good_copy(folder: Path, number: int | None, job: int | None) -> dict[str, bytes]:
-    kept = last_commit(folder, job).checkpoints
-    wanted = choose(kept, number, folder).reference
+def _good_copy(folder: Path, number: Choice, job: int | None) -> dict[str, bytes]:
+    commit = last_commit(folder, job)
+    kept, wanted = commit.checkpoints, pick(commit, number, folder)
     if files := fetch_copy(folder, wanted):
         return files
     others = listed(each.reference.number for each in kept if each.reference != wanted)
@@ -319,7 +319,7 @@ def require_current(cluster: Cluster) -> None:
 def export_checkpoint(
     folder: Path,
     out: Path,
-    number: int | None = None,
+    number: Choice = None,
     merged: bool = False,
     model: Path | None = None,
     job: int | None = None,

@@ -3,7 +3,7 @@
 Any whole checkpoint has both blocks and the ledger of one step, so nothing is applied twice from
 it. It is safe to go on from if the newest commit that anyone knows lists it, or if it came after
 that commit: every generation starts from the newest one, so it then holds all that was saved. A
-copy that a commit has passed over, because its leader died or the loss diverged, is never used.
+copy that a commit has passed over, because its leader died, is never used.
 """
 
 import logging
@@ -12,6 +12,7 @@ from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from operator import attrgetter
 from pathlib import Path
+from typing import Literal
 
 from splitlap.errors import UserError
 from splitlap.storage.checkpoints import BadCopy, CheckpointStore, Reference
@@ -19,6 +20,8 @@ from splitlap.storage.commit import CHECKPOINTS_FOLDER, HEAD_FILE, Commit, Kept
 from splitlap.storage.files import read_sealed
 from splitlap.storage.jobs import KeptJob, job_folders
 from splitlap.storage.registry_copy import REGISTRY_FILE, RegistryCopy, read_copy
+
+Choice = int | Literal["best", "last"] | None  # of a checkpoint; None: the job's model
 
 _log = logging.getLogger(__name__)
 
@@ -91,6 +94,20 @@ class Folders:
                 self._commits.append(read_sealed(folder / name, Commit))
         except ValueError as error:
             _log.warning("%s is damaged (%s), and is left out.", folder / name, error)
+
+
+def pick(commit: Commit, choice: Choice, where: Path | str) -> Reference:
+    number = choice if isinstance(choice, int) else None
+    if choice is None:
+        number = commit.preferred.number if commit.preferred else 0
+    elif choice == "best":
+        number = commit.best
+    if commit.checkpoints and choice in (None, "best") and not number:
+        raise UserError(
+            f"no checkpoint of the job in {where} is known to score better than the base model. "
+            "`--checkpoint last` gives the newest all the same."
+        )
+    return choose(commit.checkpoints, number, where).reference
 
 
 def choose(kept: Iterable[Kept], number: int | None, where: Path | str) -> Kept:

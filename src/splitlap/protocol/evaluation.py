@@ -1,21 +1,27 @@
-"""Held-out loss from the offices' sums, and the rule for divergence.
+"""Held-out loss from the offices' sums, and the rules for the best checkpoint and for divergence.
 
 A job's first and last evaluations are full. Those between are brief: a few offices each score the
 first few of their held-out micro-batches. Texts differ more than checkpoints do, so an office's
-score is only ever compared with its own earlier one, and the curve moves by their mean change.
+score is only ever compared with its own earlier one on the same text, and the curve moves by their
+mean change. A checkpoint is better or worse only if enough offices can tell, and most say so.
 """
 
 from collections.abc import Iterable
-from statistics import median
+from math import sqrt
+from statistics import median_high, median_low
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from splitlap.protocol.status import LossPoint
 
-# The median office decides, so that no single office can stop a job with a false score.
 DIVERGED_NATS = 0.5
 FINAL_NATS = 0.15  # the same at the end, when all offices score and no later step can mend it
+CLEAR_NATS = 0.03  # the least by which an earlier checkpoint is clearly better than the last
+CHANCE_NATS = 2  # over the root of the tokens scored: what neighbouring checkpoints differ by
+ABSURD_NATS = 1000  # no loss, but an office's word that its numbers overflowed
+FEWEST_OFFICES = 4  # that can tell, unless fewer are most of the job's
+MANY_OFFICES = 16  # these are enough, however many others have no earlier score
 MOST_POINTS = 500
 
 
@@ -31,51 +37,110 @@ class Sums(Struct, frozen=True, array_like=True):
 Scores = dict[str, Sums]
 
 
+class Candidate(Struct, frozen=True):
+    """The checkpoint that was scored."""
+
+    number: int
+    tokens: int = 0
+    seconds: float = 0
+    steps: dict[str, int] = {}
+
+
 class History(Struct, frozen=True):
     first: Scores = {}  # full
     latest: Scores = {}
-    best_briefs: Scores = {}
-    latest_briefs: Scores = {}
+    best_briefs: Scores = {}  # or an office's first, if it came after the best
     latest_was_brief: bool = False
+    rise: float = 0  # of the latest over the best
     offsets: dict[str, float] = {}  # each office's brief loss less the curve, when it last scored
     best_checkpoint: int = 0
     best_saved: int = 0  # its micro-batches and tokens
     best_tokens: int = 0
+    best_steps: dict[str, int] = {}
     latest_checkpoint: int = -1
     points: tuple[LossPoint, ...] = ()
 
-    def with_best(self, checkpoint: int, saved: int, tokens: int) -> "History":
-        return replace(self, best_checkpoint=checkpoint, best_saved=saved, best_tokens=tokens)
+    def with_best(self, best: Candidate) -> "History":
+        return replace(
+            self,
+            best_checkpoint=best.number,
+            best_saved=sum(best.steps.values()),
+            best_tokens=best.tokens,
+            best_steps=best.steps,
+        )
 
     def without(self, client: str) -> "History":
         """Its held-out text may have changed, so no later score can be set against these."""
-        kept = ("first", "latest", "best_briefs", "latest_briefs", "offsets")
+        kept = ("first", "latest", "best_briefs", "offsets")
         tables = {name: dict(getattr(self, name)) for name in kept}
         for table in tables.values():
             table.pop(client, None)
         return replace(self, **tables)
 
+    def with_first(self, scores: Scores) -> "History":
+        return replace(self, first=self.first | _sane(scores))
+
     def with_scores(
-        self, checkpoint: int, saved: int, tokens: int, seconds: float, full: Scores, briefs: Scores
+        self, scored: Candidate, full: Scores, briefs: Scores, voters: int
     ) -> "History":
+        """`voters` is the number of the job's offices that might have scored."""
         history = replace(
-            self, latest_checkpoint=checkpoint, latest_was_brief=bool(briefs and not full)
+            self,
+            latest={},
+            latest_checkpoint=scored.number,
+            latest_was_brief=bool(briefs and not full),
+            rise=0,
         )
         if not briefs:
             return history
-        history = replace(
-            history, first=self.first if self.points else full, latest=full, latest_briefs=briefs
-        )
-        points, loss = self.points, self._on_curve(full, briefs)
+        history = history._on_same_text(full, briefs)._judged(scored, full, briefs, voters)
+        full, briefs = _reported(full), _reported(briefs)
+        points, loss = self.points, history._on_curve(full, briefs)
         if loss is not None:
-            earlier = (each for each in points if each.checkpoint != checkpoint)
-            points = _thinned([*earlier, LossPoint(checkpoint, tokens, seconds, loss)])
-        offsets = {name: sums.mean - points[-1].loss for name, sums in briefs.items()}
-        history = replace(history, points=points, offsets=self.offsets | offsets)
-        if _rise(self.best_briefs, briefs) <= 0:
-            best = self.best_briefs | briefs  # or these few would be the whole of the next median
-            history = replace(history, best_briefs=best).with_best(checkpoint, saved, tokens)
-        return history
+            earlier = (each for each in points if each.checkpoint != scored.number)
+            point = LossPoint(scored.number, scored.tokens, scored.seconds, loss)
+            points = _thinned([*earlier, point], history.best_checkpoint)
+        offsets = {name: sums.mean - points[-1].loss for name, sums in _sane(briefs).items()}
+        return replace(
+            history,
+            first=history.first if self.points else _sane(full),
+            latest=full,
+            points=points,
+            offsets=history.offsets | offsets,
+        )
+
+    def back_at_best(self) -> "History":
+        """For a job that goes on from there, and scores it again."""
+        points = tuple(each for each in self.points if each.checkpoint <= self.best_checkpoint)
+        level = points[-1].loss if points else 0
+        offsets = {name: sums.mean - level for name, sums in self.best_briefs.items()}
+        return replace(
+            self, latest={}, rise=0, latest_checkpoint=-1, points=points, offsets=offsets
+        )
+
+    def _on_same_text(self, full: Scores, briefs: Scores) -> "History":
+        """Another number of tokens is other text, as after a change of `held_out_batches`."""
+        gone = _differing(self.best_briefs, briefs)
+        return replace(
+            self,
+            first=_but(self.first, _differing(self.first, full)),
+            best_briefs=_but(self.best_briefs, gone),
+            offsets={name: each for name, each in self.offsets.items() if name not in gone},
+        )
+
+    def _judged(self, scored: Candidate, full: Scores, briefs: Scores, voters: int) -> "History":
+        rises = _rises(self.best_briefs, briefs, voters)
+        # Those that came after the best can still tell that it is worse than no training at all.
+        over_base = _rises(self.first, full, voters) if self.began_untrained else []
+        if over_base and not rises and (median_low(over_base) > 0 or not self.best_checkpoint):
+            rises = over_base
+        begins = not (self.best_briefs or self.best_checkpoint or rises)
+        if begins or scored.number == self.best_checkpoint or (rises and median_high(rises) <= 0):
+            best = self.best_briefs | _sane(briefs)  # or these few would be all of the next median
+            return replace(self, best_briefs=best).with_best(scored)
+        if not rises:
+            return replace(self, best_briefs=_sane(briefs) | self.best_briefs)
+        return replace(self, rise=median_low(rises))
 
     def _on_curve(self, full: Scores, briefs: Scores) -> float | None:
         if not self.points:
@@ -88,12 +153,22 @@ class History(Struct, frozen=True):
 
     @property
     def diverged(self) -> bool:
-        return _rise(self.best_briefs, self.latest_briefs) > DIVERGED_NATS
+        return self.rise > DIVERGED_NATS
 
     def ends_badly(self, checkpoint: int) -> bool:
         """A falling rate can hide most of a blow-up, and still leave a model far from the best."""
         is_scored = self.latest_checkpoint == checkpoint and not self.latest_was_brief
-        return is_scored and _rise(self.best_briefs, self.latest_briefs) > FINAL_NATS
+        return is_scored and self.rise > FINAL_NATS
+
+    def better_than(self, checkpoint: int) -> int | None:
+        """The best checkpoint, if it is clearly better. 0 is the base model."""
+        tokens = sum(each.tokens for each in self.best_briefs.values())
+        margin = max(CLEAR_NATS, CHANCE_NATS / sqrt(tokens or 1))
+        is_worse = self.latest_checkpoint == checkpoint and self.rise > min(margin, FINAL_NATS)
+        return self.best_checkpoint if is_worse else None
+
+    def loss_of(self, checkpoint: int) -> float | None:
+        return next((each.loss for each in self.points if each.checkpoint == checkpoint), None)
 
     @property
     def began_untrained(self) -> bool:
@@ -106,17 +181,17 @@ class History(Struct, frozen=True):
 
     @property
     def afters(self) -> dict[str, float]:
-        is_newest = self.points and 0 < self.points[-1].checkpoint == self.latest_checkpoint
+        is_newest = self.points and self.latest_checkpoint > 0
         return {name: sums.mean for name, sums in self.latest.items() if is_newest}
 
-    def before_and_after(self) -> tuple[float | None, float | None]:
+    def before_and_after(self, checkpoint: int) -> tuple[float | None, float | None]:
+        """There is no "after" until that very checkpoint is scored: an older loss misleads."""
         if not self.points:
             return None, None
-        if self.points[-1].checkpoint != self.latest_checkpoint:
-            return self.points[0].loss, None  # nobody scored the newest, and an older loss misleads
-        if both := self.first.keys() & self.latest.keys():
+        both = self.first.keys() & self.latest.keys()
+        if both and self.latest_checkpoint == checkpoint:
             return _pooled(self.first, both), _pooled(self.latest, both)
-        return self.points[0].loss, self.points[-1].loss
+        return self.points[0].loss, self.loss_of(checkpoint)
 
 
 def _pooled(scores: Scores, names: Iterable[str] | None = None) -> float:
@@ -124,14 +199,35 @@ def _pooled(scores: Scores, names: Iterable[str] | None = None) -> float:
     return sum(each.loss for each in sums) / sum(each.tokens for each in sums)
 
 
-def _thinned(points: list[LossPoint]) -> tuple[LossPoint, ...]:
+def _sane(scores: Scores) -> Scores:
+    return {name: sums for name, sums in scores.items() if sums.mean < ABSURD_NATS}
+
+
+def _reported(scores: Scores) -> Scores:
+    """An overflow says something of the model only if most offices have one."""
+    sane = _sane(scores)
+    return sane if 2 * len(sane) >= len(scores) else scores
+
+
+def _differing(before: Scores, after: Scores) -> set[str]:
+    both = before.keys() & _sane(after).keys()
+    return {name for name in both if before[name].tokens != after[name].tokens}
+
+
+def _but(scores: Scores, names: set[str]) -> Scores:
+    return {name: sums for name, sums in scores.items() if name not in names}
+
+
+def _thinned(points: list[LossPoint], best: int) -> tuple[LossPoint, ...]:
     """Without the point that leaves the smallest gap, so that they stay evenly spread."""
     if len(points) > MOST_POINTS:
-        inner = range(1, len(points) - 1)
+        inner = [at for at in range(1, len(points) - 1) if points[at].checkpoint != best]
         del points[min(inner, key=lambda at: points[at + 1].seconds - points[at - 1].seconds)]
     return tuple(points)
 
 
-def _rise(before: Scores, after: Scores) -> float:
+def _rises(before: Scores, after: Scores, voters: int) -> list[float]:
+    """Empty if too few offices can tell."""
     rises = [after[name].mean - before[name].mean for name in before.keys() & after.keys()]
-    return median(rises) if rises else 0
+    needed = max(min(voters // 2 + 1, FEWEST_OFFICES), min(len(after) / 2, MANY_OFFICES))
+    return rises if len(rises) >= needed else []

@@ -193,6 +193,8 @@ class Failover(Core):
         if not ended and self._usual_seconds is not None and len(self._members) > 1:
             self._stand_down(TOO_SLOW)
         else:
+            if ended:  # or a prompt resume would follow a leader that is no more
+                self.emit(f.Release(self.name))
             self.end("", now)
 
     # Decisions.

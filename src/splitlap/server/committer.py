@@ -24,7 +24,7 @@ from splitlap.server.peers import Begin, Sealed
 from splitlap.server.poller import Poller
 from splitlap.server.watch import GenerationOver, Notices, Watch
 from splitlap.storage.checkpoints import Reference, seal
-from splitlap.storage.commit import Commit, Kept
+from splitlap.storage.commit import Commit, Kept, Verdict
 from splitlap.storage.contents import Contents
 
 RATE_SECONDS = 20
@@ -37,19 +37,20 @@ def waiting_status(job: Job, commit: Commit, notice: str) -> Status:
         notice=notice,
         generation=commit.generation,
         rollbacks=commit.rollbacks,
-        checkpoint=commit.checkpoints[-1].reference.number if commit.checkpoints else 0,
+        checkpoint=commit.start.number if commit.start else 0,
     )
 
 
 async def newest_files(
     job: Job, watch: Watch, copies: Copies, sources: Mapping[str, str], notices: Notices
 ) -> Files | None:
-    """Of the newest commit, and never of an older one: that would lose saved steps.
+    """Of the checkpoint to start from, and never of an older one: that would lose saved steps.
 
     None if a server that is down may have them. If none can, it ends the job.
     """
     commit = watch.own_commit
-    reference = commit.checkpoints[-1].reference
+    reference = commit.start
+    assert reference is not None
     search = await copies.find(reference, sources)
     if search.files:
         return search.files
@@ -85,9 +86,8 @@ async def open_generation(
             score_in_seconds=commit.score_in_seconds if unbroken else 0,
         )
     )
-    reference = commit.checkpoints[-1].reference if commit.checkpoints else None
     addresses = {name: servers[name] for name in members}
-    return Begin(commit.generation + 1, job, addresses, reference, commit.running)
+    return Begin(commit.generation + 1, job, addresses, commit.start, commit.running)
 
 
 class Committer:
@@ -111,7 +111,7 @@ class Committer:
         self.leader = Leader(
             begin.job,
             begin.generation,
-            start.record,
+            watch.own_commit.updated(start.record),
             watch.own_commit.next_checkpoint,
             list(begin.members),
             watch.own_commit.model,
@@ -171,15 +171,21 @@ class Committer:
         kept = (*commit.checkpoints, Kept(reference, holders))
         older, newer = kept[: -self.job.checkpoint.keep], kept[-self.job.checkpoint.keep :]
         kept = (*(each for each in older if each.reference.number in effect.keep), *newer)
+        number, best = reference.number, self.leader.history.best_checkpoint
+        verdict = Verdict(reference, best, number, number)
         await self.watch.swap(
-            replace(commit, checkpoints=kept, next_checkpoint=reference.number + 1)
+            replace(commit, checkpoints=kept, verdict=verdict, next_checkpoint=number + 1)
         )
         self.leader.committed(time.monotonic())
         self.poller.now()
 
     async def _finish(self, effect: Finish) -> None:
+        commit, history = self.watch.own_commit, effect.history
+        verdict = Verdict(
+            commit.newest, history.best_checkpoint, effect.start, effect.preferred, history
+        )
         commit = replace(
-            self.watch.own_commit, running=False, score_in_seconds=effect.score_in_seconds
+            commit, verdict=verdict, running=False, score_in_seconds=effect.score_in_seconds
         )
         if effect.ending != "regroup":
             final = self.status()
@@ -188,11 +194,6 @@ class Committer:
             if effect.ending in ("complete", "limit"):
                 final.progress = 1
             commit = replace(commit, final=final)
-        if effect.ending == "diverged":
-            best = self.leader.history.best_checkpoint
-            good = tuple(each for each in commit.checkpoints if each.reference.number <= best)
-            # Checkpoint 0 is the base model. Any other stays, lest the job start afresh in silence.
-            commit = replace(commit, checkpoints=good or commit.checkpoints[: min(best, 1)])
         await self.watch.swap(commit)
         self.finished.set()
 

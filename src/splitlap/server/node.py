@@ -119,7 +119,7 @@ async def _serve_job(options: ServerOptions, watch: Watch, log: BackgroundLog) -
         if options.device != "cpu":  # before the job is resolved for a GPU's speed
             await asyncio.to_thread(require_gpu)
         folder = await supplies.base()
-        if not watch.commit.checkpoints:
+        if not watch.commit.start:
             await supplies.start()
         await asyncio.to_thread(require_checked, watch.registry, folder, node.model, watch.job)
         await node.gathering.run(folder, options.cores, options.device)
@@ -309,9 +309,9 @@ class Node:
         """With no answer, the office asks another server."""
         commit = (await asyncio.to_thread(read_commit, self.watch.registry))[0]
         is_over = commit.final and commit.final.ending != "stopped"
-        if is_over or not commit.checkpoints:
+        if is_over or not commit.start:
             channel.send(m.TellAccount(None))
-        elif files := await self.copies.lend(commit.checkpoints[-1].reference):
+        elif files := await self.copies.lend(commit.start):
             record = msgspec.json.decode(files[RECORD_FILE], type=Record)
             channel.send(m.TellAccount(record.accounts.get(channel.peer.name)))
 
@@ -321,7 +321,9 @@ class Node:
                 m.Refused("the job has no finished model yet. Try again when it has ended.")
             )
             return
-        reference = commit.checkpoints[-1].reference
+        if (reference := commit.preferred) is None:
+            channel.send(m.Refused("the job diverged, and no checkpoint beat the base model."))
+            return
         registry = JobRegistry(self.watch.server.registry, commit.job)
         source = self.archive if self.archive.lists(reference) else self.copies
         try:

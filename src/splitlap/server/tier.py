@@ -27,7 +27,7 @@ from splitlap.server.peers import Begin
 from splitlap.server.poller import Poller, first_of
 from splitlap.server.watch import GenerationOver, Notices, Watch
 from splitlap.storage.checkpoints import Reference
-from splitlap.storage.commit import HEAD_FILE, LEADER_LEASE, STATUS_FILE, Commit
+from splitlap.storage.commit import HEAD_FILE, LEADER_LEASE, STATUS_FILE
 from splitlap.storage.contents import Contents
 from splitlap.storage.events import BackgroundLog, keep_stranded
 from splitlap.storage.profiles import read_offices
@@ -163,7 +163,7 @@ class Tier:
             case f.Tell(server, message):
                 self._send(server, message)
             case f.AskToKnock(server, others):
-                self._send(server, peers.Knock(others, _newest(self.watch.own_commit)))
+                self._send(server, peers.Knock(others, self.watch.own_commit.start))
             case f.AskToStore(server) if self._committer:
                 self._send(server, peers.Store(self._committer.reference, self._stranded))
             case f.Replicated(holders) if self._committer:
@@ -359,7 +359,7 @@ class Tier:
         self._engine.require_model(commit)
         if commit.final is not None:
             raise GenerationOver("the job has ended")
-        self._prepared = job, await self._load(job, _newest(commit), fetch)
+        self._prepared = job, await self._load(job, commit.start, fetch)
         self._rules.prepared()
         while self._rules.phase == "knocking":
             if notice := self._rules.notice:
@@ -438,7 +438,3 @@ class Tier:
         self.copies.download_seconds = 0
         self.announce()
         return member
-
-
-def _newest(commit: Commit) -> Reference | None:
-    return commit.checkpoints[-1].reference if commit.checkpoints else None

@@ -4,9 +4,12 @@ from collections.abc import Iterable
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from splitlap.errors import UserError
 from splitlap.job import FIRST_JOB, Job, JobId
+from splitlap.protocol.evaluation import History
+from splitlap.protocol.ledger import Record
 from splitlap.protocol.status import Status
 from splitlap.storage.checkpoints import Reference
 from splitlap.storage.registry import Registry
@@ -40,6 +43,16 @@ class Kept(Struct, frozen=True):
     holders: tuple[str, ...]
 
 
+class Verdict(Struct, frozen=True):
+    """What the scores say of the kept checkpoints, by number. 0 is the base model."""
+
+    newest: Reference | None  # it holds for as long as this is
+    best: int
+    start: int
+    preferred: int
+    history: History | None = None  # if that of `start` is outdated
+
+
 class Commit(Struct, frozen=True, kw_only=True):
     """Every change is a compare-and-swap, so a leader that was replaced can commit nothing."""
 
@@ -48,7 +61,8 @@ class Commit(Struct, frozen=True, kw_only=True):
     generation: int = 0
     leader: str = ""
     model: str = ""  # the base model's fingerprint
-    checkpoints: tuple[Kept, ...] = ()  # oldest first; the last is where a generation starts
+    checkpoints: tuple[Kept, ...] = ()  # oldest first
+    verdict: Verdict | None = None
     next_checkpoint: int = 1
     rollbacks: int = 0
     running: bool = False  # the generation may have unsaved work
@@ -58,6 +72,41 @@ class Commit(Struct, frozen=True, kw_only=True):
     # A restored backup uses generation and checkpoint numbers again, so offices go by this too.
     resumed_at: float = 0
     recovered_at: float = 0
+
+    @property
+    def newest(self) -> Reference | None:
+        return self.checkpoints[-1].reference if self.checkpoints else None
+
+    @property
+    def start(self) -> Reference | None:
+        """Where a generation starts: the newest checkpoint, or after a divergence the best."""
+        return self._numbered(verdict.start) if (verdict := self._verdict) else self.newest
+
+    @property
+    def preferred(self) -> Reference | None:
+        """The job's model: the newest checkpoint, unless a scored one is clearly better."""
+        return self._numbered(verdict.preferred) if (verdict := self._verdict) else self.newest
+
+    @property
+    def best(self) -> int | None:
+        """None if it is not known."""
+        return verdict.best if (verdict := self._verdict) else None
+
+    def updated(self, record: Record) -> Record:
+        """The record of `start`, with what has been learnt since it was written."""
+        verdict = self._verdict
+        if verdict and verdict.history and verdict.start == record.number:
+            record = replace(record, history=verdict.history)
+        return record
+
+    @property
+    def _verdict(self) -> Verdict | None:
+        return self.verdict if self.verdict and self.verdict.newest == self.newest else None
+
+    def _numbered(self, number: int) -> Reference | None:
+        """The newest stands in for one that a backup lacks, lest the job start afresh."""
+        found = (each.reference for each in self.checkpoints if each.reference.number == number)
+        return next(found, self.newest) if number else None
 
     @property
     def position(self) -> Position:

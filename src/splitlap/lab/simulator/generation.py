@@ -3,6 +3,8 @@
 from collections.abc import Callable
 from typing import TYPE_CHECKING, Any
 
+from msgspec.structs import replace
+
 from splitlap.lab.simulator.clock import Poller, Process
 from splitlap.lab.simulator.links import Commit, Reference
 from splitlap.lab.simulator.member import Member, Replicas
@@ -71,7 +73,7 @@ class Generation:
         self.leader = Leader(
             job,
             self.number,
-            record,
+            replace(record, history=commit.history or record.history),
             record.number + 1,
             self.servers,
             MODEL,
@@ -126,7 +128,7 @@ class Generation:
             self._base, self.saving_since = new, None
             self._then("swapped", self._announce)
 
-        self.host.swap(swapped, checkpoint=self.reference)
+        self.host.swap(swapped, checkpoint=self.reference, history=None)
 
     def _announce(self) -> None:
         self.leader.committed(self.clock.now)
@@ -139,4 +141,6 @@ class Generation:
             self.host.tell_rules(self.host.rules.finished, ended)
 
         ended, wait = finish.ending != "regroup", finish.score_in_seconds
-        self.host.swap(swapped, running=False, ended=ended, score_in_seconds=wait)
+        self.host.swap(
+            swapped, running=False, ended=ended, score_in_seconds=wait, history=finish.history
+        )

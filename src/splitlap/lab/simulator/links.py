@@ -8,6 +8,7 @@ from typing import Any
 
 from splitlap.lab.simulator.clock import Clock, Process
 from splitlap.lab.simulator.scenario import Scenario
+from splitlap.protocol.evaluation import History
 from splitlap.protocol.generation import LEASE_SECONDS
 
 ALIVE_SECONDS = 6.0
@@ -26,6 +27,7 @@ class Commit:
     running: bool = False
     score_in_seconds: float = 0
     ended: bool = False
+    history: History | None = None  # if it is newer than the checkpoint's
 
 
 class Registry:

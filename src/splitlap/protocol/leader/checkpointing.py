@@ -59,12 +59,12 @@ class Cadence:
     closed_at: float  # of the last version
     took_seconds: float = 0  # from the last cut to its commit
 
-    def is_due(self, version: int, has_work: bool, now: float) -> bool:
+    def is_due(self, version: int, has_work: bool, now: float, for_a_score: bool) -> bool:
         versions = self.settings.every_versions
         by_versions = versions is not None and version - self.cut_version >= versions
         if self._by_versions_only:
             return by_versions
-        return has_work and (by_versions or now - self.cut_at >= self._interval)
+        return has_work and (by_versions or for_a_score or now - self.cut_at >= self._interval)
 
     def is_overdue(self, now: float) -> bool:
         """It has waited too long for a version to fill."""

@@ -68,7 +68,7 @@ class Leader(Core):
         self.placement = Placement(servers)
         self.measures = Measures(job, record, self.batching, self.directory.accounts, now)
         self.cadence = Cadence(job.checkpoint, now, record.version, now)
-        self.evaluator = Evaluator(self, servers, record, now)
+        self.evaluator = Evaluator(self, servers, self.directory, self.measures)
         self.plan, self.weights, self._weighting = t.Plan(), t.Weigh(), Weighting()
         self._shut: set[str] = set()  # servers whose plan has no credit
         self.open: OpenCheckpoint | None = None
@@ -120,9 +120,10 @@ class Leader(Core):
 
     def _has_blown_up(self) -> bool:
         """Bad tensors from most offices are the model's fault. One office alone cannot show it."""
-        answered = self.directory.answered
-        paused = len(self.directory.suspects.keys() & answered)
-        return paused >= min(2, len(self.measures.roster)) and 2 * paused > len(answered)
+        answered, roster = self.directory.answered, self.measures.roster
+        paused = len(self.directory.suspects.keys() & answered & roster)
+        is_several = paused >= min(2, len(roster))
+        return is_several and 2 * paused > len(self.measures.remaining(answered))
 
     # Events.
 
@@ -299,9 +300,7 @@ class Leader(Core):
         overdue = started and can_cut and has_work and self.cadence.is_overdue(now)
         short = overdue and batching.is_full(0, slow)
         # A regrouping's own cut is near, and would wait for this one.
-        due = (
-            started and ending != "regroup" and self.cadence.is_due(self.version + 1, has_work, now)
-        )
+        due = started and ending != "regroup" and self._is_cut_due(has_work)
         unsaved = has_work or (self.measures.attendance.needs_saving and not ending)
         wants_cut = can_cut and (short or (idle and unsaved) or (full and due))
         wants_merge = full and self.version + 1 - self._merged_at >= (
@@ -328,9 +327,13 @@ class Leader(Core):
             for server, count in batching.grant(self.batch, slow, self.placement.paces).items():
                 self.emit(ToShard(server, t.Slots(count)))
 
+    def _is_cut_due(self, has_work: bool) -> bool:
+        for_a_score = self.evaluator.wants_checkpoint()
+        return self.cadence.is_due(self.version + 1, has_work, self.now, for_a_score)
+
     def _score_start(self, has_work: bool, hurry: bool) -> None:
         """Once the offices are back, and in any case before a newer checkpoint replaces it."""
-        due = self.cadence.is_due(self.version + 1, has_work, self.now)
+        due = self._is_cut_due(has_work)
         cut_is_near = has_work and (due or self.batching.is_idle(self.plan.admitting))
         if hurry or cut_is_near or self._is_new or not self._awaits_offices():
             self._start_unscored = False
@@ -427,12 +430,13 @@ class Leader(Core):
             self._next_checkpoint += 1
             self._start_unscored = False
             self._work_at_cut = 0
+            self.evaluator.note_cut(self.now)
             self.cadence.cut_at, self.cadence.cut_version = self.now, self.version
 
     def _wrap_up(self, ending: Ending | Literal["regroup"]) -> None:
-        record, present = self.measures.record, self.directory.scorers & set(self.directory.owners)
+        record = self.measures.record
         if ending == "regroup" or not (
-            self._awaits_offices() or self.evaluator.score_last(record, present, self.now)
+            self._awaits_offices() or self.evaluator.score_last(record, self.now)
         ):
             if ending not in ("regroup", "stopped") and self.history.ends_badly(record.number):
                 self.evaluator.loss_rose, ending = True, "diverged"
@@ -442,8 +446,13 @@ class Leader(Core):
         self.finished = True
         self.log("finish", ending=ending)
         goes_on = ending == "regroup" and not self._start_unscored
-        wait = self.evaluator.seconds_to_spare(self.measures.record, self.now) if goes_on else 0
-        self.emit(Finish(ending, wait))
+        wait = self.evaluator.seconds_to_spare(self.now) if goes_on else 0
+        last, history = self.measures.record.number, self.history
+        if ending == "diverged":
+            best = history.best_checkpoint
+            self.emit(Finish(ending, history.back_at_best(), best, best))
+        else:
+            self.emit(Finish(ending, history, last, history.better_than(last) or last, wait))
 
     def _broadcast(self, message: Message) -> None:
         for server in self.servers:

@@ -4,6 +4,7 @@ from dataclasses import dataclass
 from typing import Literal
 
 from splitlap.protocol.effects import Effect
+from splitlap.protocol.evaluation import History
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.messages import Message
 from splitlap.protocol.status import Ending
@@ -29,4 +30,7 @@ class Finish(Effect):
     """End the job, or with "regroup" only this generation. Everything that can be saved is."""
 
     ending: Ending | Literal["regroup"]
+    history: History  # a checkpoint never holds its own score
+    start: int  # the checkpoint to go on from
+    preferred: int  # and the one to hand over
     score_in_seconds: float = 0  # after a regrouping; 0: the next generation scores its start

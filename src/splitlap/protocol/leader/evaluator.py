@@ -1,36 +1,42 @@
 """The leader's part in held-out loss: has the servers score a checkpoint, and keeps the history."""
 
-from collections.abc import Sequence, Set
-from math import ceil
-
-from msgspec.structs import replace
+from collections import Counter
+from collections.abc import Sequence
+from math import log
 
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Core
+from splitlap.protocol.evaluation import FEWEST_OFFICES, Candidate
+from splitlap.protocol.leader.directory import Directory
 from splitlap.protocol.leader.effects import ToShard
+from splitlap.protocol.leader.measures import Measures
 from splitlap.protocol.ledger import Record
 
 LEAST_EVALUATION_GAP_SECONDS = 45
 POINTS_A_JOB = 15  # at the least, if checkpoints come often enough
-FEWEST_OFFICES = 4
 TRIPS_FOR_EACH_OFFICE_SCORED = 10
 GAP_FOR_EACH_SECOND_TAKEN = 30
 ENOUGH_OFFICES = 32  # for a median that a few false scores cannot move
+EPOCHS_ALL_SCORED, EPOCHS_GROWTH = 4, 1.3  # later ones are scored at ever longer gaps
 
 
 class Evaluator:
-    def __init__(self, core: Core, servers: Sequence[str], start: Record, now: float) -> None:
-        self.core, self.servers, self._start = core, servers, start
+    def __init__(
+        self, core: Core, servers: Sequence[str], directory: Directory, measures: Measures
+    ) -> None:
+        self.core, self.servers, self.directory, self.measures = core, servers, directory, measures
+        self._start = start = measures.record
         self.history = start.history
-        self.loss_rose = self.history.diverged  # kept, since it takes a median over the offices
+        self.loss_rose = self.history.diverged
         self.scoring: Record | None = None
         self.overtaken = False  # by a commit, so perhaps only a few offices score
         self.in_doubt = False  # a few saw a rise, and the next evaluation is to hear them all
-        self.due_at = self._began_at = now
+        self.due_at = self._began_at = measures.now
         self._brief, self._saved_at_last = False, start.saved
         self._parts: dict[str, t.Scored] = {}
         self._latecomers: tuple[str, ...] = ()
-        self._caught_up = False
+        self._caught_up: set[str] = set()  # who has been asked to score the untrained weights
+        self._stage: int | None = None  # of the epochs, when a checkpoint was last cut for a score
         self._outdated: set[str] = set()  # who may have scored other text in this evaluation
 
     @property
@@ -38,20 +44,32 @@ class Evaluator:
         """The checkpoints that a job which diverges may go back to."""
         return {self.history.best_checkpoint, *([self.scoring.number] if self.scoring else [])}
 
-    def seconds_to_spare(self, newest: Record, now: float) -> float:
-        """Until the next evaluation, if that checkpoint holds all that is known of the loss."""
-        if self.scoring or self.in_doubt or newest.history != self.history:
-            return 0
-        return max(0, self.due_at - now)
+    def seconds_to_spare(self, now: float) -> float:
+        """Until the next evaluation."""
+        return 0 if self.scoring or self.in_doubt else max(0, self.due_at - now)
+
+    def wants_checkpoint(self) -> bool:
+        """Overfitting goes by epochs and not by the clock, so even a short job must have a best."""
+        if self._stage is None:
+            self._stage = _stage(self.measures.epochs_trained)
+        is_new = _stage(self.measures.epochs_trained) != self._stage
+        is_last = self.measures.epochs_trained >= self.measures.job.train.epochs
+        return is_new and bool(self.directory.scorers) and not (is_last or self.scoring)
+
+    def note_cut(self, now: float) -> None:
+        if self.wants_checkpoint():
+            self._stage, self.due_at = None, now
 
     def forget(self, client: str) -> None:
-        self.history, self._caught_up = self.history.without(client), False
+        self.history = self.history.without(client)
+        self._caught_up.discard(client)
         self._outdated.add(client)
 
-    def score_last(self, newest: Record, present: Set[str], now: float) -> bool:
+    def score_last(self, newest: Record, now: float) -> bool:
         """Like `score`. First, those who missed the start score the weights before training."""
-        if self.scoring is None and not self._caught_up:
-            self._caught_up, unscored = True, present - self.history.befores.keys()
+        if self.scoring is None:
+            unscored = self._present().keys() - self.history.befores.keys() - self._caught_up
+            self._caught_up |= unscored
             self._latecomers = tuple(sorted(unscored)) if self.history.began_untrained else ()
             if self._latecomers:
                 self._begin(newest, t.StartEvaluation(last=True, latecomers=self._latecomers), now)
@@ -70,10 +88,24 @@ class Evaluator:
                 affordable = (newest.saved - self._saved_at_last) // TRIPS_FOR_EACH_OFFICE_SCORED
                 offices = max(FEWEST_OFFICES, min(offices, affordable))
             self._saved_at_last = newest.saved
-            enough = None if last or self.in_doubt else ceil(offices / len(self.servers))
+            enough = None if last or self.in_doubt else self._at_each_server(offices)
             befores = history.befores if last else {}
             self._begin(newest, t.StartEvaluation(enough, self._brief, last, befores), now)
         return True
+
+    def _present(self) -> dict[str, str]:
+        """The offices that can score now, with their servers."""
+        return {c: s for c, s in self.directory.owners.items() if c in self.directory.scorers}
+
+    def _at_each_server(self, offices: int) -> int:
+        """So that they are that many in all, even if some servers have few."""
+        counts = Counter(self._present().values()).values()
+        enough = (n for n in range(1, offices) if sum(min(n, x) for x in counts) >= offices)
+        return next(enough, offices)
+
+    def _voters(self) -> int:
+        no_text = self.directory.answered - self.directory.scorers
+        return len(self.measures.remaining(self.directory.answered) - no_text)
 
     def _begin(self, record: Record, order: t.StartEvaluation, now: float) -> None:
         self.scoring, self._began_at, self._parts = record, now, {}
@@ -94,7 +126,7 @@ class Evaluator:
             if client not in self._outdated
         }
         if self._latecomers:
-            self.history = replace(self.history, first=self.history.first | scores)
+            self.history = self.history.with_first(scores)
             self._latecomers = ()
             return
         briefs = {
@@ -103,27 +135,27 @@ class Evaluator:
             for client, sums in part.briefs.items()
             if client not in self._outdated
         }
-        history = self.history.with_scores(
-            record.number,
-            record.saved,
-            record.tokens_saved,
-            record.seconds,
-            {} if self._brief else scores,
-            briefs,
-        )
+        scored = Candidate(record.number, record.tokens_saved, record.seconds, record.steps)
+        full = {} if self._brief else scores
+        history = self.history.with_scores(scored, full, briefs, self._voters())
         few = self.overtaken or any(part.sampled for part in parts)
         self.in_doubt = few and history.diverged
         if self.in_doubt:
             return
         self.history, self.loss_rose = history, history.diverged
-        if scores:
-            self.core.log("evaluate", checkpoint=record.number, loss=self.history.points[-1].loss)
-        elif record is self._start:
+        if scores and (loss := history.loss_of(record.number)) is not None:
+            self.core.log("evaluate", checkpoint=record.number, loss=loss)
+        elif record is self._start and not history.points:
             # Nothing speaks against the checkpoint that we began from, so never go back beyond it.
-            self.history = self.history.with_best(record.number, record.saved, record.tokens_saved)
+            self.history = history.with_best(scored)
         gap = GAP_FOR_EACH_SECOND_TAKEN * (now - self._began_at)
         self.due_at = max(now, self._began_at + max(LEAST_EVALUATION_GAP_SECONDS, gap))
 
     def expect(self, job_seconds: float) -> None:
         gap = max(LEAST_EVALUATION_GAP_SECONDS, job_seconds / POINTS_A_JOB)
         self.due_at = min(self.due_at, self._began_at + gap)
+
+
+def _stage(epochs: float) -> int:
+    later = log(max(1, epochs / EPOCHS_ALL_SCORED), EPOCHS_GROWTH)
+    return int(min(epochs, EPOCHS_ALL_SCORED) + later)

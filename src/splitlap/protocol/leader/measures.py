@@ -48,10 +48,14 @@ class Measures:
         return tokens / results if tokens else train.micro_batch * train.sequence_length
 
     @property
-    def progress(self) -> float:
+    def epochs_trained(self) -> float:
         total = self.batching.total
         trained = self._saved_before + total("folded") + total("uncollected_trips")
-        by_data = trained / self._expected if self._expected else 0
+        return self.job.train.epochs * trained / self._expected if self._expected else 0
+
+    @property
+    def progress(self) -> float:
+        by_data = self.epochs_trained / self.job.train.epochs
         return min(1, max(by_data, 1 - self.limit_left(self.tokens)))
 
     def limit_left(self, tokens: float) -> float:
@@ -76,6 +80,10 @@ class Measures:
         if self.roster and all(map(self.attendance.has_departed, self.unfinished)):
             return "incomplete"
         return None
+
+    def remaining(self, seen: Container[str]) -> set[str]:
+        """The job's offices, but for those that it has given up without having `seen` them."""
+        return {x for x in self.roster if x in seen or not self.attendance.has_departed(x)}
 
     def share_of(self, client: str) -> float:
         """The data plan ties a client's rate to its data, unless a limit ends the job sooner."""

@@ -24,7 +24,7 @@ IDLE_OFFICE = 0.5  # the share of its time in its longest stage
 def overview(leader: Leader, tokens_per_second: float, progress_per_second: float) -> Status:
     reports, owners = leader.placement.reports, leader.directory.owners
     loads = {client: load for report in reports.values() for client, load in report.clients.items()}
-    before, after = leader.history.before_and_after()
+    before, after = leader.history.before_and_after(leader.measures.record.number)
     ended = leader.measures.ending() is not None
     servers = [
         ServerStatus(
@@ -73,13 +73,14 @@ def overview(leader: Leader, tokens_per_second: float, progress_per_second: floa
 
 
 def _go_back_to_best(status: Status, history: History) -> None:
-    """A job that has diverged gives up its later checkpoints."""
+    """The figures of a job that has diverged are those of the checkpoint that it hands over."""
     status.checkpoint, status.saved = history.best_checkpoint, history.best_saved
     status.tokens_saved = history.best_tokens
-    losses = {point.checkpoint: point.loss for point in history.points}
-    status.loss_after = losses.get(history.best_checkpoint)
+    status.loss_before, status.loss_after = history.before_and_after(history.best_checkpoint)
+    is_known = history.best_steps or not history.best_saved  # release 0.1.0 kept only the sum
     for office in status.clients:
         office.loss_after = None
+        office.saved = history.best_steps.get(office.name, 0) if is_known else office.saved
 
 
 def _client(leader: Leader, name: str, has_work: bool, ended: bool) -> ClientStatus:
@@ -116,7 +117,10 @@ def _notice(leader: Leader) -> str:
         sign = "Held-out loss rose" if rose else "Most offices' tensors blew up"
         good = leader.history.best_checkpoint
         cure = "a lower learning rate" + " or fewer epochs" * (rose and leader.job.train.epochs > 1)
-        return f"{sign}. Checkpoint {good} is the best: resume with {cure}."
+        best = f"Checkpoint {good} is the best" if good else "No checkpoint beat the base model"
+        last = leader.measures.record.number
+        kept = f" `export --checkpoint last` still gives checkpoint {last}." * (last != good)
+        return f"{sign}. {best}: resume with {cure}.{kept}"
     if not leader.measures.roster:
         return "No office has been invited yet."
     measures, suspects = leader.measures, leader.directory.suspects
@@ -130,8 +134,21 @@ def _notice(leader: Leader) -> str:
         f"Micro-batches retired: {_some(sorted(retired))}." if retired else "",
         f"Micro-batches withdrawn: {_some(sorted(withdrawn))}." if withdrawn else "",
         _absences(leader),
+        _shortfall(leader) if leader.finished else "",
     ]
     return " ".join(filter(None, parts))
+
+
+def _shortfall(leader: Leader) -> str:
+    history, last = leader.history, leader.measures.record.number
+    if best := history.better_than(last):
+        return (
+            f"Checkpoint {best} has a lower held-out loss than the last, by {history.rise:.2f}, "
+            "so it is the one that is handed over."
+        )
+    before, after = history.before_and_after(last)
+    is_worse = last and history.began_untrained and before and after and after > before
+    return "The model's held-out loss is higher than before training." if is_worse else ""
 
 
 def _some(names: list[str]) -> str:
