@@ -15,6 +15,7 @@ from splitlap.lab.given import Data, write_data, write_model
 from splitlap.lab.run import run_job
 from splitlap.lab.summary import Summary
 from splitlap.operator.control import export_checkpoint
+from splitlap.operator.folders import Choice
 
 __all__ = [
     "Comparison",
@@ -109,13 +110,14 @@ def export(
     folder: PathLike,
     out: PathLike,
     *,
-    checkpoint: int | None = None,
+    checkpoint: Choice = None,
     merged: bool = False,
     model: PathLike | None = None,
 ) -> Path:
-    """Writes a run's or a cluster's checkpoint as a model. The default is the newest.
+    """Writes a run's or a cluster's checkpoint as a model.
 
-    `model` is the base model's folder, if it is not where the job says.
+    `checkpoint` is a number, "best" or "last". The default is the last, unless a scored one is
+    clearly better. `model` is the base model's folder, if it is not where the job says.
     """
     export_checkpoint(Path(folder), Path(out), checkpoint, merged, Path(model) if model else None)
     return Path(out)

@@ -15,7 +15,7 @@ import torch
 
 from splitlap.errors import UserError
 from splitlap.operator.audit.folder import audit_folder
-from splitlap.operator.control import kept_checkpoints, load_checkpoint, read_status
+from splitlap.operator.control import load_checkpoint, read_status
 from splitlap.storage.checkpoints import CheckpointStore
 from splitlap.storage.commit import CHECKPOINTS_FOLDER, HEAD_FILE, Commit
 from splitlap.storage.contents import WEIGHTS_FILE
@@ -129,11 +129,14 @@ def test_a_job_that_diverges_stops_at_its_best_checkpoint(lab, rate, optimizer):
     summary = lab.run(lab.job(*wild))
     assert (summary.ending, summary.succeeded) == ("diverged", False)
     assert str(good.checkpoint) in summary.notice
-    assert summary.checkpoint == kept_checkpoints(lab.out)[-1] == good.checkpoint
-    assert summary.saved == good.saved
-    torch.testing.assert_close(tensors(load_checkpoint(lab.out)), best, rtol=0, atol=0)
+    assert summary.checkpoint == good.checkpoint
+    assert summary.saved == good.saved == sum(each.saved for each in summary.offices.values())
+    torch.testing.assert_close(tensors(load_checkpoint(lab.out, "best")), best, rtol=0, atol=0)
+    newest = max(line["checkpoint"] for line in lab.events("*", "commit"))
+    assert load_checkpoint(lab.out, "last").record.number == newest
     assert exported.read_bytes() == model
     assert audit_folder(lab.out).violations == []
 
     mended = lab.complete(lab.job("train.epochs=2", "train.learning_rate=2e-3"))
     assert mended.loss_after < good.loss_after
+    assert max(line["checkpoint"] for line in lab.events("*", "resume")) == good.checkpoint

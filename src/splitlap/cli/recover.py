@@ -36,7 +36,7 @@ def run(arguments: argparse.Namespace) -> int:
         cluster.keep_settings()
     with reaching_registry():
         roster = cluster.roster.read()
-    number = commit.checkpoints[-1].reference.number if commit.checkpoints else 0
+    number = commit.start.number if commit.start else 0
     print(
         f"The registry is at checkpoint {number}, with {len(roster.servers)} servers and "
         f"{len(roster.clients)} offices. Whoever was revoked stays out."

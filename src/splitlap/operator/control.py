@@ -276,7 +276,7 @@ def kept_checkpoints(folder: Path, job: int | None = None) -> list[int]:
     return [each.reference.number for each in last_commit(folder, job).checkpoints]
 
 
-def load_checkpoint(folder: Path, number: Choice = None, job: int | None = None) -> "Contents":
+def load_checkpoint(folder: Path, number: Choice = "last", job: int | None = None) -> "Contents":
     from splitlap.storage.contents import Contents  # torch, which `status` does not need
 
     return Contents.from_files(_good_copy(folder, number, job))
