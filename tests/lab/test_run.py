@@ -5,8 +5,10 @@ import pickle
 import signal
 import subprocess
 import sys
+from contextlib import suppress
 
 import msgspec
+import psutil
 import pytest
 from toy_node import until
 
@@ -79,6 +81,49 @@ def test_a_job_is_stopped_moved_resumed_and_reported_again(job, tmp_path):
 
     assert "complete" in subprocess.check_output(again, text=True)
     assert (moved / "summary.json").read_text() == written
+
+
+def signal_every_process(run):
+    for process in reversed([psutil.Process(run.pid), *psutil.Process(run.pid).children(True)]):
+        with suppress(psutil.NoSuchProcess):
+            process.terminate()
+
+
+def hang_up(run):
+    run.stdout.close()
+    run.send_signal(signal.SIGHUP)
+    run.send_signal(signal.SIGTERM)
+
+
+@pytest.mark.parametrize("ask", [signal_every_process, hang_up])
+def test_a_scheduler_or_a_lost_terminal_stops_a_run_as_ctrl_c_does(job, tmp_path, ask):
+    never = ["--set", "train.epochs=1000", "--set", "checkpoint.every_seconds=9999"]
+    pipe = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
+    with subprocess.Popen(command(job, tmp_path, *never), **pipe) as run:
+        try:
+            until(lambda: run.poll() is not None or is_training(tmp_path))
+            ask(run)
+            assert run.wait() == 0
+        finally:
+            run.kill()
+    summary = json.loads((tmp_path / "summary.json").read_text())
+    assert (summary["ending"], summary["saved"] > 0) == ("stopped", True)
+    assert (tmp_path / "model/adapter_config.json").exists()
+
+
+def test_a_python_program_gets_its_signal_once_the_run_has_saved():
+    program = """
+import signal
+from splitlap.lab.signals import StopRequest
+signal.signal(signal.SIGHUP, signal.SIG_IGN)
+with StopRequest() as stop:
+    stop.put_off()
+    signal.raise_signal(signal.SIGHUP)
+    signal.raise_signal(signal.SIGTERM)
+    print(*map(int, stop.received), flush=True)
+"""
+    done = subprocess.run([sys.executable, "-c", program], capture_output=True)
+    assert (done.returncode, int(done.stdout)) == (-signal.SIGTERM, signal.SIGTERM)
 
 
 @pytest.mark.parametrize(

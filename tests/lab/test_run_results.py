@@ -5,7 +5,9 @@ import pytest
 
 from splitlap.errors import UserError
 from splitlap.job import Job, Model, continued, with_settings
-from splitlap.lab.run_folder import claim_folder
+from splitlap.lab.compare.comparison import compare_modes
+from splitlap.lab.compare.study import study_modes
+from splitlap.lab.run_folder import RunFolder, claim_folder
 from splitlap.lab.summary import summarise
 from splitlap.operator.monitoring.progress import Progress
 from splitlap.protocol.status import Status
@@ -123,3 +125,33 @@ def test_a_derived_window_is_kept_only_within_its_mode():
     begun = with_settings(JOB, ["train.window=9"])
     assert continued(begun, JOB).train.most_in_flight == 9
     assert continued(begun, with_settings(JOB, ["train.mode=sync"])).train.most_in_flight == 1
+
+
+@pytest.mark.parametrize("name", ["cluster", "etcd", "dealt", "model", "faults.jsonl"])
+def test_a_failed_run_gives_the_next_no_right_to_the_users_files(tmp_path, name):
+    with claim_folder(tmp_path) as folder:
+        folder.make("cluster")
+        (tmp_path / "cluster/cluster.json").touch()
+    assert [each.name for each in tmp_path.iterdir()] == ["run.lock"]
+    (tmp_path / name).mkdir()
+    (tmp_path / name / "key").write_text("mine")
+    with pytest.raises(UserError, match=f"{name} is not from a run"), claim_folder(tmp_path):
+        pass
+    assert (tmp_path / name / "key").read_text() == "mine"
+
+
+def test_what_a_killed_start_left_is_set_aside_and_a_begun_jobs_folders_stay(tmp_path):
+    RunFolder(tmp_path).make("etcd")
+    (tmp_path / "etcd/key").write_text("mine")
+    with claim_folder(tmp_path) as folder:
+        folder.make("etcd")
+        folder.begin(JOB, [], 1)
+    assert [each.read_text() for each in tmp_path.glob(".*/etcd/key")] == ["mine"]
+    assert not any((tmp_path / "etcd").iterdir())
+
+
+@pytest.mark.parametrize("name", ["report.html", "compare.json", "study.png"])
+def test_a_report_does_not_overwrite_the_users_file(tmp_path, name):
+    (tmp_path / name).write_text('{"mine": 1}')
+    with pytest.raises(UserError, match=f"{name} is not from this command"):
+        (study_modes if "study" in name else compare_modes)(JOB, tmp_path)

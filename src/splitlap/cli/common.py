@@ -3,9 +3,9 @@
 import argparse
 import os
 import signal
-import sys
 from pathlib import Path
 
+from splitlap.lab.signals import STOP_SIGNALS, leave
 from splitlap.wire.sockets import ENVIRONMENT_PROXY, check_proxy
 
 
@@ -75,5 +75,7 @@ def positive_count(text: str) -> int:
 
 
 def clean_up_on_sigterm() -> None:
-    """SIGTERM then unwinds the stack, so that nodes and temporary files go too."""
-    signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
+    """SIGTERM and its like then unwind the stack, so that nodes and temporary files go too."""
+    for number in STOP_SIGNALS:
+        if signal.getsignal(number) is signal.SIG_DFL:
+            signal.signal(number, leave)

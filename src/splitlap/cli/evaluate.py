@@ -6,8 +6,8 @@ from pathlib import Path
 
 from splitlap.cli.common import clean_up_on_sigterm, positive_count
 from splitlap.cli.text_options import add_text_arguments, chosen_privacy
-from splitlap.operator.evaluate.evaluation import TOKENS, Request, evaluate
-from splitlap.operator.evaluate.report import REPORT_FILE, headlines, warnings, write_report
+from splitlap.operator.evaluate.evaluation import REPORT_FILE, TOKENS, Request, evaluate
+from splitlap.operator.evaluate.report import headlines, warnings, write_report
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

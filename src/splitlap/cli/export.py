@@ -3,7 +3,7 @@
 import argparse
 from pathlib import Path
 
-from splitlap.cli.common import add_export_arguments, add_job_number_argument
+from splitlap.cli.common import add_export_arguments, add_job_number_argument, clean_up_on_sigterm
 from splitlap.cli.main import import_quickly
 from splitlap.operator.control import export_checkpoint
 
@@ -23,6 +23,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(arguments: argparse.Namespace) -> int:
+    clean_up_on_sigterm()
     import_quickly("splitlap.learning.export")
     number = export_checkpoint(
         arguments.dir,

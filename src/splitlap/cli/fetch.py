@@ -7,7 +7,7 @@ import torch
 from msgspec.structs import replace
 from safetensors import SafetensorError
 
-from splitlap.cli.common import add_export_arguments, add_job_number_argument
+from splitlap.cli.common import add_export_arguments, add_job_number_argument, clean_up_on_sigterm
 from splitlap.cli.node import add_office_arguments, office_options
 from splitlap.client.preparation import base_model
 from splitlap.client.requests import ask_settings, ask_weights
@@ -28,6 +28,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(arguments: argparse.Namespace) -> int:
+    clean_up_on_sigterm()
     options = office_options(arguments)
     use_cores(options.cores)
     settings = asyncio.run(ask_settings(options, arguments.job))

@@ -15,6 +15,7 @@ import uvloop
 from splitlap.cli.common import add_proxy_argument, positive_count, use_proxy
 from splitlap.client.dialler import OfficeOptions
 from splitlap.errors import UserError
+from splitlap.lab.signals import end_if_singled_out
 
 
 def add_node_arguments(parser: argparse.ArgumentParser) -> None:
@@ -69,8 +70,9 @@ def run_node(work: Coroutine[Any, Any, Any]) -> Any:
     logging.getLogger("splitlap").setLevel(logging.INFO)
 
     async def until_terminated() -> Any:
-        task = asyncio.create_task(work)
-        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
+        task, loop = asyncio.create_task(work), asyncio.get_running_loop()
+        loop.add_signal_handler(signal.SIGTERM, task.cancel)
+        end_if_singled_out(lambda: loop.call_soon_threadsafe(task.cancel))
         with suppress(asyncio.CancelledError):
             return await task
 

@@ -1,8 +1,10 @@
 """`splitlap run`: a whole job on this machine."""
 
 import argparse
+import os
 import sys
 from pathlib import Path
+from typing import TextIO
 
 from splitlap.cli.common import add_job_arguments, clean_up_on_sigterm
 from splitlap.job import load_job
@@ -25,9 +27,18 @@ def run(arguments: argparse.Namespace) -> int:
     faults = load_fault_plan(arguments.faults) if arguments.faults else None
     clean_up_on_sigterm()
     summary = run_job(job, arguments.out, faults=faults)
-    print(summary.describe(), file=sys.stdout if summary.succeeded else sys.stderr)
+    _tell(summary.describe(), sys.stdout if summary.succeeded else sys.stderr)
     if (arguments.out / "model").exists():
-        print(f"The model is in {arguments.out / 'model'}.")
+        _tell(f"The model is in {arguments.out / 'model'}.", sys.stdout)
     if summary.ending == "stopped":
-        print("The same command resumes it.")
+        _tell("The same command resumes it.", sys.stdout)
+    _tell("", sys.stderr, end="")  # progress may be left in its buffer
     return 0 if summary.succeeded else 1
+
+
+def _tell(text: str, stream: TextIO, end: str = "\n") -> None:
+    """The exit code is the job's, even if the terminal or the pipe has gone."""
+    try:
+        print(text, file=stream, end=end, flush=True)
+    except OSError:
+        os.dup2(os.open(os.devnull, os.O_WRONLY), stream.fileno())

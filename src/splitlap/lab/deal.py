@@ -6,6 +6,7 @@ import os
 import shutil
 import tempfile
 from array import array
+from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
@@ -30,8 +31,13 @@ class Deal(msgspec.Struct, frozen=True):
     skew: float
 
 
-def prepare_offices(job: Job, out: Path) -> dict[str, Path]:
-    """Each client's data folder. `out` is the run's folder; dealt shares go into `out/dealt`."""
+def prepare_offices(
+    job: Job, out: Path, make: Callable[[str], object] = lambda _: None
+) -> dict[str, Path]:
+    """Each client's data folder. `out` is the run's folder; dealt shares go into `out/dealt`.
+
+    `make` is given that folder's name first.
+    """
     if job.local.data is None:
         raise UserError("the job names no data. Set local.data to a folder or a file of text.")
     data = Path(job.local.data)
@@ -40,6 +46,7 @@ def prepare_offices(job: Job, out: Path) -> dict[str, Path]:
         entries = [path for path in entries if not is_clutter(path) and not _holds(path, out)]
         if any(path.is_dir() for path in entries):
             return _own_folders(entries)
+        make("dealt")
         return _dealt_folders(Deal(str(data), job.local.clients, job.local.skew), out)
     except OSError as error:
         raise UserError(

@@ -22,6 +22,7 @@ from typing import NoReturn
 
 import msgspec
 
+from splitlap.lab import signals
 from splitlap.lab.network import enter
 
 PR_SET_PDEATHSIG = 1
@@ -41,6 +42,7 @@ class Launch(msgspec.Struct, tag=True):
     namespace: str | None = None
     environment: dict[str, str] = {}
     clock_skew: float = 0
+    shielded: bool = False  # from a signal that is sent to the whole run
 
 
 class Started(msgspec.Struct, tag=True):
@@ -62,6 +64,7 @@ def serve(link: Connection) -> None:
     waker.setblocking(False)
     signal.set_wakeup_fd(waker.fileno(), warn_on_full_buffer=False)
     signal.signal(signal.SIGCHLD, lambda *_: None)
+    signals.witness()
     gc.disable()  # collecting only slows the imports down
     try:
         while True:
@@ -80,10 +83,11 @@ def serve(link: Connection) -> None:
                 continue
             parent = os.getpid()
             gc.freeze()  # or each child's first collection would copy every page with an object
-            if (pid := os.fork()) == 0:
-                for end in (link, wakeups, waker):
-                    end.close()
-                _run_child(request, parent)
+            with signals.blocked():
+                if (pid := os.fork()) == 0:
+                    for end in (link, wakeups, waker):
+                        end.close()
+                    _run_child(request, parent)
             children.add(pid)
             link.send_bytes(msgspec.msgpack.encode(Started(pid)))
     except (EOFError, ConnectionError):
@@ -125,6 +129,8 @@ def _run_child(launch: Launch, parent: int) -> NoReturn:
 def _set_up_child(launch: Launch, parent: int) -> None:
     signal.set_wakeup_fd(-1)
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+    if not launch.shielded:
+        signals.unblock()
     gc.enable()
     if launch.log is not None:
         log = os.open(launch.log, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)

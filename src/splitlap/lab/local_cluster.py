@@ -120,6 +120,7 @@ class LocalCluster:
             cores,
             self.network.namespace(name),
             {"RAYON_NUM_THREADS": str(threads)},  # the tokenizer's pool
+            shielded=True,
         )
 
     def _start_etcd(self, cleanup: ExitStack, members: list[str]) -> RegistrySettings:

@@ -5,10 +5,10 @@ import signal
 import sys
 import threading
 import time
-from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack
 from pathlib import Path
 
+from splitlap.errors import UserError
 from splitlap.job import Job, keeping_length
 from splitlap.lab.cores import plan_cores, usable_cores
 from splitlap.lab.deal import prepare_offices
@@ -20,11 +20,13 @@ from splitlap.lab.local_cluster import LocalCluster, name_nodes
 from splitlap.lab.nodes import Supervisor
 from splitlap.lab.office_texts import prepare_texts
 from splitlap.lab.run_folder import FAULTS, RunFolder, claim_folder
+from splitlap.lab.signals import StopRequest, leave
 from splitlap.lab.summary import Summary, summarise
 from splitlap.learning.model_files import at_revision
 from splitlap.operator import control
 from splitlap.operator.monitoring.progress import Progress
 from splitlap.protocol.status import Status
+from splitlap.storage.registry import RegistryUnavailable
 
 HEAVY_MODULES = ["splitlap.learning.model", "splitlap.wire.codec"]
 NODE_MODULES = ["splitlap.cli.main", "splitlap.cli.server", "splitlap.cli.client"]
@@ -43,14 +45,14 @@ def run_job(
     forked from a new interpreter, so the caller may have used threads and torch.
     """
     started = time.time()
-    with claim_folder(out.resolve()) as folder:
+    with StopRequest() as stop, claim_folder(out.resolve()) as folder:
         job = keeping_length(folder.record.job, job) if folder.record else job
         if summary := folder.finished(job):
             return summary
         folder.require_same_job(job)
         with ExitStack() as cleanup:
             display = cleanup.enter_context(Progress(sys.stderr if progress else None))
-            summary = _run(cleanup, job, folder, faults or FaultPlan(), display, started)
+            summary = _run(cleanup, job, folder, faults or FaultPlan(), display, stop, started)
         folder.end(summary)
         return summary
 
@@ -61,6 +63,7 @@ def _run(
     folder: RunFolder,
     faults: FaultPlan,
     display: Progress,
+    stop: StopRequest,
     started: float,
 ) -> Summary:
     out = folder.path
@@ -72,9 +75,12 @@ def _run(
     checked_model = start_step(cleanup, launcher, check, at_revision(job, folder.revision(job)))
     launcher.preload(NODE_MODULES)
 
-    offices = prepare_offices(job, out)
+    offices = prepare_offices(job, out, folder.make)
     names = name_nodes(job, offices)
     folder.require_same_nodes(names)
+    if job.local.registry == "etcd":
+        folder.make("etcd")
+    folder.make("cluster")
     cluster = LocalCluster(cleanup, job, out, offices, cores, launcher)
     supervisor = cluster.supervisor
     injector = Injector(faults, supervisor.nodes, cluster.network, out / FAULTS)
@@ -94,8 +100,9 @@ def _run(
     control.resume(out, at_revision(job, model.revision))
     control.note_checked(out, model.fingerprint)
     cluster.start_servers()
+    stop.put_off()
     with injector:
-        status = _watch(folder, supervisor, injector, display)
+        status = _watch(folder, supervisor, injector, display, stop)
         ended = time.time()
         exported = None
         if status.ending != "failed" and control.kept_checkpoints(out):
@@ -111,44 +118,40 @@ def _run(
 
 
 def _watch(
-    folder: RunFolder, supervisor: Supervisor, injector: Injector, display: Progress
+    folder: RunFolder,
+    supervisor: Supervisor,
+    injector: Injector,
+    display: Progress,
+    stop: StopRequest,
 ) -> Status:
     out, status, status_due, stopping = folder.path, None, 0.0, False
-    with _first_interrupt_caught() as interrupted:
-        while True:
-            now = time.monotonic()
-            if now >= status_due:
-                status, status_due = control.read_status(out) or status, now + STATUS_SECONDS
-                if status:
-                    folder.note_chosen(status.chosen)
-                    display.show(status)
-            if status and status.ending:
-                return status
-            if interrupted.is_set() and not stopping:
-                if status is None:
-                    raise KeyboardInterrupt  # there is nothing to save yet
-                stopping = True
-                display.say("Stopping at a checkpoint. Press Ctrl-C again to leave at once.")
-                control.request_stop(out)
-            injector.tick(now, status)
-            supervisor.tend(now)
-            time.sleep(TICK_SECONDS)
+    while True:
+        now = time.monotonic()
+        if now >= status_due:
+            status, status_due = control.read_status(out) or status, now + STATUS_SECONDS
+            if status:
+                folder.note_chosen(status.chosen)
+                display.show(status)
+        if status and status.ending:
+            return status
+        if stop.received and status is None:  # there is nothing to save yet
+            if signal.SIGINT in stop.received:
+                raise KeyboardInterrupt
+            leave(min(stop.received))
+        if (stop.received or display.reader_left) and status and not stopping:
+            display.say("Stopping at a checkpoint. Press Ctrl-C again to leave at once.")
+            stopping = _request_stop(out)
+        injector.tick(now, status)
+        supervisor.tend(now)
+        time.sleep(TICK_SECONDS)
 
 
-@contextmanager
-def _first_interrupt_caught() -> Iterator[threading.Event]:
-    interrupted = threading.Event()
-    if threading.current_thread() is not threading.main_thread():
-        yield interrupted
-        return
-
-    def on_interrupt(*_: object) -> None:
-        if interrupted.is_set():
-            raise KeyboardInterrupt
-        interrupted.set()
-
-    before = signal.signal(signal.SIGINT, on_interrupt)
+def _request_stop(out: Path) -> bool:
+    """False while the registry is away, as when the signal has reached it too."""
     try:
-        yield interrupted
-    finally:
-        signal.signal(signal.SIGINT, before)
+        control.request_stop(out)
+    except UserError as error:
+        if not isinstance(error.__cause__, RegistryUnavailable):
+            raise
+        return False
+    return True

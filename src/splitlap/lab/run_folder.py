@@ -1,10 +1,13 @@
 """A run's folder: its lock, and the record that tells a new job from one to resume."""
 
 import fcntl
+import logging
+import os
 import shutil
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from tempfile import mkdtemp
 
 import msgspec
 
@@ -12,14 +15,18 @@ from splitlap.choices import Choices, choices, with_choices
 from splitlap.errors import UserError
 from splitlap.job import Job, require_resumable
 from splitlap.lab.summary import Summary
+from splitlap.operator.cluster import writing
 from splitlap.storage.files import make_folder, write_file
 
 FAULTS = "faults.jsonl"
 LOCK = "run.lock"
 RECORD = "run.json"
 SUMMARY = "summary.json"
-MADE_BEFORE_NODES = ("cluster", "etcd")
-MADE_BY_A_RUN = (*MADE_BEFORE_NODES, "nodes", "model", "dealt", RECORD, SUMMARY)
+UNBEGUN = ".run-has-not-begun"
+MADE_BEFORE_NODES = ("cluster", "etcd", "dealt")
+MADE_BY_A_RUN = (*MADE_BEFORE_NODES, "nodes", "model", RECORD, SUMMARY, FAULTS)
+
+log = logging.getLogger(__name__)
 
 
 class Record(msgspec.Struct):
@@ -51,11 +58,13 @@ class RunFolder:
                 raise UserError(
                     f"{path / RECORD} is damaged ({error}). Restore it, or use a new folder."
                 ) from error
-        elif (path / "nodes").exists():
-            raise UserError(f"{path} has nodes but no {RECORD}. Restore it, or use a new folder.")
-        else:  # an earlier attempt may have failed a check, with a job that has since been mended
-            for name in MADE_BEFORE_NODES:
-                shutil.rmtree(path / name, ignore_errors=True)
+
+    def make(self, name: str) -> None:
+        """One of `MADE_BEFORE_NODES`. Until the job begins, a mark in it says whose it is."""
+        if not (self.record or (self.path / name / UNBEGUN).exists()):
+            with writing(self.path / name):
+                (self.path / name).mkdir(mode=0o700)
+                write_file(self.path / name / UNBEGUN, b"")
 
     def finished(self, job: Job) -> Summary | None:
         """The summary, if this very job has nothing left to do."""
@@ -101,6 +110,8 @@ class RunFolder:
         (self.path / SUMMARY).unlink(missing_ok=True)
         self._write(RECORD, self.record)
         make_folder(self.path / "nodes")
+        for folder in _unbegun(self.path):
+            (folder / UNBEGUN).unlink()
         return self.record
 
     def note_chosen(self, chosen: Choices) -> None:
@@ -119,12 +130,7 @@ class RunFolder:
 def claim_folder(path: Path) -> Iterator[RunFolder]:
     """Locks the folder. Refuses one in which a run would overwrite what it did not make."""
     try:
-        taken = [name for name in MADE_BY_A_RUN if (path / name).exists()]
-        if taken and not {LOCK, RECORD} & {each.name for each in path.iterdir()}:
-            raise UserError(
-                f"{path / taken[0]} is not from a run, and a run would overwrite it. "
-                "Give --out a new folder."
-            )
+        _require_free(path)
         make_folder(path)
         lock = (path / LOCK).open("a")
     except OSError as error:
@@ -137,4 +143,33 @@ def claim_folder(path: Path) -> Iterator[RunFolder]:
                 f"another run is using {path}. Wait for it, end it with `splitlap stop`, "
                 "or give another --out."
             ) from error
-        yield RunFolder(path)
+        folder = RunFolder(path)
+        if not folder.record and (left := _unbegun(path)):
+            # Anyone may have put files there since, so nothing is removed.
+            aside = Path(mkdtemp(prefix=".killed-start-", dir=path))
+            for each in left:
+                each.rename(aside / each.name)
+            log.warning("An earlier start was killed. What it left is in %s, and can go.", aside)
+        try:
+            yield folder
+        finally:
+            if not (path / RECORD).exists():  # a check has failed
+                for each in _unbegun(path):
+                    shutil.rmtree(each)
+
+
+def _unbegun(path: Path) -> list[Path]:
+    return [path / name for name in MADE_BEFORE_NODES if (path / name / UNBEGUN).exists()]
+
+
+def _require_free(path: Path) -> None:
+    """The lock proves nothing: a run that fails leaves it, and the folder may be used for more."""
+    taken = [path / name for name in MADE_BY_A_RUN if os.path.lexists(path / name)]
+    unmarked = [each for each in taken if each not in _unbegun(path)]
+    if unmarked and not (path / RECORD).exists():
+        if (path / LOCK).exists() and path / "nodes" in taken:
+            raise UserError(f"{path} has nodes but no {RECORD}. Restore it, or use a new folder.")
+        raise UserError(
+            f"{unmarked[0]} is not from a run that began, and a run would overwrite it. "
+            "Move it away, or give --out a new folder."
+        )

@@ -12,14 +12,13 @@ from splitlap.job import Job
 from splitlap.text import printable
 
 PROVENANCE_FILE = "training.json"
-MARK = "<!-- Written by splitlap. The next export replaces it. -->"
 CARD = """\
 ---
 base_model: {quoted_base}
 library_name: {library}
 pipeline_tag: text-generation
 ---
-{mark}
+<!-- Written by splitlap. The next export replaces it, unless it has been edited. -->
 
 # A fine-tuned model
 
@@ -57,14 +56,12 @@ def settings_of(job: Job) -> dict[str, Any]:
     return {"seed": job.seed} | {key: value for key, value in keys.items() if value is not None}
 
 
-def write_card(facts: Provenance, is_adapter: bool, scratch: Path, out: Path) -> None:
-    """Into `scratch`, under a name that replaces nothing of the user's in `out`."""
+def write_card(facts: Provenance, is_adapter: bool, card: Path) -> None:
     steps = sorted(facts.steps.items(), key=lambda each: (-each[1], each[0]))
     steps.append(("in all", sum(facts.steps.values())))
     text = CARD.format(
         quoted_base=json.dumps(facts.base_model),
         library="peft" if is_adapter else "transformers",
-        mark=MARK,
         form="A LoRA adapter" if is_adapter else "A whole model",
         checkpoint=facts.checkpoint,
         base=printable(facts.base_model),
@@ -72,10 +69,8 @@ def write_card(facts: Provenance, is_adapter: bool, scratch: Path, out: Path) ->
         steps="\n".join(f"    {count:>12,}  {printable(name)}" for name, count in steps),
         settings="\n".join(f"    {k} = {json.dumps(v)}" for k, v in facts.settings.items()),
     )
-    readme = out / "README.md"
-    is_theirs = readme.exists() and MARK.encode() not in readme.read_bytes()
-    (scratch / ("MODEL_CARD.md" if is_theirs else readme.name)).write_text(text, "utf-8")
-    (scratch / PROVENANCE_FILE).write_bytes(msgspec.json.format(msgspec.json.encode(facts)))
+    card.write_text(text, "utf-8")
+    card.with_name(PROVENANCE_FILE).write_bytes(msgspec.json.format(msgspec.json.encode(facts)))
 
 
 def read_provenance(export: Path) -> Provenance | None:

@@ -1,9 +1,7 @@
 """Writes both blocks as one folder that stock transformers and peft load."""
 
 import json
-import shutil
 from pathlib import Path
-from tempfile import TemporaryDirectory
 
 from safetensors import SafetensorError
 from safetensors.torch import save_file
@@ -14,15 +12,10 @@ from splitlap.errors import UserError
 from splitlap.job import Job
 from splitlap.learning import stock
 from splitlap.learning.base import Base
-from splitlap.learning.card import PROVENANCE_FILE, Provenance, settings_of, write_card
-from splitlap.learning.model_files import ADAPTER_FILES, fingerprint
+from splitlap.learning.card import Provenance, settings_of, write_card
+from splitlap.learning.export_folder import export_folder
+from splitlap.learning.model_files import fingerprint
 from splitlap.learning.tokenizer import ModelTokenizer
-
-MODEL_FILES = ("config.json", "generation_config.json", "model*.safetensors*")
-TOKENIZER_FILES = (
-    *("chat_template.*", "additional_chat_templates/*.jinja", "special_tokens_map.json"),
-    *("added_tokens.json", "tokenizer.model", "vocab.json", "merges.txt"),
-)
 
 
 def export(
@@ -37,7 +30,7 @@ def export(
 ) -> None:
     """A PEFT adapter, or a whole fp32 model if `merged` or the job trained in full.
 
-    It replaces an earlier export in `out`, once the new one is complete, and no other file.
+    It replaces an earlier export in `out`, once the new one is on the disk, and no other file.
     """
     if out.resolve() == folder.resolve():
         raise UserError(f"{out} holds the base model. Export to another folder.")
@@ -47,8 +40,8 @@ def export(
         model.name, model.revision, fingerprint(folder), checkpoint, steps or {}, settings_of(job)
     )
     try:
-        out.mkdir(parents=True, exist_ok=True)
-        with TemporaryDirectory(prefix=".export-", dir=out) as scratch, stock.quiet():
+        with export_folder(out) as place, stock.quiet():
+            scratch = str(place.scratch)
             if is_adapter:
                 _write_adapter(base, client_flat, server_flat, scratch)
             else:
@@ -57,20 +50,13 @@ def export(
                 Path(scratch, "generation_config.json")
             )
             tokenizer.save(scratch)
-            write_card(facts, is_adapter, Path(scratch), out)
-            for file in filter(Path.is_file, Path(scratch).rglob("*")):
-                shutil.copymode(
-                    Path(scratch, PROVENANCE_FILE), file
-                )  # safetensors ignores the umask
-            # transformers would load a leftover adapter or template in place of the new files.
-            for pattern in ADAPTER_FILES + MODEL_FILES + TOKENIZER_FILES:
-                for old in out.glob(pattern):
-                    old.unlink()
-            for new in Path(scratch).iterdir():
-                if new.is_dir():
-                    shutil.rmtree(out / new.name, ignore_errors=True)
-                new.replace(out / new.name)
-    except (OSError, SafetensorError) as error:
+            card = "MODEL_CARD.md" if place.is_users("README.md") else "README.md"
+            write_card(facts, is_adapter, place.scratch / card)
+            place.replace(folder)
+    except Exception as error:
+        # `tokenizers` reports a full disk as a plain Exception.
+        if not (isinstance(error, OSError | SafetensorError) or "(os error" in str(error)):
+            raise
         raise UserError(
             f"cannot write the model to {out}: {error}. Choose a writable folder with room."
         ) from error

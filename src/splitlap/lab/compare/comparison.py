@@ -25,6 +25,7 @@ from splitlap.lab.compare.runs import (
     require_same_job,
 )
 from splitlap.lab.forked_steps import check_model
+from splitlap.operator.pages import require_own_report
 from splitlap.storage.files import write_file
 
 HELD_OUT_TOKENS = 32_768
@@ -47,6 +48,7 @@ def compare_modes(
     runs = {"sync": baseline or out / "sync", "async": out / "async"}
     if held_out_tokens < 1:
         raise UserError(f"cannot score on {held_out_tokens} held-out tokens. Ask for at least 1.")
+    require_own_report(out / "compare.json", "gain_kept", "report.html", "compare.png")
     jobs = mode_jobs(job, set_sync, set_async)
     shared = chosen_for_both(jobs.values(), chosen(runs["sync"]) or chosen(runs["async"]))
     require_same_job(jobs["sync"], runs["sync"], shared)

@@ -14,6 +14,7 @@ from splitlap.job import Job, with_settings
 from splitlap.lab.compare.comparison import HELD_OUT_TOKENS, compare_modes
 from splitlap.lab.compare.jobs import is_shared, mode_jobs
 from splitlap.lab.compare.measures import About, Comparison
+from splitlap.operator.pages import require_own_report
 from splitlap.storage.files import write_file
 
 
@@ -69,6 +70,7 @@ def study_modes(
         raise UserError("give at least one seed, and to sweep, a key and its different values.")
     if key in ("seed", "train.mode"):
         raise UserError(f"{key} cannot be swept. Both modes run anyway, and --seeds repeats them.")
+    require_own_report(out / "study.json", "seeds", "report.html", "study.png")
     arms = {value: (job, list(set_async)) for value in values or [""]}
     for value in values:
         setting = f"{key}={value}"

@@ -2,11 +2,16 @@
 
 import math
 import os
+import signal
 import subprocess
 import sys
 import threading
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
+
+from splitlap.lab.signals import blocked
+
+END = signal.SIGALRM  # SIGTERM is blocked
 
 
 class Relay:
@@ -32,22 +37,24 @@ def start_relay(
 ) -> Iterator[Relay]:
     """Runs a module with our process id as its argument, so that it can end when we have died.
 
-    It has its own session, so that the links outlast a Ctrl-C until the nodes have saved.
+    The links outlast a Ctrl-C or a SIGTERM, until the nodes have saved.
     """
-    with subprocess.Popen(
-        [sys.executable, "-P", "-m", module, str(os.getpid())],
-        stdin=subprocess.PIPE,
-        stdout=subprocess.PIPE,
-        text=True,
-        pass_fds=descriptors,
-        start_new_session=True,
-    ) as process:
+    with blocked():
+        process = subprocess.Popen(
+            [sys.executable, "-P", "-m", module, str(os.getpid())],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            text=True,
+            pass_fds=descriptors,
+            start_new_session=True,
+        )
+    with process:
         try:
             if cores:
                 os.sched_setaffinity(process.pid, cores)
             yield Relay(process)
         finally:
-            process.terminate()
+            process.send_signal(END)
 
 
 def share_out(names: Sequence[str]) -> list[Sequence[str]]:

@@ -18,6 +18,7 @@ import msgspec
 from splitlap.lab.network import frames
 from splitlap.lab.network.bottleneck import Bottleneck
 from splitlap.lab.network.links import LinkSettings
+from splitlap.lab.network.relays import END
 
 IDLE_SECONDS = 0.2
 FRAMES_A_TURN = 32
@@ -139,7 +140,7 @@ if __name__ == "__main__":
         os.nice(-10)  # a real link does not slow down when its hosts are busy
         Path("/proc/self/timerslack_ns").write_text("1")
     router = Router(msgspec.json.decode(sys.stdin.readline(), type=Plan))
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit())
+    signal.signal(END, lambda *_: sys.exit())
     try:
         print("ready", flush=True)
         router.run(int(sys.argv[1]))

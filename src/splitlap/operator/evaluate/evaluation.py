@@ -23,9 +23,11 @@ from splitlap.learning.model_files import fingerprint, resolve_model
 from splitlap.learning.tokenizer import ModelTokenizer, Refused, is_assistant
 from splitlap.operator.evaluate import recall
 from splitlap.operator.evaluate.instructions import ANSWER_TOKENS, instructions
+from splitlap.operator.pages import require_own_report
 from splitlap.records.pseudonyms.options import KEEP_NAMES, PSEUDONYMS, Privacy
 from splitlap.records.snapshot import Snapshot, open_snapshot
 
+RESULTS_FILE, REPORT_FILE = "evaluation.json", "report.html"
 TOKENS = 2**15
 PROMPT_ANSWER_TOKENS = 200
 MOST_PROMPTS = 500
@@ -106,6 +108,7 @@ class _Results(NamedTuple):
 def evaluate(request: Request, say: Callable[[str], object] = lambda _: None) -> Evaluation:
     if request.out.resolve().is_relative_to(request.data.resolve()):
         raise UserError(f"{request.out} is among the files, so it would be learnt. Choose another.")
+    require_own_report(request.out / RESULTS_FILE, "other_loss", REPORT_FILE)
     is_adapter, facts = _is_adapter(request.model), read_provenance(request.model)
     name, base = _base_of(request, is_adapter, facts)
     # An export of release 0.1.0 may lack its base model's template.

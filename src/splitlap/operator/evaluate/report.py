@@ -7,13 +7,12 @@ from pathlib import Path
 import msgspec
 
 from splitlap.errors import UserError
-from splitlap.operator.evaluate.evaluation import Evaluation
+from splitlap.operator.evaluate.evaluation import REPORT_FILE, RESULTS_FILE, Evaluation
 from splitlap.operator.evaluate.recall import PASSAGE_TOKENS
 from splitlap.operator.pages import fill
 from splitlap.storage.files import write_file
 from splitlap.text import counted, printable
 
-RESULTS_FILE, REPORT_FILE = "evaluation.json", "report.html"
 LEAST_KEPT = 0.9
 FEWEST_FOLLOWED = 30  # below this the base model is no assistant, and a share says little
 MOST_SHOWN = 50

@@ -1,6 +1,7 @@
 """A run's progress: a bar on a terminal, and a plain line now and then anywhere else."""
 
 import time
+from contextlib import suppress
 from typing import Self, TextIO
 
 from tqdm import tqdm
@@ -14,10 +15,11 @@ START_SECONDS = 20  # that nodes are still absent is no news before this
 
 
 class Progress:
-    """Shows nothing if `stream` is None."""
+    """Shows nothing if `stream` is None. A stream that fails never ends the run."""
 
     def __init__(self, stream: TextIO | None) -> None:
         self._stream = stream
+        self.reader_left = False  # it was a pipe, as under `| head`
         self._line_due = 0.0
         self._notice = self._settings = ""
         self._settled_at = time.monotonic() + START_SECONDS
@@ -31,12 +33,16 @@ class Progress:
 
     def __exit__(self, *_: object) -> None:
         if self._bar is not None:
-            self._bar.close()
+            with suppress(OSError):
+                self._bar.close()
 
     def say(self, message: str) -> None:
-        if self._stream:
-            tqdm.write(printable(message), file=self._stream)
-            self._stream.flush()
+        try:
+            if self._stream:
+                tqdm.write(printable(message), file=self._stream)
+                self._stream.flush()
+        except OSError as error:
+            self.reader_left |= isinstance(error, BrokenPipeError)
 
     def show(self, status: Status) -> None:
         if status.chosen and self._settings != settings(status):
