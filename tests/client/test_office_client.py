@@ -21,6 +21,7 @@ from splitlap.learning.model_files import fingerprint
 from splitlap.protocol import messages as m
 from splitlap.protocol.leader.directory import SUPERSEDED
 from splitlap.protocol.ledger import Account
+from splitlap.records.snapshot import Snapshot
 from splitlap.server.enrol import open_server, serve
 from splitlap.wire import connect, credentials, probe
 from splitlap.wire.channel import ChannelClosed
@@ -136,6 +137,29 @@ def test_a_server_that_is_cut_off_does_not_take_an_office_back_to_an_old_job(sit
     monkeypatch.setattr(dialler.Dialler, "greet", greet)
     script = in_turn([], [m.Ended("limit")])
     assert with_servers(site, script, lambda: node.run_client(site.options)) == "limit"
+
+
+@pytest.mark.parametrize("waits_for", ["its hours", "the next job"])
+def test_the_text_is_that_of_the_first_start(site, monkeypatch, caplog, waits_for):
+    real, stay, late = node._connect, waits_for == "the next job", site.options.data / "late.txt"
+
+    async def connect_later(dialler, *more):
+        channel, settings = await real(dialler, *more)
+        if not late.exists():
+            if dialler.options.early:
+                await asyncio.to_thread(dialler.options.early.take)
+            late.write_text("Filed while the office was waiting.")
+            settings = msgspec.structs.replace(settings, ending="complete" if stay else None)
+        return channel, settings
+
+    monkeypatch.setattr(node, "_connect", connect_later)
+    monkeypatch.setattr(node, "WAIT_SECONDS", 0)
+    options = replace(site.options, stay=stay)
+    monkeypatch.setattr(node.Office, "session", Mock(side_effect=ZeroDivisionError))
+    with pytest.raises(ZeroDivisionError):
+        with_servers(site, in_turn([]), lambda: node.run_client(options))
+    assert ("late.txt" in Snapshot.load(options.folder).report.read) == stay
+    assert ("1 file added (late.txt)" in caplog.text) != stay
 
 
 def test_a_second_copy_that_stays_does_not_push_out_the_first_again(site):

@@ -24,6 +24,7 @@ from splitlap.client.hours import Hours
 from splitlap.errors import UserError
 from splitlap.job import FIRST_JOB
 from splitlap.protocol import messages as m
+from splitlap.records.early import EarlyReading
 from splitlap.records.pseudonyms.options import PSEUDONYMS, Privacy
 from splitlap.storage.jobs import job_folder
 from splitlap.wire.channel import OFFICE_HEARTBEAT_SECONDS, Channel, ChannelClosed
@@ -70,6 +71,7 @@ class OfficeOptions:
     stay: bool = False
     reread: Literal["", "changes", "all"] = ""
     job: str = FIRST_JOB  # the one that a server has named
+    early: EarlyReading | None = None  # the folder as it was at the start
 
     @property
     def job_folder(self) -> Path:

@@ -24,7 +24,7 @@ from splitlap.client.dialler import (
 from splitlap.client.hours import Hours
 from splitlap.client.introduction import introduce
 from splitlap.client.learner import Learner
-from splitlap.client.preparation import outdated, prepare
+from splitlap.client.preparation import end_early_reading, outdated, prepare, reading_at_once
 from splitlap.client.requests import LEDGER_BYTES
 from splitlap.client.tracing import STAGES, Tracer
 from splitlap.client.trouble import report
@@ -69,13 +69,14 @@ _log = logging.getLogger(__name__)
 async def run_client(options: OfficeOptions) -> Ending:
     """Trains until the job is over, or with `stay` for ever."""
     assert options.data is not None
-    with occupy(options.folder):
+    with occupy(options.folder), reading_at_once(options) as options:
         dialler, compute = await Dialler.open(options), executor("compute", options.cores)
         just_ended = None  # a server may take a moment to hear of it
         while True:
             channel, settings = await _connect(dialler)
             if options.stay and (settings.ending in LAST_ENDINGS or settings.id == just_ended):
                 just_ended = None
+                end_early_reading(options)
                 await _stand_by(dialler, channel, "The job has ended. Waiting for the next.")
                 continue
             dialler.turn_to(settings.id)
@@ -94,6 +95,7 @@ async def run_client(options: OfficeOptions) -> Ending:
                 if not (options.stay and may_pass) or isinstance(error, TurnedAway):
                     raise
                 await _sit_out_job(dialler, error)
+            end_early_reading(options)
             gc.collect()  # the model's memory, which the box may not need for months
 
 
@@ -345,6 +347,7 @@ class Office:
                         raise ChannelClosed("it is behind the other servers")
                     if not self.core.generation:
                         self.learner.snapshot.note_accepted(self.dialler.options.job_folder)
+                        end_early_reading(self.dialler.options)
                     self.dialler.served()
                     self._say(f"Training with {self.dialler.address}.")
                 case m.Redirect(address):

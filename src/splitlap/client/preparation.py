@@ -3,8 +3,9 @@
 import asyncio
 import logging
 import os
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager, suppress
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
@@ -21,6 +22,7 @@ from splitlap.learning.blocks import ClientBlock
 from splitlap.learning.model_files import has_digest, resolve_model
 from splitlap.protocol.ledger import Account
 from splitlap.protocol.messages import Settings
+from splitlap.records.early import EarlyReading
 from splitlap.records.folder import read_documents
 from splitlap.records.pseudonyms.detector import (
     detector_from_servers,
@@ -41,9 +43,31 @@ _log = logging.getLogger(__name__)
 def require_data(options: OfficeOptions) -> None:
     """Finds a wrong folder, or no detector, before anything is dialled. Only at the first start."""
     assert options.data is not None
-    if not any(os.path.exists(each / SNAPSHOT) for each in job_folders(options.folder).values()):
+    if _is_first_start(options):
         next(read_documents(options.data, Report(), bool, options.folder, options.columns, 1))
         require_detector(options)
+
+
+@contextmanager
+def reading_at_once(options: OfficeOptions) -> Iterator[OfficeOptions]:
+    """What is filed while the office waits, for its hours or for a server, is not learnt."""
+    assert options.data is not None
+    if not (options.reread or _is_first_start(options)):
+        yield options
+        return
+    early = EarlyReading(options.data, options.folder, options.columns, options.cores)
+    with closing(early):
+        yield replace(options, early=early)
+
+
+def end_early_reading(options: OfficeOptions) -> None:
+    """Once a job has accepted it or passed, any later snapshot is of the folder as it is then."""
+    if options.early:
+        options.early.close()
+
+
+def _is_first_start(options: OfficeOptions) -> bool:
+    return not any(os.path.exists(each / SNAPSHOT) for each in job_folders(options.folder).values())
 
 
 @blaming("detector")
@@ -119,6 +143,7 @@ def office_snapshot(
             on_estimate=on_estimate,
             reread=options.reread,
             other=other,
+            early=options.early,
         )
     finally:
         load_tagger.cache_clear()  # training needs its memory

@@ -24,6 +24,7 @@ from splitlap.protocol.ranges import Ranges
 from splitlap.records import packing
 from splitlap.records.contents import Contents, Source, Stamp, differences, stamps
 from splitlap.records.documents import Document, Unusable
+from splitlap.records.early import EarlyReading, read_now
 from splitlap.records.folder import read_with_places
 from splitlap.records.formats.readers import reader
 from splitlap.records.pseudonyms.options import PSEUDONYMS, Privacy, listed_names
@@ -231,13 +232,15 @@ def open_snapshot(
     job_dir: Path | None = None,
     reread: Reread = "",
     other: Account | None = None,
+    early: EarlyReading | None = None,
 ) -> Snapshot:
     """The snapshot in `node_dir`. `data` is read only if there is no good one for this job.
 
     Without `keep`, a new one lasts only as long as the result, and so does not pin the text.
     `on_estimate` hears about how many micro-batches an epoch has, before names are looked for.
     With `reread` it is brought up to date with `data`. `other` is the servers' account of this
-    office, if they have found that it is of other text than this snapshot.
+    office, if they have found that it is of other text than this snapshot. `early` stands in for
+    `data` while it is open.
     """
     train, job_dir = job.train, job_dir or node_dir
     path, tokenizer = job_dir / SNAPSHOT, _tokenizer_digest(model_folder)
@@ -257,7 +260,7 @@ def open_snapshot(
             earlier = lost(other, train.epochs, _accepted(job_dir), recipe, reread == "all")
         cores, partial = cores or len(os.sched_getaffinity(0)), path.with_suffix(".partial")
         tokeniser = tokeniser or Tokeniser(model_folder)
-        reading = _Reading(data, node_dir, recipe, tokeniser, cores, privacy, columns)
+        reading = _Reading(data, node_dir, recipe, tokeniser, cores, privacy, columns, early)
         try:
             with _private_file(partial) as file:
                 replaced = reading.write(Writer(file), path.parent, earlier, on_estimate)
@@ -296,6 +299,7 @@ class _Reading:
     cores: int
     privacy: Privacy
     columns: Sequence[str]
+    early: EarlyReading | None
     entries: list[Entry] = field(default_factory=list)  # the documents that the model can learn
 
     def write(
@@ -306,14 +310,10 @@ class _Reading:
         on_estimate: Callable[[int], object] | None,
     ) -> Counter[tuple[str, str]]:
         """Returns what was replaced."""
-        recipe, report, contents = (
-            self.recipe,
-            Report(),
-            earlier.contents if earlier else Contents(),
+        recipe, contents = self.recipe, earlier.contents if earlier else Contents()
+        contents.files, report, found = (self.early and self.early.take()) or read_now(
+            self.data, self.node_dir, self.columns, self.cores, contents.files
         )
-        # First, so that a file that changes while it is read is seen to have changed.
-        contents.files = stamps(self.data, self.node_dir, contents.files)
-        found = read_with_places(self.data, report, self.node_dir, self.columns, self.cores)
         if earlier and earlier.manifest.is_blind:
             found = iter(())
         with TemporaryFile(dir=scratch) as texts, TemporaryFile(dir=scratch) as tokens:

@@ -1,0 +1,62 @@
+"""Reads a folder when the client starts, though its hours or its job may begin much later.
+
+The text waits in a file with no name, so real names are never left on the disk.
+"""
+
+import pickle
+import threading
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from copy import deepcopy
+from itertools import takewhile
+from pathlib import Path
+from tempfile import TemporaryFile
+from typing import IO
+
+from splitlap.records.contents import Stamp, stamps
+from splitlap.records.documents import Document
+from splitlap.records.folder import read_with_places
+from splitlap.records.report import Report
+
+Reading = tuple[dict[str, Stamp], Report, Iterator[tuple[str, str | None, Document]]]
+
+
+def read_now(
+    data: Path, node_dir: Path, columns: Sequence[str], cores: int, known: dict[str, Stamp]
+) -> Reading:
+    """The report fills as the documents are taken."""
+    # First, so that a file that changes while it is read is seen to have changed.
+    files, report = stamps(data, node_dir, known), Report()
+    return files, report, read_with_places(data, report, node_dir, columns, cores)
+
+
+class EarlyReading:
+    def __init__(self, data: Path, node_dir: Path, columns: Sequence[str], cores: int) -> None:
+        self._closed, self._open = threading.Event(), ExitStack()
+        thread = ThreadPoolExecutor(1, "reading")
+        self._read = thread.submit(self._spool, data, node_dir, columns, cores)
+        thread.shutdown(wait=False)
+
+    def take(self) -> Reading | None:
+        """Waits until all is read. None once it is closed."""
+        if self._closed.is_set():
+            return None
+        files, report, file, count = self._read.result()
+        file.seek(0)
+        return files, deepcopy(report), (pickle.load(file) for _ in range(count))
+
+    def close(self) -> None:
+        self._closed.set()
+        self._read.add_done_callback(lambda _: self._open.close())
+
+    def _spool(
+        self, data: Path, node_dir: Path, columns: Sequence[str], cores: int
+    ) -> tuple[dict[str, Stamp], Report, IO[bytes], int]:
+        file = self._open.enter_context(TemporaryFile(dir=node_dir))  # noqa: SIM115
+        files, report, found = read_now(data, node_dir, columns, cores, {})
+        count = 0
+        for each in takewhile(lambda _: not self._closed.is_set(), found):
+            pickle.dump(each, file)
+            count += 1
+        return files, report, file, count
