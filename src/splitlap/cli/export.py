@@ -15,11 +15,18 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_export_arguments(parser)
     add_job_number_argument(parser)
     parser.add_argument(
-        "--checkpoint", metavar="N", type=int, help="a kept checkpoint (default: the newest)"
+        "--checkpoint",
+        metavar="N|best|last",
+        type=checkpoint,
+        help="a kept checkpoint (default: the last, unless a scored one is clearly better)",
     )
     parser.add_argument(
         "--model", metavar="FOLDER", type=Path, help="the base model, if not where the job says"
     )
+
+
+def checkpoint(text: str) -> int | str:
+    return text if text in ("best", "last") else int(text)
 
 
 def run(arguments: argparse.Namespace) -> int:

@@ -43,7 +43,7 @@ def back_up(folder: Path, out: Path) -> Commit:
                 newest = choose(commit.checkpoints, None, folder)
                 if not _fetch(folder, newest, _store(out, commit)):
                     continue
-            # The oldest may be the best, to which a job that diverges goes back.
+            # In a job of release 0.1.0, the oldest may be the best.
             commit = _with_copies(folder, out, commit, (0, -1))
             others = tuple(
                 replace(each, commit=_with_copies(folder, out, each.commit, (-1,)))
@@ -72,12 +72,14 @@ def _store(out: Path, commit: Commit) -> CheckpointStore:
 
 
 def _with_copies(folder: Path, out: Path, commit: Commit, places: Sequence[int]) -> Commit:
-    """Copies the checkpoints at these places. The newest stays listed, so no job starts afresh."""
-    wanted = dict.fromkeys(commit.checkpoints[at] for at in places if commit.checkpoints)
+    """Copies the best checkpoint, and those at these places. The job's own stay listed anyway."""
+    placed = [commit.checkpoints[at] for at in places if commit.checkpoints]
+    wanted = [x for x in commit.checkpoints if x in placed or x.reference.number == commit.best]
     had = [each for each in wanted if _fetch(folder, each, _store(out, commit))]
-    if missing := [each for each in commit.checkpoints[-1:] if each not in had]:
+    needed = commit.newest, commit.start, commit.preferred
+    if missing := [x for x in commit.checkpoints if x.reference in needed and x not in had]:
         _log.warning("No copy of job %d's model can be reached.", job_number(commit.job))
-    return replace(commit, checkpoints=(*had, *missing))
+    return replace(commit, checkpoints=tuple(x for x in commit.checkpoints if x in had + missing))
 
 
 def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None) -> Commit:

@@ -1,0 +1,143 @@
+"""Which checkpoint is best, and who may say that a job has diverged."""
+
+import pytest
+from msgspec.structs import replace
+from test_protocol_scenarios import events, hello, offices, train
+
+from splitlap.lab.simulator.office import Learner
+from splitlap.lab.simulator.referee import Referee
+from splitlap.lab.simulator.scenario import TOKENS, Fault, Scenario, make_job
+from splitlap.lab.simulator.world import World, simulate
+from splitlap.protocol.evaluation import Candidate, History, Sums
+from splitlap.protocol.leader.core import Leader
+from splitlap.protocol.ledger import Record
+from splitlap.protocol.messages import Score
+from splitlap.protocol.tier_messages import Claim, Confirm
+
+
+def scored(history, checkpoint, voters, tokens=300, full=False, **losses):
+    scores = {name: Sums(tokens * loss, tokens) for name, loss in losses.items()}
+    return history.with_scores(Candidate(checkpoint), scores if full else {}, scores, voters)
+
+
+def test_the_first_office_to_join_is_not_the_whole_median():
+    history = scored(History(), 0, 7, early=3)
+    assert not scored(history, 1, 7, early=9).diverged
+    history = scored(history, 1, 7, early=9, **dict.fromkeys("abcdef", 3))
+    assert not history.diverged
+    assert scored(history, 2, 7, early=9, **dict.fromkeys("abcdef", 2)).best_checkpoint == 2
+    assert scored(history, 2, 7, early=9, **dict.fromkeys("abcdef", 4)).diverged
+
+
+def test_one_false_score_of_two_decides_nothing():
+    history = scored(scored(History(), 0, 2, a=3, b=3), 1, 2, a=2, b=2)
+    assert not scored(history, 2, 2, a=1.9, b=50).diverged
+    assert scored(history, 2, 2, a=4, b=0).best_checkpoint == 1
+    assert scored(history, 2, 2, a=3, b=3).diverged
+
+
+def test_a_checkpoint_that_only_new_offices_scored_is_not_the_best():
+    history = scored(scored(History(), 0, 1, day=3), 1, 1, day=2)
+    history = scored(scored(history, 2, 2, night=9), 3, 2, night=8)
+    assert history.best_checkpoint == 1
+
+
+def test_scores_of_other_text_are_not_compared():
+    history = scored(scored(History(), 0, 1, 60, True, a=3), 1, 1, 60, True, a=2)
+    longer = scored(history, 2, 1, 300, True, a=4)
+    assert (longer.diverged, longer.best_checkpoint, longer.befores) == (False, 1, {})
+    assert scored(longer, 3, 1, 300, True, a=5).diverged
+
+
+def test_late_offices_can_tell_that_the_model_is_worse_than_its_base():
+    history = scored(scored(History(), 0, 1, full=True, early=3), 1, 1, early=2)
+    history = history.with_first(dict.fromkeys("abc", Sums(900, 300)))
+    history = scored(history, 2, 4, full=True, a=5, b=5, c=5)
+    assert (history.diverged, history.best_checkpoint) == (True, 1)
+
+
+def test_one_offices_overflow_is_left_out_of_the_reported_loss():
+    history = scored(History(), 0, 3, full=True, a=3, b=3, c=3)
+    history = scored(history, 1, 3, full=True, a=2, b=2, c=1e12)
+    assert history.before_and_after(1) == (3, 2) == tuple(x.loss for x in history.points)
+
+
+def test_an_older_loss_is_not_shown_for_a_newer_checkpoint():
+    assert scored(History(), 0, 1, full=True, a=3).before_and_after(1) == (3, None)
+
+
+@pytest.mark.parametrize(
+    ("roster", "diverged"), [("abcdefgh", False), ("cd", False), ("abc", True)]
+)
+def test_faulty_offices_count_against_the_whole_roster_and_only_while_on_it(roster, diverged):
+    """Only the two faulty ones have come back since the servers last regrouped."""
+    leader = Leader(make_job(train()), 2, Record(), 1, ["server"], "model", 0)
+    leader.set_roster(frozenset(roster))
+    for name in "ab":
+        leader.from_shard("server", Confirm(name, 1), 0)
+        leader.from_shard("server", Claim(name, 0, hello(), fault="its numbers overflowed"), 0)
+    assert leader.has_diverged == diverged
+
+
+@pytest.fixture
+def loss_by_steps(monkeypatch):
+    """Takes a function from the micro-batches in a checkpoint to every office's loss on it."""
+    carry_out = Learner.carry_out
+
+    def use(loss):
+        def scoring(learner, work):
+            answer = carry_out(learner, work)
+            if isinstance(answer, Score):
+                tokens = 1000 * TOKENS
+                return replace(
+                    answer, loss=tokens * loss(len(learner._scoring.keys)), tokens=tokens
+                )
+            return answer
+
+        monkeypatch.setattr(Learner, "carry_out", scoring)
+
+    monkeypatch.setattr(Referee, "ends", lambda *_: None)  # it knows only of bad tensors
+    return use
+
+
+def test_a_short_job_with_too_many_epochs_has_a_best(loss_by_steps):
+    loss_by_steps(lambda steps: 2 + abs(steps - 150) / 300)
+    result = simulate(Scenario(make_job(train(epochs=12)), offices(20, 20, 20), 1))
+    status = result.status
+    assert events(result, "finish")[-1]["time"] < 30  # when the first checkpoint would be due
+    assert status.ending == "diverged" and 100 < status.saved < 200
+    assert sum(each.saved for each in status.clients) == status.saved
+
+
+@pytest.mark.parametrize(
+    ("loss", "notice"),
+    [
+        (lambda steps: 2 + abs(steps - 130) / 600, "so it is the one that is handed over"),
+        (lambda steps: 2 + steps / 9000, "higher than before training"),
+    ],
+)
+def test_a_complete_job_says_if_its_last_checkpoint_is_not_its_best(loss_by_steps, loss, notice):
+    loss_by_steps(loss)
+    status = simulate(Scenario(make_job(train(epochs=3)), offices(20, 20, 20), 1)).status
+    assert status.ending == "complete" and notice in status.notice
+
+
+def test_the_last_score_outlives_a_resume_to_which_offices_return_late(loss_by_steps):
+    """All is well up to the stop, and the ruin that follows is still better than the base."""
+    stop = (Fault("stop", 3), *(Fault("crash", 4.5, 40, number) for number in (1, 2)))
+    saved = []
+    loss_by_steps(lambda steps: 9 if not steps else 2 if steps <= min(saved or [steps]) else 4)
+    scenario = Scenario(make_job(train(), every_seconds=5), offices(200, 200, 200), 1, stop)
+    saved.append(events(simulate(scenario), "commit")[0]["saved"])
+    status = simulate(scenario).status
+    assert (status.ending, status.saved) == ("diverged", saved[0])
+
+
+def test_a_leader_gives_up_its_lease_when_the_job_ends():
+    world = World(Scenario(make_job(train()), offices(5), 2))
+    while world.tier.final is None:
+        world.clock.step()
+    ended = world.clock.now
+    while world.clock.now < ended + 0.5:
+        world.clock.step()
+    assert world.tier.registry.holder is None
