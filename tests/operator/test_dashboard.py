@@ -1,22 +1,27 @@
 """The terminal view, the live page and the metrics."""
 
 import io
+from unittest.mock import Mock
 from urllib.error import HTTPError
 from urllib.request import Request, urlopen
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
 from rich.console import Console
 from selenium.webdriver.common.by import By
 from selenium.webdriver.support.ui import Select, WebDriverWait
 from tensorboard.backend.event_processing.event_accumulator import EventAccumulator
 
+from splitlap.cli import status as cli_status
+from splitlap.cli.main import main
 from splitlap.errors import UserError
 from splitlap.operator.monitoring import live_page
 from splitlap.operator.monitoring.curves import Curves
 from splitlap.operator.monitoring.live_page import parse_address, serve
 from splitlap.operator.monitoring.terminal import render
+from splitlap.operator.monitoring.words import NOTHING, facts
 from splitlap.protocol.status import LossPoint, Status
 
 
@@ -128,6 +133,38 @@ def test_the_last_status_stays_while_no_leader_answers(status, monkeypatch):
     assert "regrouping" in seen[1]["notice"]
     assert "registry" in seen[2]["notice"]
     assert seen[3] == seen[0]
+
+
+def test_a_job_that_is_resumed_with_its_servers_down_is_not_up(status, monkeypatch):
+    monkeypatch.setattr(live_page, "FRESH_SECONDS", 0)
+    answers = [replace(status, ending="stopped", time=1), None]
+    with serve(lambda: answers.pop(0), "127.0.0.1", 0) as url:
+        stopped, resumed = (get(url + "metrics") for _ in range(2))
+    assert "splitlap_up 1.0" in stopped and "splitlap_up 0.0" in resumed
+
+
+def test_the_page_with_curves_outlives_the_registry(status, tmp_path, monkeypatch):
+    answers = [status, UserError("the registry does not answer"), status, KeyboardInterrupt()]
+    monkeypatch.setattr(cli_status, "CURVE_SECONDS", 0)
+    monkeypatch.setattr(cli_status, "read_status", Mock(side_effect=answers))
+    monkeypatch.setattr(cli_status, "supply_servers", lambda _: "")
+    assert main(["status", str(tmp_path), "--serve", "0", "--tensorboard", str(tmp_path)]) == 0
+    assert cli_status.read_status.call_count == len(answers)
+
+
+@pytest.mark.parametrize(
+    ("ending", "scored", "shown"),
+    [
+        ("stopped", [0], (NOTHING, "from 5.0000")),
+        ("stopped", [0, 2], (NOTHING, "from 5.0000")),
+        (None, [0], (NOTHING, "from 5.0000")),
+        (None, [0, 2], ("3.0000", "from 5.0000, at checkpoint 2")),
+    ],
+)
+def test_a_loss_is_never_shown_as_that_of_a_newer_checkpoint(ending, scored, shown):
+    losses = [LossPoint(number, number, number, 5 - number) for number in scored]
+    status = Status(mode="async", ending=ending, checkpoint=4, loss_before=5, losses=losses)
+    assert facts(status)[0] == ("Held-out loss", *shown)
 
 
 def test_the_server_only_reads_and_only_under_its_own_name(status):

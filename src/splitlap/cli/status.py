@@ -13,6 +13,7 @@ import msgspec
 from rich.console import Console
 
 from splitlap.cli.common import add_folder_argument, add_job_number_argument
+from splitlap.errors import UserError
 from splitlap.job import job_number
 from splitlap.operator.control import list_jobs, read_status, supply_servers
 from splitlap.operator.monitoring.curves import Curves
@@ -88,13 +89,19 @@ def _print(status: Status, arguments: argparse.Namespace) -> None:
         Console().print(render(status, every_office=arguments.all))
 
 
+def _unless_away(read: Callable[[], Status | None]) -> Status | None:
+    with suppress(UserError):  # the page says what is wrong with the registry
+        return read()
+    return None
+
+
 def _serve(
     read: Callable[[], Status | None], complete: Complete, address: str, curves: Curves | None
 ) -> int:
     with serve(read, *parse_address(address), complete) as url, suppress(KeyboardInterrupt):
         print(f"Live page: {url}\nMetrics:   {url}metrics\nCtrl-C ends this.", flush=True)
         while True:
-            if curves and (status := read()):
+            if curves and (status := _unless_away(read)):
                 curves.add(status)
             time.sleep(CURVE_SECONDS)
     return 0

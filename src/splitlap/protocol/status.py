@@ -136,6 +136,7 @@ class Status(Struct, kw_only=True):
     @property
     def loss_span(self) -> tuple[float | None, float | None]:
         """The curve is chained from samples, so an ended job's whole scores take its place."""
-        if (self.ending and self.loss_after is not None) or not self.losses:
+        if self.ending or not self.losses:
             return self.loss_before, self.loss_after
-        return self.losses[0].loss, self.losses[-1].loss
+        is_outdated = self.checkpoint and not self.losses[-1].checkpoint
+        return self.losses[0].loss, None if is_outdated else self.losses[-1].loss

@@ -81,9 +81,12 @@ class _Server(ThreadingHTTPServer):
             return self._status
 
     def _newest(self) -> Status | None:
-        """While no leader answers, the last figures stay, and the notice says why."""
+        """While no leader answers, the last figures stay, and the notice says why.
+
+        An ending needs no leader, so then the job has been resumed.
+        """
         try:
-            last = self._reported
+            last = self._reported and replace(self._reported, ending=None)
             self._reported = self._read() or (last and replace(last, notice=words.REGROUPING))
             return self._complete(self._reported)
         except UserError as error:

@@ -135,9 +135,12 @@ def facts(status: Status) -> list[tuple[str, str, str]]:
     applied = sum(counts.values())
     mean_age = sum(age * count for age, count in counts.items()) / applied if applied else None
     first, loss = status.loss_span
+    scored = status.losses[-1].checkpoint if status.losses else status.checkpoint
+    is_older = loss is not None and not status.ending and scored != status.checkpoint
+    of = f", at checkpoint {scored:,}" * is_older
     left = status.seconds_left if is_running(status) else None
     return [
-        ("Held-out loss", figure(loss, ".4f"), f"from {figure(first, '.4f')}"),
+        ("Held-out loss", figure(loss, ".4f"), f"from {figure(first, '.4f')}{of}"),
         (
             "Saved checkpoint",
             f"{status.checkpoint:,}",
