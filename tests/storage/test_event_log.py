@@ -99,6 +99,17 @@ def test_a_full_disk_delays_events_and_counts_those_it_costs(path, disk_full_at,
     assert (lost["event"], lost["events"]) == ("lost", 100 - len(kept))
 
 
+@pytest.mark.parametrize("make_room", [os.unlink, lambda path: os.truncate(path, 0)])
+def test_a_log_cleared_on_a_full_disk_begins_with_a_whole_line(path, disk_full_at, make_room):
+    log = EventLog(path)
+    with disk_full_at(20):
+        log_each(log, range(3))
+        log.flush()
+    make_room(path)
+    log.close()
+    assert indices(path) == [0, 1, 2]
+
+
 def test_a_servers_log_never_waits_long_for_a_disk_that_hangs(path, monkeypatch):
     log, mended, real_write = BackgroundLog(path), threading.Event(), os.write
     monkeypatch.setattr(events, "SYNC_PATIENCE_SECONDS", 0.05)

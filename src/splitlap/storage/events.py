@@ -125,8 +125,10 @@ class EventLog:
         if self._file is None or not os.fstat(self._file).st_nlink:  # somebody made room
             self._let_go()
             self._file = self._open()
-        # What a short write leaves stays in the buffer, so the next one completes the line.
-        written = os.write(self._file, data)
+        taken = os.write(self._file, data)
+        # A line is never finished later: the file may be removed or emptied to make room.
+        if torn := taken - (written := data.rfind(b"\n", 0, taken) + 1):
+            os.ftruncate(self._file, max(0, os.fstat(self._file).st_size - torn))
         with self._lock:
             del self._buffer[:written]
         if os.lseek(self._file, 0, os.SEEK_CUR) >= self._part_bytes and written == len(data):
