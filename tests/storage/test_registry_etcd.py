@@ -2,9 +2,12 @@
 
 import contextlib
 import http.client
+import random
 import signal
+import tempfile
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -20,6 +23,8 @@ from splitlap.storage.commit import Commit, Kept, read_commit, swap_commit
 from splitlap.storage.etcd import Answer
 from splitlap.storage.etcd_gateway import Gateway
 from splitlap.storage.registry import Entry, RegistrySettings, RegistryUnavailable, open_registry
+from splitlap.wire.credentials import Authority, Identity, SelfIssuedCredentials
+from splitlap.wire.invite import MAX_NAME_BYTES
 
 
 @pytest.fixture
@@ -147,6 +152,35 @@ def test_certificates_are_never_ignored_or_shown(etcd_settings):
     assert "PRIVATE" not in repr(etcd_settings)
 
 
+def test_a_slow_member_is_passed_over_until_the_others_are_worse(monkeypatch):
+    slow, quick, dead = endpoints = tuple(f"http://127.0.0.1:{port}" for port in (1, 2, 3))
+    gateway, clock = Gateway(RegistrySettings(endpoints=endpoints)), SimpleNamespace(now=0.0)
+    seconds, asked = {slow: 1.3, quick: 0.01}, []
+
+    def post(endpoint, *_):
+        asked.append(endpoint)
+        if endpoint not in seconds:
+            raise ConnectionRefusedError
+        clock.now += seconds[endpoint]
+        return b"{}"
+
+    monkeypatch.setattr(etcd_gateway, "time", SimpleNamespace(monotonic=lambda: clock.now))
+    monkeypatch.setattr(gateway, "_post", post)
+    for turn in range(6):
+        if turn == 3:
+            seconds[quick] = 1.9
+        gateway.call("kv/range", {}, dict)
+    assert asked == [slow, quick, quick, quick, dead, slow, slow]
+
+
+def test_certificates_need_no_room_on_the_disk(etcd_settings, monkeypatch):
+    monkeypatch.setattr(tempfile, "tempdir", "/dev/full/none")
+    open_registry(etcd_settings)
+    root = Authority.create()
+    own = SelfIssuedCredentials(root.text, root, Identity("operator", "operator", "1"))
+    assert own.context(listening=False)
+
+
 def test_a_paused_member_is_passed_over(etcd, etcd_settings, registry, impatient, eventually):
     revision = eventually(lambda: registry.swap("key", 0, b"before"))
     etcd.processes[0].send_signal(signal.SIGSTOP)
@@ -187,12 +221,16 @@ def test_a_new_run_ends_the_members_that_a_killed_run_left(tmp_path):
 
 
 def test_the_largest_commit_record_fits_in_one_request(etcd_settings):
-    name, load = "n" * 40, ClientLoad(1 / 3, 1 / 30, 1 / 300, 1 / 7)
-    kept = Kept(Reference(10**6, 1000, "a" * 64), (name,) * 3)
-    offices = [ClientStatus(name, "departed", name, 10**7, 10**7, load)] * 2000
-    head = Commit(
-        checkpoints=(kept,) * (MOST_KEPT + 1), final=Status(mode="async", clients=offices)
-    )
+    draw = random.Random(0)
+    names = [draw.randbytes(MAX_NAME_BYTES // 2).hex() for _ in range(2016)]
+    servers, kept, offices = names[2000:], [], []
+    for number in range(MOST_KEPT + 2):
+        reference = Reference(10**6 + number, 1000, draw.randbytes(32).hex())
+        kept.append(Kept(reference, tuple(draw.sample(servers, 3))))
+    for name in names[:2000]:
+        load = ClientLoad(*(draw.random() for _ in range(5)))
+        offices.append(ClientStatus(name, "departed", draw.choice(servers), 10**7, 10**7, load))
+    head = Commit(checkpoints=tuple(kept), final=Status(mode="async", clients=offices))
     registry = open_registry(etcd_settings)
     assert swap_commit(registry, 0, head)
     assert read_commit(registry)[0] == head

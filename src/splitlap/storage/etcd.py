@@ -7,6 +7,7 @@ what was read before it, and a late one cannot undo a newer one.
 import contextlib
 import math
 import secrets
+import zlib
 from collections.abc import Sequence
 from typing import Any
 
@@ -17,6 +18,8 @@ from splitlap.storage.registry import Entry, RegistrySettings, RegistryUnavailab
 
 RECEIPT_SECONDS = 60
 LEASE_TRIES = 5
+LARGEST_PLAIN_BYTES = 1 << 20  # etcd refuses a request of 1.5 MiB, so larger values are compressed
+PACKED = b"\0zlib:"
 
 
 class Pair(Struct):
@@ -24,6 +27,12 @@ class Pair(Struct):
     mod_revision: int
     value: bytes = b""
     lease: int = 0
+
+    @property
+    def entry(self) -> Entry:
+        is_packed = self.value.startswith(PACKED)
+        value = zlib.decompress(self.value.removeprefix(PACKED)) if is_packed else self.value
+        return Entry(value, self.mod_revision)
 
 
 class Header(Struct):
@@ -61,11 +70,11 @@ class EtcdRegistry:
 
     def get(self, key: str) -> Entry | None:
         pair = self._read(self._entries + key.encode())
-        return Entry(pair.value, pair.mod_revision) if pair else None
+        return pair.entry if pair else None
 
     def scan(self, prefix: str) -> dict[str, Entry]:
         pairs = self._read_all(self._entries, prefix)
-        return {key: Entry(pair.value, pair.mod_revision) for key, pair in pairs.items()}
+        return {key: pair.entry for key, pair in pairs.items()}
 
     def put(self, key: str, value: bytes) -> None:
         while True:
@@ -86,6 +95,8 @@ class EtcdRegistry:
         """
         name = self._entries + key.encode()
         receipt = self._receipts + secrets.token_hex(16).encode()
+        if len(value) > LARGEST_PLAIN_BYTES or value.startswith(PACKED):
+            value = PACKED + zlib.compress(value)
         lease = self._grant(RECEIPT_SECONDS)
         writes = _put(name, value), _put(receipt, b"", lease)
         answer = self._change(name, revision, *writes)

@@ -4,7 +4,6 @@ import http.client
 import os
 import select
 import ssl
-import tempfile
 import time
 from collections import defaultdict
 from collections.abc import Sequence
@@ -17,11 +16,14 @@ import msgspec
 
 from splitlap.errors import UserError
 from splitlap.storage.registry import RegistrySettings, RegistryUnavailable
+from splitlap.wire.credentials import load_key_pair
 
 Answer = TypeVar("Answer")
 Idle = list[tuple[http.client.HTTPConnection, float]]
 
 MEMBER_SECONDS = 2
+SLOW_SECONDS = 0.4  # for one call. To take the leader's lease and renew it takes six.
+SHUNNED_SECONDS = 30
 IDLE_SECONDS = 5
 ANSWER_LIMIT = 256 << 20
 
@@ -35,6 +37,7 @@ class Gateway:
         self._tls = _tls_context(settings)
         self._idle: dict[tuple[int, str], Idle] = defaultdict(list)
         self._first = ""  # the member that answered last
+        self._slow: dict[str, tuple[float, float]] = {}  # its last call's seconds, and when
         for endpoint in self.endpoints:
             _check_endpoint(endpoint, self._tls_given)
 
@@ -51,20 +54,33 @@ class Gateway:
     def call(self, method: str, request: dict[str, Any], answer: type[Answer]) -> Answer:
         """The request may reach several members, so it must be safe to repeat."""
         body = msgspec.json.encode(request)
-        endpoints, first = self.endpoints, self._first
-        start = endpoints.index(first) if first in endpoints else 0
         problems = []
-        for endpoint in endpoints[start:] + endpoints[:start]:
+        for endpoint in self._in_order():
+            began = time.monotonic()
             try:
                 reply = self._post(endpoint, method, body)
                 # Not strict, because the gateway writes 64-bit numbers as strings.
                 decoded = msgspec.json.decode(reply, type=answer, strict=False)
             except (OSError, http.client.HTTPException, msgspec.DecodeError) as error:
                 problems.append(f"{endpoint}: {error}")
+                self._slow[endpoint] = MEMBER_SECONDS, time.monotonic()
             else:
+                seconds = time.monotonic() - began
+                self._slow[endpoint] = seconds * (seconds > SLOW_SECONDS), time.monotonic()
                 self._first = endpoint
                 return decoded
         raise RegistryUnavailable(f"no etcd member answered ({'; '.join(problems)})")
+
+    def _in_order(self) -> list[str]:
+        """The member that answered last, unless it was slow and another may be quicker."""
+        endpoints, first, now = self.endpoints, self._first, time.monotonic()
+        start = endpoints.index(first) if first in endpoints else 0
+
+        def slowness(endpoint: str) -> float:
+            seconds, at = self._slow.get(endpoint, (0, 0))
+            return seconds if now < at + SHUNNED_SECONDS else 0
+
+        return sorted(endpoints[start:] + endpoints[:start], key=slowness)
 
     def _post(self, endpoint: str, method: str, body: bytes) -> bytes:
         idle = self._idle[os.getpid(), endpoint]
@@ -132,10 +148,7 @@ def _tls_context(settings: RegistrySettings) -> ssl.SSLContext:
         # From Python 3.13 it would refuse an authority that etcd, and older Pythons, accept.
         context.verify_flags &= ~ssl.VERIFY_X509_STRICT
         if settings.certificate or settings.key:
-            with tempfile.NamedTemporaryFile("w") as pair:  # ssl reads a key only from a file
-                pair.write(f"{settings.certificate}\n{settings.key}")
-                pair.flush()
-                context.load_cert_chain(pair.name, password="")
+            load_key_pair(context, f"{settings.certificate}\n{settings.key}")
     except (ssl.SSLError, TypeError, ValueError) as error:
         raise UserError(
             f"cannot use etcd's TLS material: {error}. Give the authority, and a client "

@@ -5,9 +5,9 @@ live there because that is where TLS enforces an issuer's name constraints: see 
 """
 
 import hashlib
+import os
 import secrets
 import ssl
-import tempfile
 import time
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
@@ -28,6 +28,7 @@ LIFETIME = timedelta(days=730)  # an office may skip quarters; the roster is wha
 INVITE_LIFETIME = timedelta(days=30)
 AUTHORITY_LIFETIME = timedelta(days=3650)
 _DOMAIN = "splitlap.invalid"
+_ISSUER = "splitlap issuer "
 
 
 class Identity(msgspec.Struct, frozen=True):
@@ -83,6 +84,12 @@ def identify(certificate: x509.Certificate) -> Identity:
     return identity
 
 
+def issuer_of(certificate: x509.Certificate) -> str:
+    """The serial of the server that signed it. Empty if the root did."""
+    (attribute,) = certificate.issuer.get_attributes_for_oid(NameOID.PSEUDONYM)
+    return str(attribute.value).partition(_ISSUER)[2]
+
+
 def _dns_name(identity: Identity) -> x509.DNSName:
     name = hashlib.sha256(identity.name.encode()).hexdigest()[:32]
     return x509.DNSName(f"{name}.{identity.serial}.{identity.role}.{_DOMAIN}")
@@ -117,7 +124,7 @@ class Authority:
         """An authority that can vouch for offices and for `server` itself, and nobody else."""
         key = new_key()
         permitted = [x509.DNSName(f"client.{_DOMAIN}"), _dns_name(server)]
-        subject = _subject(f"splitlap issuer {server.serial}")
+        subject = _subject(_ISSUER + server.serial)
         draft = _authority_draft(subject, key.public_key(), path_length=0)
         draft = draft.add_extension(x509.NameConstraints(permitted, None), critical=True)
         return Authority(key, self._sign(draft))
@@ -166,6 +173,14 @@ def now() -> datetime:
     return datetime.now(UTC)
 
 
+def load_key_pair(context: ssl.SSLContext, pem: str) -> None:
+    """`ssl` reads a key only from a file. This one is in memory, since the disk may be full."""
+    with open(os.memfd_create("key"), "w") as file:
+        file.write(pem)
+        file.flush()
+        context.load_cert_chain(f"/proc/self/fd/{file.fileno()}", password="")
+
+
 class Credentials:
     """One node's key and certificate chain, and the cluster's root certificate, all in PEM."""
 
@@ -205,13 +220,7 @@ class Credentials:
         context.load_verify_locations(cadata=self.root)
         if listening:
             context.num_tickets = 0  # every connection shows its certificate afresh
-        # `ssl` reads keys only from files, so the key passes through one, encrypted.
-        password = secrets.token_hex().encode()
-        locked = serialization.BestAvailableEncryption(password)
-        key = key_from_text(self.key).private_bytes(Encoding.PEM, PrivateFormat.PKCS8, locked)
-        with tempfile.NamedTemporaryFile(buffering=0) as file:
-            file.write(key + self.chain.encode())
-            context.load_cert_chain(file.name, password=password)
+        load_key_pair(context, self.key + self.chain)
         return context
 
 
