@@ -102,10 +102,10 @@ async def serve(
 ) -> Listener:
     """Listens. `handler` sees only members of the roster, and never an enrolment or a renewal."""
 
-    async def admit(peer: Identity) -> None:
+    async def admit(peer: Identity, issuer: str) -> None:
         if await _objection(server.roster, server.credentials.identity):
             raise ChannelClosed("this server is no longer part of the cluster")
-        if objection := await _objection(server.roster, peer):
+        if objection := await _objection(server.roster, peer, issuer):
             raise ChannelClosed(objection, refused=True)
 
     async def dispatch(channel: Channel) -> None:
@@ -122,11 +122,13 @@ async def serve(
     )
 
 
-async def _objection(roster: Roster, identity: Identity) -> str | None:
+async def _objection(roster: Roster, identity: Identity, issuer: str = "") -> str | None:
     """Nobody is refused on the word of an old view, and known peers need no registry."""
     if roster.vouches_for(identity):
         return None
     try:
+        if identity.role == "client":
+            await asyncio.to_thread(roster.restore_key, identity, issuer)
         return await asyncio.to_thread(roster.objection, identity)
     except RegistryUnavailable as error:
         raise ChannelClosed(_NO_REGISTRY) from error

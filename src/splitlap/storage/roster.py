@@ -85,17 +85,17 @@ class RosterView:
     @cached_property
     def clients(self) -> frozenset[str]:
         """Invited or enrolled, and neither revoked nor gone."""
-        return frozenset(member.name for member in self._active("client"))
+        return frozenset(member.name for member in self.active("client"))
 
     @cached_property
     def servers(self) -> dict[str, str]:
-        return {member.name: member.address for member in self._active("server")}
+        return {member.name: member.address for member in self.active("server")}
 
     def allows(self, identity: Identity) -> bool:
         """Whether a connection that was admitted may stay."""
         return _objection(self.members.get(identity.name), identity) is None
 
-    def _active(self, role: str) -> list[Member]:
+    def active(self, role: str) -> list[Member]:
         return [m for m in self.members.values() if m.role == role and m.state == "active"]
 
 
@@ -169,6 +169,21 @@ class Roster:
             if self._swap(replace(member, key=key), revision):
                 self._mark_change()
                 return None
+
+    def restore_key(self, identity: Identity, issuer: str) -> None:
+        """An office's certificate shows that it enrolled, if a restored registry has forgotten.
+
+        Only a server of the roster is believed: one that was revoked can still sign.
+        """
+        member, revision = self._get("client", identity.name)
+        if identity.role != "client" or member is None or member.key:
+            return
+        issuers = {each.serial for each in self.read().active("server")}
+        if issuer in issuers and not _objection(member, identity):
+            if self._swap(replace(member, key=identity.key), revision):
+                self._mark_change()
+            else:
+                self.restore_key(identity, issuer)
 
     def require_free(self, role: str, names: Iterable[str]) -> None:
         """An office and a server never share a name."""

@@ -45,7 +45,7 @@ class Caller(NamedTuple):
 
 Note = Callable[[Caller, str], None]  # with the reason, if it is refused
 Handler = Callable[[Channel], Awaitable[None]]
-Admit = Callable[[Identity], Awaitable[None]]
+Admit = Callable[[Identity, str], Awaitable[None]]  # with the serial of its issuer
 
 log = logging.getLogger(__name__)
 _library_log = log.getChild("websockets")
@@ -219,7 +219,7 @@ class Listener:
         try:
             _require_our_version(request.headers, peer)
             if self._admit:
-                await self._admit(peer)
+                await self._admit(peer, stream.peer_issuer)
             peer_silence, rate = _number(request.headers, _SILENCE), _number(request.headers, _RATE)
             response = websocket.accept(request)
             self._note(caller, "")

@@ -14,7 +14,7 @@ from typing import cast
 
 from cryptography import x509
 
-from splitlap.wire.credentials import Identity, identify
+from splitlap.wire.credentials import Identity, identify, issuer_of
 from splitlap.wire.sockets import tune
 
 READ_BYTES = 64 * 1024
@@ -68,6 +68,7 @@ class TlsStream(asyncio.BufferedProtocol):
         self._spoke_at = 0.0
         self.peer: Identity | None = None
         self.peer_expires_at = 0.0
+        self.peer_issuer = ""
         self.closed: ChannelClosed | None = None
         self.writable = True
         self.handshake_rtt = 0.0
@@ -156,7 +157,7 @@ class TlsStream(asyncio.BufferedProtocol):
         self._tls.do_handshake()
         self.handshake_rtt = time.monotonic() - self._spoke_at
         certificate = x509.load_der_x509_certificate(self._tls.getpeercert(True) or b"")
-        self.peer = identify(certificate)
+        self.peer, self.peer_issuer = identify(certificate), issuer_of(certificate)
         self.peer_expires_at = certificate.not_valid_after_utc.timestamp()
 
     def _flush(self) -> None:
