@@ -47,7 +47,8 @@ def test_a_running_office_follows_a_restored_job(site, monkeypatch):
         with server(site):
             first = await train_and_stop()
             for name in folders:
-                shutil.copytree(site.folder / name, backup / name)
+                drafts = shutil.ignore_patterns(".*.draft")  # of the ending's small files
+                shutil.copytree(site.folder / name, backup / name, ignore=drafts)
             await train_and_stop()
             await train_and_stop()
         for name in folders:

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from splitlap.cli.main import main
 from splitlap.errors import UserError
 from splitlap.job import Job, Model, job_number
-from splitlap.operator import control
+from splitlap.operator import control, recovery
 from splitlap.operator.cluster import Cluster, init_cluster
 from splitlap.operator.recovery import recover
 from splitlap.protocol.status import Status
@@ -137,9 +137,32 @@ def test_another_clusters_folder_and_its_leftovers_are_not_used(cluster):
     other = new_cluster("other")
     with pytest.raises(UserError, match="another cluster"):
         recover(other, [S0])
+    with pytest.raises(UserError, match=r"checkpoints of another cluster.*--dir"):
+        look(S0)
+    assert read_copy(S0).cluster == cluster.id
+    (S0 / "checkpoints").rename("moved")
     look(S0)
     write(S0, 1)
     assert steps(recover(other, [S0]).checkpoints) == [(1, 1)]
+
+
+def test_what_a_recovery_leaves_behind_is_never_pruned(cluster):
+    commit(cluster, write(S0, 1), newest := write(S1, 2))
+    look(S0), look(S1)
+    lose(cluster)
+    recovered(S0, number=1)
+    assert look(S1).record.strays == (newest.reference,)
+
+
+def test_a_backup_removes_no_checkpoint_that_it_did_not_write(cluster, monkeypatch):
+    theirs, out = write(Path("out"), 1), Path("out")
+    store = CheckpointStore(S0 / "checkpoints")
+    monkeypatch.setattr(recovery, "fetch_copy", lambda _, reference: store.read(reference))
+    for number in 5, 6:
+        commit(cluster, ours := write(S0, number))
+        recovery.back_up(Path("cluster"), out)
+    left = CheckpointStore(out / "checkpoints").references()
+    assert {*left} == {theirs.reference, ours.reference}
 
 
 def test_a_folder_of_the_first_release_is_enough(cluster):

@@ -215,6 +215,14 @@ def test_a_leader_that_loses_the_registry_is_replaced():
     assert members(world)[0] != old
 
 
+def test_a_follower_that_loses_the_registry_leaves_until_it_is_back():
+    world = run(world_of(4), 20)
+    world.tier.lose_registry(cut_off := members(world)[1], 60)
+    assert cut_off not in members(run(world, 45))
+    assert longest_gap(run(world, 70), "commit", since=20) < 25
+    assert cut_off in members(run(world, 110))
+
+
 def waits(arrived: str, predecessor: str) -> bool:
     """Server "a" has taken the lease, and "bcde" are up."""
     view = f.View("abcde", frozenset(), frozenset(), 5, 0, "", JOB, False, False, 0)

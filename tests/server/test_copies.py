@@ -20,7 +20,6 @@ from splitlap.server import peers
 from splitlap.server.copies import Copies, without_tensors
 from splitlap.storage import checkpoints
 from splitlap.storage.checkpoints import CheckpointStore, seal
-from splitlap.storage.commit import Kept
 from splitlap.storage.contents import OPTIMIZER_FILE, WEIGHTS_FILE, Contents
 from splitlap.wire.channel import ChannelClosed
 from splitlap.wire.connect import listen
@@ -169,8 +168,8 @@ def test_a_disk_that_hangs_holds_up_only_its_own_copy(here, there, monkeypatch):
 def test_a_holder_repairs_its_damaged_copy(here, there):
     async def scrub():
         async with door(there) as (source, _):
-            await here.tend([Kept(REFERENCE, ("here",))], source)
-            await here.tend([Kept(REFERENCE, ("here",))], source)  # behind the write
+            assert not await here.check(REFERENCE) and not await here.held()
+            assert await here.secure(REFERENCE, source) and await here.held()
 
     here.store.write(REFERENCE, FILES)
     (here.store.path(REFERENCE) / WEIGHTS_FILE).write_bytes(b"damaged")

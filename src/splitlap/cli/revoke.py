@@ -5,6 +5,7 @@ import argparse
 from splitlap.cli.common import add_cluster_argument
 from splitlap.errors import UserError
 from splitlap.operator.cluster import Cluster
+from splitlap.operator.holdings import revoke
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -15,11 +16,16 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         action="store_true",
         help="no copy of this server's invite is left, so etcd need not refuse its certificate",
     )
+    parser.add_argument(
+        "--now",
+        action="store_true",
+        help="shut this server out at once, even if it has the only copy of a checkpoint",
+    )
 
 
 def run(arguments: argparse.Namespace) -> int:
     cluster = Cluster.open(arguments.cluster)
-    cluster.revoke(arguments.name)
+    revoke(cluster, arguments.name, arguments.now)
     if not arguments.erased and cluster.can_reach_etcd(arguments.name):
         raise UserError(
             f"{arguments.name!r} is off the roster, but etcd still accepts the certificate in its "

@@ -114,6 +114,8 @@ async def _first_answer(
         try:
             channel, settings = await dialler.greet(address, job_path(number))
             with closing(channel):
+                if not settings.is_current:
+                    raise ChannelClosed("it cannot reach its registry, so it may be out of date")
                 if request is None:
                     return settings
                 channel.limit = most_bytes

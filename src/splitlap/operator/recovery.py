@@ -17,6 +17,7 @@ from splitlap.storage import commit as keys
 from splitlap.storage.checkpoints import JOB_FILE, CheckpointStore
 from splitlap.storage.commit import Commit, Kept, read_ahead, read_commit, read_job, swap_commit
 from splitlap.storage.jobs import JOBS, JobRegistry, job_folder, keep_ended, other_jobs
+from splitlap.storage.ownership import strays
 from splitlap.storage.registry import Registry
 from splitlap.storage.registry_copy import REGISTRY_FILE, RegistryCopy, write_copy
 
@@ -35,7 +36,7 @@ def back_up(folder: Path, out: Path) -> Commit:
         earlier = _earlier_backup(out, cluster)
         for _ in range(BACKUP_TRIES):  # a checkpoint may be pruned before it is asked for
             commit = read_commit(cluster.shared)[0]
-            if commit.position < earlier.position:
+            if earlier and commit.position < earlier.commit.position:
                 raise UserError(f"the backup in {out} is newer than the registry. {keys.RECOVER}")
             registry = JobRegistry(cluster.shared, commit.job)
             others = other_jobs(cluster.shared, commit.job)
@@ -57,9 +58,10 @@ def back_up(folder: Path, out: Path) -> Commit:
                 dismissed=keys.read_dismissed(registry),
                 other_jobs=others,
             )
+            copy = replace(copy, strays=strays(out, earlier, copy))
             write_copy(out, copy)
             for each in (commit, *(each.commit for each in others)):
-                _store(out, each).prune(kept.reference for kept in each.checkpoints)
+                _store(out, each).prune((x.reference for x in each.checkpoints), 0, copy.strays)
             return commit
     raise UserError(
         f"no good copy of checkpoint {newest.reference.number} can be reached. Start the servers "
@@ -117,6 +119,7 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
             running=not ended,
             final=known.final if ended else None,
             resumed_at=time.time(),
+            recovered_from=start.reference.number if start else 0,
             recovered_at=max(time.time(), *(at + 1 for at, *_ in positions)),
         )
         for copy in folders.copies.values():
@@ -180,14 +183,14 @@ def _job(
     return msgspec.json.decode(files[JOB_FILE], type=Job)
 
 
-def _earlier_backup(out: Path, cluster: Cluster) -> Commit:
+def _earlier_backup(out: Path, cluster: Cluster) -> RegistryCopy | None:
     names = {each.name for each in out.glob("[!.]*")}
     if names - {keys.CHECKPOINTS_FOLDER, REGISTRY_FILE, JOBS}:
         raise UserError(f"{out} holds other files than a backup. Choose another --out.")
     copy = Folders([out]).copies.get(out) if names else None
     if copy and copy.cluster != cluster.id:
         raise UserError(f"{out} is the backup of another cluster. Choose another --out.")
-    return copy.commit if copy else Commit()
+    return copy
 
 
 def _fetch(folder: Path, kept: Kept, store: CheckpointStore) -> bool:

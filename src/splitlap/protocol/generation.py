@@ -230,6 +230,8 @@ class Failover(Core):
         view = self.view
         if view.generation != self._followed_in and view.leader != self._followed:
             self.end("another server has become the leader", self.now)
+        elif self._is_cut_off:  # it would go on serving offices that have been revoked
+            self.end(view.obstacle, self.now)
         elif self._usual_seconds is not None and not self._is_member and self.now >= self._time_at:
             self._time_at = inf
             self.emit(f.TimePasses())
@@ -240,9 +242,13 @@ class Failover(Core):
         self._gather_until = self.now + COLD_GATHER_SECONDS
         self._warm_until = self.now + WARM_GATHER_SECONDS if self._was_member else inf
 
+    @property
+    def _is_cut_off(self) -> bool:
+        return bool(self.view.obstacle) and self.now - self.view.seen_at > REGISTRY_SILENCE_SECONDS
+
     def _keep_lease(self) -> None:
         # Perhaps only this server has lost the registry, and another could save.
-        if self.view.obstacle and self.now - self.view.seen_at > REGISTRY_SILENCE_SECONDS:
+        if self._is_cut_off:
             self.end(self.view.obstacle, self.now)
         elif self.now >= self._due_at:
             self._due_at = inf

@@ -22,6 +22,7 @@ from splitlap.server.engine import Engine
 from splitlap.server.member import Member
 from splitlap.server.peers import Begin, Sealed
 from splitlap.server.poller import Poller
+from splitlap.server.upkeep import prune_everywhere
 from splitlap.server.watch import GenerationOver, Notices, Watch
 from splitlap.storage.checkpoints import Reference, seal
 from splitlap.storage.commit import Commit, Kept, Verdict
@@ -140,7 +141,7 @@ class Committer:
         status.time, status.rollbacks = time.time(), self.watch.own_commit.rollbacks
         status.began_at = self.watch.own_commit.began_at
         status.data = Path(self.job.local.data or "").name
-        status.notice = self.watch.obstacle or status.notice
+        status.notice = self.watch.obstacle or self.watch.unwritten or status.notice
         return status
 
     def _poll(self, now: float) -> None:
@@ -188,6 +189,7 @@ class Committer:
             commit, verdict=verdict, running=False, score_in_seconds=effect.score_in_seconds
         )
         if effect.ending != "regroup":
+            await prune_everywhere(self.watch, self.copies)
             final = self.status()
             final.ending, final.seconds_left, final.bottleneck = effect.ending, None, None
             final.tokens_per_second = final.tokens_saved / (final.seconds or 1)

@@ -12,8 +12,8 @@ import asyncio
 import hashlib
 import time
 from collections import deque
-from collections.abc import Callable, Coroutine, Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Coroutine, Mapping
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -30,17 +30,16 @@ from splitlap.storage.checkpoints import (
     CheckpointStore,
     Manifest,
     Reference,
+    copy_name,
     verify,
 )
-from splitlap.storage.commit import Kept
 from splitlap.storage.contents import Contents
+from splitlap.storage.registry_copy import RegistryCopy
 from splitlap.wire.channel import Channel, ChannelClosed
 from splitlap.wire.credentials import Credentials
 
 PATIENCE_SECONDS = 5.0  # with a source that sends nothing
 REMEMBERED = 2  # the committed checkpoint and the open one
-SCRUBBED = 3  # the newest checkpoints, besides the oldest, which may be kept as the best
-LEAST_SCRUB_GAP_SECONDS = 10
 
 T = TypeVar("T")
 
@@ -75,8 +74,17 @@ class Copies:
         self._readers, self._writer = ThreadPoolExecutor(2, "disk"), ThreadPoolExecutor(1, "disk")
         self._keeping = asyncio.Lock()
         self._to_keep: Reference | None = None
-        self._scrub_after = 0.0
+        self._damaged: set[str] = set()
+        self._most_remembered = REMEMBERED
         self.download_seconds = 0.0  # of the last one
+
+    def of_earlier_job(self, store: CheckpointStore) -> "Copies":
+        copies = Copies(self._credentials, store, lambda *_, **__: None)  # its log is closed
+        copies._most_remembered = 0
+        return copies
+
+    def is_damaged(self, reference: Reference) -> bool:
+        return copy_name(reference) in self._damaged
 
     def remembers(self, reference: Reference) -> bool:
         return reference in self._remembered
@@ -125,26 +133,41 @@ class Copies:
             writing = self._writer.submit(self._write, reference, files, first)
             return await asyncio.wrap_future(writing)
 
-    async def tend(self, kept: Sequence[Kept], servers: Mapping[str, str]) -> None:
-        """Prunes, and now and then checks the copies that this server answers for."""
-        references = [each.reference for each in kept]
-        newest = references[-1].number if references else 0
-        self._remembered = {k: v for k, v in self._remembered.items() if k.number >= newest}
-        await asyncio.wrap_future(self._writer.submit(self.store.prune, references))
-        if (began := time.monotonic()) < self._scrub_after:
+    async def held(self) -> set[str]:
+        """The names of the copies on the disk that are not known to be damaged."""
+        return await asyncio.wrap_future(self._readers.submit(self.store.names)) - self._damaged
+
+    async def check(self, reference: Reference) -> int:
+        """Reads the copy on the disk, and returns its size if it is good."""
+        with suppress(UserError):  # of a newer format
+            return sum(map(len, (await self._read(reference) or {}).values()))
+        return 0
+
+    async def secure(self, reference: Reference, sources: Mapping[str, str]) -> bool:
+        """Whether a good copy is on the disk now. It gets one if need be."""
+        if await self._read(reference):
+            return True
+        if files := (await self._recall(reference)).files:
+            return not await asyncio.wrap_future(self._repair(reference, files, self.name))
+        if not (await self.find(reference, sources)).files:
+            return False
+        return await asyncio.wrap_future(self._writer.submit(self.store.has, reference))
+
+    async def prune(self, record: RegistryCopy | None) -> None:
+        """Nothing goes while the job is stopped or has ended, so that the folder can be copied."""
+        if record is None:
             return
-        for each in dict.fromkeys([*kept[-SCRUBBED:], *kept[:1]]):
-            if self.name in each.holders and not await self._read(each.reference):
-                if files := (await self._recall(each.reference)).files:
-                    self._repair(each.reference, files, self.name)
-                else:
-                    await self.find(each.reference, servers)
-        now = time.monotonic()
-        self._scrub_after = now + max(LEAST_SCRUB_GAP_SECONDS, 100 * (now - began))
+        commit = record.commit
+        kept = [each.reference for each in commit.checkpoints]
+        newest = kept[-1].number if kept else 0
+        self._remembered = {k: v for k, v in self._remembered.items() if k.number >= newest}
+        if commit.final is None:
+            pruning = self._writer.submit(self.store.prune, kept, commit.generation, record.strays)
+            await asyncio.wrap_future(pruning)
 
     def _remember(self, reference: Reference, build: Callable[[], Mapping[str, bytes]]) -> None:
         older = [each for each in self._remembered.items() if each[0].number < reference.number]
-        self._remembered = dict([*older, (reference, build)][-REMEMBERED:])
+        self._remembered = dict(deque([*older, (reference, build)], self._most_remembered))
 
     async def _recall(self, reference: Reference) -> Search:
         def rebuild(build: Callable[[], Mapping[str, bytes]]) -> tuple[dict[str, bytes], bool]:
@@ -165,10 +188,20 @@ class Copies:
         return Search(self.share(reference, had)) if whole else Search(had=had)
 
     async def _read(self, reference: Reference) -> Files | None:
-        with suppress(BadCopy):
-            reading = self._readers.submit(self.store.read, reference)
-            return self.share(reference, await asyncio.wrap_future(reading))
-        return None
+        def read() -> dict[str, bytes] | None:
+            name = copy_name(reference)
+            is_there = name in self.store.names()
+            try:
+                files = self.store.read(reference)
+            except BadCopy:
+                if is_there:
+                    self._damaged.add(name)
+                return None
+            self._damaged.discard(name)
+            return files
+
+        files = await asyncio.wrap_future(self._readers.submit(read))
+        return self.share(reference, files) if files else None
 
     async def _search(self, reference: Reference, sources: Mapping[str, str]) -> Search:
         search = await self._recall(reference)
@@ -222,12 +255,13 @@ class Copies:
         self._repair(reference, files, source)
         return files
 
-    def _repair(self, reference: Reference, files: Files, source: str) -> None:
-        def write() -> None:
+    def _repair(self, reference: Reference, files: Files, source: str) -> Future[str]:
+        def write() -> str:
             problem = self._write(reference, files)
             self._log("repair", checkpoint=reference.number, source=source, problem=problem)
+            return problem
 
-        self._writer.submit(write)
+        return self._writer.submit(write)
 
     def _write(
         self, reference: Reference, files: Files, first: Callable[[], None] | None = None
@@ -238,6 +272,7 @@ class Copies:
             self.store.write(reference, files)
         except (OSError, BadCopy, UserError) as error:
             return getattr(error, "strerror", None) or str(error)
+        self._damaged.discard(copy_name(reference))
         return ""
 
 

@@ -20,7 +20,6 @@ from splitlap.protocol import messages as m
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.status import ServerLoad
 from splitlap.server import peers
-from splitlap.server.archive import Archive
 from splitlap.server.collective import EXCHANGE_PATH
 from splitlap.server.copies import Copies
 from splitlap.server.engine import Engine
@@ -33,9 +32,10 @@ from splitlap.server.model_check import require_checked
 from splitlap.server.poller import first_of
 from splitlap.server.supplies import Supplies
 from splitlap.server.tier import Tier
+from splitlap.server.upkeep import Upkeep
 from splitlap.server.watch import JobChanged, Watch
 from splitlap.storage.checkpoints import RECORD_FILE, CheckpointStore
-from splitlap.storage.commit import CHECKPOINTS_FOLDER, Commit, is_approved, read_commit
+from splitlap.storage.commit import CHECKPOINTS_FOLDER, Commit, is_approved
 from splitlap.storage.contents import WEIGHTS_FILE
 from splitlap.storage.events import LOG_NAME, BackgroundLog
 from splitlap.storage.folder import occupy
@@ -136,8 +136,7 @@ async def _serve_job(options: ServerOptions, watch: Watch, log: BackgroundLog) -
             node.keep_looking(),
             node.keep_reporting(),
             node.keep_noting(),
-            node.keep_copies(),
-            node.archive.keep_filled(),
+            node.upkeep.run(),
         )
     finally:
         listener.close()
@@ -170,7 +169,7 @@ class Node:
         self.gathering = Gathering(watch)
         store = CheckpointStore(watch.folder / CHECKPOINTS_FOLDER)
         self.copies = Copies(watch.server.credentials, store, self._write_event)
-        self.archive = Archive(watch, folder)
+        self.upkeep = Upkeep(watch, self.copies, folder)
         self.tier = Tier(watch, self.copies, log, self._track)
         self._channels: dict[Channel, float] = {}  # with the time at which each was let in
         self._sightings = watch.server.sightings
@@ -199,10 +198,10 @@ class Node:
             match await channel.receive(peers.DECODER):
                 case peers.Join() as join if channel.peer.role == "server":
                     await self.tier.welcome(channel, join)
-                case peers.Get(reference) if self.archive.lists(reference):
-                    await peers.send_files(channel, await self.archive.lend(reference) or {})
                 case peers.Get() as request:
-                    await self.copies.serve(channel, request)
+                    await self.upkeep.copies_of(request.reference).serve(channel, request)
+                case peers.AskCopies() as question:
+                    channel.send(await self.upkeep.answer(question))
                 case peers.AskStatus():
                     channel.send(peers.TellStatus(self.tier.notices.status))
 
@@ -213,15 +212,24 @@ class Node:
         told = replace(own, model=replace(own.model, name=name, start_from=None), local=Local())
         model, ending = commit.model or self.model, commit.final.ending if commit.final else None
         settings = m.Settings(told, model, servers, commit.resumed_at, resolved, commit.job, ending)
-        in_touch = time.monotonic() < self.watch.seen_at + CUT_OFF_SECONDS
-        channel.send(replace(settings, is_current=in_touch or self.tier.member is not None))
+        if not self._is_in_touch:
+            settings = replace(settings, servers=[], is_current=self.tier.member is not None)
+        channel.send(settings)
+
+    @property
+    def _is_in_touch(self) -> bool:
+        return time.monotonic() < self.watch.seen_at + CUT_OFF_SECONDS
 
     async def _serve_office(self, channel: Channel) -> None:
+        while not (self._is_in_touch or self.watch.obstacle or self.tier.member or channel.closed):
+            await asyncio.sleep(CUT_OFF_WAITS_SECONDS)  # a slow look is under way
         for earlier in self.watch.other_jobs:
             if channel.path == job_path(job_number(earlier.commit.job)):
                 self._greet(channel, earlier.job, earlier.commit)
                 if await channel.receive(FROM_CLIENT) == m.Fetch(earlier.commit.job):
-                    await self._send_weights(channel, earlier.job, earlier.commit)
+                    with suppress(RegistryUnavailable):
+                        await self.watch.confirmed_commit()  # or that job may have been resumed
+                        await self._send_weights(channel, earlier.job, earlier.commit)
                 return
         job, commit, resolved = self.watch.job, self.watch.commit, self.gathering.over.is_set()
         self._greet(channel, job, commit, resolved)
@@ -237,7 +245,8 @@ class Node:
             case m.Hello() as hello if resolved:
                 await self._take_on(channel, hello, job)
             case m.Fetch(commit.job):
-                await self._send_weights(channel, job, self.watch.commit)
+                with suppress(RegistryUnavailable):
+                    await self._send_weights(channel, job, await self.watch.confirmed_commit())
             case m.AskAccount():
                 with suppress(RegistryUnavailable):
                     await self._send_account(channel)
@@ -266,8 +275,10 @@ class Node:
         member, final = self.tier.member, self.watch.commit.final
         if member is None:
             if final is not None:  # the office will exit, and a resume may be a second old
-                with suppress(RegistryUnavailable):
-                    final = (await asyncio.to_thread(read_commit, self.watch.registry))[0].final
+                try:
+                    final = (await self.watch.confirmed_commit()).final
+                except RegistryUnavailable:
+                    return
             if final is not None and final.ending:
                 channel.send(m.Ended(final.ending))
         elif came_early and hello.home in self.tier.other_addresses:
@@ -307,7 +318,7 @@ class Node:
 
     async def _send_account(self, channel: Channel) -> None:
         """With no answer, the office asks another server."""
-        commit = (await asyncio.to_thread(read_commit, self.watch.registry))[0]
+        commit = await self.watch.confirmed_commit()
         is_over = commit.final and commit.final.ending != "stopped"
         if is_over or not commit.start:
             channel.send(m.TellAccount(None))
@@ -325,7 +336,7 @@ class Node:
             channel.send(m.Refused("the job diverged, and no checkpoint beat the base model."))
             return
         registry = JobRegistry(self.watch.server.registry, commit.job)
-        source = self.archive if self.archive.lists(reference) else self.copies
+        source = self.upkeep.copies_of(reference)
         try:
             held = job.clients.fetch == "approved"
             held = held and not await asyncio.to_thread(is_approved, registry, reference)
@@ -370,11 +381,6 @@ class Node:
                 logged_at = time.monotonic()
                 self._lanes_memory = await asyncio.to_thread(lambda: self._lanes.own_memory)
                 self.log_load()
-
-    async def keep_copies(self) -> NoReturn:
-        while True:
-            await asyncio.sleep(2)
-            await self.copies.tend(self.watch.commit.checkpoints, self.tier.sources(None, ()))
 
     def log_load(self) -> None:
         self._write_event(

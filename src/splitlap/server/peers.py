@@ -8,7 +8,7 @@ import asyncio
 import io
 from collections import defaultdict
 from collections.abc import Callable, Mapping
-from contextlib import closing
+from contextlib import closing, suppress
 
 import msgspec
 
@@ -19,13 +19,14 @@ from splitlap.protocol.failover_messages import Join as Join
 from splitlap.protocol.messages import Message
 from splitlap.protocol.status import Ending, Status
 from splitlap.protocol.tier_messages import ToLeaderMessage, ToShardMessage
-from splitlap.storage.checkpoints import Reference
+from splitlap.storage.checkpoints import Reference, copy_name
 from splitlap.wire.channel import PIECE_BYTES, Channel, ChannelClosed
 from splitlap.wire.connect import dial
 from splitlap.wire.credentials import Credentials
 from splitlap.wire.sockets import split_address
 
 LARGEST_MESSAGE = 2**40  # from a peer that the operator vouches for
+CENSUS_SECONDS = 5.0
 KNOCK_SECONDS = 1.5  # time for TCP to send a lost SYN once more
 
 
@@ -84,6 +85,17 @@ class Answer(Message, frozen=True):
     files: dict[str, bytes] = msgspec.field(default_factory=dict)
 
 
+class AskCopies(Message, frozen=True):
+    """Which checkpoints are on your disk, once you have done this?"""
+
+    secure: Reference | None = None  # check your copy of it, or get one
+    prune: bool = False
+
+
+class TellCopies(Message, frozen=True):
+    names: frozenset[str]
+
+
 class AskStatus(Message, frozen=True):
     pass
 
@@ -95,6 +107,7 @@ class TellStatus(Message, frozen=True):
 DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
     ToLeaderMessage | ToShardMessage | Join | Knock | f.Knocked | f.TooSlow | f.Stored
     | Begin | Sealed | Stranded | Store | Over | Get | Piece | Answer | AskStatus | TellStatus
+    | AskCopies | TellCopies
 )  # fmt: skip
 
 
@@ -135,6 +148,33 @@ async def download(
     if not isinstance(answer, Answer):
         raise ChannelClosed(f"{address} did not answer with a checkpoint")
     return answer
+
+
+async def ask_copies(
+    address: str, credentials: Credentials, request: AskCopies, seconds: float
+) -> frozenset[str] | None:
+    """None if it does not answer in time."""
+    with suppress(ChannelClosed, TimeoutError):
+        async with asyncio.timeout(seconds):
+            with closing(await dial(address, credentials, silence=SILENCE_SECONDS)) as channel:
+                channel.send(request)
+                answer = await Reader(channel).receive()
+                return answer.names if isinstance(answer, TellCopies) else None
+    return None
+
+
+async def census(
+    servers: Mapping[str, str], credentials: Credentials, prune: bool = False
+) -> dict[str, frozenset[str]]:
+    """The copies of each server that answers."""
+    request = AskCopies(prune=prune)
+    asking = (ask_copies(at, credentials, request, CENSUS_SECONDS) for at in servers.values())
+    answers = zip(servers, await asyncio.gather(*asking), strict=True)
+    return {server: names for server, names in answers if names is not None}
+
+
+def having(census: Mapping[str, frozenset[str]], reference: Reference) -> list[str]:
+    return sorted(server for server, names in census.items() if copy_name(reference) in names)
 
 
 async def unreachable(addresses: Mapping[str, str]) -> tuple[str, ...]:

@@ -11,6 +11,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from splitlap.errors import UserError
 from splitlap.job import Job
@@ -18,12 +19,11 @@ from splitlap.protocol.generation import LEASE_SECONDS
 from splitlap.protocol.status import Sighting, Status
 from splitlap.server.enrol import ServerIdentity
 from splitlap.storage import commit as keys
-from splitlap.storage.checkpoints import CheckpointStore
 from splitlap.storage.commit import (
     AHEAD_LEASES,
-    CHECKPOINTS_FOLDER,
     RECOVER,
     STATUS_FILE,
+    UNWRITABLE,
     Ahead,
     Commit,
     RegistryLost,
@@ -32,7 +32,8 @@ from splitlap.storage.commit import (
     swap_commit,
 )
 from splitlap.storage.files import encode_sealed, write_file
-from splitlap.storage.jobs import JobRegistry, job_folder, job_folders, other_jobs
+from splitlap.storage.jobs import JobRegistry, job_folder, other_jobs
+from splitlap.storage.ownership import require_known, require_unused, strays
 from splitlap.storage.registry import RegistryUnavailable
 from splitlap.storage.registry_copy import (
     REGISTRY_FILE,
@@ -47,6 +48,10 @@ from splitlap.text import printable
 
 AHEAD_SECONDS = 6.0
 LEARN_SECONDS = 3.0
+STRAYS = (
+    "The registry does not list checkpoints %s in %s, which may be another cluster's or given up "
+    "in a recovery. They stay until you remove them."
+)
 
 _log = logging.getLogger(__name__)
 
@@ -73,17 +78,25 @@ class Witness:
         self._server, self._folder, self._disk = server, folder, disk
         self._cluster = cluster_id(server.credentials.root)
         self._invite = server.credentials.identity.serial
-        self._written = self._latest = copy = _load(folder)
+        copy = _load(folder)
+        if copy and copy.cluster != self._cluster:
+            require_unused(folder)
+            copy = None
+        self._written = self._latest = copy
+        self.record: RegistryCopy | None = None  # the latest with its strays, written or not
         self._newest = Commit()
         self._endpoints: tuple[str, ...] = ()
-        if copy and copy.cluster == self._cluster:
+        if copy:
             self._newest = copy.commit
             self._endpoints = copy.endpoints if copy.invite == self._invite else ()
             server.roster.remember(copy.members.values())
         self._learnt_at = -LEARN_SECONDS
         self._noting = threading.Lock()
         self.learn_endpoints()
-        self.registry = JobRegistry(server.registry, self._read_any_commit()[0].job)
+        commit = self._read_any_commit()[0]
+        if copy is None:
+            require_known(folder, commit)
+        self.registry, self._turn = JobRegistry(server.registry, commit.job), commit.turn
         with _unless_lost():
             self.other_jobs = other_jobs(server.registry, self.registry.job)
 
@@ -99,7 +112,7 @@ class Witness:
 
     def read_commit(self) -> tuple[Commit, int]:
         commit, revision = self._read_any_commit()
-        if commit.job != self.registry.job:
+        if (commit.job, commit.turn) != (self.registry.job, self._turn):  # away and back counts too
             raise JobChanged
         self.note_commit(commit)
         return commit, revision
@@ -136,22 +149,13 @@ class Witness:
         self._disk.submit(self._write)
 
     def _write(self) -> None:
-        old, new = self._written, self._latest
+        old, new = self.record or self._written, self._latest
         assert new is not None
         with suppress(OSError):  # the next look tries again
-            if old:
-                strays = old.strays
-                if (old.cluster, old.commit.recovered_at) != (new.cluster, new.commit.recovered_at):
-                    commits = [new.commit, *(each.commit for each in new.other_jobs)]
-                    kept = [each.reference for commit in commits for each in commit.checkpoints]
-                    strays = tuple(
-                        each
-                        for folder in job_folders(self._folder).values()
-                        for each in CheckpointStore(folder / CHECKPOINTS_FOLDER).references()
-                        if each not in kept
-                    )
-                new = msgspec.structs.replace(new, strays=strays)
-            if new != old:
+            self.record = new = replace(new, strays=strays(self._folder, old, new))
+            if more := [x.number for x in new.strays if not (old and x in old.strays)]:
+                _log.warning(STRAYS, sorted(more), self._folder)
+            if new != self._written:
                 write_copy(self._folder, new)
                 self._written = new
 
@@ -181,6 +185,7 @@ class Watch:
         """Blocks, and raises `RegistryUnavailable`."""
         self.server, self.registry, self.folder = server, server.registry, folder
         self.obstacle = ""
+        self.unwritten = ""  # why a commit waits, though the registry may still be read
         self.own_commit, self._own_revision = (
             Commit(),
             0,
@@ -188,6 +193,7 @@ class Watch:
         self._threads = ThreadPoolExecutor(3, "registry")
         self._disk = ThreadPoolExecutor(1, "registry-copy")  # a slow disk delays nothing else
         self._unpublished: dict[str, bytes] = {}
+        self._published: dict[str, bytes] = {}
         self._publishing = threading.Lock()
         self._hold: Future[str] | None = None
         self._sightings: dict[str, Sighting] = {}
@@ -196,6 +202,22 @@ class Watch:
 
     async def look(self) -> None:
         await asyncio.wrap_future(self._threads.submit(self._look))
+
+    async def confirmed_commit(self) -> Commit:
+        """Read now. Raises `RegistryUnavailable`, also if this process's job is not current."""
+        try:
+            return (await asyncio.to_thread(self._witness.read_commit))[0]
+        except JobChanged as error:
+            raise RegistryUnavailable("the cluster has moved to another job") from error
+
+    @property
+    def record(self) -> RegistryCopy | None:
+        """What this server may prune by."""
+        return self._witness.record
+
+    async def settled_record(self) -> RegistryCopy | None:
+        """The record of the last look."""
+        return await asyncio.wrap_future(self._disk.submit(lambda: self.record))
 
     async def campaign(self) -> str:
         """Takes or renews the leader's lease if it is to be had, and returns who has it."""
@@ -220,15 +242,17 @@ class Watch:
 
     async def swap(self, commit: Commit) -> None:
         """The commit. It fails if anyone else has written since this server last did."""
-        while True:
-            try:
-                swapping = self._threads.submit(
-                    swap_commit, self.registry, self._own_revision, commit
-                )
-                revision = await asyncio.wrap_future(swapping)
-                break
-            except RegistryUnavailable:
-                await asyncio.sleep(RETRY_SECONDS)
+        try:
+            while True:
+                try:
+                    swapping = self._threads.submit(self._swap, commit, self._own_revision)
+                    revision = await asyncio.wrap_future(swapping)
+                    break
+                except RegistryUnavailable as error:
+                    self.unwritten = UNWRITABLE.format(error)
+                    await asyncio.sleep(RETRY_SECONDS)
+        finally:
+            self.unwritten = ""
         if revision is None:
             raise GenerationOver("another server has become the leader")
         self.own_commit = self.commit = commit
@@ -236,6 +260,13 @@ class Watch:
         self._witness.note_commit(commit)
         self._witness.keep(self.job, self.roster, self.dismissed)
         self.publish(keys.HEAD_FILE, commit)
+
+    def _swap(self, commit: Commit, revision: int) -> int | None:
+        # `revoke` moves only what was committed before it, so a revoked server's copy never counts.
+        new = [each for each in commit.checkpoints[-1:] if each not in self.own_commit.checkpoints]
+        if any(not self.server.roster.read().servers.keys() >= set(x.holders) for x in new):
+            raise GenerationOver("a server has been revoked")
+        return swap_commit(self.registry, revision, commit)
 
     def publish(self, name: str, value: msgspec.Struct) -> None:
         """Returns at once. Of values that are still waiting for the disk, the last one wins."""
@@ -248,8 +279,11 @@ class Watch:
             files, self._unpublished = self._unpublished, {}
         # The status comes last, so that no ending is seen before the commit that goes with it.
         for name in sorted(files, key=lambda name: name == keys.STATUS_FILE):
+            path = self.folder / name
             with suppress(OSError):  # only a convenience, and the disk may be full
-                write_file(self.folder / name, files[name], sync=False)
+                if files[name] != self._published.get(name) or not path.exists():
+                    write_file(path, files[name], sync=False)
+                    self._published[name] = files[name]
 
     def _first_look(self) -> None:
         self._witness = witness = Witness(self.server, self.folder, self._disk)
@@ -270,7 +304,9 @@ class Watch:
             self.dismissed = keys.read_dismissed(self.registry)
             self.not_awaited = self.dismissed | self._expired()
             self.stop_requested = self.registry.get(keys.STOP_KEY) is not None
-            self.alive = len(self.registry.holders(keys.ALIVE_LEASES))
+            leases = self.registry.holders(keys.ALIVE_LEASES)
+            self.alive_names = {key.removeprefix(keys.ALIVE_LEASES) for key in leases}
+            self.alive = len(leases)
         except RegistryUnavailable as error:
             self.obstacle = f"Nothing is being saved: the registry cannot be used ({error})."
             raise

@@ -81,6 +81,10 @@ def verify(reference: Reference, files: Mapping[str, bytes]) -> None:
             raise BadCopy(f"{name} of checkpoint {reference.number} fails its checksum")
 
 
+def copy_name(reference: Reference) -> str:
+    return f"{reference.number:08}-{reference.generation}-{reference.digest[:16]}"
+
+
 class CheckpointStore:
     """One process writes and prunes, from any thread. Any process may read."""
 
@@ -89,7 +93,7 @@ class CheckpointStore:
         self._changing = threading.Lock()
 
     def path(self, reference: Reference) -> Path:
-        return self.folder / f"{reference.number:08}-{reference.generation}-{reference.digest[:16]}"
+        return self.folder / copy_name(reference)
 
     def write(self, reference: Reference, files: Mapping[str, bytes]) -> None:
         """Returns once the copy would survive a power loss. Replaces a damaged copy."""
@@ -113,12 +117,18 @@ class CheckpointStore:
         verify(reference, files)
         return files
 
+    def names(self) -> set[str]:
+        """Of the copies, none of which is read."""
+        with suppress(OSError):
+            return set(filter(COPY_NAME.fullmatch, os.listdir(self.folder)))
+        return set()
+
     def references(self) -> list[Reference]:
         """Of the copies whose manifests match their names. `read` checks their other files."""
         found = []
         for copy in self.folder.iterdir() if self.folder.is_dir() else ():
             if name := COPY_NAME.fullmatch(copy.name):
-                with suppress(FileNotFoundError, BadCopy):
+                with suppress(FileNotFoundError, NotADirectoryError, BadCopy):
                     digest = _listing(_read_at_most(copy / MANIFEST, MANIFEST_LIMIT)).sha256
                     reference = Reference(int(name[1]), int(name[2]), digest)
                     found += [reference] if self.path(reference) == copy else []
@@ -131,16 +141,17 @@ class CheckpointStore:
             return False
         return True
 
-    def prune(self, keep: Iterable[Reference]) -> None:
-        """Removes copies not in `keep`, except those newer than all of it: they may yet commit."""
-        kept = {self.path(each): (each.number, each.generation) for each in keep}
-        if not kept:
-            return
+    def prune(
+        self, keep: Iterable[Reference], generation: int = 0, strays: Iterable[Reference] = ()
+    ) -> None:
+        """Spares `keep`, `strays`, and newer copies that `generation` or a later one may commit."""
+        kept = {copy_name(each): (each.number, each.generation) for each in keep}
+        newest = max(kept.values(), default=(-1, -1))
         with self._changing:
-            for copy in self.folder.glob("*"):
-                name = COPY_NAME.fullmatch(copy.name)
-                if name and copy not in kept and (int(name[1]), int(name[2])) <= max(kept.values()):
-                    shutil.rmtree(copy, ignore_errors=True)
+            for name in self.names() - {*kept, *map(copy_name, strays)}:
+                number, made_in = map(int, name.split("-")[:2])
+                if (number, made_in) <= newest or made_in < generation:
+                    shutil.rmtree(self.folder / name, ignore_errors=True)
 
     def _publish(self, copy: Path, files: Mapping[str, bytes]) -> None:
         shutil.rmtree(copy, ignore_errors=True)  # a damaged one, whose space may be needed

@@ -25,6 +25,7 @@ AHEAD_LEASES = "ahead/"
 WANTS_LEASES = "wants/"  # the digest of what a server lacks, and its name
 
 RECOVER = "Rebuild it with `splitlap recover CLUSTER --from FOLDER...`"
+UNWRITABLE = "Nothing is being saved: the registry cannot be written ({})."
 
 # In a server's folder.
 CHECKPOINTS_FOLDER = "checkpoints"
@@ -72,6 +73,7 @@ class Commit(Struct, frozen=True, kw_only=True):
     # A restored backup uses generation and checkpoint numbers again, so offices go by this too.
     resumed_at: float = 0
     recovered_at: float = 0
+    recovered_from: int = 0  # the newest checkpoint that the last recovery kept
 
     @property
     def newest(self) -> Reference | None:

@@ -25,7 +25,7 @@ class RegistryCopy(Struct, frozen=True, kw_only=True):
     members: dict[str, Member]
     dismissed: frozenset[str] = frozenset()
     other_jobs: tuple[KeptJob, ...] = ()
-    # In this folder, but from another cluster, or from a history that a recovery has left behind.
+    # In this folder, but of unknown origin or left behind by a recovery. Never used or removed.
     strays: tuple[Reference, ...] = ()
     endpoints: tuple[str, ...] = ()  # etcd's members
     invite: str = ""  # the serial of the invite from which they were learnt

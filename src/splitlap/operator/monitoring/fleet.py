@@ -1,12 +1,15 @@
 """Adds to the leader's status what it cannot know: every box that is not there, and why."""
 
+import secrets
 import time
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from splitlap.client.hours import Hours
+from splitlap.operator.cluster import Cluster
 from splitlap.operator.control import is_run, open_cluster
+from splitlap.operator.holdings import shortage
 from splitlap.operator.monitoring.words import NO_STATUS, date, is_running
 from splitlap.protocol.status import (
     ClientLoad,
@@ -16,7 +19,8 @@ from splitlap.protocol.status import (
     Sighting,
     Status,
 )
-from splitlap.storage.commit import ALIVE_LEASES, read_job
+from splitlap.storage.commit import ALIVE_LEASES, UNWRITABLE, read_job
+from splitlap.storage.registry import RegistryUnavailable
 from splitlap.storage.roster import Member
 from splitlap.storage.sightings import expiry, read_sightings
 
@@ -30,15 +34,27 @@ def with_fleet(folder: Path, job: int | None, status: Status | None) -> Status |
         return status
     with open_cluster(folder, job) as cluster:
         if status is None:
-            status = Status(mode=read_job(cluster.registry).train.mode, notice=NO_STATUS)
+            status = Status(mode=read_job(cluster.registry).train.mode, notice=_why_none(cluster))
         if not is_run(folder):
             status = replace(status, data="")  # the job file's is for trials
         if not cluster.registry.current:
             return status
-        members, seen = cluster.roster.read().members, read_sightings(cluster.shared)
+        roster, seen = cluster.roster.read(), read_sightings(cluster.shared)
         leases = cluster.shared.holders(ALIVE_LEASES)
-    alive = {key.removeprefix(ALIVE_LEASES) for key in leases}
-    return joined(status, members, seen, alive, time.time())
+        alive = {key.removeprefix(ALIVE_LEASES) for key in leases}
+        if not is_run(folder) and (notice := shortage(cluster, roster.servers, alive)):
+            status = replace(status, notice=f"{status.notice} {notice}".strip())
+    return joined(status, roster.members, seen, alive, time.time())
+
+
+def _why_none(cluster: Cluster) -> str:
+    """An etcd at its quota is still read, but gives no server the lease."""
+    try:
+        if cluster.settings.endpoints:
+            cluster.shared.hold(f"probe/{secrets.token_hex(8)}", "operator", 1)
+    except RegistryUnavailable as error:
+        return UNWRITABLE.format(error)
+    return NO_STATUS
 
 
 def joined(

@@ -1,0 +1,94 @@
+"""Which servers have the kept checkpoints: for `status`, and so that `revoke` strands none."""
+
+import asyncio
+from collections.abc import Mapping, Sequence
+
+from splitlap.errors import UserError
+from splitlap.job import job_number
+from splitlap.operator.cluster import CLUSTER_FILE, Cluster, reaching_registry
+from splitlap.protocol.replication import COPIES
+from splitlap.server import peers
+from splitlap.storage.checkpoints import Reference, copy_name
+from splitlap.storage.commit import Commit
+from splitlap.storage.files import locked
+
+MOVE_SECONDS = 1800.0  # for one server to get one checkpoint
+
+
+def shortage(cluster: Cluster, servers: Mapping[str, str], alive: set[str]) -> str:
+    """A notice, if a kept checkpoint has too few copies or a server could not serve the model."""
+    commits = cluster.commits()
+    if not (kept := _kept(commits)):
+        return ""
+    up = {name: address for name, address in servers.items() if name in alive}
+    census = asyncio.run(peers.census(up, cluster.credentials))
+    if up and not census:  # this machine cannot reach them, which says nothing of their disks
+        return ""
+    needed = min(COPIES, len(servers)) or 1
+    having = {reference: peers.having(census, reference) for reference in kept}
+    still_kept = _kept(cluster.commits())  # one may have been pruned meanwhile
+    if short := [each for each in kept if len(having[each]) < needed and each in still_kept]:
+        worst = min(short, key=lambda each: len(having[each]))
+        where = ", ".join(having[worst]) or "none"
+        return (
+            f"Copies are short: {kept[worst]} needs {needed}, and of the servers that are up it is "
+            f"on {where}."
+        )
+    model = [each.reference for each in commits[-1].checkpoints if commits[-1].final]
+    if lacking := sorted({x for each in model for x in census if x not in having[each]}):
+        return f"The model has yet to reach {', '.join(lacking)}, so leave another server up."
+    return ""
+
+
+def revoke(cluster: Cluster, name: str, at_once: bool = False) -> None:
+    """Unless `at_once`, a server goes only when another has each kept checkpoint."""
+    # Two that are revoked together must not count on each other.
+    with reaching_registry(), locked(cluster.folder / CLUSTER_FILE):
+        if at_once or name not in cluster.refresh().servers:
+            cluster.revoke(name)
+            return
+        if stranded := hand_over(cluster, name, 1):
+            raise UserError(
+                f"{name!r} may have the only good copy of {stranded[0]}, so it is not revoked. "
+                "Have it and another server up, with room on that one's disk, and run this "
+                "again. To shut it out at once all the same, add --now."
+            )
+        cluster.revoke(name)
+        hand_over(cluster, name, COPIES)
+
+
+def hand_over(cluster: Cluster, name: str, count: int) -> list[str]:
+    """Has `count` other servers keep each checkpoint. Returns those that only `name` may have."""
+    servers, has_run = cluster.roster.servers(), bool(cluster.in_use([name]))
+    kept = _kept(cluster.commits())
+
+    async def spread(reference: Reference, census: dict[str, frozenset[str]]) -> int:
+        having, copies = peers.having(census, reference), 0
+        for other in sorted(census.keys() - {name}, key=lambda x: (x not in having, x)):
+            if copies < count:
+                request = peers.AskCopies(secure=reference)
+                at, credentials = servers[other], cluster.credentials
+                held = await peers.ask_copies(at, credentials, request, MOVE_SECONDS)
+                copies += copy_name(reference) in (held or ())
+        return copies
+
+    async def left_behind() -> list[Reference]:
+        census = await peers.census(servers, cluster.credentials) if kept else {}
+        left = [each for each in kept if not await spread(each, census)]
+        if name in census:
+            return [each for each in left if name in peers.having(census, each)]
+        return left if has_run else []
+
+    left = asyncio.run(left_behind())
+    still_kept = _kept(cluster.commits())
+    return [kept[each] for each in left if each in still_kept]
+
+
+def _kept(commits: Sequence[Commit]) -> dict[Reference, str]:
+    """The newest first, each with what to call it."""
+    return {
+        kept.reference: f"checkpoint {kept.reference.number}"
+        + f" of job {job_number(commit.job)}" * (len(commits) > 1)
+        for commit in reversed(commits)
+        for kept in reversed(commit.checkpoints)
+    }

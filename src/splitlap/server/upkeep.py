@@ -1,0 +1,159 @@
+"""Looks after every kept checkpoint of every job, whether that runs, is stopped or has ended.
+
+It goes by what the roster's servers have now, and not by who stored a checkpoint first.
+
+- While a job runs, a checkpoint is on three servers that answer. Those that lack a short one take
+  turns, so that one with a full disk holds nobody up.
+- Once it has ended or is stopped, every server has them all, so any one may be the last left up.
+  Nothing is pruned then, so a folder can be copied.
+"""
+
+import asyncio
+import hashlib
+import itertools
+import time
+from collections import Counter
+from collections.abc import Iterator, Mapping
+from contextlib import suppress
+from pathlib import Path
+from typing import NoReturn
+
+from splitlap.errors import UserError
+from splitlap.protocol.replication import COPIES
+from splitlap.server import peers
+from splitlap.server.copies import Copies
+from splitlap.server.poller import first_of
+from splitlap.server.watch import JobChanged, Watch
+from splitlap.storage.checkpoints import Reference, copy_name
+from splitlap.storage.commit import Commit, Kept
+from splitlap.storage.ownership import store_of
+from splitlap.storage.registry import RegistryUnavailable
+
+TICK_SECONDS = 1.0
+LEAST_ROUND_SECONDS = 5.0  # and a second for each server, since every one asks all the others
+LONGEST_RETRY_SECONDS = 600.0
+LEAST_SCRUB_GAP_SECONDS = 10.0
+SCRUB_BYTES_A_SECOND = 10e6
+
+
+class Upkeep:
+    def __init__(self, watch: Watch, copies: Copies, folder: Path) -> None:
+        """`copies` are those of the current job, and `folder` is the server's own."""
+        self._watch, self._current = watch, copies
+        self._copies = {watch.commit.job: copies} | {
+            each.commit.job: copies.of_earlier_job(store_of(folder, each.commit.job))
+            for each in watch.other_jobs
+        }
+        self._rounds_short: Counter[Reference] = Counter()
+        self._retries: dict[Reference, tuple[float, float]] = {}  # when, and after how long
+
+    def copies_of(self, reference: Reference) -> Copies:
+        jobs = (commit.job for commit, kept in self._kept() if kept.reference == reference)
+        return self._copies[next(jobs, self._watch.commit.job)]
+
+    async def run(self) -> None:
+        await first_of(self._keep_pruning(), self._keep_repairing(), self._keep_scrubbing())
+
+    async def answer(self, request: peers.AskCopies) -> peers.TellCopies:
+        if request.prune:
+            await prune(self._watch, self._current)
+        if request.secure:
+            await self._secure(request.secure, self._others())
+        return peers.TellCopies(await self._held())
+
+    async def repair(self) -> None:
+        """One round."""
+        held, others = await self._held(), self._others()
+        lacking = [each for each in self._kept() if copy_name(each[1].reference) not in held]
+        census = await peers.census(others, self._watch.server.credentials) if lacking else {}
+        rounds, retries = self._rounds_short, self._retries
+        self._rounds_short, self._retries = Counter(), {}
+        for commit, kept in lacking:
+            reference = kept.reference
+            having = peers.having(census, reference)
+            if len(having) < COPIES:
+                self._rounds_short[reference] = rounds[reference] + 1
+            copies = self._copies[commit.job]
+            if not (having or copies.remembers(reference)):
+                continue
+            due_at, gap = retries.get(reference, (0.0, LEAST_ROUND_SECONDS))
+            if time.monotonic() < due_at:
+                self._retries[reference] = due_at, gap
+            elif (
+                commit.final
+                or copies.name in kept.holders
+                or copies.is_damaged(reference)
+                or self._has_turn(reference, census.keys() - having, len(having))
+            ) and not await self._secure(reference, {name: others[name] for name in having}):
+                # A full disk would download it again and again.
+                gap = min(2 * gap, LONGEST_RETRY_SECONDS)
+                self._retries[reference] = time.monotonic() + gap, gap
+
+    async def scrub(self) -> None:
+        """Reads every copy once, at a pace that leaves the disk to the job."""
+        for commit, kept in list(self._kept()):
+            size = await self._copies[commit.job].check(kept.reference)
+            await asyncio.sleep(size / SCRUB_BYTES_A_SECOND)
+
+    async def _keep_pruning(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(TICK_SECONDS)
+            await self._current.prune(self._watch.record)
+
+    async def _keep_repairing(self) -> NoReturn:
+        watch, seen, due_at = self._watch, None, 0.0
+        while True:
+            await asyncio.sleep(TICK_SECONDS)
+            state = watch.commit.final is None, watch.roster.servers, watch.alive
+            if state != seen or time.monotonic() > due_at:
+                seen = state
+                await self.repair()
+                due_at = time.monotonic() + max(LEAST_ROUND_SECONDS, len(watch.roster.servers))
+
+    async def _keep_scrubbing(self) -> NoReturn:
+        while True:
+            await asyncio.gather(self.scrub(), asyncio.sleep(LEAST_SCRUB_GAP_SECONDS))
+
+    def _has_turn(self, reference: Reference, others_lacking: set[str], count: int) -> bool:
+        def lot(server: str) -> bytes:
+            return hashlib.sha256(f"{reference.digest}{server}".encode()).digest()
+
+        before = sum(lot(server) < lot(self._current.name) for server in others_lacking)
+        return before < (COPIES - count) * self._rounds_short[reference]
+
+    async def _secure(self, reference: Reference, sources: Mapping[str, str]) -> bool:
+        with suppress(UserError):  # of a newer format
+            return await self.copies_of(reference).secure(reference, sources)
+        return False
+
+    async def _held(self) -> frozenset[str]:
+        held = [await each.held() for each in self._copies.values()]
+        return frozenset(itertools.chain(*held))
+
+    def _others(self) -> dict[str, str]:
+        servers = self._watch.roster.servers
+        return {name: at for name, at in servers.items() if name != self._current.name}
+
+    def _kept(self) -> Iterator[tuple[Commit, Kept]]:
+        """The newest first."""
+        for commit in self._watch.commit, *(x.commit for x in reversed(self._watch.other_jobs)):
+            yield from ((commit, kept) for kept in reversed(commit.checkpoints))
+
+
+async def prune(watch: Watch, copies: Copies) -> None:
+    """By the commit as it is now."""
+    with suppress(RegistryUnavailable, JobChanged):
+        await watch.look()
+    await copies.prune(await watch.settled_record())
+
+
+async def prune_everywhere(watch: Watch, copies: Copies) -> None:
+    """Before an ending is committed, so that no server has any pruning left to do after it."""
+
+    async def here() -> None:
+        with suppress(TimeoutError):
+            await asyncio.wait_for(prune(watch, copies), peers.CENSUS_SECONDS)
+
+    servers = watch.roster.servers
+    others = {name: servers[name] for name in servers.keys() & watch.alive_names - {copies.name}}
+    await asyncio.gather(here(), peers.census(others, watch.server.credentials, prune=True))

@@ -1,0 +1,401 @@
+"""Servers with real doors, disks and a registry, whose rounds of upkeep the tests call."""
+
+import asyncio
+import shutil
+from contextlib import ExitStack, closing
+from pathlib import Path
+
+import msgspec
+import pytest
+import uvloop
+from msgspec.structs import replace
+from ports import reserved_address
+
+from splitlap.cli.main import main
+from splitlap.client import requests
+from splitlap.client.dialler import FROM_SERVER, OfficeOptions
+from splitlap.errors import UserError
+from splitlap.job import Job, Model
+from splitlap.operator.cluster import init_cluster
+from splitlap.operator.monitoring.fleet import with_fleet
+from splitlap.protocol import messages as m
+from splitlap.protocol.ledger import Record
+from splitlap.protocol.status import Status
+from splitlap.server import node as node_module
+from splitlap.server import peers, upkeep, watch
+from splitlap.server.enrol import open_server, serve
+from splitlap.server.supplies import Supplies
+from splitlap.storage.checkpoints import RECORD_FILE, seal
+from splitlap.storage.commit import HEAD_KEY, Commit, Kept, read_commit
+from splitlap.storage.contents import WEIGHTS_FILE
+from splitlap.storage.events import BackgroundLog
+from splitlap.storage.jobs import add_job, move_on
+from splitlap.storage.ownership import store_of
+from splitlap.storage.registry import RegistrySettings, RegistryUnavailable
+from splitlap.wire.channel import ChannelClosed
+from splitlap.wire.sockets import split_address
+
+JOB, CLUSTER = Job(Model("m")), Path("cluster")
+ENDED = Status(mode="async", ending="complete")
+OLD, NEW = ("a", "b", "c"), ("x", "y", "z")
+
+
+class Tier:
+    def __init__(self, cleanup):
+        registry = RegistrySettings(path="cluster/registry.sqlite")
+        self.cluster = init_cluster(CLUSTER, JOB, registry, model="m")
+        self.nodes, self.doors, self.kept, self._cleanup = {}, {}, [], cleanup
+
+    async def start(self, *names):
+        for name in names:
+            if not (invite := Path(f"{name}.invite")).exists():
+                self.cluster.invite_server(name, reserved_address(), invite)
+            server, folder = open_server(invite), Path(name)
+            server.note_start()
+            server.sightings.write()
+            view = watch.Watch(server, folder)
+            log = self._cleanup.enter_context(closing(BackgroundLog(folder / "events.jsonl")))
+            node = node_module.Node(view, log, Supplies(view, folder, None), None, folder)
+            host, port = split_address(server.address)
+            self.doors[name] = await serve(server, host, port, node.handle, lambda _: 60)
+            self.nodes[name] = node
+            await view.settled_record()
+        await self.look()
+
+    def stop(self, *names):
+        for name in names:
+            self.doors.pop(name).close()
+            del self.nodes[name]
+
+    async def look(self):
+        for node in self.nodes.values():
+            await node.watch.look()
+            await node.watch.settled_record()
+
+    def write(self, number, holders, generation=1):
+        record = msgspec.json.encode(Record(number=number))
+        reference, files = seal(
+            number, generation, {WEIGHTS_FILE: b"%d" % number, RECORD_FILE: record}
+        )
+        for name in holders:
+            store_of(Path(name), "1").write(reference, files)
+        return Kept(reference, tuple(holders))
+
+    def save(self, count, holders, **fields):
+        first = self.kept[-1].reference.number + 1 if self.kept else 1
+        self.kept += [self.write(number, holders) for number in range(first, first + count)]
+        self.commit(**fields)
+
+    def commit(self, **fields):
+        after = self.kept[-1].reference.number + 1
+        commit = Commit(generation=1, model="m", checkpoints=(*self.kept,), next_checkpoint=after)
+        self.cluster.registry.put(HEAD_KEY, msgspec.json.encode(replace(commit, **fields)))
+
+    async def round(self):
+        await self.look()
+        for node in self.nodes.values():
+            await node.upkeep.repair()
+
+    def copies(self):
+        """For each kept checkpoint, the running servers that have a good one."""
+        stores = {name: store_of(Path(name), "1") for name in self.nodes}
+        return [{x for x in stores if stores[x].has(kept.reference)} for kept in self.kept]
+
+    def damage(self, name, kept):
+        (store_of(Path(name), "1").path(kept.reference) / WEIGHTS_FILE).write_bytes(b"?")
+
+    async def run(self, words):
+        return await asyncio.to_thread(main, words.split())
+
+    async def notice(self):
+        return (await asyncio.to_thread(with_fleet, CLUSTER, None, ENDED)).notice
+
+    def office(self):
+        self.cluster.invite_client("office", Path("office.invite"))
+        return OfficeOptions(Path("office.invite"), Path("office"))
+
+    def cut_off(self, name, monkeypatch):
+        def silence(*_):
+            raise RegistryUnavailable("no answer")
+
+        for call in "get", "hold":
+            monkeypatch.setattr(self.nodes[name].watch.server.registry, call, silence)
+
+
+@pytest.fixture
+def story(tmp_path, monkeypatch):
+    """Runs a coroutine function on a new tier. No deadline passes while it does."""
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("no_proxy", "*")
+    monkeypatch.setattr(watch, "ALIVE_SECONDS", 600)
+    monkeypatch.setattr(node_module, "CUT_OFF_SECONDS", 600)
+    for deadline in "CENSUS_SECONDS", "SILENCE_SECONDS":
+        monkeypatch.setattr(peers, deadline, 600)
+
+    async def tell(steps):
+        with ExitStack() as cleanup:
+            tier = Tier(cleanup)
+            try:
+                await steps(tier)
+            finally:
+                tier.stop(*tier.nodes)
+
+    return lambda steps: uvloop.run(tell(steps))
+
+
+@pytest.mark.parametrize("final", [None, ENDED])
+def test_disks_may_be_replaced_in_turn(story, final):
+    @story
+    async def _(tier):
+        await tier.start(*OLD)
+        tier.save(6, OLD, final=final)
+        for name in OLD:
+            tier.stop(name)
+            shutil.rmtree(f"{name}/checkpoints")
+            await tier.start(name)
+            assert "Copies are short: checkpoint 6 needs 3" in await tier.notice()
+            await tier.round()
+        assert tier.copies() == [{*OLD}] * 6 and not await tier.notice()
+
+
+def test_a_lost_holders_copies_go_to_one_other_server_each(story):
+    @story
+    async def _(tier):
+        await tier.start(*OLD, *NEW)
+        tier.save(6, OLD)
+        await tier.round()
+        assert tier.copies() == [{*OLD}] * 6
+        tier.stop("a")
+        await tier.round()
+        await tier.round()
+        assert [len(each) for each in tier.copies()] == [3] * 6
+
+
+def test_a_full_disk_does_not_keep_its_turn(story):
+    @story
+    async def _(tier):
+        await tier.start("a", "b", *NEW)
+        for name in "xy":
+            Path(name, "checkpoints").touch()
+        tier.save(6, OLD[:2])
+        for _ in NEW:
+            await tier.round()
+        assert tier.copies() == [{"a", "b", "z"}] * 6
+
+
+def test_a_damaged_copy_of_any_kept_checkpoint_is_replaced(story):
+    @story
+    async def _(tier):
+        await tier.start(*OLD)
+        tier.save(8, OLD)
+        await tier.look()
+        for name in OLD:
+            tier.damage(name, tier.kept[2])
+            await tier.nodes[name].upkeep.scrub()
+            assert "checkpoint 3 needs 3" in await tier.notice()
+            await tier.round()
+        assert tier.copies() == [{*OLD}] * 8
+
+
+def test_any_server_that_is_left_up_serves_the_model(story):
+    @story
+    async def _(tier):
+        await tier.start(*OLD, "x")
+        tier.save(2, OLD, final=ENDED)
+        assert "yet to reach x" in await tier.notice()
+        await tier.round()
+        tier.stop(*OLD)
+        assert (await requests.ask_weights(tier.office(), 2**20)).payload == b"2"
+
+
+def test_an_earlier_jobs_checkpoints_are_looked_after_too(story):
+    @story
+    async def _(tier):
+        await tier.start("a")
+        tier.save(2, ["a"], final=ENDED)
+        tier.stop("a")
+        ended, revision = read_commit(shared := tier.cluster.shared)
+        move_on(shared, ended, revision, Commit(job=add_job(shared, ended, JOB).job, model="m"))
+        await tier.start("a", "x")
+        await tier.round()
+        assert tier.copies() == [{"a", "x"}] * 2
+
+
+def test_revoking_every_holder_moves_their_copies_first(story):
+    @story
+    async def _(tier):
+        await tier.start(*OLD, *NEW)
+        tier.save(4, OLD)
+        await tier.look()
+        tier.damage("b", tier.kept[0]), tier.damage("c", tier.kept[0])
+        assert await asyncio.gather(*(tier.run(f"revoke cluster {x}") for x in OLD)) == [0] * 3
+        tier.stop(*OLD)
+        assert tier.copies() == [{*NEW}] * 4
+
+
+@pytest.mark.parametrize("down", ["a", "x"])
+def test_the_last_copy_is_given_up_only_with_now(story, capsys, down):
+    @story
+    async def _(tier):
+        await tier.start("a", "x")
+        tier.save(1, ["a"])
+        tier.stop(down)
+        assert await tier.run("revoke cluster a") == 2
+        assert "only good copy of checkpoint 1" in capsys.readouterr().err
+        assert "a" in tier.cluster.roster.servers()
+        assert await tier.run("revoke cluster a --now") == 0
+        assert "a" not in tier.cluster.roster.servers()
+
+
+def test_a_revoked_servers_copy_does_not_count_towards_a_commit(story):
+    @story
+    async def _(tier):
+        await tier.start(*OLD)
+        leader = tier.nodes["a"].watch
+        commit = replace(await leader.take_commit(), checkpoints=(tier.write(1, OLD),))
+        tier.cluster.revoke("c")
+        with pytest.raises(watch.GenerationOver, match="revoked"):
+            await leader.swap(commit)
+
+
+def test_a_commit_that_the_registry_refuses_says_why(story, monkeypatch):
+    @story
+    async def _(tier):
+        await tier.start("a")
+        leader, notices = tier.nodes["a"].watch, []
+
+        def swap(*_):
+            notices.append(leader.unwritten)
+            if len(notices) == 1:
+                raise RegistryUnavailable("database space exceeded")
+            return 1
+
+        monkeypatch.setattr(leader.server.registry, "swap", swap)
+        await leader.swap(await leader.take_commit())
+        assert "Nothing is being saved" in notices[1] and "space exceeded" in notices[1]
+        assert not leader.unwritten
+
+
+def test_copies_of_generations_that_are_over_are_pruned(story):
+    @story
+    async def _(tier):
+        await tier.start("a")
+        tier.save(1, ["a"], generation=4)
+        *_, open_one = [tier.write(2, ["a"], generation) for generation in (1, 2, 3, 4)]
+        node = tier.nodes["a"]
+        await upkeep.prune(node.watch, node.copies)
+        assert {*node.copies.store.references()} == {tier.kept[0].reference, open_one.reference}
+
+
+def test_pruning_is_over_before_an_ending_and_does_not_go_on_after_it(story):
+    @story
+    async def _(tier):
+        await tier.start(*OLD)
+        tier.save(3, OLD)
+        del tier.kept[0]
+        tier.commit()
+        await upkeep.prune_everywhere(tier.nodes["a"].watch, tier.nodes["a"].copies)
+        assert [len(each.copies.store.names()) for each in tier.nodes.values()] == [2] * 3
+        late, node = tier.write(1, ["b"]), tier.nodes["b"]
+        tier.commit(final=ENDED)
+        await upkeep.prune(node.watch, node.copies)
+        assert node.copies.store.has(late.reference)
+
+
+def test_an_office_that_enrolled_after_the_backup_gets_in_on_its_certificate(story):
+    @story
+    async def _(tier):
+        await tier.start("a")
+        options = tier.office()
+        await restored_without_the_enrolment(tier, options)
+        assert (await requests.ask_settings(options)).job.model == JOB.model
+        with pytest.raises(UserError, match="already used"):
+            await requests.ask_settings(OfficeOptions(options.invite, Path("thief")))
+
+
+def test_a_revoked_servers_signature_enrols_nobody(story):
+    @story
+    async def _(tier):
+        await tier.start("a")
+        options = tier.office()
+        await restored_without_the_enrolment(tier, options)
+        await tier.start("b")
+        tier.cluster.revoke("a")
+        dialler = await requests.open_dialler(options)
+        with pytest.raises(UserError, match="did not enrol with this key"):
+            await dialler.greet(tier.nodes["b"].watch.server.address)
+
+
+async def restored_without_the_enrolment(tier, options):
+    backup = tier.cluster.shared.scan("roster/")
+    await requests.open_dialler(options)
+    tier.stop("a")
+    shutil.rmtree("a")
+    for key, entry in backup.items():
+        tier.cluster.shared.put(key, entry.value)
+    await tier.start("a")
+
+
+def test_a_folder_that_names_no_cluster_keeps_what_the_registry_does_not_list(story, caplog):
+    @story
+    async def _(tier):
+        unknown = tier.write(1, ["a"])
+        tier.kept = [tier.write(5, ["a"])]
+        tier.commit()
+        for _ in "first start", "second start":
+            await tier.start("a")
+            node = tier.nodes["a"]
+            tier.save(1, ["a"])
+            del tier.kept[0]
+            tier.commit()
+            await upkeep.prune(node.watch, node.copies)
+            assert {*node.copies.store.references()} == {unknown.reference, tier.kept[0].reference}
+            tier.stop("a")
+        assert caplog.text.count("does not list checkpoints [1]") == 1
+
+
+def test_a_folder_that_names_no_cluster_and_is_ahead_of_the_registry_is_refused(story):
+    @story
+    async def _(tier):
+        tier.save(1, ["a"])
+        tier.write(3, ["a"])
+        with pytest.raises(UserError, match=r"checkpoint 3, which is newer.*splitlap recover"):
+            await tier.start("a")
+
+
+@pytest.mark.parametrize("before", [None, ENDED])
+def test_a_server_that_is_cut_off_leaves_the_model_to_the_others(story, monkeypatch, before):
+    @story
+    async def _(tier):
+        await tier.start("a")
+        options = tier.office()
+        await tier.start("b")
+        await requests.ask_settings(options)
+        tier.save(1, "ab", final=before)
+        await tier.look()
+        tier.cut_off("a", monkeypatch)
+        tier.save(1, "b", final=ENDED)
+        assert (await requests.ask_weights(options, 2**20)).checkpoint == 2
+
+
+def test_a_server_that_is_cut_off_says_nothing_of_the_end_or_the_roster(story, monkeypatch):
+    @story
+    async def _(tier):
+        await tier.start("a")
+        dialler = await requests.open_dialler(options := tier.office())
+        tier.save(1, "a", final=ENDED)
+        await tier.look()
+        tier.cut_off("a", monkeypatch)
+        channel, _ = await dialler.greet(dialler.home)
+        channel.send(m.Hello(0, None, (), "0" * 64, 1, 0, "0" * 64))
+        with pytest.raises(ChannelClosed):
+            await channel.receive(FROM_SERVER)
+
+        monkeypatch.setattr(node_module, "CUT_OFF_SECONDS", 0)
+        with pytest.raises(RegistryUnavailable):
+            await tier.look()
+        channel, settings = await dialler.greet(dialler.home)
+        channel.close()
+        assert (settings.is_current, settings.servers) == (False, [])
+        with pytest.raises(UserError, match="cannot reach its registry"):
+            await requests.ask_settings(options)
