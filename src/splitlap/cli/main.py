@@ -6,6 +6,7 @@ import importlib
 import io
 import os
 import sys
+import tempfile
 from collections.abc import Sequence
 from contextlib import ExitStack
 from importlib.metadata import version
@@ -53,6 +54,10 @@ def main(argv: Sequence[str] | None = None) -> int:
     is_node = words[:1] in (["server"], ["client"])
     if argv is None and is_node:  # before the slow import of torch
         restart_with_allocator_settings()
+    try:
+        tempfile.gettempdir()  # importing torch's compiler asks for it
+    except FileNotFoundError:  # every disk is full
+        tempfile.tempdir = "/dev/shm"
     parser = argparse.ArgumentParser(prog="splitlap", description="Overlapped split fine-tuning.")
     parser.add_argument("--version", action="version", version=version("splitlap"))
     commands = parser.add_subparsers(metavar="COMMAND", required=True)
