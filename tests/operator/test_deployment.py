@@ -162,6 +162,20 @@ def test_a_cluster_trains_a_model_and_comes_back_from_a_backup_alone(site, capsy
     assert site.nodes["gone"].exit_code.result() == 2
 
 
+def test_a_server_that_joins_after_the_end_gets_the_model_and_outlives_the_first(site):
+    site.run("init job.toml --out cluster")
+    site.invite(["old"], ["office"])
+    site.start("old", "office")
+    ended = site.status_once(lambda status: status.ending)
+    site.run(f"invite cluster new --server {reserved_address()}")
+    site.start("new")
+    kept = set(control.kept_checkpoints(site.cluster))
+    while not kept <= {e["checkpoint"] for e in site.events("new", "repair")}:
+        time.sleep(0.1)
+    site.nodes["old"].kill()
+    assert control.load_record(site.cluster, ended.checkpoint).number == ended.checkpoint
+
+
 def test_status_says_why_each_box_is_not_at_work(site, monkeypatch, capsys):
     def once(**states):
         def has_them(status):

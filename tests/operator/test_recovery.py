@@ -146,6 +146,22 @@ def test_another_clusters_folder_and_its_leftovers_are_not_used(cluster):
     assert steps(recover(other, [S0]).checkpoints) == [(1, 1)]
 
 
+def test_a_recovery_that_is_not_needed_undoes_no_command(cluster, monkeypatch):
+    commit(cluster, write(S0, 1))
+    look(S0)
+    changed = replace(JOB, seed=8)
+
+    def meanwhile(*_):
+        commit(cluster, write(S0, 2))
+        cluster.registry.put("job", msgspec.json.encode(changed))
+        cluster.registry.put("stop", b"stop")
+
+    monkeypatch.setattr(recovery, "_restore_other_jobs", meanwhile)
+    with pytest.raises(UserError, match="needs no recovery"):
+        recovered(S0)
+    assert read_job(cluster.registry) == changed and cluster.registry.get("stop")
+
+
 def test_what_a_recovery_leaves_behind_is_never_pruned(cluster):
     commit(cluster, write(S0, 1), newest := write(S1, 2))
     look(S0), look(S1)

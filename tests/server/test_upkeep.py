@@ -233,6 +233,15 @@ def test_revoking_every_holder_moves_their_copies_first(story):
         assert tier.copies() == [{*NEW}] * 4
 
 
+def test_inviting_a_server_anew_moves_its_copies_first(story):
+    @story
+    async def _(tier):
+        await tier.start("a", "x")
+        tier.save(2, ["a"])
+        assert await tier.run(f"invite cluster a --replace --server {reserved_address()}") == 0
+        assert tier.copies() == [{"a", "x"}] * 2
+
+
 @pytest.mark.parametrize("down", ["a", "x"])
 def test_the_last_copy_is_given_up_only_with_now(story, capsys, down):
     @story

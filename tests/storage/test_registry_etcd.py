@@ -13,9 +13,11 @@ import pytest
 from msgspec.structs import replace
 
 from splitlap.errors import UserError
-from splitlap.job import MOST_KEPT
+from splitlap.job import MOST_KEPT, Job, Model
 from splitlap.lab.etcd import LocalEtcd
 from splitlap.lab.network.base import loopback_hosts
+from splitlap.operator.cluster import init_cluster
+from splitlap.operator.monitoring.fleet import with_fleet
 from splitlap.protocol.status import ClientLoad, ClientStatus, Status
 from splitlap.storage import etcd_gateway
 from splitlap.storage.checkpoints import Reference
@@ -209,6 +211,22 @@ def test_one_member_may_die_but_two_stop_everything(tmp_path, impatient, eventua
     # All three are killed now. Their folder resumes in another place, on other addresses.
     with LocalEtcd((tmp_path / "first").rename(tmp_path / "second"), hosts()) as etcd:
         assert eventually(lambda: open_registry(etcd.settings).get("commit")).value == b"saved"
+
+
+def test_status_says_that_etcd_is_full_when_no_server_can_lead(tmp_path, monkeypatch):
+    etcd = LocalEtcd(tmp_path / "etcd", list(loopback_hosts(["a"]).values()))
+    command = [*etcd.command(0), f"--quota-backend-bytes={2**20}"]
+    monkeypatch.setattr(etcd, "command", lambda _: command)
+    with etcd:
+        cluster = init_cluster(tmp_path / "cluster", Job(Model("m")), etcd.settings)
+        while True:
+            try:
+                cluster.shared.put("another user's", bytes(2**18))
+            except RegistryUnavailable as error:
+                if "space exceeded" in str(error):
+                    break
+        notice = with_fleet(cluster.folder, None, None).notice
+        assert notice.startswith("Nothing is being saved") and "space exceeded" in notice
 
 
 def test_a_new_run_ends_the_members_that_a_killed_run_left(tmp_path):

@@ -10,6 +10,7 @@ from splitlap.cli.etcd import read_pem
 from splitlap.errors import UserError
 from splitlap.operator.cluster import Cluster, reaching_registry
 from splitlap.operator.control import supply_servers
+from splitlap.operator.holdings import before_replacing
 from splitlap.wire.credentials import INVITE_LIFETIME
 from splitlap.wire.invite import check_name
 
@@ -61,7 +62,11 @@ def run(arguments: argparse.Namespace) -> int:
         earlier = sorted(files.keys() & cluster.roster.read().members.keys())
     quoted = shlex.quote(str(files[arguments.names[0]])) if len(files) == 1 else "NAME.invite"
     if arguments.server is not None:
-        cluster.invite_server(arguments.names[0], arguments.server, files[arguments.names[0]], pair)
+        (name,) = arguments.names
+        stranded = before_replacing(cluster, name)
+        cluster.invite_server(name, arguments.server, files[name], pair)
+        if stranded:
+            print(f"Start it with the folder that it had, which may have the only {stranded[0]}.")
         print(f"Wrote {quoted}. Keep it secret. On the server: splitlap server {quoted} --dir DIR")
         if cluster.settings.certificate and not pair:
             print(

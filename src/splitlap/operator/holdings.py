@@ -57,6 +57,12 @@ def revoke(cluster: Cluster, name: str, at_once: bool = False) -> None:
         hand_over(cluster, name, COPIES)
 
 
+def before_replacing(cluster: Cluster, name: str) -> list[str]:
+    """A new invite shuts a server out too, but its folder may come back under it."""
+    with reaching_registry():
+        return hand_over(cluster, name, COPIES) if name in cluster.refresh().servers else []
+
+
 def hand_over(cluster: Cluster, name: str, count: int) -> list[str]:
     """Has `count` other servers keep each checkpoint. Returns those that only `name` may have."""
     servers, has_run = cluster.roster.servers(), bool(cluster.in_use([name]))

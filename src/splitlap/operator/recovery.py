@@ -105,6 +105,7 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
             )
         told = [kept for each in ahead for kept in each.newest]
         start, files = _start(folders, safe, told, number)
+        job_before = read_job(registry) if registry.get(keys.JOB_KEY) else None
         job = _job(registry, folders, current, known, start, files)
 
         kept = tuple(safe[: safe.index(start) + 1] if start else ())
@@ -127,13 +128,13 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
             keys.add_dismissed(JobRegistry(shared, copy.commit.job), copy.dismissed)
         _restore_other_jobs(shared, folders, known.job)
         cluster.refresh()
-        registry.delete(keys.STOP_KEY)
         # Servers wait until the job is there and the commit is new, so what is wrong comes last.
-        if had_job := registry.get(keys.JOB_KEY):
+        if job_before and job != job_before:
             registry.put(keys.JOB_KEY, msgspec.json.encode(job))
         if swap_commit(registry, revision, commit) is None:
             raise UserError("the job has just saved, so its registry works and needs no recovery.")
-        if not had_job:
+        registry.delete(keys.STOP_KEY)
+        if not job_before:
             registry.put(keys.JOB_KEY, msgspec.json.encode(job))
     return commit
 

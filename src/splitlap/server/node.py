@@ -201,7 +201,8 @@ class Node:
                 case peers.Get() as request:
                     await self.upkeep.copies_of(request.reference).serve(channel, request)
                 case peers.AskCopies() as question:
-                    channel.send(await self.upkeep.answer(question))
+                    with suppress(TimeoutError):
+                        channel.send(await self.upkeep.answer(question))
                 case peers.AskStatus():
                     channel.send(peers.TellStatus(self.tier.notices.status))
 

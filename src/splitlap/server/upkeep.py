@@ -55,11 +55,13 @@ class Upkeep:
         await first_of(self._keep_pruning(), self._keep_repairing(), self._keep_scrubbing())
 
     async def answer(self, request: peers.AskCopies) -> peers.TellCopies:
-        if request.prune:
-            await prune(self._watch, self._current)
+        """Raises `TimeoutError` if the disk hangs, so that questions do not pile up."""
         if request.secure:
             await self._secure(request.secure, self._others())
-        return peers.TellCopies(await self._held())
+        async with asyncio.timeout(peers.CENSUS_SECONDS):
+            if request.prune:
+                await prune(self._watch, self._current)
+            return peers.TellCopies(await self._held())
 
     async def repair(self) -> None:
         """One round."""
