@@ -4,8 +4,8 @@
 
 **Cause.** Offices read `tokenizer.json` themselves, which `AutoTokenizer` may rebuild, and trusted its flags.
 
-**Fix.** `learning/tokenizer.py` gives the offices and the export one answer, from stock `AutoTokenizer`. Every sequence opens with the start token. A start token before a text or an end token after it is dropped, in prose and in chats, since they are added anyway. Any other control token skips its row by name. Chats were at first skipped for an end token too, so a file that followed the common advice to append `eos_token` taught nothing.
+**Fix.** `learning/tokenizer.py` gives the offices and the export one answer, from stock `AutoTokenizer`. Every sequence opens with the start token. A start token before a text or an end token after it is dropped, in prose and in chats, since they are added anyway. Any other control token skips its row by name. That check at first ran after pseudonyms, which turned `<|endoftext|>` into `<|jordan|>`. The model learnt to spell that, while the first case, which looks only for the real token, passed. It now runs before them.
 
-**Tests.** The first one and the last four in `tests/records/test_chats.py`. In the first cases the base model scores 0.04 on the offices' sequences against 0.11 in stock `transformers`, and 0 of 10 answers spell out the end token.
+**Tests.** The first one and the last four in `tests/records/test_chats.py`, and `test_a_control_token_is_never_taken_for_a_name`. In the first cases the base model scores 0.04 on the offices' sequences against 0.11 in stock `transformers`, and 0 of 10 answers spell out the end token.
 
 **Cost.** Loading a tokenizer imports `transformers`, which takes seconds.

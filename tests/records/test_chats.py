@@ -227,3 +227,13 @@ def test_a_tokenizer_larger_than_the_embedding_is_refused_if_those_tokens_can_oc
     for settings in ({"special": False}, {"template": CHATML}):
         with pytest.raises(UserError, match=r"larger than the model's embedding.*<\|stop\|>"):
             make(**settings)
+
+
+@pytest.mark.parametrize("end", [END, "<|stop|>", f" <|stop|>\n{END}"])
+def test_an_end_token_after_an_answer_changes_nothing(make, end):
+    tokeniser = make(CHATML, start=True)
+    marked = from_fields({"prompt": f"{START}Sure?", "completion": f"Yes.{end}"})
+    plain = from_fields({"prompt": "Sure?", "completion": "Yes."})
+    assert examples(tokeniser, marked) == examples(tokeniser, plain)
+    with pytest.raises(Unusable, match="no text"):
+        tokeniser.lay_out(from_fields({"prompt": "Sure?", "completion": end}), 512)

@@ -13,7 +13,7 @@ import hashlib
 import os
 import sys
 from collections import Counter
-from collections.abc import Generator, Iterable, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from contextlib import closing
 from pathlib import Path
 from typing import IO, NamedTuple, Never
@@ -22,7 +22,7 @@ import msgspec
 from tqdm import tqdm
 
 from splitlap.records.contents import Contents
-from splitlap.records.documents import Chat, Document, Text, strings, with_strings
+from splitlap.records.documents import Chat, Document, Text, Unusable, strings, with_strings
 from splitlap.records.pseudonyms.options import Privacy, listed_names
 from splitlap.records.repeats import Piece, Repeats, pieces_of
 from splitlap.records.report import Report
@@ -89,6 +89,18 @@ class Segment:
     def size(self) -> int:
         """Bytes of text."""
         return sum(entry.size for entry in self._entries)
+
+    def screen(self, check: Callable[[Document], Document]) -> None:
+        """Keeps what `check` makes of each document, and skips those for which it raises."""
+        kept = []
+        for entry, document in self._read():
+            try:
+                checked = check(document)
+            except Unusable as problem:
+                self.skip(entry, str(problem))
+            else:
+                kept.append(entry if checked is document else self._write(entry, checked))
+        self._entries = kept
 
     def documents(
         self, privacy: Privacy, tags: Path, cores: int

@@ -318,6 +318,8 @@ class _Reading:
             found = iter(())
         with TemporaryFile(dir=scratch) as texts, TemporaryFile(dir=scratch) as tokens:
             segment = Segment(texts, found, report, contents)
+            # Before pseudonyms, which would take the word inside a control token for a name.
+            segment.screen(self.tokeniser.without_controls)
             if on_estimate and segment.size and not self.privacy.keep_names:
                 each = BYTES_A_TOKEN * recipe.sequence_length * recipe.micro_batch
                 on_estimate(-(-segment.size // each))

@@ -9,13 +9,14 @@ from functools import cached_property
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
 from tokenizers import Tokenizer
 
 from splitlap.learning.tokenizer import ModelTokenizer
 from splitlap.records.chats import NO_LOSS as NO_LOSS
 from splitlap.records.chats import ChatEncoder
 from splitlap.records.chats import Tokens as Tokens
-from splitlap.records.documents import Chat, Document, Unusable, strings
+from splitlap.records.documents import Chat, Document, Text, Unusable, strings
 
 # The library's own pool takes every core, and switches itself off in a forked process.
 # At import, before any thread starts: glibc's setenv can crash another thread's getenv.
@@ -41,16 +42,28 @@ class Tokeniser:
 
     def lay_out(self, document: Document, length: int) -> Passage:
         """Raises `Unusable` for a document that cannot be learnt in sequences of that length."""
-        if isinstance(document, Chat):
-            self._refuse_controls(text for _, text in strings(document))
-            return self._chats.encode(document, length)
-        # Text prepared for other trainers often comes with the tokens that `_encode_task` adds.
-        text = document.text.removeprefix("".join(map(self._model.name, self._model.start)))
-        text = text.removesuffix(self._model.name(self.end_of_text))
-        self._refuse_controls([text])
-        if not text.strip():
-            raise Unusable("has no text")
-        return text
+        document = self.without_controls(document)
+        return self._chats.encode(document, length) if isinstance(document, Chat) else document.text
+
+    def without_controls(self, document: Document) -> Document:
+        """Text for other trainers often has the start and end tokens, which are added here anyway.
+
+        Any other control token raises `Unusable`.
+        """
+        if not any(self._control.search(text) for _, text in strings(document)):
+            return document
+        if isinstance(document, Text):
+            document = Text(self._bare(document.text, [self.end_of_text]))
+        else:
+            messages = (
+                replace(
+                    m, content=self._bare(m.content, self._model.stops * (m.role == "assistant"))
+                )
+                for m in document.messages
+            )
+            document = replace(document, messages=tuple(messages))
+        self._refuse_controls(text for _, text in strings(document))
+        return document
 
     def encode_all(self, passages: Iterable[Passage], cores: int) -> Iterator[Encoded]:
         """Each passage's tokens, in order, reading only a little ahead."""
@@ -69,6 +82,16 @@ class Tokeniser:
     @cached_property
     def _chats(self) -> ChatEncoder:
         return ChatEncoder(self._model, self._tokenizer)
+
+    def _bare(self, text: str, stops: list[int]) -> str:
+        bare = text.removeprefix("".join(map(self._model.name, self._model.start)))
+        ends = [self._model.name(token) for token in stops]
+        for _ in ends:
+            if end := next(filter(bare.rstrip().endswith, ends), None):
+                bare = bare.rstrip().removesuffix(end)
+        if text and not bare.strip():
+            raise Unusable("has no text")
+        return bare
 
     def _refuse_controls(self, texts: Iterable[str]) -> None:
         """As a token it would forge a turn. Spelt in pieces, it would teach the model to."""

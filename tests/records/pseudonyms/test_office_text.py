@@ -226,3 +226,17 @@ def test_the_real_detector_gives_a_run_and_an_office_the_same_text_on_any_cores(
         assert re.fullmatch(r"visit \d: tc w/ \w+ \w+ re eviction, says \w+ has keys.", text)
         assert "umeh" not in text
     assert {original for _, original in snapshot.replaced} == {"dolores umeh", "brandt"}
+
+
+def test_a_control_token_is_never_taken_for_a_name(office, monkeypatch):
+    def tag(window):
+        found = re.finditer("endoftext", window)
+        return [detector.Tag(each.start(), 0, 99, 0, 0, False) for each in found]
+
+    monkeypatch.setattr(detector, "load_tagger", lambda folder: tag)
+    end = "<|endoftext|>"
+    snapshot = office.prepare(
+        [f"The rent is due.{end}", chat("Is it due?", f"It is.{end}"), f"It is {end} due."]
+    )
+    assert sorted(map(str.strip, office.texts(snapshot))) == ["It is.", "The rent is due."]
+    assert "control token" in str(snapshot.report)
