@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 from test_protocol_scenarios import events, hello, offices, train
 
+from splitlap.job import Clients
 from splitlap.lab.simulator.office import Learner
 from splitlap.lab.simulator.referee import Referee
 from splitlap.lab.simulator.scenario import TOKENS, Fault, Scenario, make_job
@@ -37,7 +38,7 @@ def test_one_false_score_of_two_decides_nothing():
 
 
 def test_a_checkpoint_that_only_new_offices_scored_is_not_the_best():
-    history = scored(scored(History(), 0, 1, day=3), 1, 1, day=2)
+    history = scored(scored(History(), 0, 2, day=3), 1, 2, day=2)
     history = scored(scored(history, 2, 2, night=9), 3, 2, night=8)
     assert history.best_checkpoint == 1
 
@@ -141,3 +142,24 @@ def test_a_leader_gives_up_its_lease_when_the_job_ends():
     while world.clock.now < ended + 0.5:
         world.clock.step()
     assert world.tier.registry.holder is None
+
+
+def test_regular_kills_do_not_keep_a_job_from_ending():
+    """Its first and last evaluations take over 40 s each, and no generation lasts 20."""
+    kills = tuple(Fault("crash_server", at, 1) for at in range(20, 600, 20))
+    job = make_job(train(), budget_trips=4, every_seconds=3)
+    result = simulate(Scenario(job, offices(*[10] * 16, held_out=8, rtt=0.5), 1, kills))
+    assert events(result, "finish")[-1]["time"] < kills[-1].at
+    assert sum(each.loss_after is not None for each in result.status.clients) > 12  # 4 in each
+
+
+@pytest.mark.parametrize(("resumed", "begins_at"), [(True, 60), (False, 0.1)])
+def test_a_resumed_job_gathers_its_offices_and_a_regrouped_one_does_not(resumed, begins_at):
+    job = replace(make_job(train()), clients=Clients(gather_seconds=60))
+    leader = Leader(job, 2, Record(number=3), 4, ["server"], "model", 0, resumed=resumed)
+    leader.set_roster(frozenset("ab"))
+    leader.from_shard("server", Claim("a", 0, hello()), 0)
+    leader.from_shard("server", Confirm("a", 1), 0)
+    for now in (0.1, 30, 60):
+        leader.poll(now)
+    assert leader.measures.started_at == begins_at

@@ -46,6 +46,14 @@ class Candidate(Struct, frozen=True):
     steps: dict[str, int] = {}
 
 
+class Gathered(Struct, frozen=True):
+    """A full evaluation so far. It can take longer than a generation lasts."""
+
+    checkpoint: int = -1
+    full: Scores = {}
+    briefs: Scores = {}
+
+
 class History(Struct, frozen=True):
     first: Scores = {}  # full
     latest: Scores = {}
@@ -59,6 +67,7 @@ class History(Struct, frozen=True):
     best_steps: dict[str, int] = {}
     latest_checkpoint: int = -1
     points: tuple[LossPoint, ...] = ()
+    gathered: Gathered = Gathered()
 
     def with_best(self, best: Candidate) -> "History":
         return replace(
@@ -75,7 +84,16 @@ class History(Struct, frozen=True):
         tables = {name: dict(getattr(self, name)) for name in kept}
         for table in tables.values():
             table.pop(client, None)
-        return replace(self, **tables)
+        full = _but(self.gathered.full, {client})
+        gathered = replace(self.gathered, full=full, briefs=_but(self.gathered.briefs, {client}))
+        return replace(self, **tables, gathered=gathered)
+
+    def gathered_for(self, checkpoint: int) -> Gathered:
+        return self.gathered if self.gathered.checkpoint == checkpoint else Gathered(checkpoint)
+
+    def with_gathered(self, checkpoint: int, full: Scores, briefs: Scores) -> "History":
+        had = self.gathered_for(checkpoint)
+        return replace(self, gathered=Gathered(checkpoint, had.full | full, had.briefs | briefs))
 
     def with_first(self, scores: Scores) -> "History":
         return replace(self, first=self.first | _sane(scores))
@@ -90,6 +108,7 @@ class History(Struct, frozen=True):
             latest_checkpoint=scored.number,
             latest_was_brief=bool(briefs and not full),
             rise=0,
+            gathered=Gathered(),
         )
         if not briefs:
             return history
@@ -129,18 +148,22 @@ class History(Struct, frozen=True):
         )
 
     def _judged(self, scored: Candidate, full: Scores, briefs: Scores, voters: int) -> "History":
-        rises = _rises(self.best_briefs, briefs, voters)
-        # Those that came after the best can still tell that it is worse than no training at all.
-        over_base = _rises(self.first, full, voters) if self.began_untrained else []
-        if over_base and not rises and (median_low(over_base) > 0 or not self.best_checkpoint):
-            rises = over_base
+        # Offices that have yet to come can keep a job from being ended, but not from having a best.
+        known = min(voters, len(self.best_briefs.keys() | briefs.keys()))
+        rises = self._rises(full, briefs, known)
         begins = not (self.best_briefs or self.best_checkpoint or rises)
         if begins or scored.number == self.best_checkpoint or (rises and median_high(rises) <= 0):
             best = self.best_briefs | _sane(briefs)  # or these few would be all of the next median
             return replace(self, best_briefs=best).with_best(scored)
-        if not rises:
-            return replace(self, best_briefs=_sane(briefs) | self.best_briefs)
-        return replace(self, rise=median_low(rises))
+        if rises := self._rises(full, briefs, voters):
+            return replace(self, rise=median_low(rises))
+        return replace(self, best_briefs=_sane(briefs) | self.best_briefs)
+
+    def _rises(self, full: Scores, briefs: Scores, voters: int) -> list[float]:
+        """Offices that came after the best can still tell if this is worse than no training."""
+        over_base = _rises(self.first, full, voters) if self.began_untrained else []
+        tells = over_base and (median_low(over_base) > 0 or not self.best_checkpoint)
+        return _rises(self.best_briefs, briefs, voters) or (over_base if tells else [])
 
     def _on_curve(self, full: Scores, briefs: Scores) -> float | None:
         if not self.points:

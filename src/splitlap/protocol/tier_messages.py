@@ -81,6 +81,7 @@ class Scored(Message, frozen=True):
     scores: Scores
     briefs: Scores
     sampled: bool = False
+    goes_on: bool = False  # these are only the newest, of a full evaluation
 
 
 class Report(Message, frozen=True):
@@ -162,6 +163,7 @@ class StartEvaluation(Message, frozen=True):
     last: bool = False  # training is over, so it may have the whole budget
     before: dict[str, float] = field(default_factory=dict)  # each client's loss, for its own log
     latecomers: tuple[str, ...] = ()  # if any, only they score, and the weights before training
+    done: frozenset[str] = frozenset()  # clients whose scores an earlier generation has kept
 
 
 ToLeaderMessage = Claim | Confirm | Release | Tally | Closed | Copied | Scored | Report

@@ -13,7 +13,7 @@ from splitlap.job import Job
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Log
 from splitlap.protocol.leader.core import Leader
-from splitlap.protocol.leader.effects import Finish, Persist, ToShard
+from splitlap.protocol.leader.effects import Finish, KeepScores, Persist, ToShard
 from splitlap.protocol.leader.overview import overview
 from splitlap.protocol.messages import Message
 from splitlap.protocol.status import Status
@@ -119,10 +119,12 @@ class Committer:
             time.monotonic(),
             watch.own_commit.score_in_seconds,
             begin.rollback,
+            watch.own_commit.gathers,
         )
         self.leader.set_roster(watch.roster.clients, watch.not_awaited)
         self.poller = Poller(self._poll)
         self.finished = asyncio.Event()
+        self._swapping = asyncio.Lock()
         self._samples: deque[tuple[float, int, float]] = deque(maxlen=RATE_SECONDS)
 
     def from_shard(self, server: str, message: Message) -> None:
@@ -154,6 +156,8 @@ class Committer:
                     self.member.log.flush()
                 case Persist():
                     self.poller.spawn(self._persist(effect))
+                case KeepScores() if not self._swapping.locked():
+                    self.poller.spawn(self._keep_scores())
                 case Finish():
                     self.poller.spawn(self._finish(effect))
 
@@ -168,19 +172,35 @@ class Committer:
         self.reference, self._holders = reference, asyncio.Future()
         self._replicate(reference.number)
         holders = await self._holders
+        async with self._swapping:
+            await self._commit(reference, holders, effect)
+            self.leader.committed(time.monotonic())
+        self.poller.now()
+
+    async def _commit(
+        self, reference: Reference, holders: tuple[str, ...], effect: Persist
+    ) -> None:
         commit = self.watch.own_commit
         kept = (*commit.checkpoints, Kept(reference, holders))
         older, newer = kept[: -self.job.checkpoint.keep], kept[-self.job.checkpoint.keep :]
         kept = (*(each for each in older if each.reference.number in effect.keep), *newer)
         number, best = reference.number, self.leader.history.best_checkpoint
         verdict = Verdict(reference, best, number, number)
+        gathers = commit.gathers and not effect.record.merged
+        commit = replace(commit, gathers=gathers, renews_grace=False)
         await self.watch.swap(
             replace(commit, checkpoints=kept, verdict=verdict, next_checkpoint=number + 1)
         )
-        self.leader.committed(time.monotonic())
-        self.poller.now()
+
+    async def _keep_scores(self) -> None:
+        async with self._swapping:
+            commit, history = self.watch.own_commit, self.leader.history
+            number = self.leader.measures.record.number
+            verdict = Verdict(commit.newest, history.best_checkpoint, number, number, history)
+            await self.watch.swap(replace(commit, verdict=verdict))
 
     async def _finish(self, effect: Finish) -> None:
+        await self._swapping.acquire()  # for good
         commit, history = self.watch.own_commit, effect.history
         verdict = Verdict(
             commit.newest, history.best_checkpoint, effect.start, effect.preferred, history
@@ -195,8 +215,9 @@ class Committer:
             final.tokens_per_second = final.tokens_saved / (final.seconds or 1)
             if effect.ending in ("complete", "limit"):
                 final.progress = 1
-            commit = replace(commit, final=final)
-        await self.watch.swap(commit)
+            await self.watch.end(self.job, commit, final)
+        if self.watch.own_commit.final is None:
+            await self.watch.swap(commit)
         self.finished.set()
 
 

@@ -9,8 +9,6 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-from msgspec.structs import replace
-
 from splitlap.cut import choose_cut, has_choice
 from splitlap.job import Job
 from splitlap.learning.base import Base
@@ -80,10 +78,11 @@ class Gathering:
 
     async def _stop(self) -> None:
         commit = await self.watch.take_commit()
-        final = commit.final or Status(mode=self.watch.job.train.mode, ending="stopped")
         if not (commit.final or commit.generation):
-            await self.watch.swap(replace(commit, final=final))
-        self.watch.publish(STATUS_FILE, final)
+            final = Status(mode=self.watch.job.train.mode, ending="stopped")
+            await self.watch.end(self.watch.job, commit, final)
+        if ended := self.watch.own_commit.final:
+            self.watch.publish(STATUS_FILE, ended)
 
     def _resolve_if_gathered(self, base: Base) -> bool:
         job, roster, now = self.watch.job, self.watch.roster, time.monotonic()

@@ -5,9 +5,10 @@ import logging
 import math
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import Executor, Future, ThreadPoolExecutor, wait
 from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -240,12 +241,14 @@ class Watch:
         self.own_commit, self._own_revision = await asyncio.to_thread(self._witness.read_commit)
         return self.own_commit
 
-    async def swap(self, commit: Commit) -> None:
-        """The commit. It fails if anyone else has written since this server last did."""
+    async def swap(self, commit: Commit, unless: Callable[[], bool] = lambda: False) -> None:
+        """The commit. It fails if anyone else has changed the record since this server last did."""
         try:
             while True:
                 try:
-                    swapping = self._threads.submit(self._swap, commit, self._own_revision)
+                    swapping = self._threads.submit(
+                        self._swap, commit, self.own_commit, self._own_revision, unless
+                    )
                     revision = await asyncio.wrap_future(swapping)
                     break
                 except RegistryUnavailable as error:
@@ -254,19 +257,38 @@ class Watch:
         finally:
             self.unwritten = ""
         if revision is None:
-            raise GenerationOver("another server has become the leader")
+            return
         self.own_commit = self.commit = commit
         self._own_revision = revision
         self._witness.note_commit(commit)
         self._witness.keep(self.job, self.roster, self.dismissed)
         self.publish(keys.HEAD_FILE, commit)
 
-    def _swap(self, commit: Commit, revision: int) -> int | None:
+    async def end(self, job: Job, commit: Commit, final: Status) -> None:
+        """Commits that ending, unless a `resume` has overruled it.
+
+        `resume` stores its request and then rewrites the record. So either it finds the ending and
+        clears it, or the swap fails and the request is seen here.
+        """
+        assert final.ending
+        overruled = partial(keys.is_overruled, self.registry, job, final.ending)
+        await self.swap(replace(commit, final=final), overruled)
+
+    def _swap(
+        self, commit: Commit, base: Commit, revision: int, unless: Callable[[], bool]
+    ) -> int | None:
         # `revoke` moves only what was committed before it, so a revoked server's copy never counts.
-        new = [each for each in commit.checkpoints[-1:] if each not in self.own_commit.checkpoints]
+        new = [each for each in commit.checkpoints[-1:] if each not in base.checkpoints]
         if any(not self.server.roster.read().servers.keys() >= set(x.holders) for x in new):
             raise GenerationOver("a server has been revoked")
-        return swap_commit(self.registry, revision, commit)
+        with _unless_lost():
+            while not unless():
+                if swapped := swap_commit(self.registry, revision, commit):
+                    return swapped
+                current, revision = read_commit(self.registry)
+                if current != base:
+                    raise GenerationOver("another server has become the leader")
+        return None
 
     def publish(self, name: str, value: msgspec.Struct) -> None:
         """Returns at once. Of values that are still waiting for the disk, the last one wins."""

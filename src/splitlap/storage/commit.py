@@ -1,5 +1,6 @@
 """The registry's one commit record, and the keys beside it."""
 
+import time
 from collections.abc import Iterable
 
 import msgspec
@@ -10,7 +11,7 @@ from splitlap.errors import UserError
 from splitlap.job import FIRST_JOB, Job, JobId
 from splitlap.protocol.evaluation import History
 from splitlap.protocol.ledger import Record
-from splitlap.protocol.status import Status
+from splitlap.protocol.status import Ending, Status
 from splitlap.storage.checkpoints import Reference
 from splitlap.storage.registry import Registry
 
@@ -73,6 +74,8 @@ class Commit(Struct, frozen=True, kw_only=True):
     # A restored backup uses generation and checkpoint numbers again, so offices go by this too.
     resumed_at: float = 0
     recovered_at: float = 0
+    gathers: bool = False  # nothing has been saved since a resume
+    renews_grace: bool = False  # the absences in `start` count no more
     recovered_from: int = 0  # the newest checkpoint that the last recovery kept
 
     @property
@@ -99,7 +102,17 @@ class Commit(Struct, frozen=True, kw_only=True):
         verdict = self._verdict
         if verdict and verdict.history and verdict.start == record.number:
             record = replace(record, history=verdict.history)
-        return record
+        return replace(record, absent_seconds={}) if self.renews_grace else record
+
+    @property
+    def is_incomplete(self) -> bool:
+        return self.final is not None and self.final.ending == "incomplete"
+
+    def resumed(self, now: float) -> "Commit":
+        if self.final is None:
+            return self
+        renews = self.renews_grace or self.is_incomplete
+        return replace(self, final=None, resumed_at=now, gathers=True, renews_grace=renews)
 
     @property
     def _verdict(self) -> Verdict | None:
@@ -163,13 +176,38 @@ def add_dismissed(registry: Registry, names: Iterable[str]) -> None:
         registry.put(DISMISSED_KEYS + name, b"dismissed")
 
 
+def clear_dismissed(registry: Registry) -> None:
+    for key in registry.scan(DISMISSED_KEYS):
+        registry.delete(key)
+
+
+def ask_to_stop(registry: Registry) -> None:
+    registry.put(STOP_KEY, b"stop %f" % time.time())
+
+
+def stop_asked_at(registry: Registry) -> float:
+    """0 if there is no stop, or release 0.1.0 wrote it."""
+    entry = registry.get(STOP_KEY)
+    return float(entry.value.removeprefix(b"stop") or 0) if entry else 0
+
+
+def is_overruled(registry: Registry, job: Job, ending: Ending) -> bool:
+    """Whether a `resume` has come since a leader decided to end `job` so."""
+    return read_job(registry) != job or (ending == "stopped" and registry.get(STOP_KEY) is None)
+
+
 def is_approved(registry: Registry, reference: Reference) -> bool:
     entry = registry.get(APPROVED_KEY)
     return entry is not None and msgspec.json.decode(entry.value, type=Reference) == reference
 
 
 def read_job(registry: Registry) -> Job:
+    return read_job_entry(registry)[0]
+
+
+def read_job_entry(registry: Registry) -> tuple[Job, int]:
+    """With its revision."""
     entry = registry.get(JOB_KEY)
     if entry is None:
         raise RegistryLost(f"the registry has no job, so it has lost its data. {RECOVER}.")
-    return msgspec.json.decode(entry.value, type=Job)
+    return msgspec.json.decode(entry.value, type=Job), entry.revision

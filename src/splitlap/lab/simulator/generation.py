@@ -12,7 +12,7 @@ from splitlap.lab.simulator.referee import Checkpoint, require
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Log
 from splitlap.protocol.leader.core import Leader
-from splitlap.protocol.leader.effects import Finish, Persist, ToShard
+from splitlap.protocol.leader.effects import Finish, KeepScores, Persist, ToShard
 from splitlap.protocol.replication import COPIES
 
 if TYPE_CHECKING:
@@ -80,6 +80,7 @@ class Generation:
             self.clock.now,
             commit.score_in_seconds,
             self._rollback,
+            commit.gathers,
         )
         self.poller = Poller(self.process, self.rng.choice([1e-4, 2e-3]), self._poll)
         return self.leader
@@ -106,6 +107,8 @@ class Generation:
                     self.referee.record(self.name, self.number, effect)
                 case Persist():
                     self._then("collected", self._seal, effect)
+                case KeepScores():
+                    self.host.swap(lambda: None, history=self.leader.history)
                 case Finish():
                     self.process.after(0.05, self._finish, effect)
 
@@ -128,7 +131,8 @@ class Generation:
             self._base, self.saving_since = new, None
             self._then("swapped", self._announce)
 
-        self.host.swap(swapped, checkpoint=self.reference, history=None)
+        gathers = self.host.commit.gathers and not new.record.merged
+        self.host.swap(swapped, checkpoint=self.reference, history=None, gathers=gathers)
 
     def _announce(self) -> None:
         self.leader.committed(self.clock.now)

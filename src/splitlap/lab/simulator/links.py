@@ -27,6 +27,7 @@ class Commit:
     running: bool = False
     score_in_seconds: float = 0
     ended: bool = False
+    gathers: bool = False
     history: History | None = None  # if it is newer than the checkpoint's
 
 

@@ -88,7 +88,7 @@ class Tier:
 
     def _resume(self) -> None:
         self.stop_requested = False
-        self.registry.swap(self.registry.commit, ended=False)
+        self.registry.swap(self.registry.commit, ended=False, gathers=True)
 
     # Faults.
 

@@ -56,13 +56,16 @@ class Leader(Core):
         now: float,
         score_in_seconds: float = 0,
         rollback: bool = False,
+        resumed: bool = False,
     ) -> None:
         super().__init__()
         self.job, self.generation, self.servers = job, generation, servers
         self.version, self.merges, self.now = record.version, record.merges, now
         self._merged_at = record.version
-        self._is_new = not (record.number or rollback)  # else it goes on with whoever is back
+        # Otherwise it goes on with whoever is back.
+        self._is_new = resumed or not (record.number or rollback)
         self._patience = min(job.clients.gather_seconds, RETURN_SECONDS)
+        self._gather_seconds = job.clients.gather_seconds if resumed else self._patience
         self.directory = Directory(self, generation, record.accounts, model, job.train.epochs)
         self.batching = Batching(servers)
         self.placement = Placement(servers)
@@ -259,12 +262,11 @@ class Leader(Core):
                 self.emit(ToShard(owners[client], t.Move(client, server, urgent)))
 
     def _start_once_gathered(self) -> None:
-        """A new job's offices have gathered already, but each must load its layers."""
+        """A new job's offices have only their layers to load. A resumed job's must gather."""
         present, measures = self.directory.answered, self.measures
-        waited = self.now - self.directory.newcomer_at >= self._patience
-        expected = (measures.roster & self.gathered or measures.roster) - set(
-            self.directory.suspects
-        )
+        waited = self.now - self.directory.newcomer_at >= self._gather_seconds
+        awaited = measures.unfinished & measures.remaining(())
+        expected = (awaited & self.gathered or awaited) - self.directory.suspects.keys()
         if present and (not self._is_new or waited or expected <= present):
             measures.started_at = self.now
             self.cadence.cut_at, self.cadence.cut_version = self.now, self.version
@@ -281,7 +283,7 @@ class Leader(Core):
         started = self.measures.started_at is not None
         has_work = batching.total("results") + batching.total("folded") > self._work_at_cut
         has_work = has_work or bool(self.measures.reread and self.open is None)
-        if self._start_unscored and started:
+        if self._start_unscored and started and ending in (None, "regroup", "diverged"):
             self._score_start(has_work, hurry=diverged)
         # The base model's score must be in the first checkpoint, or a rollback would lose it.
         waits = diverged or self.evaluator.in_doubt or ending or not self.measures.record.number
@@ -343,7 +345,8 @@ class Leader(Core):
         """After a restart, they need a moment to return and score the last checkpoint."""
         returning = self.now - self._began_at < self._patience
         away = self.measures.roster - self.directory.owners.keys() - self.directory.suspects.keys()
-        return returning and bool(away)
+        scored = self.history.gathered_for(self.measures.record.number).full
+        return returning and bool(away - scored.keys())
 
     def _send_plan(self, admitting: bool, collecting: bool) -> None:
         gap, measures, now = PLAN_GAP_SECONDS * len(self.servers), self.measures, self.now

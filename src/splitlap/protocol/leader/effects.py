@@ -26,6 +26,11 @@ class Persist(Effect):
 
 
 @dataclass(slots=True)
+class KeepScores(Effect):
+    """Put the leader's history in the commit record, since no checkpoint is coming to hold it."""
+
+
+@dataclass(slots=True)
 class Finish(Effect):
     """End the job, or with "regroup" only this generation. Everything that can be saved is."""
 

@@ -8,7 +8,7 @@ from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Core
 from splitlap.protocol.evaluation import FEWEST_OFFICES, Candidate
 from splitlap.protocol.leader.directory import Directory
-from splitlap.protocol.leader.effects import ToShard
+from splitlap.protocol.leader.effects import KeepScores, ToShard
 from splitlap.protocol.leader.measures import Measures
 from splitlap.protocol.ledger import Record
 
@@ -17,6 +17,7 @@ POINTS_A_JOB = 15  # at the least, if checkpoints come often enough
 TRIPS_FOR_EACH_OFFICE_SCORED = 10
 GAP_FOR_EACH_SECOND_TAKEN = 30
 ENOUGH_OFFICES = 32  # for a median that a few false scores cannot move
+KEEP_SECONDS = 3  # of a full evaluation, that a crash may cost
 EPOCHS_ALL_SCORED, EPOCHS_GROWTH = 4, 1.3  # later ones are scored at ever longer gaps
 
 
@@ -31,11 +32,12 @@ class Evaluator:
         self.scoring: Record | None = None
         self.overtaken = False  # by a commit, so perhaps only a few offices score
         self.in_doubt = False  # a few saw a rise, and the next evaluation is to hear them all
-        self.due_at = self._began_at = measures.now
+        self.due_at = self._began_at = self._kept_at = measures.now
         self._brief, self._saved_at_last = False, start.saved
         self._parts: dict[str, t.Scored] = {}
         self._latecomers: tuple[str, ...] = ()
         self._caught_up: set[str] = set()  # who has been asked to score the untrained weights
+        self._asked: set[str] | None = None  # to score the last checkpoint, while that goes on
         self._stage: int | None = None  # of the epochs, when a checkpoint was last cut for a score
         self._outdated: set[str] = set()  # who may have scored other text in this evaluation
 
@@ -88,9 +90,13 @@ class Evaluator:
                 affordable = (newest.saved - self._saved_at_last) // TRIPS_FOR_EACH_OFFICE_SCORED
                 offices = max(FEWEST_OFFICES, min(offices, affordable))
             self._saved_at_last = newest.saved
+            self._asked = {*(self._asked or ()), *self._present()} if last else None
             enough = None if last or self.in_doubt else self._at_each_server(offices)
             befores = history.befores if last else {}
-            self._begin(newest, t.StartEvaluation(enough, self._brief, last, befores), now)
+            done = frozenset(() if self._brief else history.gathered_for(newest.number).full)
+            self._begin(
+                newest, t.StartEvaluation(enough, self._brief, last, befores, done=done), now
+            )
         return True
 
     def _present(self) -> dict[str, str]:
@@ -109,47 +115,55 @@ class Evaluator:
 
     def _begin(self, record: Record, order: t.StartEvaluation, now: float) -> None:
         self.scoring, self._began_at, self._parts = record, now, {}
-        self._outdated = set()
+        self._outdated, self._kept_at = set(), now
         for server in self.servers:
             self.core.emit(ToShard(server, order))
 
     def take(self, server: str, part: t.Scored, now: float) -> None:
+        if self.scoring is None:
+            return
+        if part.goes_on:
+            self._gather(self.scoring, part, now)
+            return
         self._parts[server] = part
-        if self.scoring is None or len(self._parts) < len(self.servers):
+        if len(self._parts) < len(self.servers):
             return
         record, self.scoring = self.scoring, None
-        parts = self._parts.values()
-        scores = {
-            client: sums
-            for part in parts
-            for client, sums in part.scores.items()
-            if client not in self._outdated
-        }
         if self._latecomers:
-            self.history = self.history.with_first(scores)
             self._latecomers = ()
             return
-        briefs = {
-            client: sums
-            for part in parts
-            for client, sums in part.briefs.items()
-            if client not in self._outdated
-        }
+        parts, gathered = self._parts.values(), self.history.gathered_for(record.number)
+        full, briefs = gathered.full, gathered.briefs
+        if self._asked is not None and self._present().keys() - self._asked - full.keys():
+            return  # some came back meanwhile, and `score_last` asks them next
+        if self._brief:
+            full = {}
+            briefs = {c: x for p in parts for c, x in p.briefs.items() if c not in self._outdated}
         scored = Candidate(record.number, record.tokens_saved, record.seconds, record.steps)
-        full = {} if self._brief else scores
         history = self.history.with_scores(scored, full, briefs, self._voters())
         few = self.overtaken or any(part.sampled for part in parts)
         self.in_doubt = few and history.diverged
         if self.in_doubt:
             return
         self.history, self.loss_rose = history, history.diverged
-        if scores and (loss := history.loss_of(record.number)) is not None:
+        if briefs and (loss := history.loss_of(record.number)) is not None:
             self.core.log("evaluate", checkpoint=record.number, loss=loss)
         elif record is self._start and not history.points:
             # Nothing speaks against the checkpoint that we began from, so never go back beyond it.
             self.history = history.with_best(scored)
         gap = GAP_FOR_EACH_SECOND_TAKEN * (now - self._began_at)
         self.due_at = max(now, self._began_at + max(LEAST_EVALUATION_GAP_SECONDS, gap))
+
+    def _gather(self, record: Record, part: t.Scored, now: float) -> None:
+        if not self._outdated.isdisjoint(part.scores):
+            return
+        if self._latecomers:
+            self.history = self.history.with_first(part.scores)
+        else:
+            self.history = self.history.with_gathered(record.number, part.scores, part.briefs)
+        if now - self._kept_at >= KEEP_SECONDS:
+            self._kept_at = now
+            self.core.emit(KeepScores())
 
     def expect(self, job_seconds: float) -> None:
         gap = max(LEAST_EVALUATION_GAP_SECONDS, job_seconds / POINTS_A_JOB)

@@ -55,7 +55,8 @@ class Scoring:
         # The same clients each time, since only their own scores compare.
         able.sort(key=lambda session: crc32(session.client.encode()))
         self._beyond_sample = set(able[order.enough or most : most])
-        self._scores, self.due = {}, dict.fromkeys(able[:most])
+        self._scores = {}
+        self.due = dict.fromkeys(each for each in able[:most] if each.client not in order.done)
         self._block = m.Block(UNTRAINED, untrained, True, False) if untrained else self.feed.saved
 
     def advance(self, draining: bool, now: float) -> None:
@@ -111,6 +112,9 @@ class Scoring:
             has_brief = 0 < score.brief_tokens <= score.tokens
             brief = Sums(score.brief_loss, score.brief_tokens) if has_brief else whole
             self._briefs[session.client] = brief
+            if not self._order.brief:
+                news = t.Scored({session.client: whole}, {session.client: brief}, goes_on=True)
+                self.core.emit(Send(news))
         session.heard_at = now
         self.stop(session)
 
