@@ -57,6 +57,8 @@ def timed_run(
     chosen = _changes(msgspec.to_builtins(job), msgspec.to_builtins(_defaults(job)))
     chosen["model"]["name"] = job.model.name
     chosen["train"]["sequence_length"] = job.train.sequence_length
+    if release and job.model.client_layers == "auto":  # which it lacks
+        del chosen["model"]["client_layers"]
     started = time.monotonic()
     command = [python, "-P", Path(__file__).with_name("run_job.py"), folder, str(largest_cores)]
     with watch_footprint(folder) as footprint:

@@ -11,24 +11,30 @@ from splitlap.profiles import Facts, OfficeProfile, Speed
 from splitlap.recipe import resolve
 
 MIB = 2**20
+AUTO = Job(Model("any", client_layers="auto"))
 OFFICE = Speed(0.1, 0.15, 96 * MIB, 26 * MIB, 900 * MIB)
 PROCESSORS, QUICK = Speed(0.06, 0.1), Speed()
 
 
-def chosen(*settings, offices=400, servers=16, speed=PROCESSORS, mbps=35, width=2048):
+def chosen(*settings, offices=400, servers=16, speed=PROCESSORS, mbps=35, width=2048, job=AUTO):
     sizes = [round(10**5 * (number + 1) ** -0.7) for number in range(offices)]
     profiles = tuple(
         OfficeProfile(size, OFFICE, mbps * 1e6 / 8, 0.19, f"office-{number}")
         for number, size in enumerate(sizes)
     )
     facts = Facts(width, 24, 18432, profiles, (speed,) * servers)
-    return choose_cut(with_settings(Job(Model("any")), settings), facts)
+    return choose_cut(with_settings(job, settings), facts)
 
 
 @pytest.mark.parametrize("machines", [{"speed": QUICK}, {"mbps": 1}, {"width": 128}])
 def test_offices_keep_one_layer_unless_the_servers_are_the_limit(machines):
     job = chosen(**machines)
     assert (job.model.client_layers, job.model.cuts, job.train.window) == (1, None, None)
+
+
+def test_a_job_that_does_not_ask_for_auto_gets_one_layer_however_busy_its_servers():
+    job = chosen(job=Job(Model("any")))
+    assert (job.model.client_layers, job.model.cuts) == (1, None)
 
 
 def test_a_cut_that_the_job_sets_stays():
@@ -99,7 +105,7 @@ def test_no_report_that_a_server_accepts_leaves_the_job_unresolved_or_unreadable
     offices = odd, OfficeProfile(1000, OFFICE, 4e6, 0.19, "sound")
     facts = Facts(2048, 24, 18432, offices, (PROCESSORS,))
     settings = pick([[], ["train.max_staleness=10000", "clients.memory_mib=1e9"]])
-    job = resolve(choose_cut(with_settings(Job(Model("any")), settings), facts), facts)
+    job = resolve(choose_cut(with_settings(AUTO, settings), facts), facts)
     assert msgspec.json.decode(msgspec.json.encode(job), type=Job) == job
 
 
@@ -109,7 +115,7 @@ def test_no_layer_moves_to_offices_whose_links_would_have_to_be_always_full():
     offices = [(12795, 200e3), (7878, 465e3), (5982, 304e3), (4833, 299e3)]
     profiles = tuple(OfficeProfile(size, speed, upload, 0.1) for size, upload in offices)
     facts = Facts(576, 30, 5184, profiles, (Speed(0.0043, 0.008),))
-    job = with_settings(Job(Model("any")), ["train.max_seconds=150", "train.sequence_length=128"])
+    job = with_settings(AUTO, ["train.max_seconds=150", "train.sequence_length=128"])
     assert choose_cut(job, facts).model.cut == 1
 
 
@@ -117,7 +123,7 @@ def test_an_office_stays_within_its_memory_if_it_takes_as_much_as_the_worst_one_
     """On phi-1_5 that was 4,464 MiB, at 20 layers and a window of 2."""
     speed = Speed(0.075, 0.15, 96 * MIB, 18.3 * MIB, 748 * MIB)
     facts = Facts(2048, 24, 18432, (OfficeProfile(1000, speed, 4e6, 0.16),) * 7, (speed,))
-    job = choose_cut(with_settings(Job(Model("any")), ["train.max_tokens=200000"]), facts)
+    job = choose_cut(with_settings(AUTO, ["train.max_tokens=200000"]), facts)
 
     def estimate(layers, window):
         return 748 + layers * (96 + 27 + 18.3 * window)

@@ -4,7 +4,7 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
-from splitlap import parts, recipe
+from splitlap import parts
 from splitlap.errors import UserError
 from splitlap.job import DERIVED, Job, Model, continued, keeping_length, with_settings
 from splitlap.profiles import Facts, OfficeProfile, Speed
@@ -29,10 +29,11 @@ def resolved(*settings, shape=PHI, offices=400, trips=2e6, mbps=35, server=UNMEA
     return job
 
 
-def test_a_wide_model_on_quick_servers_gets_few_bits_and_a_window_that_fills_its_link():
+def test_a_wide_model_on_quick_servers_gets_only_scored_values_and_a_window_that_fills_its_link():
     job = resolved()
-    assert (job.train.optimizer, job.train.schedule, job.model.rank) == ("soap", "linear", 64)
-    assert job.wire.bits == (3, 2, 2, 2)
+    assert (job.train.optimizer, job.train.schedule, job.model.rank) == ("soap", "linear", 16)
+    assert job.wire.bits == (4, 2, 4, 2)
+    assert job.train.batch * job.train.sequence_length == 16384
     assert job.train.most_in_flight == job.train.window >= 15
 
 
@@ -57,21 +58,20 @@ def test_a_short_job_that_only_the_offices_learn_keeps_few_trips_in_flight():
     assert window(frozen, trips=4e3) <= 3 < window(trips=4e3) == window(frozen, trips=4e6)
 
 
-def test_the_batch_follows_the_tokens_and_not_the_offices():
-    few, many, longer = resolved(offices=50), resolved(offices=1000), resolved("train.epochs=4")
-    assert few.train.batch == pytest.approx(many.train.batch, rel=0.05)
-    assert longer.train.batch == pytest.approx(2 * many.train.batch, rel=0.05)
-    assert longer.rate < many.rate
+@pytest.mark.parametrize("mode", ["async", "sync"])
+def test_the_batch_follows_the_tokens_and_not_the_offices_or_servers(mode):
+    def job(*settings, offices):
+        return resolved(f"train.mode={mode}", *settings, offices=offices, trips=7000)
+
+    few, many, longer = job(offices=2), job(offices=1000), job("train.epochs=4", offices=2)
+    assert few.train.batch == many.train.batch == longer.train.batch / 2 == 15
+    assert longer.rate < few.rate
 
 
-def test_overlap_takes_a_larger_batch_than_lockstep_only_if_the_servers_step_is_dear():
-    def batches(**facts):
-        return [resolved(f"train.mode={x}", **facts).train.batch for x in ("async", "sync")]
-
-    ours, theirs = batches(shape=PYTHIA, offices=16, trips=1e4)
-    assert ours == theirs
-    ours, theirs = batches(offices=100, trips=2e4)
-    assert theirs < ours <= 3 * theirs
+@pytest.mark.parametrize("mode", ["async", "sync"])
+@pytest.mark.parametrize("offices", [8, 32, 100])
+def test_a_short_job_of_many_offices_still_gets_many_versions(mode, offices):
+    assert resolved(f"train.mode={mode}", offices=offices, trips=250).train.batch == 2
 
 
 def test_a_short_job_gets_many_versions_and_a_low_rank():
@@ -93,6 +93,11 @@ def test_lockstep_gets_the_same_recipe_and_one_trip_in_flight():
     ours, theirs = resolved(), resolved("train.mode=sync")
     assert theirs.train.most_in_flight == 1
     assert (theirs.model, theirs.wire, theirs.rate) == (ours.model, ours.wire, ours.rate)
+
+
+def test_overlap_with_a_bound_of_0_has_one_trip_in_flight_whatever_its_window():
+    assert resolved("train.max_staleness=0", "train.window=6").train.most_in_flight == 1
+    assert make_job("train.max_staleness=0").train.most_in_flight == 1
 
 
 def test_k_leaves_room_for_results_that_overtake_each_other():
@@ -149,13 +154,3 @@ def test_bits_stay_where_the_largest_office_computes_for_longer_than_it_uploads(
     office = OfficeProfile(10**5, Speed(layer_seconds=0.2, fixed_seconds=0.3), 35e6 / 8, 0.19)
     job = resolve(make_job("model.client_layers=4"), Facts(*PHI, (office,), (BUSY,) * 4))
     assert job.wire.bits == (4, 4, 4, 4)
-
-
-def test_a_quick_job_on_many_servers_gets_a_larger_batch_but_not_without_bound(monkeypatch):
-    def batch(exchange_seconds):
-        monkeypatch.setattr(recipe, "EXCHANGE_SECONDS", exchange_seconds)
-        return resolved(
-            "train.max_seconds=90", "train.sequence_length=128", shape=PYTHIA
-        ).train.batch
-
-    assert 1.5 * batch(0) < batch(0.005) <= batch(1) == batch(100) < 3 * batch(0)

@@ -4,13 +4,15 @@ Each layer at an office is one fewer for the servers. It costs that office time 
 learns less from a token, since its gradients come late. So quick servers get a cut of one, and busy
 ones as deep a cut as still pays. A whole epoch waits for its largest office, while the small ones
 stand idle, so there each office gets as many layers as it can run without holding up the job.
+
+A deep cut can cost a third of the gain, so a job that leaves the key out gets one layer.
 """
 
 from math import ceil, inf
 
 from splitlap.job import MOST_WINDOW, Job, OwnCut, filled
 from splitlap.profiles import Facts, OfficeProfile
-from splitlap.recipe import EFFICIENCY, slow_link_bits
+from splitlap.recipe import EFFICIENCY, SLOW_LINK_BITS
 
 NARROWEST = 512  # a server batches a narrower model's passes, which makes them cheaper there
 TOKENS_FOR_ALL_LAYERS = 0.5  # more, if the offices had every layer
@@ -138,10 +140,7 @@ class _Model:
     def _stages(self, office: OfficeProfile, cut: int) -> tuple[float, float]:
         """Its seconds of computing and of uploading, with a trip's share of a contribution."""
         train, rate, width = self.job.train, office.upload_bytes_a_second, self.facts.width
-        tokens, (first, _, third, _) = (
-            train.micro_batch * train.sequence_length,
-            slow_link_bits(width),
-        )
+        tokens, (first, _, third, _) = train.micro_batch * train.sequence_length, SLOW_LINK_BITS
         share = min(1, tokens * len(self.facts.offices) / TOKENS_A_MERGE)
         sent = tokens * width * (first + third) / 8 + share * self._change_bytes(cut)
         learnt = self._change_bytes(cut) / CHANGE_BYTES

@@ -71,7 +71,7 @@ class OwnCut(Section, frozen=True):
 class Model(Section, frozen=True):
     name: str
     revision: str | None = None
-    client_layers: Count | Literal["auto"] = "auto"
+    client_layers: Count | Literal["auto"] | None = None
     cuts: tuple[OwnCut, ...] | None = None
     adapter: Literal["lora", "full"] = "lora"
     lora_rank: Annotated[int, Meta(ge=1, le=1024)] | None = None
@@ -145,7 +145,7 @@ class Train(Section, frozen=True):
     def most_in_flight(self) -> int:
         window = self.window or (1 if self.mode == "sync" else 6)
         # A client updates after each trip, so its oldest gradient is window - 1 versions old.
-        return min(window, self.bound + 1) if self.bound else window
+        return window if self.mode == "sync" else min(window, self.bound + 1)
 
 
 class Wire(Section, frozen=True):
@@ -288,7 +288,7 @@ def keeping_length(saved: Job, new: Job) -> Job:
 def filled(job: Job, values: Mapping[str, object]) -> Job:
     """Gives those of the keys that are unset these values."""
     for key, value in values.items():
-        if _is_unset(job, key):
+        if value is not None and _is_unset(job, key):
             section, name = key.split(".")
             job = replace(job, **{section: replace(getattr(job, section), **{name: value})})
     return job

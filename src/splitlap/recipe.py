@@ -2,10 +2,10 @@
 
 They trade against each other, so each is derived from those before it:
 
-1. Bits fall with the model's width, but only where links are the limit.
+1. Tensor 2 gets fewer bits where links are the limit, since a refresh cancels its error.
 2. The window keeps the largest office's link full at those bits, and K makes room for it.
-3. The rank grows with the job's tokens, and the batch with their root, and not with its offices. A
-   larger batch learns less, so it grows only if K or the servers' step would hold trips back.
+3. The rank and the batch follow the job's tokens, as far as they have been scored. A larger batch
+   learns less, so it never grows for the sake of the offices or the servers.
 4. The rate falls with the rank, the versions and the noise.
 5. Merges take a small share of the largest office's link, at that rank.
 
@@ -20,8 +20,7 @@ from splitlap.job import MOST_WINDOW, STALENESS, Job, filled
 from splitlap.profiles import Facts, OfficeProfile
 
 USUAL_BYTES_A_SECOND, USUAL_RTT_SECONDS = 35e6 / 8, 0.19  # of a link that was not measured
-# On slow links. Tensor 1's error biases the gradients, where the others' only add noise.
-BITS_FROM_WIDTH = {1536: (3, 2, 2, 2), 1024: (4, 2, 2, 2), 0: (4, 2, 4, 2)}
+SLOW_LINK_BITS = (4, 2, 4, 2)  # fewer on the way up would cost more than a twentieth of the gain
 USUAL_BITS = (4, 4, 4, 2)
 # The fewest bits of tensor 1 in a narrow model, and in one that rounding upsets.
 NARROW_WIDTH, NARROW_BITS, DELICATE_BITS = 512, 5, 8
@@ -36,12 +35,9 @@ RESENDING_BYTES = 2**18  # a tensor this long often loses a packet, and so takes
 BURST_HEADROOM = 0.5  # more for such tensors, since all those behind that packet then come at once
 GRAPH_BYTES = 50  # that a layer keeps for the backward pass, for each value of its input
 BATCH_TOKENS = 4  # times the root of the job's tokens
-HARMLESS_GROWTH = 3  # a batch this many times as large loses under 3% of the gain
+LARGEST_BATCH_TOKENS = 16384  # the largest that has been scored
 FEWEST_VERSIONS = 128
 QUIET_TOKENS = 1024  # a smaller batch is too noisy for the whole rate
-STEP_SECONDS = 3e-8  # for each weight of the server block, while its passes wait
-# A version waits this long for each other server, and had better last several times its waits.
-EXCHANGE_SECONDS, VERSION_OVER_WAITS = 0.005, 3
 RANK_FROM_TOKENS = {1500: 64, 400: 32, 0: 16}  # tokens for each unit of the model's width
 RATE, RATE_RANK, RATE_VERSIONS = 3e-3, 32, 128  # the best rate at that rank and those versions
 MERGE_SHARE, DEEP_MERGE_SHARE = 0.1, 0.6  # of a link; the second if offices do half of the learning
@@ -91,18 +87,12 @@ def _bits(job: Job, facts: Facts) -> tuple[int, ...] | None:
     others = max(_rtt(largest) / 2, _computing_seconds(job, largest))
     is_slow = _upload_seconds(job, facts, largest) > others
     is_limit = is_slow and _offices_rate(job, facts) <= _tier_rate(job, facts)
-    bits = None
-    if is_limit and job.train.refreshes:
-        bits = slow_link_bits(facts.width)
-    first, second, third, fourth = bits or USUAL_BITS
+    is_coarse = is_limit and job.train.refreshes
+    first, second, third, fourth = SLOW_LINK_BITS if is_coarse else USUAL_BITS
     if facts.delicate or facts.width < NARROW_WIDTH:
         first = DELICATE_BITS if facts.delicate else NARROW_BITS
     chosen = first, second, third, DEEP_BITS if _depth(job, facts) else fourth
     return None if chosen == USUAL_BITS else chosen
-
-
-def slow_link_bits(width: int) -> tuple[int, int, int, int]:
-    return next(bits for least, bits in BITS_FROM_WIDTH.items() if width >= least)
 
 
 def _window(job: Job, facts: Facts) -> int:
@@ -130,24 +120,14 @@ def _max_staleness(job: Job, facts: Facts) -> int:
 
 
 def _batch(job: Job, facts: Facts) -> int:
-    offices, tokens, bound = _active_offices(job, facts), _tokens(job, facts), job.train.bound
-    in_flight = job.train.most_in_flight * offices
-    best = BATCH_TOKENS * sqrt(tokens) / _trip_tokens(job)
-    most = tokens / _trip_tokens(job) / FEWEST_VERSIONS
-    if not bound:  # a version takes a trip's time, however few it holds
-        return ceil(max(min(best, most), in_flight))
-    rate = _trips_a_second(job, facts)
-    in_flight = min(in_flight, WINDOW_HEADROOM * rate * _trip_seconds(job, facts, _largest(facts)))
-    weights = 2 * _learnt_a_layer(job, facts) * (facts.layers - job.model.cut)  # A as well as B
-    exchanging = VERSION_OVER_WAITS * EXCHANGE_SECONDS * (len(facts.servers) - 1)
-    for_exchanges = min(rate * exchanging, HARMLESS_GROWTH * best)
-    unhindered = max(best, rate * weights * STEP_SECONDS, for_exchanges, in_flight / bound)
-    # A short job needs its versions more than it needs full links.
-    return ceil(max(min(unhindered, most), min(offices, in_flight / bound), len(facts.servers)))
+    tokens = _tokens(job, facts)
+    best = min(BATCH_TOKENS * sqrt(tokens), tokens / FEWEST_VERSIONS, LARGEST_BATCH_TOKENS)
+    return ceil(best / _trip_tokens(job))
 
 
 def _rank(job: Job, facts: Facts) -> int:
-    tokens = _tokens(job, facts) / facts.width
+    """Only a narrow model has been scored over a job long enough for a higher rank."""
+    tokens = _tokens(job, facts) / facts.width if facts.width < NARROW_WIDTH else 0
     rank = next(rank for least, rank in RANK_FROM_TOKENS.items() if tokens >= least)
     return max(min(rank, max(16, facts.width // 2)), job.model.start_rank or 0)
 
