@@ -103,8 +103,8 @@ class Learner:
                 return self._loss(seq, payload, draft)
             case c.Backward(seq, payload):
                 self._backward(seq, payload)
-            case c.Update(number, progress):
-                self._update(number, progress)
+            case c.Update(number, progress, steps):
+                self._update(number, progress, steps)
             case c.Forget(seq):
                 del self._held[seq]
             case c.Contribute(message):
@@ -155,16 +155,18 @@ class Learner:
             self._next_update.total += self._learnt.evened(whole)
             self._next_update.tokens += held.tokens
 
-    def _update(self, number: int, progress: float) -> None:
+    def _update(self, number: int, progress: float, steps: bool) -> None:
         gradients, self._next_update = self._next_update, None
         assert gradients is not None
-        step = self._optimizer.change(gradients.total / max(1, gradients.tokens), progress)
         if number in self._own_steps:
-            self._own_steps[number] += step
             self._contribution += gradients.total
         else:
-            self._own_steps[number], self._contribution = step, gradients.total
-        self._weights = None
+            self._own_steps[number] = torch.zeros_like(gradients.total)
+            self._contribution = gradients.total
+        if steps:
+            mean = gradients.total / max(1, gradients.tokens)
+            self._own_steps[number] += self._optimizer.change(mean, progress)
+            self._weights = None
 
     def _contribute(self, offer: m.Contribution) -> m.Contribution:
         payload, answer = self.codec.encode_change(self._contribution), b""

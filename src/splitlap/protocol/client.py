@@ -4,7 +4,9 @@
    it hands in the sum of the gradients, and undoes the steps when it gets a block that has them.
 2. What no server has taken when a session ends is undone and sent again. So a server knows every
    gradient that a client holds, and the client needs nothing on disk.
-3. A gradient more than K of its own versions or K merges old is dropped, reported and sent again.
+3. Every change of those weights is a version: a step, a new shared block, or steps taken back. A
+   gradient more than K versions or K merges old is dropped, reported and sent again. So that
+   few are, it leaves out a step for which a trip in flight has no versions to spare.
 4. A micro-batch that a server declines waits until the rest are done, unless it is retired.
 
 The shell runs the effects strictly in order, so each decision here is final when it is emitted.
@@ -55,10 +57,11 @@ class Forget(Effect):
 
 @dataclass(slots=True)
 class Update(Effect):
-    """Step the client's own copy, and add the gradient to the contribution of this number."""
+    """Add the gradient to the contribution of this number. With `steps`, step the own copy too."""
 
     number: int
     progress: float
+    steps: bool = True
 
 
 @dataclass(slots=True)
@@ -163,6 +166,7 @@ class Client(Core):
                 held.merge = merge
                 self.log("contribute", merge=merge, seqs=held.seqs.edges, base=held.base)
             case m.Rejected(number, reason):
+                self._update()
                 self._discard([number], reason)
             case m.Block():
                 self._adopt(message)
@@ -241,11 +245,17 @@ class Client(Core):
         flights, self._gathered, number = self._gathered, {}, self._collects + 1
         for seq, flight in flights.items():
             self._log("apply", seq, "client", computed_at=flight.version, applied_at=self.version)
-        self.emit(Update(number, self._credit.progress))
-        self.version += 1
+        steps = self._has_version_to_spare()
+        self.emit(Update(number, self._credit.progress, steps))
+        self.version += steps
         base = min(flight.merges for flight in flights.values())
         held = self._unmerged.setdefault(number, Updates(base))
         held.base, held.seqs = min(held.base, base), held.seqs | Ranges.of(flights)
+
+    def _has_version_to_spare(self) -> bool:
+        """Beyond those that merges may take while a trip is in flight."""
+        spare = self.train.bound - ledger.oldest_before_merge(self.train.bound)
+        return all(self.version - flight.version < spare for flight in self.flights.values())
 
     def _send_again(self, seq: int, side: str, reason: str, age: int) -> None:
         del self.flights[seq]
@@ -254,7 +264,8 @@ class Client(Core):
         self._log("drop" if side == "client" else "resend", seq, side, reason=reason, age=age)
 
     def _adopt(self, block: m.Block) -> None:
-        self.block = block.id
+        self._update()
+        self.block, self.version = block.id, self.version + 1
         if block.keep:
             self._kept.append(block.id)
         merges = self.merges
@@ -268,6 +279,7 @@ class Client(Core):
                 self.log("discard", reason=reason, seqs=held.seqs.edges)
                 self._todo |= held.seqs - self._retired
                 self._undo([number])
+                self.version += 1
 
     def _undo(self, numbers: list[int]) -> None:
         for number in numbers:

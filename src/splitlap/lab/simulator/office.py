@@ -30,12 +30,15 @@ class Learner:
         self.spec, self.referee = spec, referee
         self.shared = self._scoring = Shared()
         self._kept: dict[BlockId, Shared] = {}
-        self._version = self._scored = self._evaluation = 0
+        self._version = self._scored = self._evaluation = 0  # the first counts every change
+        self._has_undone = False  # steps that a merge covers go in the same change as it comes
         self._tapes: dict[int, Term] = {}
         self._gradient: list[Term] = []
         self._unmerged: dict[int, dict[Key, Term]] = {}  # by contribution
 
     def carry_out(self, work: Effect | m.Message) -> m.Message | None:
+        self._version += isinstance(work, c.Adopt | c.GoBack) or self._has_undone
+        self._has_undone = isinstance(work, c.Undo)
         match work:
             case c.Forward(seq):
                 self._tapes[seq] = Term((self.spec.name, seq), self._version, self.shared.merges)
@@ -45,8 +48,9 @@ class Learner:
             case c.Backward(seq, payload):
                 self._gradient.append(self._answered(seq, payload))
                 del self._tapes[seq]
-            case c.Update(number):
+            case c.Update(number, _, steps):
                 self._update(number)
+                self._version += steps
             case c.Forget(seq):
                 del self._tapes[seq]
             case c.Contribute(message):
@@ -92,7 +96,6 @@ class Learner:
             self.referee.applies("client", term, self._version, repeat)
             self._unmerged.setdefault(number, {})[key] = term
         self._gradient = []
-        self._version += 1
 
 
 class Office:
