@@ -141,7 +141,9 @@ class Study:
                 total += weight * gradients(*next(chats), options.rehearse == "odds")
             own, theirs = total.split([learnt.layout.size, len(server)])
             server = server + upper.change(theirs, server_step(job, version / versions, tokens, 1))
-            change = lower.change(own, shared_step(job, version / versions, tokens, 1, 0))
+            change = lower.change(
+                own, shared_step(job, version / versions, tokens, 1, 0, office.width)
+            )
             client = learnt.put(client, learnt.take(client) + change)
         return client, server
 

@@ -91,7 +91,7 @@ def test_sgd_is_a_plain_sum_on_both_blocks():
     gradient, job = torch.randn(LAYOUT.size) * 100, make_job(optimizer="sgd", learning_rate=0.5)
     change = BlockOptimizer(LAYOUT, job).change(gradient, server_step(job, 0.3, 4, 1))
     assert torch.equal(change, gradient / -8)
-    merge = shared_step(job, 0.3, tokens=12, batches=3, age=7)
+    merge = shared_step(job, 0.3, tokens=12, batches=3, age=7, width=128)
     assert torch.equal(BlockOptimizer(LAYOUT, job, shared=True).change(gradient, merge), change)
     torch.testing.assert_close(OwnSteps(job, LAYOUT.size).change(gradient, 0), gradient / -40)
 
@@ -138,11 +138,19 @@ def test_a_preconditioned_job_can_change_its_mode(name, modes):
     assert -1e-3 < second.change(gradient, STEP) @ gradient / LAYOUT.size < 0
 
 
-def test_an_overflowed_gradient_spoils_nothing():
+def test_an_overflowed_gradient_is_never_skipped_in_silence_and_spoils_nothing():
     ours, gradient = optimizer(optimizer="soap"), torch.randn(LAYOUT.size)
-    assert not ours.change(gradient * math.inf, STEP).any()
+    with pytest.raises(FloatingPointError):
+        ours.change(gradient * math.inf, STEP)
     fresh = optimizer(optimizer="soap")
     assert torch.equal(ours.change(gradient, STEP), fresh.change(gradient, STEP))
+
+
+def test_a_gradient_whose_square_overflows_is_clipped_like_any_other():
+    gradient = torch.randn(LAYOUT.size)
+    long, huge = (optimizer().change(scale * gradient, STEP) for scale in (1e3, 1e19))
+    assert long.any()
+    torch.testing.assert_close(huge, long)
 
 
 def test_threads_do_not_change_a_step(monkeypatch):
@@ -157,7 +165,10 @@ def test_threads_do_not_change_a_step(monkeypatch):
 
 def test_a_micro_batch_weighs_the_same_in_a_merge_of_any_size():
     job = make_job()
-    steps = [shared_step(job, 0, tokens=100 * size, batches=size, age=3) for size in (0.1, 1, 16)]
+    steps = [
+        shared_step(job, 0, tokens=100 * size, batches=size, age=3, width=128)
+        for size in (0.1, 1, 16)
+    ]
     assert [step.scale * step.rate for step in steps] == pytest.approx([steps[1].rate / 100] * 3)
     assert [step.damping for step in steps] == pytest.approx([steps[1].damping] * 3)
 
@@ -165,7 +176,7 @@ def test_a_micro_batch_weighs_the_same_in_a_merge_of_any_size():
 def test_age_shortens_the_step_in_sharply_curved_directions_only():
     def moved(age):
         job, layout = make_job(schedule="linear"), Layout(("two",), ((2,),))
-        step = shared_step(job, 0, tokens=4096, batches=1, age=age)
+        step = shared_step(job, 0, tokens=4096, batches=1, age=age, width=128)
         return BlockOptimizer(layout, job, shared=True).change(torch.tensor([5e-3, 2e3]), step)
 
     flat, sharp = moved(18) / moved(0)
@@ -195,7 +206,7 @@ def test_the_servers_damping_grows_with_the_batch_only_while_that_is_noisy():
 
 def test_rates():
     assert server_step(make_job(server_learning_rate=0.0), 0.5, 1, 1).rate == 0
-    assert shared_step(make_job(server_learning_rate=0.0), 0.5, 1, 1, 0).rate > 0
+    assert shared_step(make_job(server_learning_rate=0.0), 0.5, 1, 1, 0, 128).rate > 0
     assert server_step(make_job(learning_rate=1e-3), 0.9, 1, 0.25).rate == 2.5e-4
     for name, shares in ("cosine", [1, 0.55, 0.1, 0.1]), ("linear", [1, 0.625, 0.02, 0.02]):
         found = [schedule(Train(schedule=name), progress) for progress in (0, 0.5, 1, 2)]
@@ -235,7 +246,7 @@ def test_the_shared_rule_is_what_the_journal_describes():
         direction = left @ (turned / (variance.sqrt() + damping * variance)) @ right.T
         u, _, vh = torch.linalg.svd(direction, full_matrices=False)
         length = direction.norm() / 3**0.5 * rate * batches**0.5 * min(1, step / 3)
-        change = ours.change(total.flatten(), shared_step(job, 0.6, tokens, batches, age))
+        change = ours.change(total.flatten(), shared_step(job, 0.6, tokens, batches, age, 128))
         assert (change.view(6, 3) + length * u @ vh).norm() < 1e-3 * change.norm()
 
         if step <= 2:  # the next turn comes after these steps

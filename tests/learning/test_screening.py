@@ -61,6 +61,31 @@ def one_word_answers(number):
     return torch.tensor([ids[:LENGTH]]), torch.tensor([labels[1 : LENGTH + 1]])
 
 
+def answered(*answers):
+    """One micro-batch of these answers, each after a question."""
+    ids, labels = [], []
+    for answer in answers:
+        question = pythia()[3].encode("User: What became of the appeal?\nAssistant:").ids
+        ids, labels = ids + question + answer, labels + [NO_LOSS] * len(question) + answer
+    ids, labels = ids + [0] * LENGTH, labels + [NO_LOSS] * LENGTH
+    return torch.tensor([ids[:LENGTH]]), torch.tensor([labels[1 : LENGTH + 1]])
+
+
+@cache
+def sure_of_short_answers():
+    """The server's weights once it has seen nothing but answers that end at once."""
+    client, server, (lower, start), _ = pythia()
+    ids, _ = text(0)
+    ids, weights = ids[:, :64], start.clone().requires_grad_()
+    activation, adam = client.run(lower, ids), torch.optim.Adam([weights], 5e-3)
+    for _ in range(12):
+        now = weights.detach().clone()
+        output, graph = server.forward(now, activation, keep=True)
+        weights.grad = graph.backward(client.answer(output, 0 * ids, False), True)[0]
+        adam.step()
+    return weights.detach()
+
+
 class Desk:
     def __init__(self, way, blocks=None, job=JOB):
         self.client, server, self.weights = blocks or pythia()[:3]
@@ -100,6 +125,27 @@ def test_each_kind_of_nonsense_is_refused_and_no_honest_trip(way):
     ]:
         assert desk.refusal(text(4), kind, examine=False) == reason, kind
     assert desk.refusal(one_word_answers(5), "stuck") == MISFIT
+
+
+@pytest.mark.parametrize("way", ["drafts", "lockstep"])
+def test_a_rare_long_answer_is_learnt_in_full_by_a_model_that_is_sure_of_short_ones(way):
+    client, server, (lower, _), _ = pythia()
+    desk = Desk(way, (client, server, (lower, sure_of_short_answers())))
+    common, rare = answered([0], [0]), answered([0], text(1)[0][0, :80].tolist())
+    assert [desk.refusal(answered([0] * 100)), desk.refusal(common)] == ["", ""]
+    done = desk.run([rare])
+    assert done.outcomes[0].refusal == ""
+
+    output, graph = server.forward(desk.weights[1], client.run(lower, rare[0]), keep=True)
+    exact, _ = graph.backward(client.answer(output, rare[1], False), True)
+    assert done.length == pytest.approx(float(exact.norm()), rel=0.3)
+    assert desk.refusal(text(2), "random_labels") == SURPRISE
+
+
+def test_answers_that_are_lists_of_unlikely_tags_are_not_refused():
+    desk, draws = Desk("drafts"), random.Random(0)
+    tags = answered(*([*draws.sample(range(1000, 40000), 6), 0] for _ in range(25)))
+    assert [desk.refusal(text(0)), desk.refusal(tags)] == ["", ""]
 
 
 def test_a_refused_trip_leaves_nothing_in_its_neighbours_gradient():
@@ -153,6 +199,26 @@ def test_a_long_contribution_is_cut_to_four_times_the_usual():
     assert screen.take("f", 40 * unit, 0, 1, 128) == pytest.approx(0.1)
     assert screen.take("large", 30 * unit, 0, 100, 12_800) == 1
     assert screen.take("short answers", 2 * unit, 0, 1, 2) == 1
+
+
+def test_a_long_contribution_is_whole_if_the_servers_own_gradient_for_its_text_was_long():
+    screen, unit = ContributionScreen(0), torch.tensor([0.6, 0.8])
+
+    def share(office, ours, theirs):
+        screen.note_pass(ours, [(office, 7)])
+        return screen.take(office, theirs * unit, 0, 1, 128, [7])
+
+    assert [share(name, 3, 1) for name in "abcde"] == [1] * 5
+    assert share("rare answer", 3000, 1000) == 1
+    assert share("faulty", 3, 1000) == pytest.approx(0.004)
+
+
+def test_a_gradient_that_overflows_after_its_pass_takes_its_trips_with_it():
+    """As a package's own correction, or a rehearsal, might make it."""
+    done = Desk("bf16").run([text(0), text(1)])
+    spoilt = done.with_gradient(done.gradient * torch.inf)
+    assert [outcome.refusal for outcome in spoilt.outcomes] == [OVERFLOW] * 2
+    assert spoilt.gradient is None
 
 
 def test_the_first_contribution_is_bounded_by_the_servers_own_gradients():

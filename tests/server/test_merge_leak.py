@@ -48,7 +48,9 @@ class Cooperative:
 
     def begin(self, merges):
         layout, part = self.learnt.layout, self.learnt.take(self.weights[0])
-        self.merger = Replica(layout, self.job, Collective.alone("cpu"), part, None, True)
+        self.merger = Replica(
+            layout, self.job, Collective.alone("cpu"), part, None, shared_width=self.client.width
+        )
         for _ in range(merges):
             self.merge(self.text(64))
 

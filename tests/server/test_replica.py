@@ -107,12 +107,14 @@ def test_a_short_version_steps_short_and_an_empty_one_not_at_all():
         torch.testing.assert_close(weights, torch.full_like(weights, -0.1 / 4))
 
 
-@pytest.mark.parametrize("shared", [False, True])
-def test_soap_learns_alike_on_any_tier_and_every_server_has_the_same_state(shared):
+@pytest.mark.parametrize("width", [None, 128])
+def test_soap_learns_alike_on_any_tier_and_every_server_has_the_same_state(width):
     job, target = make_job(optimizer="soap"), GRADIENTS[0, 0] / 100
 
     def work(collective):
-        replica = Replica(LAYOUT, job, collective, torch.zeros(LAYOUT.size), None, shared)
+        replica = Replica(
+            LAYOUT, job, collective, torch.zeros(LAYOUT.size), None, shared_width=width
+        )
         for _ in range(30):
             if collective.rank == collective.size - 1:
                 replica.accumulate((replica.weights - target) / 100, 1, 8, age_sum=2)
@@ -132,7 +134,9 @@ def test_a_merge_too_small_to_hide_its_words_waits_for_more_even_across_a_restar
 
     def merge(size, gradient, count, state=None, age_sum=0):
         def work(collective):
-            replica = Replica(LAYOUT, job, collective, torch.zeros(LAYOUT.size), state, True)
+            replica = Replica(
+                LAYOUT, job, collective, torch.zeros(LAYOUT.size), state, shared_width=128
+            )
             if collective.rank == 0:
                 replica.accumulate(gradient, 128 * count, count, age_sum)
             return replica.step(batch=8, progress=0), replica.optimizer_state()

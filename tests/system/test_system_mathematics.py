@@ -56,9 +56,10 @@ class PlainSum:
 class Soap:
     """The product's own rule, on one server. test_optimizer.py checks its arithmetic."""
 
-    def __init__(self, layout, job, weights, shared):
+    def __init__(self, layout, job, weights, shared_width=None):
         self.weights = weights
-        self.replica = Replica(layout, job, Collective.alone("cpu"), weights, None, shared)
+        alone = Collective.alone("cpu")
+        self.replica = Replica(layout, job, alone, weights, None, shared_width=shared_width)
 
     def take(self, gradient, tokens, count, batch):
         self.replica.accumulate(gradient, tokens, count)
@@ -78,11 +79,9 @@ class Reference:
         if job.train.optimizer == "sgd":
             self.server, self.merger = PlainSum(server, job.rate), PlainSum(learnt, job.rate)
         else:
-            self.merger = Soap(self.learnt.layout, job, learnt, shared=True)
+            self.merger = Soap(self.learnt.layout, job, learnt, shape.width)
             is_adam = job.train.optimizer == "adam"
-            self.server = (
-                Adam(server, job.rate) if is_adam else Soap(shape.server, job, server, False)
-            )
+            self.server = Adam(server, job.rate) if is_adam else Soap(shape.server, job, server)
 
     def pass_over(self, client_weights, batch):
         input_ids, labels = map(torch.tensor, batch)

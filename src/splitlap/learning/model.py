@@ -38,6 +38,13 @@ def initial_weights(folder: Path, job: Job, start: Path | None = None) -> tuple[
     return client, server
 
 
+def base_weights(folder: Path, job: Job, like: Tensor) -> Tensor:
+    """With which a server's pass, whose weights are `like`, computes the base model."""
+    if job.model.adapter == "lora":
+        return torch.zeros_like(like)
+    return torch.cat(initial_weights(folder, job))[-len(like) :].to(like.device)
+
+
 def _initial_weights(base: Base) -> tuple[Tensor, Tensor]:
     generator = torch.Generator().manual_seed(base.job.seed)
 

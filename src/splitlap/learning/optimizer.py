@@ -10,7 +10,6 @@ of gradients that arrive late and that no refresh can mend, so its rule differs:
 - Every office is sent the change, so it must not list another's words. See `levelled`.
 """
 
-import logging
 import math
 import os
 from collections import defaultdict
@@ -47,8 +46,6 @@ LARGE_BLOCK = 2**20  # weights: from here a step's time is in its arithmetic and
 MOST_THREADS = 8
 STACKED_WEIGHTS = 2**18
 
-_log = logging.getLogger(__name__)
-
 
 @dataclass(frozen=True)
 class Step:
@@ -69,7 +66,7 @@ def server_step(job: Job, progress: float, tokens: float, batches: float) -> Ste
 
 
 def shared_step(
-    job: Job, progress: float, tokens: float, batches: float, age: float, width: float = math.inf
+    job: Job, progress: float, tokens: float, batches: float, age: float, width: int
 ) -> Step:
     """`age` is the mean of the merge's micro-batches, in versions. `width` is the model's."""
     rate = job.rate * schedule(job.train, progress)
@@ -256,8 +253,8 @@ class BlockOptimizer:
         if norm is None:
             norm = math.sqrt(squared_norm(gradient_sum))
         if not math.isfinite(norm):
-            _log.warning("A gradient overflowed, so this update leaves the weights as they are.")
-            return torch.zeros_like(gradient_sum)
+            # Its parts were each found finite. To skip it would count them as learnt.
+            raise FloatingPointError("a summed gradient is not finite")
         if self._plain or not step.rate:
             return gradient_sum * (-step.rate * step.scale)
         self._steps += 1
@@ -345,4 +342,5 @@ def owners(layout: Layout, servers: int) -> list[range]:
 
 
 def squared_norm(gradient: Tensor) -> float:
-    return gradient.square().sum().item()
+    """In fp64, which no finite gradient overflows."""
+    return float(torch.linalg.vector_norm(gradient, dtype=torch.float64)) ** 2

@@ -18,7 +18,7 @@ from torch import Tensor
 
 from splitlap.job import Job
 from splitlap.learning.blocks import ServerBlock
-from splitlap.learning.model import initial_weights
+from splitlap.learning.model import base_weights
 from splitlap.learning.tokenizer import ModelTokenizer, Refused
 
 TOKENS_A_CHAT = 4096  # in a version. Larger ones get more chats, by the root of their size
@@ -62,18 +62,15 @@ class Rehearsal:
         block, (ids, first) = self._block, self._chats[chat]
         inputs = block.embed(torch.tensor([ids]))
         if chat not in self._targets:
-            outputs, _ = block.forward(self._base_weights(weights), inputs, cut=0)
+            outputs, _ = block.forward(
+                base_weights(block.folder, self._job, weights), inputs, cut=0
+            )
             self._targets[chat] = block.expected(outputs[:, first:])
         graph = block.trace(weights, inputs, cut=0)
         drift = block.expected(graph.outputs.detach()[:, first:]) - self._targets[chat]
         flat, _ = graph.backward(torch.constant_pad_nd(drift, (0, 0, first, 0)), need_weights=True)
         assert flat is not None
         return flat
-
-    def _base_weights(self, like: Tensor) -> Tensor:
-        if self._job.model.adapter == "lora":
-            return torch.zeros_like(like)
-        return torch.cat(initial_weights(self._block.folder, self._job)).to(like.device)
 
 
 def _chats(folder: Path) -> list[tuple[list[int], int]]:

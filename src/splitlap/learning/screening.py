@@ -3,11 +3,13 @@
 1. Fit. An honest tensor 3 is m(h) - W[label], so m(h) - g is a row of the head but for the codec's
    noise, and noise averages out. That takes a sweep of the head, so it is checked only when the
    shard asks, and whenever a gradient is long or one-sided enough to do harm on its own.
-2. Surprise. <g, h> is a token's loss less the model's entropy. It is near 0 for any kind of text,
-   and large for labels that do not belong to the text, which fit as well as true ones.
+2. Surprise. <g, h> is a token's loss less the model's entropy. It is large for labels that do not
+   belong to the text, which fit as well as true ones. But so it is for a rare answer. So it counts
+   only deep in a run of learnt tokens, and only if the base model is surprised too.
 3. Growth. Tensor 4 is about as many times longer than tensor 3 for one trip as for another.
-4. A contribution is cut to a few times the offices' usual length, and may not repeat the last one.
-   With too few offices to know what is usual, the server block's own gradients still bound it.
+4. A contribution is cut to a few times the offices' usual length, unless the server's own gradient
+   for its text was as unusual, and may not repeat the last one. With too few offices to know what
+   is usual, the server block's own gradients still bound it.
 5. An office gives its layers' answer to fixed public tokens (known_answer.py).
 
 The nearest row is as telling as the label. It lives only inside `fits`, and nothing that is formed
@@ -15,7 +17,8 @@ here is stored, sent or logged: a check gives a fixed sentence, or none.
 """
 
 import math
-from collections import deque
+from collections import defaultdict, deque
+from collections.abc import Iterable
 from statistics import median, median_high
 
 import torch
@@ -34,6 +37,7 @@ ONE_SIDED, LONG = 8, 3  # of a trip's sum over the root of its tokens, and of a 
 ROUNDING, SHARED_ROUNDING = 5e-3, 1e-4  # between unlike machines: at each token, and alike at all
 FIT_TOKENS, FIT_DEVIATIONS = 256, 7
 SURPRISE_NATS, SURPRISE_SPREAD = 2, 12
+OPENING_TOKENS = 16  # of an answer, which may be a code, a list of tags or anything else
 GROWTH_FACTOR = 100
 RECENT_TRIPS = 64
 CONTRIBUTION_FACTOR, ABSURD_FACTOR = 4, 100
@@ -69,9 +73,8 @@ class TripScreen:
         return bool(error <= margin * noise + SHARED_ROUNDING * row * tokens**2)
 
     def surprised(self, gradients: Tensor, outputs: Tensor, mask: Tensor) -> bool:
-        # An answer's first and last tokens are its format, which is honestly a surprise at first.
-        inner = torch.zeros_like(mask)
-        inner[..., 1:-1] = mask[..., :-2] & mask[..., 1:-1] & mask[..., 2:]
+        inner = torch.constant_pad_nd(mask, (OPENING_TOKENS, 0))
+        inner = inner.unfold(-1, OPENING_TOKENS + 1, 1).all(-1)
         each = torch.linalg.vecdot(gradients, outputs).masked_fill_(~inner, math.nan)
         typical, spread = each.flatten(1).nanmedian(1).values, inner.sum((1, 2)).rsqrt()
         lows = (typical - SURPRISE_SPREAD * spread).tolist()
@@ -95,13 +98,16 @@ class ContributionScreen:
 
     def __init__(self, codec_error: float) -> None:
         self._same = 1 - 1.5 * codec_error - 1e-4  # the cosine between two codings of one vector
-        self._lengths: dict[str, tuple[float, float]] = {}
+        self._lengths: dict[str, tuple[float, ...]] = {}
+        self._passes: defaultdict[str, dict[int, float]] = defaultdict(dict)  # lengths, by seq
         self._last: dict[str, tuple[int | None, Tensor]] = {}
         self._longest_pass = 0.0
 
-    def note_pass(self, length: float) -> None:
-        """Of the server block's gradient."""
+    def note_pass(self, length: float, trips: Iterable[tuple[str, int]] = ()) -> None:
+        """Of the server block's gradient for these offices' micro-batches."""
         self._longest_pass = max(self._longest_pass, length)
+        for office, seq in trips:
+            self._passes[office][seq] = length
 
     def refusal(self, office: str, gradient: Tensor, epoch: int | None, trips: int) -> str:
         """`epoch` is None if it spans several. Only within one is the text sure to be different."""
@@ -113,15 +119,24 @@ class ContributionScreen:
         return REPEAT if cosine > self._same else ""
 
     def take(
-        self, office: str, gradient: Tensor, epoch: int | None, trips: int, tokens: int
+        self,
+        office: str,
+        gradient: Tensor,
+        epoch: int | None,
+        trips: int,
+        tokens: int,
+        seqs: Iterable[int] = (),
     ) -> float:
         """Notes a contribution that joins a merge, and returns the share of it that may.
 
-        It goes by the kinder of two measures: a micro-batch may have 2 tokens to learn, or 512.
+        It goes by the kindest of three measures: a micro-batch may have 2 tokens to learn or 512,
+        and the model may know its answers already or be sure of the wrong ones.
         """
         self._last[office] = (epoch, _sketch(gradient).clone())
         length = float(gradient.norm())
-        own = self._lengths[office] = length / math.sqrt(trips), length / math.sqrt(tokens or 1)
+        ours = math.hypot(*(self._passes[office].pop(seq, 0) for seq in seqs))
+        scales = math.sqrt(trips), math.sqrt(tokens or 1), ours or math.sqrt(trips)
+        own = self._lengths[office] = tuple(length / scale for scale in scales)
         usual = map(median_high, zip(*self._lengths.values(), strict=True))
         shares = [
             CONTRIBUTION_FACTOR * u / o if o and u else 1 for u, o in zip(usual, own, strict=True)

@@ -378,10 +378,10 @@ class Member:
         self.poller.watch(self.lanes.run(task, weights), partial(self._pass_finished, effect))
 
     def _pass_finished(self, effect: Pass | s.HeldOutPass, done: Done) -> None:
-        self._gradient = done.gradient
         if isinstance(effect, Pass) and done.gradient is not None:
-            self._gradient = self._corrected(done.gradient, effect.version)
-        self._screen.note_pass(done.length)
+            done = done.with_gradient(self._corrected(done.gradient, effect.version))
+            self._screen.note_pass(done.length, ((x.session.client, x.seq) for x in effect.trips))
+        self._gradient = done.gradient
         self.shard.set_pace(self.lanes.seconds_per_micro_batch)
         self.shard.pass_finished(effect, done.outcomes, time.monotonic())
         self.poller.now()  # an Accumulate refers to this gradient
@@ -407,9 +407,10 @@ class Member:
 
     def _fold(self, merge: PartialMerge, fold: s.Fold, gradient: Tensor, epoch: int | None) -> bool:
         """Returns whether it had to be shortened."""
-        count, cut = len(fold.contribution.seqs), self._cut_of(fold.client).layers
-        share = self._screen.take(fold.client, gradient, epoch, cut * count, cut * fold.tokens)
-        merge.add(gradient if share == 1 else share * gradient, fold.tokens, count)
+        seqs, cut = fold.contribution.seqs, self._cut_of(fold.client).layers
+        sizes = cut * len(seqs), cut * fold.tokens
+        share = self._screen.take(fold.client, gradient, epoch, *sizes, seqs)
+        merge.add(gradient if share == 1 else share * gradient, fold.tokens, len(seqs))
         return share < 1
 
     def _fold_own(self, merge: PartialMerge, gradient: Tensor) -> None:

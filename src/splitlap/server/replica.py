@@ -58,8 +58,9 @@ class Total(NamedTuple):
 class Replica:
     """Use it from one thread. After a `CollectiveError`, build a new one from a checkpoint.
 
-    With `shared` it is the shared client block, and a step is a merge. Every office is sent that
-    step, so gradients too few to hide each other's words wait, in the optimizer's state, for more.
+    With `shared_width` it is the shared client block of a model that wide, and a step is a merge.
+    Every office is sent that step, so gradients too few to hide each other's words wait, in the
+    optimizer's state, for more.
     """
 
     def __init__(
@@ -69,15 +70,15 @@ class Replica:
         collective: Collective,
         weights: Tensor,
         optimizer_state: dict[str, Tensor] | None,
-        shared: bool = False,
-        width: float = math.inf,
+        *,
+        shared_width: int | None = None,
     ) -> None:
-        self._job, self._collective, self._shared, self._width = job, collective, shared, width
+        self._job, self._collective, self._shared_width = job, collective, shared_width
         owned = owners(layout, collective.size)
         self._sizes = [sum(math.prod(layout.shapes[index]) for index in run) for run in owned]
         self._dtype = exchanged_dtype(job, layout, collective.size)
         own, device = owned[collective.rank], collective.device
-        self._optimizer = BlockOptimizer(layout, job, shared, own, device)
+        self._optimizer = BlockOptimizer(layout, job, shared_width is not None, own, device)
         self._waiting: Total | None = None
         if optimizer_state:
             self._optimizer.load(optimizer_state)
@@ -106,19 +107,18 @@ class Replica:
         if self._waiting:
             total, self._waiting = self._waiting.joined_by(total, batch), None
         gradient, tokens, count, age_sum = total
-        if not (tokens or self._shared):
-            return self.weights
-        if not self._shared:
+        if self._shared_width is None:
+            if not tokens:
+                return self.weights
             step = server_step(self._job, progress, tokens, count / batch)
         elif count < self._job.fewest_merged or not tokens:  # a server may have run some layers
             self._waiting = total
             return self.weights
         else:
             age = age_sum / count
-            step = shared_step(self._job, progress, tokens, count / batch, age, self._width)
-        squares = self._gather(
-            gradient.new_tensor([squared_norm(gradient)]), [1] * len(self._sizes)
-        )
+            step = shared_step(self._job, progress, tokens, count / batch, age, self._shared_width)
+        square = gradient.new_tensor([squared_norm(gradient)], dtype=torch.float64)
+        squares = self._gather(square, [1] * len(self._sizes))
         norm = math.sqrt(math.fsum(squares.tolist()))
         own = self.weights.split(self._sizes)[self._collective.rank]
         change = self._optimizer.change(gradient, replace(step, rate=step.rate * share), norm, own)

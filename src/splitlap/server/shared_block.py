@@ -38,7 +38,7 @@ class SharedBlock:
     def __init__(self, job: Job, start: Contents, collective: Collective, width: int) -> None:
         self._learnt = learnt = Learnt(start.layouts[0], job)
         weights, state = learnt.take(start.client), start.client_optimizer
-        self.replica = Replica(learnt.layout, job, collective, weights, state, True, width)
+        self.replica = Replica(learnt.layout, job, collective, weights, state, shared_width=width)
         # As the coded news leave it at the offices. The rounding joins the next news.
         self.held, self._layers = start.client, job.model.cut
         # Every server draws the same signs, so an office may follow any server's news.

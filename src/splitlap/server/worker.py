@@ -12,6 +12,7 @@ from torch import Tensor
 
 from splitlap.job import Job
 from splitlap.learning.blocks import ServerBlock
+from splitlap.learning.model import base_weights
 from splitlap.learning.rehearsal import Rehearsal
 from splitlap.learning.screening import MISFIT, SURPRISE, TripScreen, tokens_to_fit
 from splitlap.protocol.shard.admission import Costs
@@ -56,6 +57,15 @@ class Done(Struct, array_like=True):
     gradient: Any = None
     seconds: float = 0
     length: float = 0  # of the gradient
+
+    def with_gradient(self, gradient: Tensor | None) -> "Done":
+        """One that has overflowed could not be applied, so its trips are refused."""
+        if gradient is self.gradient:
+            return self
+        length = 0 if gradient is None else float(gradient.norm())
+        if math.isfinite(length):
+            return replace(self, gradient=gradient, length=length)
+        return Done([Outcome(refusal=OVERFLOW) for _ in self.outcomes], seconds=self.seconds)
 
 
 class Sizes:
@@ -131,8 +141,8 @@ class Worker(Sizes):
             taken = [item for at, item in enumerate(task.items) if not outcomes[at].refusal]
             tokens = sum(int.from_bytes(item.mask).bit_count() for item in taken)
             self._rehearsal.add(gradient, weights, len(taken), tokens, taken[0].activation[:256])
-        length = 0 if gradient is None else float(gradient.norm())  # last: it waits for a GPU
-        return Done(in_order, gradient, time.monotonic() - began, length)
+        done = Done(in_order).with_gradient(gradient)  # last: it waits for a GPU
+        return replace(done, seconds=time.monotonic() - began)
 
     def _run_at_one_cut(self, task: Task, weights: Tensor) -> tuple[list[Outcome], Tensor | None]:
         if task.kind == "backward":
@@ -210,7 +220,7 @@ class Worker(Sizes):
         outputs, gradients, weighted, returned = map(_joined, zip(*pieces, strict=True))
         if task.screened:
             each = map(self._each, (sent, gradients, outputs))
-            if refusal := self._objection(task, items, mask, expected, *each):
+            if refusal := self._objection(task, items, weights, mask, expected, *each):
                 return refusal
         payloads = self.codec.encode(4, returned)
         finite = gradient is None or math.isfinite(gradient.norm())
@@ -238,6 +248,7 @@ class Worker(Sizes):
         self,
         task: Task,
         items: list[Item],
+        weights: Tensor,
         mask: Tensor,
         expected: Tensor | None,
         sent: Tensor,
@@ -256,7 +267,21 @@ class Worker(Sizes):
                     theirs = self._each(expected)[index][at]
                 if not screen.fits(sent[index][at], theirs):
                     return MISFIT
+        if not screen.surprised(gradients, outputs, mask):
+            return ""
+        untrained = self._at_base_model(task, items, weights, sent.flatten(0, 1))
+        gradients, outputs = map(self._each, untrained)
         return SURPRISE if screen.surprised(gradients, outputs, mask) else ""
+
+    def _at_base_model(
+        self, task: Task, items: list[Item], weights: Tensor, sent: Tensor
+    ) -> tuple[Tensor, Tensor]:
+        """Tensors 3 and 2, had training not made the model sure of the common answers."""
+        block, base = self.block, base_weights(self.block.folder, self.job, weights)
+        activations = self.codec.decode(1, [item.activation for item in items], self.device)
+        outputs, _ = block.forward(base, activations, False, items[0].cut)
+        expected = block.expected(self._output(task, items), task.draft)
+        return block.refresh(outputs, sent, self._mask(items), expected), outputs
 
     def _output(self, task: Task, items: list[Item]) -> Tensor:
         """Tensor 2, exactly as the office decoded it."""

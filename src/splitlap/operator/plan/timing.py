@@ -78,9 +78,9 @@ class Bench:
             passes, graph_bytes, graph_trip = asyncio.run(
                 self._passes(model, job, sizes, item, weights.to(self._device))
             )
-        step_work, step_wire = self._step(job, describe(model, job).server, shared=False)
+        step_work, step_wire = self._step(job, describe(model, job).server, shared_width=None)
         learnt = Learnt(block.layout, job).layout
-        merge = sum(self._step(job, learnt, shared=True))
+        merge = sum(self._step(job, learnt, shared_width=block.width))
         news = torch.full((learnt.size,), 1e-3)
         merge += usual_seconds(lambda: codec.encode_news(news, 2 * news))
         use_cores(office_cores)
@@ -155,13 +155,14 @@ class Bench:
         timings = await asyncio.gather(*(keep_busy() for _ in lanes))
         return np.concatenate(timings).mean(0).tolist(), graph_bytes
 
-    def _step(self, job: Job, layout: Layout, shared: bool) -> tuple[float, float]:
+    def _step(self, job: Job, layout: Layout, shared_width: int | None) -> tuple[float, float]:
         """The seconds in which each server updates its tensors, and exchanges the others twice."""
         local = job.local
         own = max(owners(layout, local.servers), key=len)
         part = Layout(layout.names[own.start : own.stop], layout.shapes[own.start : own.stop])
         gradient = torch.randn(part.size, generator=torch.Generator()).to(self._device)
-        replica = Replica(part, job, Collective.alone(self._device), 1e-3 * gradient, None, shared)
+        alone = Collective.alone(self._device)
+        replica = Replica(part, job, alone, 1e-3 * gradient, None, shared_width=shared_width)
 
         def step() -> None:
             replica.accumulate(gradient, job.fewest_merged, job.fewest_merged)
