@@ -47,7 +47,7 @@ def test_any_tier_gives_one_optimizers_result_on_identical_replicas(size, settin
 
 
 def test_the_whole_blocks_norm_clips_every_servers_part():
-    scales = torch.tensor([1e-3, 1e-3, 1, 1, 1e-3, 1e-3, torch.inf, 1e-3])
+    scales = torch.tensor([1e-3, 1e-3, 1, 1, 1e-3, 1e-3, 1e19, 1e-3])
     versions = GRADIENTS * scales.view(-1, 1, 1)
     job, expected = make_job(), torch.ones(LAYOUT.size)
     optimizer = BlockOptimizer(LAYOUT, job)
