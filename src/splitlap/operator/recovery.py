@@ -17,6 +17,7 @@ from splitlap.storage import commit as keys
 from splitlap.storage.checkpoints import JOB_FILE, CheckpointStore
 from splitlap.storage.commit import Commit, Kept, read_ahead, read_commit, read_job, swap_commit
 from splitlap.storage.jobs import JOBS, JobRegistry, job_folder, keep_ended, other_jobs
+from splitlap.storage.ownership import strays
 from splitlap.storage.registry import Registry
 from splitlap.storage.registry_copy import REGISTRY_FILE, RegistryCopy, write_copy
 
@@ -35,7 +36,7 @@ def back_up(folder: Path, out: Path) -> Commit:
         earlier = _earlier_backup(out, cluster)
         for _ in range(BACKUP_TRIES):  # a checkpoint may be pruned before it is asked for
             commit = read_commit(cluster.shared)[0]
-            if commit.position < earlier.position:
+            if earlier and commit.position < earlier.commit.position:
                 raise UserError(f"the backup in {out} is newer than the registry. {keys.RECOVER}")
             registry = JobRegistry(cluster.shared, commit.job)
             others = other_jobs(cluster.shared, commit.job)
@@ -43,7 +44,7 @@ def back_up(folder: Path, out: Path) -> Commit:
                 newest = choose(commit.checkpoints, None, folder)
                 if not _fetch(folder, newest, _store(out, commit)):
                     continue
-            # The oldest may be the best, to which a job that diverges goes back.
+            # In a job of release 0.1.0, the oldest may be the best.
             commit = _with_copies(folder, out, commit, (0, -1))
             others = tuple(
                 replace(each, commit=_with_copies(folder, out, each.commit, (-1,)))
@@ -57,9 +58,10 @@ def back_up(folder: Path, out: Path) -> Commit:
                 dismissed=keys.read_dismissed(registry),
                 other_jobs=others,
             )
+            copy = replace(copy, strays=strays(out, earlier, copy))
             write_copy(out, copy)
             for each in (commit, *(each.commit for each in others)):
-                _store(out, each).prune(kept.reference for kept in each.checkpoints)
+                _store(out, each).prune((x.reference for x in each.checkpoints), 0, copy.strays)
             return commit
     raise UserError(
         f"no good copy of checkpoint {newest.reference.number} can be reached. Start the servers "
@@ -72,12 +74,14 @@ def _store(out: Path, commit: Commit) -> CheckpointStore:
 
 
 def _with_copies(folder: Path, out: Path, commit: Commit, places: Sequence[int]) -> Commit:
-    """Copies the checkpoints at these places. The newest stays listed, so no job starts afresh."""
-    wanted = dict.fromkeys(commit.checkpoints[at] for at in places if commit.checkpoints)
+    """Copies the best checkpoint, and those at these places. The job's own stay listed anyway."""
+    placed = [commit.checkpoints[at] for at in places if commit.checkpoints]
+    wanted = [x for x in commit.checkpoints if x in placed or x.reference.number == commit.best]
     had = [each for each in wanted if _fetch(folder, each, _store(out, commit))]
-    if missing := [each for each in commit.checkpoints[-1:] if each not in had]:
+    needed = commit.newest, commit.start, commit.preferred
+    if missing := [x for x in commit.checkpoints if x.reference in needed and x not in had]:
         _log.warning("No copy of job %d's model can be reached.", job_number(commit.job))
-    return replace(commit, checkpoints=(*had, *missing))
+    return replace(commit, checkpoints=tuple(x for x in commit.checkpoints if x in had + missing))
 
 
 def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None) -> Commit:
@@ -115,6 +119,7 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
             running=not ended,
             final=known.final if ended else None,
             resumed_at=time.time(),
+            recovered_from=start.reference.number if start else 0,
             recovered_at=max(time.time(), *(at + 1 for at, *_ in positions)),
         )
         for copy in folders.copies.values():
@@ -178,14 +183,14 @@ def _job(
     return msgspec.json.decode(files[JOB_FILE], type=Job)
 
 
-def _earlier_backup(out: Path, cluster: Cluster) -> Commit:
+def _earlier_backup(out: Path, cluster: Cluster) -> RegistryCopy | None:
     names = {each.name for each in out.glob("[!.]*")}
     if names - {keys.CHECKPOINTS_FOLDER, REGISTRY_FILE, JOBS}:
         raise UserError(f"{out} holds other files than a backup. Choose another --out.")
     copy = Folders([out]).copies.get(out) if names else None
     if copy and copy.cluster != cluster.id:
         raise UserError(f"{out} is the backup of another cluster. Choose another --out.")
-    return copy.commit if copy else Commit()
+    return copy
 
 
 def _fetch(folder: Path, kept: Kept, store: CheckpointStore) -> bool:
