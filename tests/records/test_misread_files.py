@@ -128,6 +128,12 @@ def test_a_file_attached_to_a_pdf_is_named_and_never_learnt():
     assert (text, place) == ("The lease.", "bank.txt")
 
 
+@pytest.mark.parametrize(("coding", "body"), [("Quoted-Printable ", "R=6Fof"), ("8-bit", "Roof")])
+def test_a_carelessly_written_coding_is_understood(coding, body):
+    content = f"Content-Transfer-Encoding: {coding}\n\n{body}".encode()
+    assert read_back("a.eml", content) == ("Roof", [])
+
+
 MIXED = "Subject: Roof\nContent-Type: multipart/mixed; boundary=X\n\n--X\n"
 DAMAGED_MAIL = {
     "a wrapped header": "To: a@example.org,\nb@example.org\nBcc: SECRET\n\nSign.",
@@ -230,3 +236,14 @@ def test_a_parquet_bomb_is_never_decoded_in_the_offices_process(tmp_path, monkey
     monkeypatch.setattr(pq.ParquetFile, "iter_batches", lambda *_, **__: pytest.fail("decoded"))
     found, report = read(tmp_path, {"b.txt": "Kept."})
     assert found == ["Kept."] and "split it" in str(report)
+
+
+STRIPES = b"q 612 0 0 792 0 0 cm BI /W 400 /H 1 /BPC 8 /CS /G ID " + b"\x10\xf0" * 200 + b" EI Q "
+LINE = b"<div style='position:absolute; top:17px; width:90px; height:1px; background:red'></div>"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="taken for a rule, or for a scan")
+@pytest.mark.parametrize("name", ["line.html", "picture.pdf"])
+def test_text_under_a_drawn_line_or_a_whole_pages_picture_is_left_out(name):
+    files = {"line.html": LINE + b"SECRET", "picture.pdf": pdf(words(b"SECRET") + STRIPES)}
+    assert "SECRET" not in read_back(name, files[name])[0]

@@ -250,7 +250,7 @@ def test_a_page_with_a_box_that_may_lie_over_its_text_is_not_trusted(box, covers
 
 def test_a_style_sheet_that_is_not_read_is_named():
     page = b"<link rel=stylesheet href=a.css><p class=old>Pay it."
-    assert read_back("a.html", page) == ("Pay it.", [(None, LINKED)])
+    assert read_back("a.html", page) == ("", [(None, LINKED)])
 
 
 @pytest.mark.parametrize(

@@ -56,7 +56,7 @@ RELEVANT = re.compile(
     "|position|left|top|right|bottom|margin(-left|-top|-right|-bottom)?|transform|z-index"
 )
 PICTURES = {"img", "svg", "canvas", "video", "iframe", "object", "embed"}
-LINKED = "links to a style sheet, which is not read, so text that only that conceals is learnt"
+LINKED = "links to a style sheet, which may conceal some of its text; save it as PDF"
 
 
 class Look(NamedTuple):
@@ -71,6 +71,8 @@ class Look(NamedTuple):
 
 def read(file: IO[bytes]) -> Iterator[Found]:
     page = Page(decoded(whole(file)))
+    if page.is_linked:  # mail is read all the same, since mail programs fetch no style sheets
+        raise Unusable(LINKED)
     yield from ((None, Unusable(why)) for why in page.problems)
     yield from prose(page.text)
 
@@ -97,7 +99,7 @@ class Page:
     def __init__(self, source: str, quote_mark: str = "") -> None:
         """`quote_mark` starts each line of an earlier message."""
         require_small(len(source), LARGEST_MARKUP)
-        self._concealed = False
+        self._concealed = self.is_linked = False
         self.problems: list[str] = []
         self._quote_mark = quote_mark
         self._lines: list[str] = []
@@ -112,9 +114,9 @@ class Page:
             self._styles = _styles(root)
             self._visit(root, Look())
             self._end_line(Look())
-            linked = root.xpath("//link[contains(@rel, 'stylesheet')] and //@class")
+            self.is_linked = root.xpath("//link[contains(@rel, 'stylesheet')] and //@class")
             drawn = root.xpath("boolean(//svg//text[normalize-space()])")
-            self.problems = [CONCEALED] * self._concealed + [LINKED] * linked + [DRAWN] * drawn
+            self.problems = [CONCEALED] * self._concealed + [DRAWN] * drawn
         self.text = "\n".join(self._lines)
 
     def _visit(self, element: Any, around: Look) -> None:

@@ -24,7 +24,7 @@ ENCRYPTED = "is encrypted; save its text or attachments as files"
 BROKEN_HEADER = "has a broken header, so its headers cannot be told from its text; save it again"
 CUT_SHORT = "is cut short, so its end may be missing; save it again"
 DELETED = "has messages that are marked as deleted, which are left out"
-CODINGS = ("", "7bit", "8bit", "binary", "base64", "quoted-printable")
+CODINGS = re.compile("|[78]-?bits?|binary|base64|quoted-printable")
 SIGNATURES = re.compile(r"application/(x-)?(pkcs7|pgp)-signature")
 MBOX_START = re.compile(rb"(\xef\xbb\xbf)?From \S+(\s*$| .*\d:\d\d)")
 HEADER = re.compile(rb">?[\w-]+:")
@@ -35,7 +35,7 @@ LONGEST_HEADER = 2048  # the standard library takes time by the square of its le
 
 class _Policy(email.policy.EmailPolicy):
     def header_fetch_parse(self, name: str, value: str) -> Any:
-        return super().header_fetch_parse(name, value[:LONGEST_HEADER])
+        return super().header_fetch_parse(name, value[:LONGEST_HEADER].strip())
 
 
 def read_eml(file: IO[bytes]) -> Iterator[Found]:
@@ -143,7 +143,7 @@ def _text(part: Any) -> str:
     label = part.get_content_charset(None if part.get_content_subtype() == "html" else "ascii")
     content = part.get_payload(decode=True)  # which gives what it cannot decode as it is
     coding = str(part.get("content-transfer-encoding", "")).lower()
-    if coding not in CODINGS or _has(part, errors.InvalidBase64LengthDefect):
+    if not CODINGS.fullmatch(coding) or _has(part, errors.InvalidBase64LengthDefect):
         raise ValueError
     text = html.decoded(content, label).replace("\r\n", "\n")
     if "-----BEGIN PGP MESSAGE-----" in text:
