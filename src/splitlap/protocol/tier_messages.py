@@ -77,6 +77,10 @@ class Copied(Message, frozen=True):
     weights_digest: str
 
 
+class BlownUp(Message, frozen=True):
+    """A merge took the shared block beyond what can be sent. It precedes that cut's Copied."""
+
+
 class Scored(Message, frozen=True):
     scores: Scores
     briefs: Scores
@@ -166,7 +170,7 @@ class StartEvaluation(Message, frozen=True):
     done: frozenset[str] = frozenset()  # clients whose scores an earlier generation has kept
 
 
-ToLeaderMessage = Claim | Confirm | Release | Tally | Closed | Copied | Scored | Report
+ToLeaderMessage = Claim | Confirm | Release | Tally | Closed | Copied | BlownUp | Scored | Report
 ToShardMessage = (
     Admit | Deny | Evict | Move | Plan | Weigh | Slots | Close | Committed | StartEvaluation
 )

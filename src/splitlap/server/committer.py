@@ -9,6 +9,7 @@ from typing import cast
 
 from msgspec.structs import replace
 
+from splitlap.errors import UserError
 from splitlap.job import Job
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Log
@@ -24,6 +25,7 @@ from splitlap.server.peers import Begin, Sealed
 from splitlap.server.poller import Poller
 from splitlap.server.upkeep import prune_everywhere
 from splitlap.server.watch import GenerationOver, Notices, Watch
+from splitlap.server.worker import require_room
 from splitlap.storage.checkpoints import Reference, seal
 from splitlap.storage.commit import Commit, Kept, Verdict
 from splitlap.storage.contents import Contents
@@ -67,8 +69,18 @@ async def newest_files(
     return None
 
 
+async def require_workable(job: Job, watch: Watch, engine: Engine) -> None:
+    """Settings that no server can honour end the job, and leave the servers up for better ones."""
+    try:
+        await asyncio.to_thread(require_room, job, engine.shape.width, engine.shape.client.size)
+    except UserError as error:
+        status = waiting_status(job, watch.own_commit, f"It cannot go on, since {error}")
+        await watch.end(job, watch.own_commit, replace(status, ending="failed"))
+        raise GenerationOver(status.notice) from error
+
+
 async def open_generation(
-    job: Job, start: Contents, members: list[str], watch: Watch, model: str
+    job: Job, start: Contents, members: list[str], watch: Watch, engine: Engine
 ) -> Begin:
     """From here on, no earlier leader can commit."""
     commit, servers = watch.own_commit, watch.roster.servers
@@ -80,7 +92,8 @@ async def open_generation(
             commit,
             generation=commit.generation + 1,
             leader=members[0],
-            model=model,
+            model=engine.fingerprint,
+            shape=(engine.shape.width, engine.shape.client.size),
             rollbacks=commit.rollbacks + commit.running,
             running=True,
             began_at=commit.began_at if commit.generation else time.time(),

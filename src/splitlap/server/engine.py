@@ -74,12 +74,6 @@ class Engine:
         shared = self.shape.client.size * job.model.serves_shared_block
         self._pass_weights = shared + self.shape.server.size
         await self.lanes.load(self.folder, job, sizes)
-        costs = await asyncio.to_thread(sizes.costs, self.shape.client.size, 1)
-        needed = max(costs.trip_bytes, costs.evaluation_bytes, costs.contribution_bytes) / 2**20
-        if needed > job.server.memory_mib:
-            raise UserError(
-                f"one message needs {needed:.3g} MiB, more than server.memory_mib. Raise it."
-            )
 
     async def member(
         self,

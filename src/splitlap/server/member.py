@@ -427,6 +427,8 @@ class Member:
         return self._shared.result().merge(folded.result(), ages, close)
 
     def _merged(self, coded: tuple[bytes, bytes]) -> None:
+        if self._shared.result().has_blown_up:
+            self.to_leader(t.BlownUp())
         self.shard.merged(*coded)
         self.poller.now()
 

@@ -12,6 +12,9 @@ from splitlap.server.collective import Collective
 from splitlap.server.replica import Replica
 from splitlap.storage.contents import Contents
 from splitlap.wire.codec import Codec, encode_news
+from splitlap.wire.quantiser import LARGEST
+
+LARGEST_WEIGHT = LARGEST / 1000  # so that the news of a step can be coded too
 
 
 @dataclass(slots=True)
@@ -41,6 +44,7 @@ class SharedBlock:
         self.replica = Replica(learnt.layout, job, collective, weights, state, shared_width=width)
         # As the coded news leave it at the offices. The rounding joins the next news.
         self.held, self._layers = start.client, job.model.cut
+        self.has_blown_up = False
         # Every server draws the same signs, so an office may follow any server's news.
         self._codec = Codec(job, width, seed=start.record.merges)
 
@@ -49,6 +53,8 @@ class SharedBlock:
         learnt, codec = self._learnt, self._codec
         self.replica.accumulate(part.gradient, part.tokens, part.count, ages)
         weights = self.replica.step(close.batch, close.progress, close.share).cpu()
+        if not weights.abs().max() <= LARGEST_WEIGHT:
+            self.has_blown_up, weights = True, learnt.take(self.held)
         news, held = encode_news(codec, learnt.take(self.held), weights, self._layers)
         self.held = learnt.put(self.held, held)
         return codec.encode_block(self.held), news

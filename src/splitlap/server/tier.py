@@ -19,7 +19,13 @@ from splitlap.protocol.messages import Ended, Message
 from splitlap.protocol.tier_messages import Copied
 from splitlap.server import peers
 from splitlap.server.collective import CollectiveError, Meeting
-from splitlap.server.committer import Committer, newest_files, open_generation, waiting_status
+from splitlap.server.committer import (
+    Committer,
+    newest_files,
+    open_generation,
+    require_workable,
+    waiting_status,
+)
 from splitlap.server.copies import Copies, Files, without_tensors
 from splitlap.server.engine import Engine
 from splitlap.server.member import Member
@@ -359,6 +365,7 @@ class Tier:
         self._engine.require_model(commit)
         if commit.final is not None:
             raise GenerationOver("the job has ended")
+        await require_workable(job, self.watch, self._engine)
         self._prepared = job, await self._load(job, commit.start, fetch)
         self._rules.prepared()
         while self._rules.phase == "knocking":
@@ -372,7 +379,7 @@ class Tier:
         gathered = (
             {} if start.record.number else await asyncio.to_thread(read_offices, watch.registry)
         )
-        begin = await open_generation(job, start, members, watch, engine.fingerprint)
+        begin = await open_generation(job, start, members, watch, engine)
         for server in members[1:]:
             self._send(server, begin)
         member = await self._take_part(self.name, begin, start)

@@ -10,6 +10,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 from torch import Tensor
 
+from splitlap.errors import UserError
 from splitlap.job import Job
 from splitlap.learning.blocks import ServerBlock
 from splitlap.learning.model import base_weights
@@ -112,6 +113,15 @@ class Sizes:
             contribution_bytes=len(self.codec.encode_change(torch.zeros(client_size))),
             pass_size=self.pass_size,
             lanes=lanes,
+        )
+
+
+def require_room(job: Job, width: int, client_size: int) -> None:
+    costs = Sizes(job, width, "cpu").costs(client_size, 1)
+    needed = max(costs.trip_bytes, costs.evaluation_bytes, costs.contribution_bytes) / 2**20
+    if needed > job.server.memory_mib:
+        raise UserError(
+            f"one message needs {needed:.3g} MiB, more than server.memory_mib. Raise it."
         )
 
 

@@ -63,6 +63,7 @@ class Commit(Struct, frozen=True, kw_only=True):
     generation: int = 0
     leader: str = ""
     model: str = ""  # the base model's fingerprint
+    shape: tuple[int, int] | None = None  # its width, and the size of the client block
     checkpoints: tuple[Kept, ...] = ()  # oldest first
     verdict: Verdict | None = None
     next_checkpoint: int = 1

@@ -82,6 +82,7 @@ class Leader(Core):
         self._start_unscored = not score_in_seconds  # a checkpoint never holds its own score
         self.evaluator.due_at = now + score_in_seconds
         self._work_at_cut = 0
+        self._block_blew_up = False
         self._has_results, self._servers_limit = False, True
         self._version_seconds = 0.0
         self._plan_at = self._swept_at = self._began_at = now
@@ -119,7 +120,7 @@ class Leader(Core):
 
     @property
     def has_diverged(self) -> bool:
-        return self.evaluator.loss_rose or self._has_blown_up()
+        return self.evaluator.loss_rose or self._block_blew_up or self._has_blown_up()
 
     def _has_blown_up(self) -> bool:
         """Bad tensors from most offices are the model's fault. One office alone cannot show it."""
@@ -156,6 +157,10 @@ class Leader(Core):
                 if len(digests) == len(self.servers):
                     record = self.open.assemble(self.generation, self.measures, self.history)
                     self.emit(Persist(record, set(digests.values()), self.evaluator.fallbacks))
+            case t.BlownUp():
+                self._block_blew_up = True
+                if self.open is not None and self.open.record is None:
+                    self.open = None  # its ledger may have steps that its block lacks
             case t.Scored():
                 self.evaluator.take(server, message, now)
             case t.Report():

@@ -1,0 +1,32 @@
+"""How a real job ends when its model is ruined, or its settings cannot be honoured."""
+
+from splitlap.cli.main import main
+from splitlap.operator.control import load_checkpoint
+from splitlap.server.shared_block import SharedBlock
+from splitlap.wire.quantiser import LARGEST
+
+
+def with_a_block_that_blows_up(words):
+    real = SharedBlock.merge
+
+    def merge(self, *arguments):
+        self.replica.weights.fill_(10 * LARGEST)
+        return real(self, *arguments)
+
+    SharedBlock.merge = merge
+    return main(words)
+
+
+def test_a_shared_block_that_no_office_can_read_ends_the_job_and_is_not_saved(lab):
+    lab.write_notes(offices=2, notes=4)
+    good = lab.complete(lab.job())
+    summary = lab.run(lab.job("train.epochs=9"), entry=f"{__name__}:with_a_block_that_blows_up")
+    assert (summary.ending, summary.checkpoint) == ("diverged", good.checkpoint)
+    assert load_checkpoint(lab.out, "last").client.abs().max() < LARGEST
+
+
+def test_settings_that_no_server_can_honour_fail_the_job_and_end_no_server(lab):
+    """There is room for a trip, which is all that is known before the job is resolved."""
+    lab.write_notes(offices=1, notes=4)
+    summary = lab.run(lab.job("server.memory_mib=0.03", "model.lora_rank=1024"))
+    assert summary.ending == "failed" and "server.memory_mib" in summary.notice
