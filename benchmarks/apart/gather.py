@@ -17,7 +17,7 @@ from benchmarks.results import report
 from benchmarks.runs import fault_figures, run_figures
 from splitlap.errors import RunError, UserError
 from splitlap.job import Job
-from splitlap.lab.run_folder import FAULTS
+from splitlap.lab.outputs import FAULTS
 from splitlap.lab.summary import summarise
 from splitlap.operator.cluster import Cluster
 from splitlap.operator.control import read_status

@@ -20,8 +20,8 @@ from splitlap.lab.forked_steps import check_model, start_step
 from splitlap.lab.forkserver import Launch
 from splitlap.lab.launcher import Launcher
 from splitlap.lab.nodes import LOG, Node, Supervisor
+from splitlap.lab.outputs import FAULTS
 from splitlap.lab.run import CLIENT_EXIT_SECONDS, HEAVY_MODULES, NODE_MODULES
-from splitlap.lab.run_folder import FAULTS
 from splitlap.protocol.status import Status
 from splitlap.storage.commit import STATUS_FILE, STOP_KEY
 from splitlap.storage.registry import Registry, RegistryUnavailable

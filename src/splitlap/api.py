@@ -3,11 +3,14 @@
 import json
 import os
 from collections.abc import Iterable, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
+from msgspec.structs import asdict
+
 from splitlap.errors import RunError, UserError
-from splitlap.job import Job, Model, load_job, with_settings
+from splitlap.job import Job, Link, Model, load_job, with_settings
 from splitlap.lab.compare.comparison import HELD_OUT_TOKENS, compare_modes
 from splitlap.lab.compare.measures import Comparison
 from splitlap.lab.compare.study import Study, study_modes
@@ -119,7 +122,9 @@ def export(
     `checkpoint` is a number, "best" or "last". The default is the last, unless a scored one is
     clearly better. `model` is the base model's folder, if it is not where the job says.
     """
-    export_checkpoint(Path(folder), Path(out), checkpoint, merged, Path(model) if model else None)
+    base = Path(model) if model else None
+    with ThreadPoolExecutor(1) as thread:  # the caller's may be running an event loop
+        thread.submit(export_checkpoint, Path(folder), Path(out), checkpoint, merged, base).result()
     return Path(out)
 
 
@@ -152,11 +157,18 @@ def _as_options(settings: Settings | None) -> list[str]:
 
 
 def _as_toml(key: str, value: object) -> str:
-    try:  # JSON writes numbers, strings and lists as TOML does
+    if isinstance(value, Link):
+        value = {name: each for name, each in asdict(value).items() if each is not None}
+    if isinstance(value, Mapping):
+        pairs = (f"{_as_toml(key, name)} = {_as_toml(key, each)}" for name, each in value.items())
+        return f"{{{', '.join(pairs)}}}"
+    if isinstance(value, list | tuple):
+        return f"[{', '.join(_as_toml(key, each) for each in value)}]"
+    try:  # JSON writes numbers and strings as TOML does
         return json.dumps(value, ensure_ascii=False, default=os.fspath)
     except TypeError as error:
         raise UserError(
-            f"{key} cannot be a {type(value).__name__}: a setting is a number, text or a list. "
+            f"{key} cannot be a {type(value).__name__}: a setting is a number, text, list or dict. "
             "Give objects as data=, model= and tokenizer=, and an optimizer or a correction by "
             "the name of its entry point (docs/extending.md)."
         ) from error

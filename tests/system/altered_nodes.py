@@ -17,7 +17,7 @@ from splitlap.client import dialler
 from splitlap.client.learner import Learner
 from splitlap.job import Job, Model
 from splitlap.lab.faults import nonsense
-from splitlap.lab.run_folder import FAULTS
+from splitlap.lab.outputs import FAULTS
 from splitlap.learning.blocks import ClientBlock, ServerBlock
 from splitlap.learning.layout import Learnt
 from splitlap.operator.control import request_stop

@@ -12,7 +12,7 @@ from splitlap.client.node import run_client
 from splitlap.client.preparation import require_data
 
 HOW_IT_ENDED = {
-    "complete": "it has learnt every office's text",
+    "complete": "it has learnt the text of the offices that took part",
     "limit": "it has reached the size or the time that the operator set",
     "incomplete": "it gave up waiting for offices that were away or paused",
     "stopped": "the operator has started another, which this command joins if you run it again",

@@ -1,26 +1,34 @@
 """Gives each client of a local run its data: its own sub-folder, or a share of one corpus."""
 
+import hashlib
 import heapq
 import logging
 import os
-import shutil
 import tempfile
 from array import array
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
+from itertools import islice
 from pathlib import Path
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from splitlap.errors import UserError
 from splitlap.job import Job
+from splitlap.lab.outputs import is_for_runs, require_apart
+from splitlap.records.contents import Stamp, differences, stamps
+from splitlap.records.documents import Document, strings
 from splitlap.records.folder import is_clutter, read_documents
+from splitlap.records.repeats import Repeats
 from splitlap.records.report import Report
 from splitlap.storage.files import write_file
 from splitlap.text import counted, printable
 
 DEFAULT_CLIENTS = 8
+SHARE, FILES = "documents.jsonl", "files.json"
 
 log = logging.getLogger(__name__)
 
@@ -42,17 +50,67 @@ def prepare_offices(
         raise UserError("the job names no data. Set local.data to a folder or a file of text.")
     data = Path(job.local.data)
     try:
-        entries = sorted(data.iterdir()) if data.is_dir() else []
-        entries = [path for path in entries if not is_clutter(path) and not _holds(path, out)]
-        if any(path.is_dir() for path in entries):
-            return _own_folders(entries)
+        offices, runs, files = _sort_out(data, out)
+        for folder in offices.values():
+            next(read_documents(folder, Report(), bool))  # raises if the office has no usable text
+        for path in files if offices else []:
+            log.warning("Skipped %s: it is in no client's sub-folder.", printable(str(path)))
+        if offices:
+            return offices
         make("dealt")
-        return _dealt_folders(Deal(str(data), job.local.clients, job.local.skew), out)
+        return _dealt_folders(Deal(str(data), job.local.clients, job.local.skew), out, runs)
+    except msgspec.DecodeError as error:
+        raise UserError(f"{out / 'dealt/deal.json'} is damaged ({error}). Restore it.") from error
     except OSError as error:
         raise UserError(
             f"cannot prepare the data: {error.strerror} ({error.filename or out}). "
             "Check that folder's permissions and free space."
         ) from error
+
+
+def own_folders(job: Job, out: Path) -> dict[str, Path]:
+    """The offices that have a sub-folder. There are none if the data is dealt, or is gone."""
+    with suppress(OSError):
+        return _sort_out(Path(job.local.data), out)[0] if job.local.data else {}
+    return {}
+
+
+def changes(job: Job, out: Path) -> dict[Path, str]:
+    """How each office's folder, or the corpus, differs from what the run in `out` has read."""
+    from splitlap.records.snapshot import SNAPSHOT, Snapshot
+
+    found = {}
+    for name, folder in (offices := own_folders(job, out)).items():
+        node = out / "nodes" / name
+        with suppress(UserError):  # a damaged one is made again
+            if (node / SNAPSHOT).exists():
+                found[folder] = Snapshot.load(node).differences(folder, node)
+    if job.local.data and not offices and (out / "dealt" / FILES).exists():
+        data = Path(job.local.data)
+        try:
+            read = msgspec.json.decode((out / "dealt" / FILES).read_bytes(), type=dict[str, Stamp])
+            found[data] = differences(read, stamps(data, _sort_out(data, out)[1], read))
+        except (OSError, UserError, msgspec.DecodeError):
+            found[data] = "its files cannot be checked"
+    return {folder: how for folder, how in found.items() if how}
+
+
+def require_same_text(job: Job, began: Job, out: Path) -> None:
+    """Clients go on with what they have read, so `local.data` may only follow a move."""
+    changed = changes(job, out)
+    if job.local.data == began.local.data:
+        for folder, how in changed.items():
+            log.warning(
+                "%s has changed since this job read it: %s. The job keeps the text as it was.",
+                printable(str(folder)),
+                how,
+            )
+    elif changed or not (own_folders(job, out) or (out / "dealt" / FILES).exists()):
+        how = "".join(f" {folder}: {how}." for folder, how in islice(changed.items(), 3))
+        raise UserError(
+            f"the run in {out} has read {began.local.data}, and local.data can change only to the "
+            f"same files in another place.{how} Change it back, or use a new folder."
+        )
 
 
 def assign(sizes: NDArray[np.int64], clients: int, skew: float) -> NDArray[np.int64]:
@@ -74,41 +132,54 @@ def assign(sizes: NDArray[np.int64], clients: int, skew: float) -> NDArray[np.in
     return owners
 
 
-def _holds(folder: Path, out: Path) -> bool:
-    return out.resolve().is_relative_to(folder.resolve())
+def _sort_out(data: Path, out: Path) -> tuple[dict[str, Path], Path, list[Path]]:
+    """The offices' folders, the folder of runs that is not to be read, and the loose files."""
+    require_apart(str(data), out)
+    entries = [x for x in sorted(data.iterdir()) if not is_clutter(x)] if data.is_dir() else []
+    runs = [path for path in entries if path.is_dir() and is_for_runs(path, out)]
+    offices = {path.name: path for path in entries if path.is_dir() and path not in runs}
+    if len(runs) > 1 and not offices:
+        raise UserError(
+            f"{runs[0]} and {runs[1]} both hold runs, among the files to be learnt. Keep all runs "
+            "in one sub-folder, or outside local.data."
+        )
+    return offices, runs[0] if runs else out, [path for path in entries if not path.is_dir()]
 
 
-def _own_folders(entries: list[Path]) -> dict[str, Path]:
-    offices = {path.name: path for path in entries if path.is_dir()}
-    for folder in offices.values():
-        next(read_documents(folder, Report(), bool))  # raises if the office has no usable text
-    for path in entries:
-        if path.name not in offices:
-            log.warning("Skipped %s: it is in no client's sub-folder.", printable(str(path)))
-    return offices
-
-
-def _dealt_folders(deal: Deal, out: Path) -> dict[str, Path]:
-    dealt, record = out / "dealt", msgspec.json.encode(deal)
+def _dealt_folders(deal: Deal, out: Path, ignore: Path) -> dict[str, Path]:
+    dealt = out / "dealt"
     stamp = dealt / "deal.json"
     if not (out / "nodes").exists() or not stamp.exists():
         stamp.unlink(missing_ok=True)
-        _deal(deal, dealt)
-        write_file(stamp, record)  # last, so that an interrupted deal is done again
-    elif stamp.read_bytes() != record:
+        files = stamps(Path(deal.data), ignore, {})
+        _deal(deal, dealt, ignore)
+        write_file(dealt / FILES, msgspec.json.encode(files))
+        write_file(stamp, msgspec.json.encode(deal))  # last, so that an interrupted deal is redone
+    elif replace(msgspec.json.decode(stamp.read_bytes(), type=Deal), data=deal.data) != deal:
         raise UserError(
-            f"the run in {out} began with {stamp.read_text()}, and local.data, local.clients "
-            "and local.skew cannot change. Change them back, or use a new folder."
+            f"the run in {out} began with {stamp.read_text()}, and local.clients and local.skew "
+            "cannot change. Change them back, or use a new folder."
         )
-    names = [f"client-{number}" for number in range(len(list(dealt.glob("client-*"))))]
+    names = [f"client-{number}" for number in range(len(list(dealt.glob(f"client-*/{SHARE}"))))]
     return {name: dealt / name for name in names}
 
 
-def _deal(deal: Deal, dealt: Path) -> None:
+def _without_repeats(documents: Iterable[Document]) -> Iterator[bytes]:
+    """As an office drops its own. Otherwise one client would learn what another holds out."""
+    repeats, seen = Repeats(), set[bytes]()
+    for document in documents:
+        part = repeats.new_part(document, "")
+        digests = {hashlib.sha256(msgspec.json.encode(each)).digest() for each in (document, part)}
+        if strings(part) and seen.isdisjoint(digests):
+            yield msgspec.json.encode(part)
+        seen |= digests
+
+
+def _deal(deal: Deal, dealt: Path, ignore: Path) -> None:
     report, lengths = Report(), array("q")
     dealt.parent.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryFile(dir=dealt.parent) as scratch:
-        for line in read_documents(Path(deal.data), report, msgspec.json.encode, dealt.parent):
+        for line in _without_repeats(read_documents(Path(deal.data), report, lambda x: x, ignore)):
             lengths.append(scratch.write(line + b"\n"))
         scratch.flush()
         if report.skipped:
@@ -116,17 +187,17 @@ def _deal(deal: Deal, dealt: Path) -> None:
         clients = deal.clients or min(DEFAULT_CLIENTS, len(lengths))
         if clients > len(lengths):
             raise UserError(
-                f"{deal.data} has {counted(len(lengths), 'document')}, too few for "
-                f"{clients} clients. Lower local.clients, or add documents."
+                f"without repeats, {deal.data} has {counted(len(lengths), 'document')}, too few "
+                f"for {clients} clients. Lower local.clients, or add documents."
             )
         sizes = np.frombuffer(lengths, np.int64)
         starts, owners = np.cumsum(sizes) - sizes, assign(sizes, clients, deal.skew)
-        for earlier in dealt.glob("client-*"):
-            shutil.rmtree(earlier)
+        for earlier in dealt.glob(f"client-*/{SHARE}"):
+            earlier.unlink()
         dealt.mkdir(mode=0o700, exist_ok=True)
         for client in range(clients):
             folder = dealt / f"client-{client}"
-            folder.mkdir(mode=0o700)
-            with (folder / "documents.jsonl").open("wb") as share:
+            folder.mkdir(mode=0o700, exist_ok=True)
+            with (folder / SHARE).open("wb") as share:
                 for document in np.flatnonzero(owners == client):
                     share.write(os.pread(scratch.fileno(), sizes[document], starts[document]))

@@ -46,12 +46,12 @@ def _checked(job: Job, folder: Path, imported: set[str]) -> CheckedModel:
     return CheckedModel(str(folder), job.model.revision, fingerprint(folder), modules)
 
 
-def export_model(out_json: bytes) -> None:
+def export_model(folders_json: bytes) -> None:
     from splitlap.operator.control import export_checkpoint, last_commit
 
-    out = Path(msgspec.json.decode(out_json, type=str))
+    out, base = map(Path, msgspec.json.decode(folders_json, type=tuple[str, str]))
     if last_commit(out).preferred:
-        export_checkpoint(out, out / "model")
+        export_checkpoint(out, out / "model", model=base)
 
 
 def start_step(
@@ -67,7 +67,7 @@ def start_step(
     (folder / "argument").write_bytes(msgspec.json.encode(argument))
     words = [f"{work.__module__}:{work.__name__}", str(folder)]
     log = str(folder / "log") if quiet else None
-    launch = Launch(f"{__name__}:{_do.__name__}", words, log, namespace=namespace)
+    launch = Launch(f"{__name__}:{_do.__name__}", words, log, namespace=namespace, shielded=True)
     process = launcher.start(launch)
 
     def answer() -> Result:

@@ -4,6 +4,7 @@ Each would otherwise load its own tokenizer, which takes longer than a small off
 own detector of names, of which hundreds would not fit in memory.
 """
 
+import logging
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -16,6 +17,9 @@ from splitlap.lab.launcher import Launcher
 from splitlap.records.pseudonyms.options import local_privacy
 
 OFFICES_A_PROCESS = 8  # at least
+MOST_NAMES = 10
+
+log = logging.getLogger(__name__)
 
 
 class Request(msgspec.Struct):
@@ -47,4 +51,6 @@ def _prepare(request_json: bytes) -> None:
         if tokeniser is None and not (node / SNAPSHOT).exists():
             tokeniser = Tokeniser(model)
         privacy = local_privacy(job)
-        open_snapshot(Path(data), Path(node), model, job, request.cores, tokeniser, privacy)
+        made = open_snapshot(Path(data), Path(node), model, job, request.cores, tokeniser, privacy)
+        if made.report.skipped:
+            log.warning("%s: %s", Path(node).name, "\n".join(made.report.lines(MOST_NAMES)))

@@ -11,18 +11,25 @@ from pathlib import Path
 from splitlap.errors import UserError
 from splitlap.job import Job, keeping_length
 from splitlap.lab.cores import plan_cores, usable_cores
-from splitlap.lab.deal import prepare_offices
+from splitlap.lab.deal import own_folders, prepare_offices, require_same_text
 from splitlap.lab.faults.injector import Injector
 from splitlap.lab.faults.plan import FaultPlan
-from splitlap.lab.forked_steps import check_begun_model, check_model, export_model, start_step
+from splitlap.lab.forked_steps import (
+    CheckedModel,
+    check_begun_model,
+    check_model,
+    export_model,
+    start_step,
+)
 from splitlap.lab.launcher import Launcher
 from splitlap.lab.local_cluster import LocalCluster, name_nodes
 from splitlap.lab.nodes import Supervisor
 from splitlap.lab.office_texts import prepare_texts
-from splitlap.lab.run_folder import FAULTS, RunFolder, claim_folder
+from splitlap.lab.outputs import FAULTS
+from splitlap.lab.run_folder import RunFolder, claim_folder
 from splitlap.lab.signals import StopRequest, leave
 from splitlap.lab.summary import Summary, summarise
-from splitlap.learning.model_files import at_revision
+from splitlap.learning.model_files import at_revision, is_model
 from splitlap.operator import control
 from splitlap.operator.monitoring.progress import Progress
 from splitlap.protocol.status import Status
@@ -47,7 +54,9 @@ def run_job(
     started = time.time()
     with StopRequest() as stop, claim_folder(out.resolve()) as folder:
         job = keeping_length(folder.record.job, job) if folder.record else job
-        if summary := folder.finished(job):
+        if folder.record:
+            require_same_text(job, folder.record.job, folder.path)
+        if summary := folder.finished(job, own_folders(job, folder.path)):
             return summary
         folder.require_same_job(job)
         with ExitStack() as cleanup:
@@ -90,6 +99,8 @@ def _run(
     reminder.start()
     model = checked_model()
     reminder.cancel()
+    if folder.record:
+        _require_own_base(out, model)
     launcher.preload(model.modules)
     cluster.use_model(model.folder)
 
@@ -108,13 +119,25 @@ def _run(
         if status.ending != "failed" and control.kept_checkpoints(out):
             here = f"/proc/{os.getpid()}/task/{threading.get_native_id()}/ns/net"
             namespace = here if job.local.shaper == "packet" else None
-            exported = start_step(cleanup, launcher, export_model, str(out), namespace)
+            exported = start_step(
+                cleanup, launcher, export_model, (str(out), model.folder), namespace
+            )
         supervisor.stop("client", CLIENT_EXIT_SECONDS)
         supervisor.stop("server")
     summary = summarise(status, out / "nodes", record.starts, ended)
     if exported:
         exported()
     return summary
+
+
+def _require_own_base(out: Path, model: CheckedModel) -> None:
+    """Before the offices' text is read again with another model's tokenizer."""
+    known = control.last_commit(out).model
+    if known not in ("", model.fingerprint) and not is_model(known, Path(model.folder)):
+        raise UserError(
+            f"{model.folder} is damaged, or is not the base model that this job began with. "
+            "Set model.name to a good copy of that one, or use a new folder."
+        )
 
 
 def _watch(

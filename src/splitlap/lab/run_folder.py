@@ -14,17 +14,13 @@ import msgspec
 from splitlap.choices import Choices, choices, with_choices
 from splitlap.errors import UserError
 from splitlap.job import Job, require_resumable
+from splitlap.lab.outputs import LOCK, MADE_BEFORE_NODES, MADE_BY_A_RUN, RECORD, SUMMARY
 from splitlap.lab.summary import Summary
+from splitlap.learning.model_files import relocated
 from splitlap.operator.cluster import writing
 from splitlap.storage.files import make_folder, write_file
 
-FAULTS = "faults.jsonl"
-LOCK = "run.lock"
-RECORD = "run.json"
-SUMMARY = "summary.json"
 UNBEGUN = ".run-has-not-begun"
-MADE_BEFORE_NODES = ("cluster", "etcd", "dealt")
-MADE_BY_A_RUN = (*MADE_BEFORE_NODES, "nodes", "model", RECORD, SUMMARY, FAULTS)
 
 log = logging.getLogger(__name__)
 
@@ -66,9 +62,11 @@ class RunFolder:
                 (self.path / name).mkdir(mode=0o700)
                 write_file(self.path / name / UNBEGUN, b"")
 
-    def finished(self, job: Job) -> Summary | None:
+    def finished(self, job: Job, offices: Collection[str] = ()) -> Summary | None:
         """The summary, if this very job has nothing left to do."""
         if not (self.record and self.record.is_for(job) and (self.path / "model").exists()):
+            return None
+        if not {*offices} <= {*self.record.nodes}:
             return None
         try:
             summary = msgspec.json.decode((self.path / SUMMARY).read_bytes(), type=Summary)
@@ -79,7 +77,7 @@ class RunFolder:
     def require_same_job(self, job: Job) -> None:
         if self.record is None:
             return
-        require_resumable(self.record.resolved, job)
+        require_resumable(relocated(self.record.resolved, job), job)
         if (registry := self.record.job.local.registry) != job.local.registry:
             raise UserError(
                 f"the job in {self.path} is recorded in {registry}, so local.registry cannot "

@@ -130,7 +130,7 @@ class _Tally:
 
 def summarise(status: Status, nodes: Path, starts: Sequence[float], ended: float) -> Summary:
     tally = _Tally(starts, ended)
-    folders = sorted(nodes.iterdir())
+    folders = sorted(filter(Path.is_dir, nodes.iterdir()))
     for folder in folders:
         tally.add_node(read_events(folder))
     ends = [*tally.last_event[:-1], ended]

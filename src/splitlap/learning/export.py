@@ -3,6 +3,7 @@
 import json
 from pathlib import Path
 
+from msgspec.structs import replace
 from safetensors import SafetensorError
 from safetensors.torch import save_file
 from torch import Tensor
@@ -14,7 +15,7 @@ from splitlap.learning import stock
 from splitlap.learning.base import Base
 from splitlap.learning.card import Provenance, settings_of, write_card
 from splitlap.learning.export_folder import export_folder
-from splitlap.learning.model_files import fingerprint
+from splitlap.learning.model_files import fingerprint, name_for_readers, require_whole
 from splitlap.learning.tokenizer import ModelTokenizer
 
 
@@ -34,6 +35,8 @@ def export(
     """
     if out.resolve() == folder.resolve():
         raise UserError(f"{out} holds the base model. Export to another folder.")
+    require_whole(folder)
+    job = replace(job, model=replace(job.model, name=name_for_readers(job, folder)))
     base, tokenizer = Base(folder, job), ModelTokenizer(folder)
     model, is_adapter = job.model, job.model.adapter == "lora" and not merged
     facts = Provenance(

@@ -2,6 +2,9 @@
 
 import hashlib
 import json
+import os
+from collections.abc import Callable
+from io import FileIO
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -61,11 +64,29 @@ def base_folder(job: Job, given: Path | None = None, *, patient: bool = True) ->
     return resolve_model(str(given))
 
 
+def name_for_readers(job: Job, folder: Path) -> str:
+    """What finds this very model: the hub's name only if the hub is known to have it."""
+    name = job.model.name
+    is_path = Path(name).is_absolute() or Path(name).expanduser().is_dir()
+    on_hub = job.model.revision or folder.parent.name == "snapshots"
+    return name if on_hub and not is_path else str(folder.resolve())
+
+
 def pinned(job: Job) -> Job:
     """With `model.revision` as a commit, so that an edit on the hub reaches no node."""
     if Path(job.model.name).expanduser().is_dir():
         return job
     return at_revision(job, hub.current_commit(job.model.name, job.model.revision))
+
+
+def relocated(saved: Job, new: Job) -> Job:
+    """`saved`, with its model's and adapter's folders where `new` has them. Check their digests."""
+    model = saved.model
+    for key in ("name", "start_from"):
+        places = getattr(model, key), getattr(new.model, key)
+        if all(each and Path(each).is_absolute() for each in places):
+            model = replace(model, **{key: places[1]})
+    return replace(saved, model=model)
 
 
 def at_revision(job: Job, revision: str | None) -> Job:
@@ -88,32 +109,59 @@ def adapter_digest(folder: Path) -> str:
     return digest.hexdigest()
 
 
+def require_whole(folder: Path) -> None:
+    """transformers would put an adapter that lies beside the weights on top of them."""
+    if not (folder / ADAPTER_FILES[0]).exists():
+        return
+    if (folder / "config.json").exists():
+        raise UserError(
+            f"{folder} holds an adapter beside the model, and an export would be loaded with it. "
+            f"Move {' and '.join(ADAPTER_FILES)} away, or give a copy of the folder without them."
+        )
+    raise UserError(
+        f"{folder} is an adapter, not a whole model. Name its base model, or a model that "
+        "`splitlap export --merged` wrote."
+    )
+
+
 def has_digest(digest: str, folder: Path) -> bool:
     """An adapter's digest, or a model's fingerprint."""
     try:
-        is_adapter = (folder / ADAPTER_FILES[0]).exists()
-        return digest == (adapter_digest if is_adapter else fingerprint)(folder)
+        if (folder / ADAPTER_FILES[0]).exists():
+            return digest == adapter_digest(folder)
+        return is_model(digest, folder)
     except (OSError, UserError):
         return False
 
 
-def fingerprint(folder: Path) -> str:
-    """Tells models apart by their config, tokenizer and 16 MiB sampled from each weight file.
+def is_model(digest: str, folder: Path) -> bool:
+    """A job that release 0.1.0 began knows only a sample of its weights."""
+    require_whole(folder)
+    return digest == _digest(folder, _sample) or digest == fingerprint(folder)
 
-    It catches another model or revision. It is no checksum: one damaged value can pass.
-    """
+
+def fingerprint(folder: Path) -> str:
+    """Of the config, the tokenizer and every byte of the weights."""
+    return _digest(folder, lambda file: hashlib.file_digest(file, "sha256").digest())
+
+
+def _sample(file: FileIO) -> bytes:
+    size = os.fstat(file.fileno()).st_size
+    offsets = range(0, size, max(SAMPLE_BYTES, size // SAMPLES))
+    return b"%d" % size + b"".join(os.pread(file.fileno(), SAMPLE_BYTES, at) for at in offsets)
+
+
+def _digest(folder: Path, of_weights: Callable[[FileIO], bytes]) -> str:
     digest = hashlib.sha256()
-    for name in TEXT_FILES:
-        if (folder / name).is_file():
-            digest.update(name.encode() + (folder / name).read_bytes())
     try:
+        for name in TEXT_FILES:
+            if (folder / name).is_file():
+                digest.update(name.encode() + (folder / name).read_bytes())
         for path in weight_files(folder):
-            size = path.stat().st_size
-            digest.update(str(size).encode())
             with path.open("rb", buffering=0) as file:
-                for offset in range(0, size, max(SAMPLE_BYTES, size // SAMPLES)):
-                    file.seek(offset)
-                    digest.update(file.read(SAMPLE_BYTES))
+                digest.update(of_weights(file))
     except OSError as error:
-        raise UserError(f"cannot read {error.filename}. Download or copy it again.") from error
+        raise UserError(
+            f"cannot read {error.filename or folder}. Download or copy it again."
+        ) from error
     return digest.hexdigest()

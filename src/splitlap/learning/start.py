@@ -59,7 +59,7 @@ def require_same_base(start: Path, job: Job, base: Path) -> None:
     """Where nothing says whether the two are the same, only the shapes vouch for it."""
     theirs, ours = _config(start).base_model_name_or_path or job.model.name, job.model.name
     if provenance := read_provenance(start):
-        differs = provenance.fingerprint != fingerprint(base)
+        differs = not has_digest(provenance.fingerprint, base)
     elif Path(theirs, "config.json").is_file():
         differs = not has_digest(fingerprint(base), Path(theirs))
     else:

@@ -12,6 +12,7 @@ from transformers.pytorch_utils import Conv1D
 from transformers.utils import logging
 
 from splitlap.learning.base import Base
+from splitlap.learning.model_files import require_whole
 from splitlap.learning.start import PEFT_PREFIX as PEFT_PREFIX
 
 
@@ -47,6 +48,7 @@ def named_weights(base: Base, client: Tensor, server: Tensor) -> dict[str, Tenso
 
 def load_unsplit(base: Base) -> Any:
     """In fp32 with dropout off, wrapped by peft if the job trains an adapter."""
+    require_whole(base.folder)
     with quiet():
         model = AutoModelForCausalLM.from_pretrained(
             base.folder, config=base.config, dtype=torch.float32, trust_remote_code=False

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from splitlap.errors import UserError
 from splitlap.job import Job, Wire
-from splitlap.learning.model_files import base_folder, pinned
+from splitlap.learning.model_files import base_folder, pinned, require_whole
 from splitlap.learning.start import require_same_base, with_start
 from splitlap.storage.registry import Registry, RegistryUnavailable
 
@@ -26,11 +26,7 @@ def check_job(folder: Path, job: Job) -> None:
     from splitlap.learning.tokenizer import ModelTokenizer
     from splitlap.wire.codec import Codec
 
-    if (folder / "adapter_config.json").exists():
-        raise UserError(
-            f"{job.model.name} is an adapter, not a whole model. Name its base model, or a model "
-            "that `splitlap export --merged` wrote."
-        )
+    require_whole(folder)
     codec = Codec(job, describe(folder, job).width)
     trip_mib = sum(codec.size(tensor) for tensor in (1, 2, 3, 4)) / 2**20
     if trip_mib > job.server.memory_mib:

@@ -22,9 +22,12 @@ from splitlap.lab.compare.runs import (
     clear_unless_same_job,
     finish,
     offices,
+    require_equal_snapshots,
     require_same_job,
+    require_unchanged_text,
 )
 from splitlap.lab.forked_steps import check_model
+from splitlap.lab.outputs import require_apart
 from splitlap.operator.pages import require_own_report
 from splitlap.storage.files import write_file
 
@@ -49,26 +52,33 @@ def compare_modes(
     if held_out_tokens < 1:
         raise UserError(f"cannot score on {held_out_tokens} held-out tokens. Ask for at least 1.")
     require_own_report(out / "compare.json", "gain_kept", "report.html", "compare.png")
+    require_apart(job.local.data, out)
     jobs = mode_jobs(job, set_sync, set_async)
     shared = chosen_for_both(jobs.values(), chosen(runs["sync"]) or chosen(runs["async"]))
     require_same_job(jobs["sync"], runs["sync"], shared)
     if job.train.max_seconds is None:  # otherwise async's length is not known yet
         require_same_job(jobs["async"], runs["async"], shared)
+    require_unchanged_text(job, runs["async"], runs["sync"])
 
     # These take seconds to import, which a mistake above should not wait for.
+    import torch
+
     from splitlap.lab.compare.report import write_report
     from splitlap.lab.compare.scoring import Judge, held_out_sample
 
     say = Console(stderr=True, quiet=not progress, markup=False, highlight=False).print
     # Otherwise the first mode alone would pay for the download and for compiling the kernels.
-    model = Path(check_model(msgspec.json.encode(filled(jobs["async"], shared))).folder)
+    with torch.inference_mode(False), torch.enable_grad():  # whatever the caller has set
+        model = Path(check_model(msgspec.json.encode(filled(jobs["async"], shared))).folder)
     summaries = {"sync": finish(filled(jobs["sync"], shared), runs["sync"], progress=progress)}
     shared = chosen_for_both(jobs.values(), chosen(runs["sync"]))
     tokens = summaries["sync"].tokens_saved
     sample = held_out_sample(job, runs["sync"], held_out_tokens)
     jobs["async"] = filled(at_equal_tokens(jobs["async"], tokens), shared)
     require_same_job(jobs["async"], runs["async"], shared)
+    require_unchanged_text(job, runs["sync"], runs["async"])
     summaries["async"] = finish(jobs["async"], runs["async"], progress=progress)
+    require_equal_snapshots(runs["sync"], runs["async"])
     jobs = {mode: with_choices(each, chosen(runs[mode])) for mode, each in jobs.items()}
 
     histories = {mode: read_history(runs[mode]) for mode in jobs}
@@ -85,6 +95,7 @@ def compare_modes(
         longer, run = at_twice_the_tokens(jobs["async"], tokens), out / "async-extended"
         clear_unless_same_job(longer, run)
         finish(longer, run, progress=progress)
+        require_equal_snapshots(runs["sync"], run)
         # Earlier checkpoints have had their chance, and sync gets no second one.
         later = judge.points(run, read_history(run).commits, async_[-1].tokens, progress)
         curves.extension = _until_reached(later, target)

@@ -53,8 +53,8 @@ def chosen_for_both(jobs: Iterable[Job], first: Choices) -> Choices:
 
 
 def at_equal_tokens(job: Job, sync_tokens: int) -> Job:
-    """A limit in seconds would give the faster mode more text."""
-    if job.train.max_seconds is None:
+    """A limit in seconds would give the faster mode more text, unless sync has saved none."""
+    if job.train.max_seconds is None or not sync_tokens:
         return job
     return replace(job, train=replace(job.train, max_seconds=None, max_tokens=sync_tokens))
 

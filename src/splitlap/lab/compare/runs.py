@@ -6,10 +6,13 @@ from pathlib import Path
 from splitlap.choices import Choices
 from splitlap.errors import UserError
 from splitlap.job import Job, filled
+from splitlap.lab.deal import changes
+from splitlap.lab.outputs import RECORD
 from splitlap.lab.run import run_job
-from splitlap.lab.run_folder import RECORD, Record, RunFolder
+from splitlap.lab.run_folder import Record, RunFolder
 from splitlap.lab.summary import Summary
 from splitlap.operator.control import read_status
+from splitlap.records.snapshot import Snapshot
 
 
 def starts(run: Path) -> list[float]:
@@ -34,6 +37,28 @@ def require_same_job(job: Job, run: Path, shared: Choices) -> None:
         raise UserError(
             f"{run} holds a run with other settings. Remove it to run that mode again, "
             "or give --out a new folder."
+        )
+
+
+def require_unchanged_text(job: Job, kept: Path, new: Path) -> None:
+    """Before `new` reads the files, which would take it as long as a run to find out."""
+    if _record(kept) and not _record(new):
+        for folder, how in changes(job, kept).items():
+            raise UserError(
+                f"{folder} has changed since {kept} read it: {how}. Both modes must have the same "
+                "text. Remove that run too, or give --out a new folder."
+            )
+
+
+def require_equal_snapshots(one: Path, other: Path) -> None:
+    texts = [
+        {name: Snapshot.load(run / "nodes" / name).digest for name in offices(run)}
+        for run in (one, other)
+    ]
+    for name, _ in sorted(texts[0].items() ^ texts[1].items()):
+        raise UserError(
+            f"{one} and {other} read different text for {name}, so they cannot be compared. "
+            "Remove the older of the two, or give --out a new folder."
         )
 
 

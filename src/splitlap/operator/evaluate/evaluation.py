@@ -19,7 +19,7 @@ from splitlap.job import SEQUENCE_LENGTH, Job, Model, Train
 from splitlap.learning import stock
 from splitlap.learning.answering import continuations
 from splitlap.learning.card import Provenance, read_provenance
-from splitlap.learning.model_files import fingerprint, resolve_model
+from splitlap.learning.model_files import is_model, require_whole, resolve_model
 from splitlap.learning.tokenizer import ModelTokenizer, Refused, is_assistant
 from splitlap.operator.evaluate import recall
 from splitlap.operator.evaluate.instructions import ANSWER_TOKENS, instructions
@@ -196,7 +196,8 @@ def _base_of(request: Request, is_adapter: bool, facts: Provenance | None) -> tu
             "Give its folder with --base."
         )
     folder = resolve_model(name, revision)
-    if facts and facts.fingerprint != fingerprint(folder):
+    require_whole(folder)
+    if facts and not is_model(facts.fingerprint, folder):
         raise UserError(
             f"{name} is not the model that {request.model} was trained from. Give that with --base."
         )

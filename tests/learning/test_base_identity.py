@@ -1,0 +1,63 @@
+"""Every node trains on, and every export names, the very base model that the job began with."""
+
+import hashlib
+import json
+import shutil
+
+import pytest
+from msgspec.structs import replace
+from tiny_models import job_for, moved_weights, write_model
+
+from splitlap.errors import UserError
+from splitlap.learning import model_files
+from splitlap.learning.export import export
+from splitlap.learning.model_files import ADAPTER_FILES, TEXT_FILES, fingerprint, has_digest
+from splitlap.server.model_check import check_job
+
+
+@pytest.fixture
+def base(tmp_path):
+    return write_model(tmp_path / "base", "llama")
+
+
+def test_one_damaged_weight_between_the_samples_is_found(base, monkeypatch):
+    monkeypatch.setattr(model_files, "SAMPLES", 1)  # as sparse as in a large model
+    known, weights = fingerprint(base), base / "model.safetensors"
+    assert has_digest(known, base)
+    content = bytearray(weights.read_bytes())
+    content[len(content) // 2] ^= 1
+    weights.write_bytes(content)
+    assert not has_digest(known, base)
+
+
+def test_a_job_of_the_first_release_knows_its_model(base):
+    texts = [x.encode() + (base / x).read_bytes() for x in TEXT_FILES if (base / x).exists()]
+    weights = (base / "model.safetensors").read_bytes()  # so small that the sample is all of it
+    assert has_digest(
+        hashlib.sha256(b"".join([*texts, b"%d" % len(weights), weights])).hexdigest(), base
+    )
+
+
+@pytest.mark.parametrize("merged", [False, True])
+def test_an_adapter_beside_the_base_is_refused_by_name(base, tmp_path, merged):
+    job = job_for(base)
+    weights = moved_weights(base, job)
+    export(base, job, *weights, tmp_path / "adapter")
+    for name in ADAPTER_FILES:
+        shutil.copy(tmp_path / "adapter" / name, base)
+    with pytest.raises(UserError, match="an adapter beside the model"):
+        check_job(base, job)
+    with pytest.raises(UserError, match="an adapter beside the model"):
+        export(base, job, *weights, tmp_path / "out", merged)
+
+
+@pytest.mark.parametrize(
+    ("name", "revision", "kept"),
+    [("/old/base", None, False), ("our-base", None, False), ("org/base", "abc123", True)],
+)
+def test_an_adapter_names_a_place_that_has_its_base(base, tmp_path, name, revision, kept):
+    job = job_for(base, revision=revision)
+    job = replace(job, model=replace(job.model, name=name))
+    export(base, job, *moved_weights(base, job), tmp_path / "out")
+    config = json.loads((tmp_path / "out/adapter_config.json").read_text())
+    assert config["base_model_name_or_path"] == (name if kept else str(base))
