@@ -9,7 +9,7 @@ from hypothesis import strategies as st
 
 from splitlap.errors import UserError
 from splitlap.job import Job, Local, Model
-from splitlap.lab.deal import assign, prepare_offices
+from splitlap.lab.deal import assign, prepare_offices, require_same_text
 from splitlap.lab.notes import write_case_notes
 from splitlap.records.folder import read_documents
 from splitlap.records.report import Report
@@ -95,3 +95,57 @@ def test_case_notes_follow_their_seed(tmp_path):
         write_case_notes(tmp_path / name, offices=3, notes=20, seed=seed)
     assert documents(tmp_path / "a") == documents(tmp_path / "b") != documents(tmp_path / "c")
     assert len(set(documents(tmp_path / "a"))) == 60
+
+
+def leave_a_run(folder):
+    write_case_notes(folder / "dealt", offices=1, notes=3, seed=1)
+    for name in ("run.lock", "run.json"):
+        (folder / name).write_text('{"text": "from a run"}')
+
+
+def test_no_run_or_report_among_the_files_is_dealt(corpus):
+    data, before = corpus.parent, documents(corpus)
+    leave_a_run(data / "runs/both/sync")
+    for name in ("compare.json", "report.html"):
+        (data / "runs/both" / name).write_text('{"text": "from a report"}')
+    for out in (data / "runs/both/async", data.parent / "elsewhere"):
+        assert documents(*prepare_offices(job(data), out).values()) == before
+    with pytest.raises(UserError, match=r"is local\.data"):
+        prepare_offices(job(data), data)
+
+
+def test_an_office_whose_folder_holds_a_run_is_not_left_out(tmp_path):
+    write_case_notes(data := tmp_path / "offices", offices=2, notes=3, seed=1)
+    for out in (data / "client-0", data / "client-0/tuned"):
+        with pytest.raises(UserError, match="client-0 holds both text"):
+            prepare_offices(job(data), out)
+    (data / "client-0/run.lock").touch()  # as that refusal leaves it
+    assert len(prepare_offices(job(data), tmp_path / "run")) == 2
+    leave_a_run(data / "client-1/tuned")
+    with pytest.raises(UserError, match="client-1 holds both text"):
+        prepare_offices(job(data), tmp_path / "run")
+
+
+def test_no_two_clients_get_the_same_paragraph(tmp_path):
+    notes = [f"Note {n} is about a lease that ends early in the spring.\n" for n in range(30)]
+    texts = [*notes, *notes, "Memo\n\n" + notes[0] + "It was filed.", "short", "short"]
+    (tmp_path / "all.jsonl").write_text("\n".join(json.dumps({"text": x}) for x in texts))
+    offices = prepare_offices(job(tmp_path / "all.jsonl"), tmp_path / "run")
+    dealt = "".join(documents(*offices.values()))
+    for part in (*(f"Note {n} " for n in range(30)), "short", "It was filed"):
+        assert dealt.count(part) == 1
+
+
+def test_a_dealt_corpus_may_move_but_not_become_another(corpus, tmp_path, caplog):
+    out, began = tmp_path / "run", job(corpus.parent)
+    offices = prepare_offices(began, out)
+    (out / "nodes").mkdir()
+    moved = corpus.parent.rename(tmp_path / "moved")
+    require_same_text(job(moved), began, out)
+    assert prepare_offices(job(moved), out) == offices and not caplog.text
+    (moved / corpus.name).write_text('{"text": "edited"}')
+    for other in (moved, tmp_path / "missing"):
+        with pytest.raises(UserError, match=r"local\.data can change only"):
+            require_same_text(job(other), began, out)
+    require_same_text(job(moved), job(moved), out)
+    assert "1 file changed (corpus.jsonl)" in caplog.text

@@ -2,6 +2,7 @@
 
 import json
 import pickle
+import shutil
 import signal
 import subprocess
 import sys
@@ -81,6 +82,36 @@ def test_a_job_is_stopped_moved_resumed_and_reported_again(job, tmp_path):
 
     assert "complete" in subprocess.check_output(again, text=True)
     assert (moved / "summary.json").read_text() == written
+
+
+def test_a_project_is_renamed_and_gains_an_office_but_keeps_its_text_and_base(job, tmp_path):
+    def run(project, *more):
+        words = command(project / "job.toml", project / "out", *more)
+        done = subprocess.run(words, capture_output=True, text=True)
+        return done.returncode, done.stderr
+
+    first = shutil.copytree(job.parent, tmp_path / "first")
+    (first / "offices/client-0/archive").symlink_to(tmp_path / "not-mounted")
+    code, said = run(first)
+    assert code == 0 and "archive" in said
+
+    write_case_notes(tmp_path / "more", offices=2, notes=30, seed=2)
+    code, said = run(first, "--set", f"local.data={tmp_path / 'more'}")
+    assert code == 2 and "local.data can change only" in said
+    write_builtin_model(tmp_path / "other", layers=2, width=64)
+    code, said = run(first, "--set", f"model.name={tmp_path / 'other'}")
+    assert code == 2 and "not the base model" in said
+
+    (first / "out/nodes/.DS_Store").touch()
+    moved = first.rename(tmp_path / "moved")
+    assert run(moved)[0] == 0
+    adapter = json.loads((moved / "out/model/adapter_config.json").read_text())
+    assert adapter["base_model_name_or_path"] == str(moved / "model")
+
+    (tmp_path / "more/client-0").rename(moved / "offices/newcomer")
+    assert run(moved)[0] == 0
+    newcomer = json.loads((moved / "out/summary.json").read_text())["offices"]["newcomer"]
+    assert newcomer["saved"] == newcomer["micro_batches"] > 0
 
 
 def signal_every_process(run):

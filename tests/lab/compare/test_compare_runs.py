@@ -47,7 +47,8 @@ def test_a_comparison_from_start_to_export(tmp_path, capsys):
     write_demo(tmp_path)
     for office in ("client-2", "client-3"):
         shutil.rmtree(tmp_path / "offices" / office)
-    result = compare(tmp_path)
+    with torch.inference_mode():  # as a notebook may have it
+        result = compare(tmp_path)
 
     written = json.loads((tmp_path / "compare.json").read_text())
     for mode in ("sync", "async"):
@@ -88,6 +89,18 @@ def test_a_comparison_from_start_to_export(tmp_path, capsys):
     merged = AutoModelForCausalLM.from_pretrained(tmp_path / "early")
     assert held_out_loss(merged, tmp_path) == pytest.approx(early.loss, abs=4 * early.error + 1e-4)
     assert main(["export", run, "--out", str(tmp_path / "none"), "--checkpoint", "999"]) == 2
+
+    notes = tmp_path / "offices/client-0/notes.jsonl"
+    notes.write_text("".join(notes.read_text().splitlines(True)[10:]))
+    shutil.rmtree(tmp_path / "async/nodes/client-0/snapshot")
+    shutil.copytree(
+        tmp_path / "async/nodes/client-1/snapshot", tmp_path / "async/nodes/client-0/snapshot"
+    )
+    with pytest.raises(splitlap.UserError, match="different text for client-0"):
+        compare(tmp_path)
+    shutil.rmtree(tmp_path / "async")
+    with pytest.raises(splitlap.UserError, match="must have the same text"):
+        compare(tmp_path)
 
 
 @pytest.mark.parametrize("command", [["status"], ["stop"], ["export", "--out", "model"]])
