@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from splitlap.errors import UserError
 from splitlap.job import Job, continued, job_number
-from splitlap.learning.model_files import base_folder, fingerprint
+from splitlap.learning.model_files import base_folder, fingerprint, has_digest, is_model, relocated
 from splitlap.learning.start import with_start
 from splitlap.operator.cluster import CLUSTER_FILE, Cluster, reaching_registry
 from splitlap.operator.delivery import deliver, deliver_wanted, keep_start
@@ -230,7 +230,7 @@ def resume(folder: Path, job: Job, number: int | None = None) -> None:
         commit, revision = read_commit(registry)
         if commit.job != registry.job:
             raise UserError("another command has just changed the job. See `splitlap status`.")
-        saved = read_job(registry)
+        saved = _after_moves(read_job(registry), job, commit.model)
         if commit.model:
             _require_same_base(saved, job)
         if profiles.is_resolved(registry):
@@ -258,6 +258,16 @@ def _await_stop(registry: Registry) -> None:
         if time.monotonic() > deadline:
             raise UserError("the job is still stopping. Try again once `status` says that it has.")
         time.sleep(STOP_POLL_SECONDS)
+
+
+def _after_moves(saved: Job, new: Job, base: str) -> Job:
+    """The base model and the starting adapter may be elsewhere, if they are the same."""
+    old, now = saved.model, relocated(saved, new).model
+    folders = (old.name, now.name, base), (old.start_from, now.start_from, old.start_digest)
+    for before, after, digest in folders:
+        if after and after != before and digest and not has_digest(digest, Path(after)):
+            return saved
+    return replace(saved, model=now)
 
 
 def _require_same_base(saved: Job, new: Job) -> None:
@@ -331,8 +341,10 @@ def export_checkpoint(
     commit = last_commit(folder, job)
     saved = load_checkpoint(folder, number, job_number(commit.job))
     base = base_folder(saved.job, model)
-    if commit.model not in ("", fingerprint(base)):
-        raise UserError(f"{base} is not the base model of this job. Give that one with --model.")
+    if commit.model and not is_model(commit.model, base):
+        raise UserError(
+            f"{base} is damaged, or is not the base model of this job. Give that one with --model."
+        )
     shape = describe(base, saved.job)
     saved.require_layouts(shape.client, shape.server)
     record = saved.record

@@ -7,7 +7,8 @@ import msgspec
 
 from splitlap.errors import UserError
 from splitlap.job import FIRST_JOB
-from splitlap.lab.run_folder import FAULTS, LOCK, RECORD, RunFolder
+from splitlap.lab.outputs import FAULTS, LOCK, RECORD
+from splitlap.lab.run_folder import RunFolder
 from splitlap.operator import control
 from splitlap.operator.audit import Report, audit_events
 from splitlap.operator.audit.handed_in import SUFFIX, read_ledger
