@@ -106,7 +106,8 @@ def leave_a_run(folder):
 def test_no_run_or_report_among_the_files_is_dealt(corpus):
     data, before = corpus.parent, documents(corpus)
     leave_a_run(data / "runs/both/sync")
-    for name in ("compare.json", "report.html"):
+    (data / "runs/both/async").mkdir()
+    for name in ("compare.json", "report.html", "async/run.lock"):
         (data / "runs/both" / name).write_text('{"text": "from a report"}')
     for out in (data / "runs/both/async", data.parent / "elsewhere"):
         assert documents(*prepare_offices(job(data), out).values()) == before

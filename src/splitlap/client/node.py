@@ -38,7 +38,7 @@ from splitlap.protocol.leader.directory import SUPERSEDED
 from splitlap.protocol.ledger import Account, place
 from splitlap.protocol.status import ClientLoad, Ending
 from splitlap.records.snapshot import SNAPSHOT
-from splitlap.storage.events import LOG_NAME, EventLog
+from splitlap.storage.events import LOG_NAME, EventLog, read_events
 from splitlap.storage.folder import occupy
 from splitlap.text import counted, printable
 from splitlap.wire.channel import Channel, ChannelClosed
@@ -57,6 +57,10 @@ FOLDER_SECONDS = 3600.0  # between looks at whether the files have changed
 OTHER_TEXT = (
     "This office joined with another snapshot, the rest of which is now withdrawn. Only files that "
     "are known not to have been learnt are added. Any others wait for the next job."
+)
+TOOK_NO_PART = (
+    "The job ended before this box had taught it anything. Unless this office trained from another "
+    "box, its text is not in the model. To add it, ask the operator for `splitlap resume`."
 )
 OVERTAKEN = (
     "another copy of this office went on training after this one replaced its lost snapshot, so "
@@ -85,6 +89,9 @@ async def run_client(options: OfficeOptions) -> Ending:
             try:
                 with closing(EventLog(dialler.options.job_folder / LOG_NAME)) as log:
                     ending = await _train(dialler, compute, log)
+                events = read_events(dialler.options.job_folder)
+                if ending in LAST_ENDINGS and not any(x["event"] == "apply" for x in events):
+                    _log.warning(TOOK_NO_PART)
                 if not options.stay:
                     return ending
                 just_ended = settings.id if ending in LAST_ENDINGS else None
