@@ -19,7 +19,7 @@ from splitlap.protocol.leader.directory import Directory
 from splitlap.protocol.leader.overview import overview
 from splitlap.protocol.leader.weighting import MOST_WEIGHT, Weighting
 from splitlap.protocol.ledger import Account, Record
-from splitlap.protocol.tier_messages import Claim, Confirm
+from splitlap.protocol.tier_messages import Claim, Close, Confirm
 
 
 def applied(result):
@@ -94,6 +94,20 @@ def test_the_rate_follows_the_text_that_is_being_trained_on():
     attendance.count(set(), 1)
     attendance.weigh({"last": (1, 100), "done": (0, 100)}, 1)
     assert (attendance.share, attendance.keep) == (1, 0)
+
+
+def test_the_first_steps_after_an_absence_have_the_whole_rate(monkeypatch):
+    shares, broadcast = [], Leader._broadcast
+
+    def noted(leader, message):
+        if isinstance(message, Close) and leader.batching.total("done") and leader.now > 30:
+            shares.append(message.share)
+        broadcast(leader, message)
+
+    monkeypatch.setattr(Leader, "_broadcast", noted)
+    away = (Fault("crash", 3, 60.3, 0), Fault("crash", 3, 30.3, 1))
+    simulate(Scenario(make_job(train(batch=1)), offices(900, 100, held_out=0), 1, away))
+    assert min(shares) == 0.1 and shares.count(0.1) <= 50  # the small one's, while it is alone
 
 
 def scored(history, checkpoint, full, **losses):

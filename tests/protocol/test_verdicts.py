@@ -13,6 +13,7 @@ from splitlap.protocol.evaluation import Candidate, History, Sums
 from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.messages import Score
+from splitlap.protocol.status import LossPoint
 from splitlap.protocol.tier_messages import Claim, Confirm
 
 
@@ -61,6 +62,20 @@ def test_one_offices_overflow_is_left_out_of_the_reported_loss():
     history = scored(History(), 0, 3, full=True, a=3, b=3, c=3)
     history = scored(history, 1, 3, full=True, a=2, b=2, c=1e12)
     assert history.before_and_after(1) == (3, 2) == tuple(x.loss for x in history.points)
+
+
+def test_the_best_checkpoint_of_release_0_1_0_stays_until_one_is_better():
+    best, points = {"a": Sums(2000, 1000)}, (LossPoint(0, 0, 0, 3), LossPoint(4, 0, 0, 2))
+    history = History(best=best, best_checkpoint=4, latest_checkpoint=4, points=points)
+    history = history.with_scores(Candidate(9), {"a": Sums(2200, 1000)}, {"a": Sums(900, 300)}, 1)
+    assert history.better_than(9) == 4
+    assert scored(history, 10, 1, a=2.9).best_checkpoint == 4
+    assert scored(history, 10, 1, a=2.7).best_checkpoint == 10
+
+
+def test_a_new_office_does_not_put_a_trained_checkpoint_level_with_the_base():
+    history = scored(scored(History(), 0, 2, a=6), 5, 2, late=1.1)
+    assert scored(history, 6, 2, a=1, late=1).loss_of(6) == 1
 
 
 def test_an_older_loss_is_not_shown_for_a_newer_checkpoint():

@@ -58,6 +58,7 @@ class History(Struct, frozen=True):
     first: Scores = {}  # full
     latest: Scores = {}
     best_briefs: Scores = {}  # or an office's first, if it came after the best
+    best: Scores = {}  # full; only release 0.1.0 wrote these, in place of those
     latest_was_brief: bool = False
     rise: float = 0  # of the latest over the best
     offsets: dict[str, float] = {}  # each office's brief loss less the curve, when it last scored
@@ -80,7 +81,7 @@ class History(Struct, frozen=True):
 
     def without(self, client: str) -> "History":
         """Its held-out text may have changed, so no later score can be set against these."""
-        kept = ("first", "latest", "best_briefs", "offsets")
+        kept = ("first", "latest", "best_briefs", "best", "offsets")
         tables = {name: dict(getattr(self, name)) for name in kept}
         for table in tables.values():
             table.pop(client, None)
@@ -112,14 +113,17 @@ class History(Struct, frozen=True):
         )
         if not briefs:
             return history
-        history = history._on_same_text(full, briefs)._judged(scored, full, briefs, voters)
+        history = history._with_briefs_of_best(full, briefs)._on_same_text(full, briefs)
+        history = history._judged(scored, full, briefs, voters)
         full, briefs = _reported(full), _reported(briefs)
         points, loss = self.points, history._on_curve(full, briefs)
         if loss is not None:
             earlier = (each for each in points if each.checkpoint != scored.number)
             point = LossPoint(scored.number, scored.tokens, scored.seconds, loss)
             points = _thinned([*earlier, point], history.best_checkpoint)
-        offsets = {name: sums.mean - points[-1].loss for name, sums in _sane(briefs).items()}
+        # If all are new, the curve is taken to have been level, which at its start it never is.
+        placed = _sane(briefs) if loss is not None or points[-1].checkpoint else {}
+        offsets = {name: sums.mean - points[-1].loss for name, sums in placed.items()}
         return replace(
             history,
             first=history.first if self.points else _sane(full),
@@ -136,6 +140,15 @@ class History(Struct, frozen=True):
         return replace(
             self, latest={}, rise=0, latest_checkpoint=-1, points=points, offsets=offsets
         )
+
+    def _with_briefs_of_best(self, full: Scores, briefs: Scores) -> "History":
+        """Each has moved since then by as much as its office's full score."""
+        both = (self.best.keys() & _sane(full).keys()) - _differing(self.best, full)
+        rises = {name: full[name].mean - self.best[name].mean for name in both}
+        moved = {
+            n: Sums(s.loss - s.tokens * rises[n], s.tokens) for n, s in briefs.items() if n in both
+        }
+        return replace(self, best_briefs=self.best_briefs | moved, best=_but(self.best, both))
 
     def _on_same_text(self, full: Scores, briefs: Scores) -> "History":
         """Another number of tokens is other text, as after a change of `held_out_batches`."""
@@ -154,7 +167,7 @@ class History(Struct, frozen=True):
         begins = not (self.best_briefs or self.best_checkpoint or rises)
         if begins or scored.number == self.best_checkpoint or (rises and median_high(rises) <= 0):
             best = self.best_briefs | _sane(briefs)  # or these few would be all of the next median
-            return replace(self, best_briefs=best).with_best(scored)
+            return replace(self, best_briefs=best, best={}).with_best(scored)
         if rises := self._rises(full, briefs, voters):
             return replace(self, rise=median_low(rises))
         return replace(self, best_briefs=_sane(briefs) | self.best_briefs)

@@ -86,16 +86,17 @@ class Gathering:
 
     def _resolve_if_gathered(self, base: Base) -> bool:
         job, roster, now = self.watch.job, self.watch.roster, time.monotonic()
-        known = [
-            x for name, x in profiles.read_offices(self.registry).items() if name in roster.clients
-        ]
+        offices = profiles.read_offices(self.registry)
+        known = [each for name, each in offices.items() if name in roster.clients]
+        awaited = roster.clients - offices.keys() - self.watch.not_awaited
         if len(known) > self._introduced:
             self._introduced, self._newcomer_at = len(known), now
         waited = now - self._newcomer_at >= job.clients.gather_seconds
-        if not known or not (waited or len(known) == len(roster.clients)):
+        if not known or (awaited and not waited):
             return False
         speeds = list(profiles.read_servers(self.registry).values())
-        facts = gathered_facts(base, job, known, len(roster.clients), speeds, len(roster.servers))
+        invited = len(known) + len(awaited)
+        facts = gathered_facts(base, job, known, invited, speeds, len(roster.servers))
         resolved = resolve(choose_cut(job, facts), facts)
         profiles.store_resolved(self.registry, job, resolved)
         return True

@@ -86,7 +86,8 @@ class Attendance:
         if any(left / size >= NEARLY_DONE for left, size in here.values()):
             # Otherwise all are ending together, and it is chance who is first.
             here = {client: (left, size) for client, (left, size) in here.items() if left}
-        self.share = sum(size for _, size in here.values()) / total
+        # With nobody here, what is still to be applied is from those who were.
+        self.share = sum(size for _, size in here.values()) / total or self.share
 
     def is_away(self, client: str) -> bool:
         return client in self.absent and self.away_seconds.get(client, 0) > BRIEF_ABSENCE_SECONDS

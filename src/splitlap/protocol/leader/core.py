@@ -240,8 +240,7 @@ class Leader(Core):
         elapsed, self._swept_at = self.now - self._swept_at, self.now
         self.measures.attendance.given_up = self.directory.given_up(self.now)
         self.measures.attendance.end_grace(self.directory.lost_text)
-        self.measures.count_absence({*self.directory.owners, *self._moving()}, elapsed)
-        self.measures.count_work()
+        self._take_attendance(elapsed)
         self.measures.run_clock(bool(self.directory.owners))
         self._servers_limit = servers_limit(
             self.placement.reports.values(), self.measures, self._servers_limit
@@ -254,6 +253,10 @@ class Leader(Core):
             self.evaluator.expect(self.seconds / self.progress)
         if self.job.train.bound:  # with K = 0 all wait for a move, so those follow a commit
             self._move_clients()
+
+    def _take_attendance(self, elapsed: float) -> None:
+        self.measures.count_absence({*self.directory.owners, *self._moving()}, elapsed)
+        self.measures.count_work()
 
     def _move_clients(self) -> None:
         owners, started_at = self.directory.owners, self.measures.started_at
@@ -420,6 +423,8 @@ class Leader(Core):
         return max(1, ceil((trips - self.batching.total("open_trips")) / len(self.servers)))
 
     def _close(self, merge: bool, cut: bool = False) -> None:
+        if not self.measures.attendance.absent.isdisjoint(self.directory.owners):
+            self._take_attendance(0)  # or the first steps of one that is back would lack its share
         self.version += 1
         if merge:
             self.merges, self._merged_at = self.merges + 1, self.version
