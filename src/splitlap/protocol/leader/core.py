@@ -82,6 +82,7 @@ class Leader(Core):
         self._start_unscored = not score_in_seconds  # a checkpoint never holds its own score
         self.evaluator.due_at = now + score_in_seconds
         self._work_at_cut = 0
+        self._block_blew_up = False
         self._has_results, self._servers_limit = False, True
         self._version_seconds = 0.0
         self._plan_at = self._swept_at = self._began_at = now
@@ -119,7 +120,7 @@ class Leader(Core):
 
     @property
     def has_diverged(self) -> bool:
-        return self.evaluator.loss_rose or self._has_blown_up()
+        return self.evaluator.loss_rose or self._block_blew_up or self._has_blown_up()
 
     def _has_blown_up(self) -> bool:
         """Bad tensors from most offices are the model's fault. One office alone cannot show it."""
@@ -156,6 +157,10 @@ class Leader(Core):
                 if len(digests) == len(self.servers):
                     record = self.open.assemble(self.generation, self.measures, self.history)
                     self.emit(Persist(record, set(digests.values()), self.evaluator.fallbacks))
+            case t.BlownUp():
+                self._block_blew_up = True
+                if self.open is not None and self.open.record is None:
+                    self.open = None  # its ledger may have steps that its block lacks
             case t.Scored():
                 self.evaluator.take(server, message, now)
             case t.Report():
@@ -235,8 +240,7 @@ class Leader(Core):
         elapsed, self._swept_at = self.now - self._swept_at, self.now
         self.measures.attendance.given_up = self.directory.given_up(self.now)
         self.measures.attendance.end_grace(self.directory.lost_text)
-        self.measures.count_absence({*self.directory.owners, *self._moving()}, elapsed)
-        self.measures.count_work()
+        self._take_attendance(elapsed)
         self.measures.run_clock(bool(self.directory.owners))
         self._servers_limit = servers_limit(
             self.placement.reports.values(), self.measures, self._servers_limit
@@ -249,6 +253,10 @@ class Leader(Core):
             self.evaluator.expect(self.seconds / self.progress)
         if self.job.train.bound:  # with K = 0 all wait for a move, so those follow a commit
             self._move_clients()
+
+    def _take_attendance(self, elapsed: float) -> None:
+        self.measures.count_absence({*self.directory.owners, *self._moving()}, elapsed)
+        self.measures.count_work()
 
     def _move_clients(self) -> None:
         owners, started_at = self.directory.owners, self.measures.started_at
@@ -415,6 +423,8 @@ class Leader(Core):
         return max(1, ceil((trips - self.batching.total("open_trips")) / len(self.servers)))
 
     def _close(self, merge: bool, cut: bool = False) -> None:
+        if not self.measures.attendance.absent.isdisjoint(self.directory.owners):
+            self._take_attendance(0)  # or the first steps of one that is back would lack its share
         self.version += 1
         if merge:
             self.merges, self._merged_at = self.merges + 1, self.version
