@@ -1,6 +1,7 @@
 """Whether a person can read text of one colour on another, or under a shape."""
 
 import colorsys
+import math
 import re
 
 from splitlap.records.documents import Unusable
@@ -13,6 +14,26 @@ COVERED = (
     "has a box or a picture that may lie over its text; save it as PDF, where only what is under "
     "it is left out"
 )
+# Word's highlights, in the order of their numbers in a DOC file.
+HIGHLIGHTS: dict[str, Colour] = {
+    "black": BLACK,
+    "blue": (0, 0, 255),
+    "cyan": (0, 255, 255),
+    "green": (0, 255, 0),
+    "magenta": (255, 0, 255),
+    "red": (255, 0, 0),
+    "yellow": (255, 255, 0),
+    "white": WHITE,
+    "darkBlue": (0, 0, 128),
+    "darkCyan": (0, 128, 128),
+    "darkGreen": (0, 128, 0),
+    "darkMagenta": (128, 0, 128),
+    "darkRed": (128, 0, 0),
+    "darkYellow": (128, 128, 0),
+    "darkGray": (128, 128, 128),
+    "lightGray": (192, 192, 192),
+}
+NEARLY_BLACK, DIM = 0.02, 0.105  # luminances; dim ink on black has a contrast of about 3 to 1
 LEAST_CONTRAST = 40  # light grey small print on white has about 60
 SMALLEST_TYPE = 2  # points
 THINNEST_COVER = 5  # points; a thinner shape is a rule
@@ -63,6 +84,12 @@ def from_hex(value: str | None) -> Colour | None:
     return tuple(bytes.fromhex(digits[1])) if digits else None
 
 
+def luminance(colour: Colour) -> float:
+    """From 0 to 1, as the eye weighs it."""
+    red, green, blue = (math.pow(max(level, 0) / 255, 2.2) for level in colour)
+    return 0.2126 * red + 0.7152 * green + 0.0722 * blue
+
+
 def blends(ink: Colour | None, marker: Colour | None, paper: Colour | None) -> bool:
     """`marker` is the words' own background, and `paper` lies behind it. None is unset or unknown.
 
@@ -72,4 +99,6 @@ def blends(ink: Colour | None, marker: Colour | None, paper: Colour | None) -> b
     ink, behind = (ink or BLACK, marker) if marker else (ink, paper or WHITE)
     if ink is None:
         return False
+    if luminance(behind) < NEARLY_BLACK and luminance(ink) < DIM:
+        return True
     return max(abs(a - b) for a, b in zip(ink, behind, strict=True)) < LEAST_CONTRAST

@@ -14,7 +14,15 @@ from struct import unpack_from
 import olefile
 
 from splitlap.records.documents import Unusable
-from splitlap.records.formats.colours import BLACK, WHITE, Colour, blends, is_tiny, refuse_cover
+from splitlap.records.formats.colours import (
+    BLACK,
+    HIGHLIGHTS,
+    WHITE,
+    Colour,
+    blends,
+    is_tiny,
+    refuse_cover,
+)
 from splitlap.records.formats.found import (
     CHOICES,
     COMMENTS,
@@ -45,8 +53,7 @@ CELLS, FILL, FILLED = 0xD608, 0x0181, 0x01BF
 SHAPE = re.compile(rb"(..)\x0a\xf0\x08\0\0\0(....)....(?:(..)\x0b\xf0....)?", re.DOTALL)
 INLINE = b"\x3f\x05\x01\0\x01\0"  # the setting of a shape that stands in its line
 PICTURE, LINES = 75, (20, *range(32, 41))  # types of shape, also in RTF
-OLD_COLOURS = {1: BLACK, 8: WHITE}
-GREY = (128, 128, 128)  # stands for the other old colours, which conceal neither black nor white
+OLD_COLOURS = dict(enumerate(HIGHLIGHTS.values(), 1))
 OPERAND = (1, 1, 2, 4, 2, 2, None, 3)  # bytes, by the top three bits of a property's code
 DEEPEST_STYLE = 32
 
@@ -180,7 +187,7 @@ def _colour(value: bytes) -> Colour | None:
 
 
 def _old_colour(value: bytes) -> Colour | None:
-    return OLD_COLOURS.get(value[0], GREY) if _number(value) else None
+    return OLD_COLOURS.get(value[0]) if _number(value) else None
 
 
 def _shade(value: bytes) -> Colour | None:

@@ -8,7 +8,16 @@ from typing import Any
 from lxml import etree
 
 from splitlap.records.formats import html, plain, shapes
-from splitlap.records.formats.colours import BLACK, WHITE, Colour, blends, from_hex, is_tiny, theme
+from splitlap.records.formats.colours import (
+    BLACK,
+    HIGHLIGHTS,
+    WHITE,
+    Colour,
+    blends,
+    from_hex,
+    is_tiny,
+    theme,
+)
 from splitlap.records.formats.found import (
     COMMENTS,
     CONCEALED,
@@ -26,8 +35,6 @@ from splitlap.records.formats.symbols import symbol
 
 CONCEALING = ("vanish", "strike", "dstrike")
 DEEPEST_STYLE = 32
-# Any other highlight is a bright colour.
-HIGHLIGHTS = {"black": BLACK, "white": WHITE, "yellow": (255, 255, 0), "red": (255, 0, 0)}
 STORY = re.compile(rb"<(\w+:)?(document|footnotes|endnotes)[\s>]")
 
 Styles = dict[str | None, Any]
@@ -100,8 +107,6 @@ def _is_concealed(properties: dict[str, Any], paper: Colour | None) -> bool:
     if tiny or any(_is_on(properties.get(name)) for name in CONCEALING):
         return True
     highlight = _get(properties.get("highlight"), "val") or "none"
-    if highlight not in (*HIGHLIGHTS, "none"):
-        return False
     marker = HIGHLIGHTS.get(highlight) or _shade(properties.get("shd"))
     return blends(from_hex(_get(properties.get("color"), "val")), marker, paper)
 
@@ -138,6 +143,11 @@ def _shade(shading: Any) -> Colour | None:
 
 
 def _spell_out(story: Any) -> None:
+    for row in list(story.iter("{*}tr")):  # out of content controls, such as repeating sections
+        if (table := next(row.iterancestors("{*}tbl"), None)) is not None:
+            outermost = next(x for x in (row, *row.iterancestors()) if x.getparent() is table)
+            if outermost is not row:
+                outermost.addprevious(row)
     for sign in list(story.iter("{*}sym")):
         _become_text(sign, symbol(_get(sign, "font") or "", int(_get(sign, "char") or "0", 16)))
     for hyphen in list(story.iter("{*}noBreakHyphen")):

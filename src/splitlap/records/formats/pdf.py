@@ -318,7 +318,7 @@ def _letters(page: Any, marks: Marks) -> Iterator[Letter | None]:
                 order,
                 abs(raw.FPDFText_GetFontSize(text, at)) * math.hypot(matrix.c, matrix.d),
                 round(math.degrees(math.atan2(matrix.b, matrix.a))) % 360,
-                pdf_marks.is_dark(source),
+                pdf_marks.is_dim(source),
                 unseen,
                 recognised=order < marks.scan or (unseen and marks.pictured > 0),
             )

@@ -8,7 +8,7 @@ import re
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from functools import cache
-from itertools import pairwise
+from itertools import islice, pairwise
 from statistics import median
 from typing import NamedTuple
 
@@ -28,6 +28,7 @@ from splitlap.records.formats.pdf_columns import (
 from splitlap.records.formats.pdf_ligatures import mended
 
 MARGIN = 0.125  # of a page's height, at the top and at the bottom
+PAGES_A_SHEET = (1, 2, 4)
 TRANSCRIPT_LINES = range(21, 29)
 PAGE_NUMBER = re.compile(
     r"[-\u2013\u2014\[( ]*(page |p\. ?)?(\d{1,4}|[ivx]+)( ?(of|/) ?\d+)?\W*", re.I
@@ -134,7 +135,7 @@ def _transcript_numbers(words: list[Word]) -> Iterator[Word]:
             and 0 < run[-1].y - word.y < 3 * first.size
         ]:
             run.append(below[0])
-        if len(run) in TRANSCRIPT_LINES:
+        if len(run) in TRANSCRIPT_LINES and not _number_clauses(run, words):
             yield from run
 
 
@@ -159,34 +160,57 @@ def _numbers_at_edge(words: list[Word]) -> Iterator[list[Word]]:
         even = max(drops) < 1.15 * min(drops)
         counted = int(run[-1].text) - int(run[0].text) + 1
         table = sum(len(cells(row, 2)) > 1 for row in beside) > 0.8 * len(run)
-        if (even or counted >= 0.9 * len(beside)) and not (table and len(run) < 20):
+        counts_lines = (even or counted >= 0.9 * len(beside)) and not (table and len(run) < 20)
+        if counts_lines and not _number_clauses(run, words):
             yield run
 
 
+def _number_clauses(run: list[Word], words: list[Word]) -> bool:
+    """Whether nearly each of these numbers starts a whole sentence, which no one speaks."""
+    others, starts = [word for word in words if word not in run], 0
+    for row in rows(others):
+        number = next((each for each in run if abs(each.y - row[0].y) < 2), None)
+        said = " ".join(word.text for word in row if number and word.left > number.left)
+        is_spoken = re.match(r"[QA][.:]? |[A-Z. ]+:", said)
+        starts += bool(said[:1].isupper() and said[-1] in ".;:" and not is_spoken)
+    return starts > 0.8 * len(run)
+
+
 def _without_running_lines(pages: list[Page]) -> list[list[Row]]:
-    """Drops page numbers, and margin lines that recur at that height, whatever their digits."""
+    """Drops page numbers, and margin lines that recur at that height, but for a count of pages."""
     laid = [rows(page.words) for page in pages]
     heights, in_body = defaultdict(list), set()
-    for page, lines in zip(pages, laid, strict=True):
+    for place, (page, lines) in enumerate(zip(pages, laid, strict=True)):
         for row in lines:
             if page.in_margin(row[0].y):
-                heights[_pattern(row)].append(row[0].y)
+                heights[_pattern(row)].append((row[0].y, place, _numbers(row)))
             else:
                 in_body.add(_pattern(row))
     enough = 2 if len(pages) < 6 else 3
 
-    def runs(row: Row) -> bool:
+    def runs(row: Row, place: int) -> bool:
         said = _said(row)
         if PAGE_NUMBER.fullmatch(said) or STAMP.match(said):
             return True
-        return sum(abs(y - row[0].y) < 3 for y in heights[_pattern(row)]) >= enough
+        own = _numbers(row)
+        alike = (
+            abs(y - row[0].y) < 3
+            and all(
+                b - a in (0, *(n * (at - place) for n in PAGES_A_SHEET))
+                for a, b in zip(own, numbers, strict=False)
+            )
+            for y, at, numbers in heights[_pattern(row)]
+        )
+        return len(list(islice(filter(None, alike), enough))) == enough
 
-    def margin(page: Page, lines: list[Row]) -> int:
+    def margin(place: int, lines: list[Row]) -> int:
         """How many of the first lines run. Rows of a table recur too, but also in the body."""
         drops = [abs(a[0].y - b[0].y) for a, b in pairwise(lines)]
         count = 0
         for at, row in enumerate(lines[:6]):
-            if not (page.in_margin(row[0].y) and runs(row)) or any(word.field for word in row):
+            if not (pages[place].in_margin(row[0].y) and runs(row, place)) or any(
+                word.field for word in row
+            ):
                 break
             pattern = _pattern(row)
             # In a double-spaced transcript, "A. Yes." often starts or ends a page.
@@ -198,10 +222,14 @@ def _without_running_lines(pages: list[Page]) -> list[list[Row]]:
         return count
 
     bodies = [
-        lines[margin(page, lines) : len(lines) - margin(page, lines[::-1])]
-        for page, lines in zip(pages, laid, strict=True)
+        lines[margin(place, lines) : len(lines) - margin(place, lines[::-1])]
+        for place, lines in enumerate(laid)
     ]
     return bodies if any(bodies) else laid
+
+
+def _numbers(row: Row) -> list[int]:
+    return [int(number) for number in re.findall(r"\d{1,18}", _said(row))]
 
 
 def _pattern(row: Row) -> str:

@@ -10,7 +10,7 @@ import pypdfium2 as pdfium
 from pypdfium2 import raw
 
 from splitlap.records.documents import Unusable
-from splitlap.records.formats.colours import LEAST_CONTRAST
+from splitlap.records.formats.colours import DIM, LEAST_CONTRAST, luminance
 
 Box = tuple[float, float, float, float]  # left, bottom, right, top
 
@@ -141,6 +141,10 @@ def conceals(near: list[Mark], box: Box, origin: tuple[float, float], run: Run) 
                 return True
             behind = kind
     return run.dark and behind == "dark cover"
+
+
+def is_dim(item: Any) -> bool:
+    return luminance(tuple(_fill(item)[:3])) < DIM
 
 
 def is_dark(item: Any) -> bool:

@@ -20,20 +20,28 @@ QUOTE_MARK = "> "
 MARKS = re.compile(r" {0,3}((?:> ?)*)(?![=\d$£€])")
 # A date tells an attribution from "On appeal, the judge wrote:".
 VERB = r"wrote|schrieb[^\n]{0,200}|écrit ?|escribió"
-WROTE = rf"(?:On|Am|Le|El|Op) [^\n\d]*\d[^\n]*(?:\n[^\n]*)??\b(?:{VERB}):"
+ON = "(?:On|Am|Le|El|Op) "
+UNENDED = r"(?:(?![a-z]{5}[.!?]\s)[^\n]){0,200}?"  # with no end of a sentence, unlike "Sept. 2"
+WROTE = rf"{ON}[^\n\d]{{0,40}}\d{UNENDED}(?:(?<!\w\w[.!?])\n(?!{ON}){UNENDED})??\b(?:{VERB}):"
+LEADS_IN = "\0"  # put after a line that a quotation follows; `tidy` removes it
 BANNER = r"-{2,} ?(?:Original|Forwarded)[^\n]*--|Begin forwarded message:|_{10,}(?=\s+\*?From:)"
 FIELD = r"\*?(?:Sent|Date|To|Cc|Bcc|Subject|Importance|Attachments|Reply-To):[^\n]*"
 HEADERS = rf"\*?From:[^\n]*(?:\n+{FIELD}(?:\n[^\n@;]*[@;][^\n]*(?=\n{FIELD}))*){{2,}}"
-EARLIER = re.compile(rf"^[ \t]*(?:({WROTE})|{BANNER}|({HEADERS}))[ \t]*$", re.M | re.I)
+EARLIER = re.compile(rf"^[ \t]*(?:({WROTE})|{BANNER}|({HEADERS}))[ \t\0]*$", re.M | re.I)
 SENTENCE = re.compile(r".*?(?:(?<![.!?])[.!?]+[\"'\u201d\u2019)]*\s+|\Z)", re.S)
 
 
 def mail(subject: str, body: str, forwarded: bool = False) -> Iterator[Found]:
     by_depth: dict[int, list[str]] = defaultdict(list)
+    above = None  # the depth and place of the last line with words
     for line in tidy(body).split("\n"):
         marks = MARKS.match(line)
         depth = marks[1].count(">") if marks else 0
         by_depth[depth].append(line[marks.end() :] if marks and depth else line)
+        if by_depth[depth][-1].strip():
+            if above and above[0] < depth:
+                by_depth[above[0]][above[1]] += LEADS_IN
+            above = depth, len(by_depth[depth]) - 1
     own, quoted = "", []
     for depth, lines in by_depth.items():
         first, *earlier = _messages("\n".join(lines), marked=depth + 1 in by_depth)
@@ -57,6 +65,9 @@ def _messages(text: str, marked: bool) -> list[str]:
         # A memo opens with the same fields, but has no "Sent" or address, and nothing above it.
         if start[2] and len(messages) == 1 and not re.search("@|Sent:", start[2]):
             messages[-1] += start[2]
+        # "On 3 May the judge wrote:" has no time, no address and no marked quotation.
+        elif start[1] and not re.search(rf"\d:\d\d|@|{LEADS_IN}", start[0]):
+            messages[-1] += start[0]
         elif not (start[1] and marked):
             messages.append("")
     messages[-1] += text[at:]

@@ -1,21 +1,17 @@
 """Excel workbooks, through openpyxl. Each visible sheet is a table."""
 
-import datetime
 import io
-import re
 import warnings
 from collections.abc import Iterator, Sequence
-from decimal import MAX_PREC, ROUND_HALF_UP, Context, Decimal
 from itertools import groupby
 from typing import IO, Any
 
 import openpyxl
 from openpyxl.cell.rich_text import CellRichText
 from openpyxl.styles.colors import COLOR_INDEX
-from openpyxl.utils.escape import unescape
 
 from splitlap.records.documents import Unusable
-from splitlap.records.formats import rows
+from splitlap.records.formats import rows, xlsx_formats
 from splitlap.records.formats.colours import (
     BLACK,
     WHITE,
@@ -37,7 +33,6 @@ CONDITIONAL = (
 )
 UNCOMPUTED = "has formulas with no stored result, which are left out; open it and save it again"
 NARROWEST = 0.5  # of a column that shows anything, in characters
-NUMBER = re.compile(r"([^#0?@]*)([#,0]*0)(?:\.(0+))?([^#0?@,.]*)")
 
 
 def read(file: IO[bytes], columns: Sequence[str]) -> Iterator[Found]:
@@ -99,7 +94,7 @@ def _visible(
                 elif any(_conceals(cell, font, each, colours) for each in overlays.formats[cell]):
                     problems.add(CONDITIONAL)
                 elif cell.data_type != "e":
-                    texts[cell.column] += _text(piece, cell.number_format)
+                    texts[cell.column] += xlsx_formats.shown(piece, cell.number_format)
         table.append((number, list(texts.values())))
     return table, problems
 
@@ -117,7 +112,8 @@ def _conceals(cell: Any, font: Any, change: Any, colours: Theme) -> bool:
     ink = (colour and _colour(colour, colours)) or BLACK
     if paper is None and _heads_table(cell):  # the table's own style may darken it
         paper = BLACK if blends(ink, None, WHITE) else WHITE
-    blank = (new_format.formatCode if new_format else cell.number_format) == ";;;"
+    code = new_format.formatCode if new_format else cell.number_format
+    blank = code == ";;;" or (bool(cell.value) and not xlsx_formats.shown(cell.value, code))
     struck = font.strike or (new_font and new_font.strike)
     return bool(struck or blank or is_tiny(font.sz) or blends(ink, None, paper))
 
@@ -135,19 +131,3 @@ def _colour(colour: Any, colours: Theme) -> Colour | None:
     else:
         found = from_hex(colour.rgb[-6:]) if colour.type == "rgb" else None
     return tinted(found, 1 - abs(colour.tint), max(colour.tint, 0))
-
-
-def _text(value: Any, number_format: str) -> str:
-    """A rate stored as 0.08 shows as 8%, and a sum has its currency only in its format."""
-    plain = re.sub(
-        r'\[\$([^]-]*)[^]]*\]|\[[^]]*\]|[_*].|["\\]', r"\1", number_format.partition(";")[0]
-    )
-    if type(value) in (int, float) and (shape := NUMBER.fullmatch(plain)):
-        before, whole_part, places, after = shape.groups("")
-        size = Decimal(f"{abs(value):.15g}") * (100 if "%" in after else 1)
-        size = size.quantize(Decimal(1).scaleb(-len(places)), ROUND_HALF_UP, Context(MAX_PREC))
-        digits = f"{size:,f}" if "," in whole_part else f"{size:0{whole_part.count('0')}f}"
-        return f"{'-' * (value < 0)}{before}{digits}{after}".strip()
-    if isinstance(value, datetime.datetime) and value.time() == datetime.time():
-        return value.date().isoformat()
-    return f"{value:.15g}" if isinstance(value, float) else str(unescape(str(value)))

@@ -1,0 +1,81 @@
+"""What an Excel cell shows: 0.08 as 8%, and a sum with the currency that only its format has."""
+
+import datetime
+import re
+from decimal import MAX_PREC, ROUND_HALF_UP, Context, Decimal
+from functools import lru_cache
+from typing import Any
+
+from openpyxl.utils.escape import unescape
+
+TOKEN = re.compile(r'"[^"]*"|\[[^]]*\]|[\\_*].|General|[#0?,]*\.?[#0?]+,*|.', re.I | re.S)
+DIGITS = re.compile(r"([#0?,]*?)(?:\.([#0?]+))?(,*)")
+GENERAL = ("general", "@")
+
+
+def shown(value: Any, number_format: str) -> str:
+    """A format that is not worked out, such as a fraction's, gives the plain value."""
+    sections = _sections(number_format)
+    if type(value) in (int, float):
+        return _number(value, sections)
+    if isinstance(value, datetime.datetime) and value.time() == datetime.time():
+        return value.date().isoformat()
+    text = str(unescape(str(value)))
+    if len(sections) > 3 and not any(map(_is_value, sections[3])):
+        return _frame(sections[3])
+    return text
+
+
+@lru_cache(maxsize=256)
+def _sections(number_format: str) -> list[list[str]]:
+    """For numbers above, below and at zero, and for text."""
+    sections: list[list[str]] = [[]]
+    for token in TOKEN.findall(number_format[:255]):  # Excel's own limit
+        if token == ";":
+            sections.append([])
+        else:
+            sections[-1].append(token)
+    return sections
+
+
+def _number(value: float, sections: list[list[str]]) -> str:
+    plain = f"{value:.15g}" if isinstance(value, float) else str(value)
+    if any(re.match(r"\[[<>=]", token) for section in sections for token in section):
+        return plain if all(any(map(_is_value, each)) for each in sections[:3]) else ""
+    at = 1 if value < 0 else 2 if value == 0 else 0
+    has_own = at < len(sections) and "@" not in sections[at]
+    section = sections[at if has_own else 0]
+    if sum(map(_is_value, section)) > 1 or "/" in section:
+        return plain
+    size = Decimal(plain.lstrip("-")) * 100 ** section.count("%")
+    text = "".join(_digits(size, x) if _is_value(x) else _literal(x) for x in section).strip()
+    # A section that is only red keeps its sign, since the colour is not learnt.
+    is_marked = has_own and _frame(section) != _frame(sections[0])
+    return "-" * (value < 0 and not is_marked and bool(text)) + text
+
+
+def _is_value(token: str) -> bool:
+    return token.lower() in GENERAL or (token not in ",." and bool(DIGITS.fullmatch(token)))
+
+
+def _digits(size: Decimal, token: str) -> str:
+    if not (shape := DIGITS.fullmatch(token)):
+        return f"{size:f}"
+    whole, places, thousands = shape.groups("")
+    size = size.scaleb(-3 * len(thousands))
+    size = size.quantize(Decimal(1).scaleb(-len(places)), ROUND_HALF_UP, Context(MAX_PREC))
+    before, _, after = (f"{size:,f}" if "," in whole else f"{size:f}").partition(".")
+    after = after.rstrip("0").ljust(places.count("0"), "0")
+    return before.zfill(whole.count("0")) + f".{after}" * bool(after)
+
+
+def _frame(section: list[str]) -> str:
+    return "".join(map(_literal, section)).strip()
+
+
+def _literal(token: str) -> str:
+    if token[0] == "[":
+        return token[2:-1].partition("-")[0] if token.startswith("[$") else ""
+    if len(token) > 1 and token[0] in '"\\':
+        return token[1:].removesuffix('"') if token[0] == '"' else token[1]
+    return "" if _is_value(token) or token[0] in "_*" else token

@@ -1,0 +1,146 @@
+"""What a page or a cell shows is learnt, all of it and nothing else."""
+
+from email.message import EmailMessage
+
+import docx
+import openpyxl
+import pytest
+from docx.enum.text import WD_COLOR_INDEX
+from docx.oxml import OxmlElement
+from docx.shared import RGBColor
+from making_files import pdf, read_back, saved, words
+
+from splitlap.records.formats import doc
+from splitlap.records.formats.found import CONCEALED
+
+
+def in_a_cell(value, number_format):
+    book = openpyxl.Workbook()
+    book.active["A1"], book.active["A2"] = "text", value
+    book.active["A2"].number_format = number_format
+    return read_back("a.xlsx", saved(book.save))
+
+
+@pytest.mark.parametrize(
+    ("value", "number_format", "shown"),
+    [
+        (8, '0"%"', "8%"),
+        (8.5, r"0.0\%", "8.5%"),
+        (0.125, "0.##%", "12.5%"),
+        (-300, '"£"#,##0" Dr";"£"#,##0" Cr"', "£300 Cr"),
+        (-300, "#,##0.00_);[Red](#,##0.00)", "(300.00)"),
+        (1250, "$#,###", "$1,250"),
+        (1_250_000, '0.00,,"m"', "1.25m"),
+        (3, '0" of 10; so far"', "3 of 10; so far"),
+        (0, '0;-0;"nil"', "nil"),
+        (123456789, '"XXX-XX-XXXX"', "XXX-XX-XXXX"),
+        ("SECRET", '0;0;0;"withheld"', "withheld"),
+        (14, 'General" days"', "14 days"),
+        (12, "@", "12"),
+        (1.5, "# ?/?", "1.5"),
+        (1200, "0.0E+00", "1200"),
+    ],
+)
+def test_a_cell_is_read_through_its_format(value, number_format, shown):
+    assert in_a_cell(value, number_format) == (shown, [])
+
+
+@pytest.mark.parametrize(
+    ("value", "number_format"), [(65, ";;"), (-65, "0;"), ("SECRET", "0;0;0;"), (65, '[>9]"";0')]
+)
+def test_a_cell_that_its_format_blanks_is_left_out(value, number_format):
+    assert in_a_cell(value, number_format) == ("", [("sheet 1", CONCEALED)])
+
+
+@pytest.mark.parametrize("wrappers", ["sdt sdtContent", "sdt sdtContent " * 2, "customXml"])
+@pytest.mark.parametrize("part", ["tbl", "tr", "tc", "p", "r"])
+def test_a_content_control_hides_nothing(part, wrappers):
+    document = docx.Document()
+    document.add_paragraph("Intake")
+    table = document.add_table(2, 1)
+    table.cell(0, 0).text, table.cell(1, 0).text = "Advice", "Do not sign."
+    inner = document.element.xpath(f"//w:{part}")[-1]
+    for name in reversed(wrappers.split()):
+        inner.addprevious(outer := OxmlElement(f"w:{name}"))
+        outer.append(inner)
+        inner = outer
+    assert read_back("a.docx", saved(document.save)) == ("Intake\nAdvice\nDo not sign.", [])
+
+
+def highlighted(kind, ink, marker):
+    def levels(colour):
+        return tuple(bytes.fromhex(colour))
+
+    if kind == "docx":
+        names = {"000000": "BLACK", "0000FF": "BLUE", "808080": "GRAY_50", "00FF00": "BRIGHT_GREEN"}
+        document = docx.Document()
+        font = document.add_paragraph("Pay ").add_run("SECRET").font
+        font.color.rgb = RGBColor.from_string(ink)
+        font.highlight_color = WD_COLOR_INDEX[names[marker]]
+        return saved(document.save)
+    if kind == "rtf":
+        table = b"".join(rb"\red%d\green%d\blue%d;" % levels(each) for each in (ink, marker))
+        return rb"{\rtf1{\colortbl;%b}Pay {\cf1\highlight2 SECRET}\par}" % table
+    if kind == "html":
+        return f"Pay <span style='color:#{ink}; background:#{marker}'>SECRET</span>".encode()
+    box, letters = (b"%f %f %f rg " % tuple(n / 255 for n in levels(x)) for x in (marker, ink))
+    return pdf(words(b"Pay") + box + b"75 590 70 25 re f " + letters + words(b"SECRET", x=80))
+
+
+@pytest.mark.parametrize("kind", ["docx", "rtf", "html", "pdf"])
+@pytest.mark.parametrize(
+    ("ink", "marker"),
+    [
+        *((ink, "000000") for ink in ("404040", "1F3864", "FFFFFF", "FF0000")),
+        *((same, same) for same in ("0000FF", "808080", "00FF00")),
+    ],
+)
+def test_dim_ink_under_a_black_marker_or_its_own_colour_is_concealed(kind, ink, marker):
+    text, problems = read_back(f"a.{kind}", highlighted(kind, ink, marker))
+    is_bright = ink in ("FFFFFF", "FF0000")
+    assert (text, bool(problems)) == (("Pay SECRET", False) if is_bright else ("Pay", True))
+
+
+def test_the_older_format_knows_each_highlight():
+    blue = {doc.INK: b"\0\0\xff\0"}
+    assert doc._is_concealed(blue | {doc.HIGHLIGHT: b"\2"}, {}, None)
+    assert not doc._is_concealed(blue | {doc.HIGHLIGHT: b"\7"}, {}, None)
+
+
+@pytest.mark.parametrize("reply", ["", "\nOn 2 June, Orla wrote:\n> What now?"])
+@pytest.mark.parametrize(
+    "own",
+    [
+        "On 3 May the tenant stopped paying.\nIn her order the judge wrote:\nIt is well founded.",
+        "On 3 May the judge wrote:\nIt is well founded.",
+        "On 3 May at 10:30 we served notice. She replied at once, and wrote:\nI will not go.",
+        "On 3 May we served notice",
+    ],
+)
+def test_a_writers_own_words_are_not_taken_for_an_attribution(own, reply):
+    message = EmailMessage()
+    message["Subject"] = "Advice"
+    message.set_content(own + reply)
+    assert read_back("a.eml", bytes(message)) == (f"Advice\n\n{own}", [])
+
+
+@pytest.mark.parametrize("count", [12, 24])
+def test_clauses_of_one_line_keep_their_numbers(count):
+    lines = [(b"%d" % n, b"The tenant must do duty %c." % (96 + n)) for n in range(1, count + 1)]
+    page = b"".join(
+        words(number, 72, 690 - 24 * at) + words(clause, 108, 690 - 24 * at)
+        for at, (number, clause) in enumerate(lines)
+    )
+    text, _ = read_back("a.pdf", pdf(page))
+    assert text.split() == b" ".join(map(b" ".join, lines)).decode().split()
+
+
+def test_a_sum_at_the_top_of_each_page_is_no_running_header():
+    pages = [
+        words(b"Ashby Law, sheet %d of 3" % n, y=760)
+        + words(b"Now due: %d pounds" % (900 + 315 * n), y=720)
+        + b"".join(words(b"Work of kind %c." % (96 + n + k), y=620 - 14 * k) for k in range(6))
+        for n in (1, 2, 3)
+    ]
+    text, _ = read_back("a.pdf", pdf(*pages))
+    assert all(due in text for due in ("1215", "1530", "1845")) and "Ashby" not in text
