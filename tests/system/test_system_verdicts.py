@@ -1,6 +1,7 @@
 """How a real job ends when its model is ruined, or its settings cannot be honoured."""
 
 from splitlap.cli.main import main
+from splitlap.lab import run
 from splitlap.operator.control import load_checkpoint
 from splitlap.server.shared_block import SharedBlock
 from splitlap.wire.quantiser import LARGEST
@@ -30,3 +31,14 @@ def test_settings_that_no_server_can_honour_fail_the_job_and_end_no_server(lab):
     lab.write_notes(offices=1, notes=4)
     summary = lab.run(lab.job("server.memory_mib=0.03", "model.lora_rank=1024"))
     assert summary.ending == "failed" and "server.memory_mib" in summary.notice
+
+
+def test_a_stop_while_a_run_starts_again_ends_it(lab, monkeypatch):
+    def stopped_meanwhile(*arguments, real=run.prepare_texts):
+        assert main(["stop", str(lab.out)]) == 0
+        real(*arguments)
+
+    lab.write_notes(offices=1, notes=4)
+    lab.complete(lab.job())
+    monkeypatch.setattr(run, "prepare_texts", stopped_meanwhile)
+    assert lab.run(lab.job("train.epochs=9")).ending == "stopped"

@@ -5,7 +5,7 @@ import argparse
 from msgspec.structs import replace
 
 from splitlap.cli.common import add_cluster_argument, add_job_number_argument, add_settings_argument
-from splitlap.job import with_settings
+from splitlap.job import Job, with_settings
 from splitlap.operator import control
 
 
@@ -16,10 +16,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(arguments: argparse.Namespace) -> int:
-    saved = control.current_job(arguments.cluster, arguments.job)
-    if with_settings(saved, arguments.set).train.mode != saved.train.mode:
-        saved = replace(saved, train=replace(saved.train, window=None))  # it was the other mode's
-    job = with_settings(saved, arguments.set)
-    control.resume(arguments.cluster, job, arguments.job)
-    print("The servers that are up continue from the newest checkpoint.")
+    def changed(saved: Job) -> Job:
+        if with_settings(saved, arguments.set).train.mode != saved.train.mode:
+            saved = replace(saved, train=replace(saved.train, window=None))  # the other mode's
+        return with_settings(saved, arguments.set)
+
+    control.resume(arguments.cluster, changed, arguments.job)
+    print("The servers that are up continue the job.")
     return 0

@@ -3,6 +3,7 @@
 import argparse
 
 from splitlap.cli.common import add_folder_argument, add_job_number_argument
+from splitlap.lab.run_folder import is_in_use
 from splitlap.operator.control import read_status, request_stop
 
 
@@ -13,7 +14,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(arguments: argparse.Namespace) -> int:
     status = read_status(arguments.dir, arguments.job)
-    if status and status.ending:
+    if status and status.ending and not is_in_use(arguments.dir):  # or a run is resuming it
         print(f"The job has already ended, at checkpoint {status.checkpoint}.")
         return 0
     request_stop(arguments.dir, arguments.job)

@@ -108,7 +108,7 @@ def _run(
     display.say(f"{verb} {job.train.mode}: servers {job.local.servers}, clients {len(offices)}.")
     record = folder.begin(job, names, started, model.revision)
     prepare_texts(launcher, job, model.folder, offices, out / "nodes")
-    control.resume(out, at_revision(job, model.revision))
+    control.resume(out, at_revision(job, model.revision), asked_at=started)
     control.note_checked(out, model.fingerprint)
     cluster.start_servers()
     stop.put_off()

@@ -124,6 +124,16 @@ class RunFolder:
         write_file(self.path / name, msgspec.json.format(msgspec.json.encode(value)) + b"\n")
 
 
+def is_in_use(path: Path) -> bool:
+    if (path / LOCK).exists():
+        with (path / LOCK).open() as lock:
+            try:
+                fcntl.flock(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
+            except BlockingIOError:
+                return True
+    return False
+
+
 @contextmanager
 def claim_folder(path: Path) -> Iterator[RunFolder]:
     """Locks the folder. Refuses one in which a run would overwrite what it did not make."""

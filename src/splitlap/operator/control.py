@@ -6,8 +6,9 @@
 
 import asyncio
 import itertools
+import math
 import time
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, TypeVar
@@ -121,7 +122,7 @@ async def _has_wrong_clock(cluster: Cluster, address: str) -> bool:
 
 def request_stop(folder: Path, job: int | None = None) -> None:
     with open_cluster(folder, job) as cluster:
-        cluster.registry.put(keys.STOP_KEY, b"stop")
+        keys.ask_to_stop(cluster.registry)
 
 
 def dismiss(folder: Path, names: Sequence[str]) -> None:
@@ -218,37 +219,65 @@ def note_checked(folder: Path, fingerprint: str) -> None:
         mark_checked(cluster.registry, fingerprint, read_job(cluster.registry))
 
 
-def resume(folder: Path, job: Job, number: int | None = None) -> None:
-    """Stores the job, and clears a stop or an ending. An earlier job becomes the current one."""
+def resume(
+    folder: Path,
+    job: Job | Callable[[Job], Job],
+    number: int | None = None,
+    asked_at: float = math.inf,
+) -> None:
+    """Stores the job, and clears a stop or an ending. An earlier job becomes the current one.
+
+    `job` may be a change to the stored one. A stop that came after `asked_at` stands.
+    """
     with open_cluster(folder, number) as cluster:
         require_current(cluster)
         cluster.refresh()  # the registry may have been restored from before a revocation
         registry = cluster.registry
         ended = None if registry.current else _ended(cluster)
-        if registry.current:
-            _await_stop(registry)
-        commit, revision = read_commit(registry)
-        if commit.job != registry.job:
-            raise UserError("another command has just changed the job. See `splitlap status`.")
-        saved = _after_moves(read_job(registry), job, commit.model)
+        before, after = _change_job(registry, job if callable(job) else lambda _: job)
+        if keys.stop_asked_at(registry) < asked_at:
+            registry.delete(keys.STOP_KEY)
+        # A job that still runs is rewritten too, or its leader could end it by what it saw before.
+        while True:
+            commit, revision = _own_commit(registry)
+            if commit.is_incomplete and after.train.epochs <= before.train.epochs:
+                keys.clear_dismissed(registry)  # only they have anything left to do
+            if ended:
+                move_on(cluster.shared, *ended, commit.resumed(time.time()))
+            if ended or swap_commit(registry, revision, commit.resumed(time.time())):
+                break
+    for path in folder.glob(f"nodes/*/{keys.STATUS_FILE}"):
+        path.unlink()
+
+
+def _own_commit(registry: JobRegistry) -> tuple[Commit, int]:
+    commit, revision = read_commit(registry)
+    if commit.job != registry.job:
+        raise UserError("another command has just changed the job. See `splitlap status`.")
+    return commit, revision
+
+
+def _change_job(registry: JobRegistry, change: Callable[[Job], Job]) -> tuple[Job, Job]:
+    """Returns it as it was, and as it is."""
+    while True:
+        saved, revision = keys.read_job_entry(registry)
+        job, commit = change(saved), _own_commit(registry)[0]
+        saved = _after_moves(saved, job, commit.model)
         if commit.model:
             _require_same_base(saved, job)
         if profiles.is_resolved(registry):
             job = continued(saved, job)
         elif job.model.start_from and not job.model.start_digest:
             job = with_start(job)
-        registry.put(keys.JOB_KEY, msgspec.json.encode(job))
-        registry.delete(keys.STOP_KEY)
-        if ended:
-            move_on(cluster.shared, *ended, commit)
-        elif commit.final is not None:
-            swap_commit(registry, revision, replace(commit, final=None, resumed_at=time.time()))
-    for path in folder.glob(f"nodes/*/{keys.STATUS_FILE}"):
-        path.unlink()
+        if commit.shape and (job.server, job.wire) != (saved.server, saved.wire):
+            from splitlap.server.worker import require_room  # torch, which is slow to import
+
+            require_room(job, *commit.shape)
+        if registry.swap(keys.JOB_KEY, revision, msgspec.json.encode(job)):
+            return saved, job
 
 
 def _await_stop(registry: Registry) -> None:
-    """A leader that has seen a stop carries it out, whatever is stored afterwards."""
     deadline = time.monotonic() + STOP_WAIT_SECONDS
     while (
         registry.get(keys.STOP_KEY) is not None

@@ -1,14 +1,13 @@
 """Gathers the evidence for an audit from a run's folder, or from a cluster's."""
 
-import fcntl
 from pathlib import Path
 
 import msgspec
 
 from splitlap.errors import UserError
 from splitlap.job import FIRST_JOB
-from splitlap.lab.outputs import FAULTS, LOCK, RECORD
-from splitlap.lab.run_folder import RunFolder
+from splitlap.lab.outputs import FAULTS, RECORD
+from splitlap.lab.run_folder import RunFolder, is_in_use
 from splitlap.operator import control
 from splitlap.operator.audit import Report, audit_events
 from splitlap.operator.audit.handed_in import SUFFIX, read_ledger
@@ -35,7 +34,8 @@ def audit_folder(folder: Path, which: int | None = None) -> Report:
             f"{folder} has no {str(pattern).replace('*', 'NAME')}. Give a run's folder, or a "
             "cluster's folder into which you have copied the nodes' logs."
         )
-    _require_rest(folder)
+    if is_in_use(folder):  # logs that are read in turn while they grow would contradict each other
+        raise UserError(f"the job in {folder} is running. Wait for it, or use `splitlap stop`.")
     run = RunFolder(folder).record if (folder / RECORD).exists() else None
     job = run.job if run else control.current_job(folder, which)
     numbers = control.kept_checkpoints(folder, which)[-CHECKPOINTS_READ:]
@@ -72,18 +72,6 @@ def audit_folder(folder: Path, which: int | None = None) -> Report:
         else:
             report.pass_over(f"Checkpoint {number}: it has no good copy.")
     return report
-
-
-def _require_rest(folder: Path) -> None:
-    """Logs that are read one after another while they grow would contradict each other."""
-    if (folder / LOCK).exists():
-        with (folder / LOCK).open() as lock:
-            try:
-                fcntl.flock(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
-            except BlockingIOError:
-                raise UserError(
-                    f"the job in {folder} is running. Wait for it, or use `splitlap stop`."
-                ) from None
 
 
 def _filled(folder: Path) -> set[str]:

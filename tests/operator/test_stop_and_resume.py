@@ -1,0 +1,145 @@
+"""`stop` and `resume` against a leader that is just ending the job, and against each other."""
+
+import asyncio
+import time
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from splitlap.cli.main import main
+from splitlap.job import Clients, Job, Model, with_settings
+from splitlap.learning.base import Base
+from splitlap.learning.builtin import write_builtin_model
+from splitlap.operator import control
+from splitlap.operator.cluster import Cluster, init_cluster
+from splitlap.profiles import OfficeProfile, Speed
+from splitlap.protocol.ledger import Record
+from splitlap.protocol.status import Status
+from splitlap.server.enrol import open_server
+from splitlap.server.gathering import Gathering
+from splitlap.server.watch import GenerationOver, Watch
+from splitlap.storage.commit import read_commit, read_dismissed, read_job, swap_commit
+from splitlap.storage.profiles import note_office, note_server
+from splitlap.storage.registry import RegistrySettings
+
+JOB = Job(Model("m"), clients=Clients(gather_seconds=3600))
+CLUSTER = Path("cluster")
+
+
+@pytest.fixture
+def leader(tmp_path, monkeypatch):
+    """The registry as a server sees it that has just begun a generation."""
+    monkeypatch.chdir(tmp_path)
+    cluster = init_cluster(
+        CLUSTER, JOB, RegistrySettings(path=f"{tmp_path}/cluster/registry.sqlite")
+    )
+    cluster.invite_server("s0", "127.0.0.1:1", Path("s0.invite"))
+    cluster.invite_client("office", Path("office.invite"))
+    Path("s0").mkdir()
+    watch = Watch(open_server(Path("s0.invite")), tmp_path / "s0")
+    asyncio.run(watch.swap(replace(asyncio.run(watch.take_commit()), generation=1)))
+    return watch
+
+
+def end(leader, ending):
+    asyncio.run(leader.end(JOB, leader.own_commit, Status(mode="async", ending=ending)))
+    final = read_commit(leader.registry)[0].final
+    return final and final.ending
+
+
+def resume(*settings):
+    assert main(["resume", "cluster", *(word for x in settings for word in ("--set", x))]) == 0
+
+
+@pytest.mark.parametrize(("settings", "ending"), [(["train.epochs=2"], None), ([], "complete")])
+def test_more_epochs_in_the_last_second_overrule_the_end(leader, settings, ending):
+    resume(*settings)
+    assert end(leader, "complete") == ending
+
+
+def test_so_do_more_epochs_between_the_leaders_last_look_and_its_swap(leader, monkeypatch):
+    def late(*arguments):
+        monkeypatch.setattr("splitlap.server.watch.swap_commit", swap_commit)
+        resume("train.epochs=2")
+        return swap_commit(*arguments)
+
+    monkeypatch.setattr("splitlap.server.watch.swap_commit", late)
+    assert end(leader, "complete") is None
+
+
+@pytest.mark.parametrize(("last", "ending"), [("resume", None), ("stop", "stopped")])
+def test_the_last_of_stop_and_resume_wins(leader, last, ending):
+    control.request_stop(CLUSTER)
+    resume()
+    if last == "stop":
+        control.request_stop(CLUSTER)
+    assert end(leader, "stopped") == ending
+
+
+def test_a_resume_costs_a_leader_no_commit_and_another_leader_still_fences_it(leader):
+    resume("train.epochs=2")
+    asyncio.run(leader.swap(replace(leader.own_commit, next_checkpoint=2)))
+    commit, revision = read_commit(leader.registry)
+    swap_commit(leader.registry, revision, replace(commit, generation=2))
+    with pytest.raises(GenerationOver):
+        asyncio.run(leader.swap(replace(leader.own_commit, next_checkpoint=3)))
+
+
+def test_two_resumes_at_once_both_count(leader):
+    others = ["checkpoint.keep=9"]
+
+    def change(job):
+        if others:
+            resume(others.pop())
+        return with_settings(job, ["train.epochs=7"])
+
+    control.resume(CLUSTER, change)
+    job = read_job(leader.registry)
+    assert (job.train.epochs, job.checkpoint.keep) == (7, 9)
+
+
+def test_a_stop_that_came_after_a_run_was_started_stands(leader):
+    started = time.time() - 1
+    control.request_stop(CLUSTER)
+    control.resume(CLUSTER, JOB, asked_at=started)
+    assert end(leader, "stopped") == "stopped"
+
+
+@pytest.mark.parametrize(
+    ("ending", "settings", "absence", "dismissed"),
+    [
+        ("incomplete", [], {}, set()),
+        ("incomplete", ["train.epochs=2"], {}, {"office"}),
+        ("limit", [], {"office": 99}, {"office"}),
+    ],
+)
+def test_an_incomplete_job_that_is_resumed_waits_again(
+    leader, ending, settings, absence, dismissed
+):
+    control.dismiss(CLUSTER, ["office"])
+    end(leader, ending)
+    resume(*settings)
+    commit = read_commit(leader.registry)[0]
+    assert commit.gathers
+    assert commit.updated(Record(absent_seconds={"office": 99})).absent_seconds == absence
+    assert read_dismissed(leader.registry) == dismissed
+
+
+def test_resume_refuses_a_budget_that_holds_no_message(leader, capsys):
+    asyncio.run(leader.swap(replace(leader.own_commit, shape=(64, 1000))))
+    assert main(["resume", "cluster", "--set", "server.memory_mib=0.001"]) == 2
+    assert "server.memory_mib" in capsys.readouterr().err and read_job(leader.registry) == JOB
+    resume("server.memory_mib=64")
+
+
+def test_the_gathering_does_not_wait_for_a_dismissed_office(leader, tmp_path):
+    write_builtin_model(tmp_path / "base", layers=2, width=32)
+    Cluster.open(CLUSTER).invite_client("here", Path("here.invite"))
+    note_office(leader.registry, "here", OfficeProfile(100))
+    note_server(leader.registry, "s0", Speed())
+    gathering, base = Gathering(leader), Base(tmp_path / "base", JOB)
+    for dismissed in ([], ["office"]):
+        control.dismiss(CLUSTER, dismissed)
+        asyncio.run(leader.look())
+        assert gathering._resolve_if_gathered(base) == bool(dismissed)
