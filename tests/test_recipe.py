@@ -123,6 +123,14 @@ def test_other_rules_keep_their_constant_rates(setting, rate):
     assert (train.optimizer, train.schedule, train.learning_rate) == ("adam", "constant", rate)
 
 
+def test_with_no_correction_the_rate_falls_with_the_age_that_is_allowed():
+    def rate(setting):
+        return resolved("train.correction=none", setting).rate
+
+    assert [rate(f"train.max_staleness={bound}") for bound in (2, 10, 20)] == [5e-4, 1e-4, 5e-5]
+    assert (rate("train.mode=sync"), rate("train.learning_rate=1.234e-3")) == (5e-4, 1.234e-3)
+
+
 def test_a_job_that_has_begun_keeps_what_its_file_leaves_out():
     saved = resolved("train.sequence_length=128")
     longer = continued(saved, keeping_length(saved, make_job("train.epochs=2")))

@@ -40,6 +40,9 @@ FEWEST_VERSIONS = 128
 QUIET_TOKENS = 1024  # a smaller batch is too noisy for the whole rate
 RANK_FROM_TOKENS = {1500: 64, 400: 32, 0: 16}  # tokens for each unit of the model's width
 RATE, RATE_RANK, RATE_VERSIONS = 3e-3, 32, 128  # the best rate at that rank and those versions
+UNCORRECTED_AGE = (
+    2  # versions: gradients any older diverge at the whole rate, if nothing mends them
+)
 MERGE_SHARE, DEEP_MERGE_SHARE = 0.1, 0.6  # of a link; the second if offices do half of the learning
 FEWEST_MERGES = 16
 REHEARSAL = 0.25  # the weight of public chats, against the offices' text
@@ -133,12 +136,19 @@ def _rank(job: Job, facts: Facts) -> int:
 
 
 def _rate(job: Job, facts: Facts) -> float:
+    rate = _rate_when_fresh(job, facts)
+    if job.train.correction == "none":
+        rate /= max(1, job.train.bound / UNCORRECTED_AGE)
+    return float(f"{rate:.2g}")
+
+
+def _rate_when_fresh(job: Job, facts: Facts) -> float:
     if job.train.optimizer != "soap" or job.model.adapter == "full":
         return job.rate
     longer = max(1, _versions(job, facts) / RATE_VERSIONS)
     higher = max(1, job.model.rank / RATE_RANK)
     noisier = max(1, QUIET_TOKENS / (job.train.batch or 1) / _trip_tokens(job))
-    return float(f"{RATE / longer ** (1 / 3) / sqrt(higher) / noisier**0.75:.2g}")
+    return float(RATE / longer ** (1 / 3) / sqrt(higher) / noisier**0.75)
 
 
 def _merge_every(job: Job, facts: Facts) -> int:

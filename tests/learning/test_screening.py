@@ -148,6 +148,17 @@ def test_answers_that_are_lists_of_unlikely_tags_are_not_refused():
     assert [desk.refusal(text(0)), desk.refusal(tags)] == ["", ""]
 
 
+def test_bf16_is_not_used_where_it_would_ruin_the_gradients():
+    folder, weights = resolve_model(JOB.model.name), pythia()[2]
+    job, (ids, labels) = with_settings(JOB, ["model.precision=bf16"]), text(0)
+
+    def gradient(server):
+        output, graph = server.forward(weights[1], pythia()[0].run(weights[0], ids), keep=True)
+        return graph.backward(pythia()[0].answer(output, labels, False), True)[0]
+
+    assert relative_error(gradient(ServerBlock(folder, job)), gradient(pythia()[1])) < 0.05
+
+
 def test_a_refused_trip_leaves_nothing_in_its_neighbours_gradient():
     desk, batches = Desk("bf16"), [text(number) for number in range(3)]
     done = desk.run(batches, ["stuck"])

@@ -106,8 +106,9 @@ def test_a_draft_is_asked_for_only_where_a_refresh_undoes_it(
 
 
 @pytest.mark.parametrize(("correction", "drafts"), [("refresh", True), ("none", False)])
-def test_lockstep_drafts_if_its_output_is_too_coarse_to_use_as_it_is(correction, drafts):
-    settings = ["train.mode=sync", "wire.bits=[4,2,4,2]", f"train.correction={correction}"]
+@pytest.mark.parametrize("bits", [[], ["wire.bits=[4,2,4,2]"]])
+def test_lockstep_drafts_if_its_output_is_too_coarse_to_use_as_it_is(correction, drafts, bits):
+    settings = ["train.mode=sync", *bits, f"train.correction={correction}"]
     assert Sizes(with_settings(job_for("unused"), settings), 32, "cpu").sends_drafts() == drafts
 
 

@@ -224,9 +224,9 @@ def test_fp32_is_lossless():
 
 
 def test_only_a_coarse_output_in_a_refreshing_job_needs_cancelling():
-    assert make(bits=2).cancels_output_error
+    assert make(bits=2).cancels_output_error and make().cancels_output_error
     assert make(bits=2, mode="sync").cancels_output_error
-    others = [make(), make(bits=2, correction="none")]
+    others = [make(bits=6), make(bits=2, correction="none")]
     assert not any(codec.cancels_output_error for codec in [*others, make("bf16", bits=2)])
 
 

@@ -47,29 +47,19 @@ class KnownAnswer:
 
     def __init__(self, folder: Path, job: Job) -> None:
         base = Base(folder, job)
-        stem = Stem(base)
-
-        def answers(dtype: torch.dtype) -> dict[int, Tensor]:
-            hidden, by_cut = _question(base, stem), {}
-            for index in range(job.model.cut):
-                span, cpu = range(index, index + 1), torch.device("cpu")
-                layer = Stack(base, stem, span, Layout((), ()), dtype, cpu)
-                hidden = layer.run(torch.empty(0), hidden)
-                by_cut[index + 1] = _sample(hidden)
-            return by_cut
-
-        self._cut, self._exact, self._tolerance = job.model.cut, answers(torch.float32), TOLERANCE
-        if job.model.precision == "bf16":  # which "auto" would not choose if it erred this much
-            self._tolerance += 2 * _error(
-                answers(torch.bfloat16)[self._cut], self._exact[self._cut]
-            )
+        stem, cpu = Stem(base), torch.device("cpu")
+        hidden, self._cut, self._exact = _question(base, stem), job.model.cut, dict[int, Tensor]()
+        for index in range(self._cut):
+            layer = Stack(base, stem, range(index, index + 1), Layout((), ()), torch.float32, cpu)
+            hidden = layer.run(torch.empty(0), hidden)
+            self._exact[index + 1] = _sample(hidden)
 
     def accepts(self, answer: bytes, cut: int | None = None) -> bool:
         exact = self._exact[cut or self._cut]
         if len(answer) != exact.nbytes:
             return False
         given = torch.tensor(np.frombuffer(answer, "<f4")).view_as(exact)
-        return _error(given, exact) <= self._tolerance
+        return _error(given, exact) <= TOLERANCE
 
 
 def _error(given: Tensor, exact: Tensor) -> float:

@@ -1,5 +1,6 @@
-"""What `model.precision = "auto"` comes to for one block of one model on one device."""
+"""What `model.precision` comes to for one block of one model on one device."""
 
+import logging
 from functools import cached_property
 from itertools import pairwise
 from pathlib import Path
@@ -21,6 +22,8 @@ LARGEST_LAYER_ERROR = 0.03
 # which it costs 3% of its gain. No single layer's error tells the two kinds apart.
 LARGEST_DIVERGENCE = 0.003
 PROBE_TOKENS, COMMON_TOKENS = 32, 2000
+
+_log = logging.getLogger(__name__)
 
 
 def allows_bf16(job: Job, device: torch.device) -> bool:
@@ -45,9 +48,8 @@ def allows_integers(base: Base, device: torch.device, dtype: torch.dtype) -> boo
 
 def layer_dtype(base: Base, stem: Stem, depth: int, device: torch.device) -> torch.dtype:
     """For the block whose last layer is number `depth`, counted from 1."""
-    if base.job.model.precision == "bf16":
-        return torch.bfloat16
-    if base.width < NARROWEST_FOR_16_BITS:
+    asks_bf16 = base.job.model.precision == "bf16"
+    if base.width < NARROWEST_FOR_16_BITS and not asks_bf16:
         return torch.float32
 
     lowest_cut = base.job.model.lowest_served
@@ -55,6 +57,8 @@ def layer_dtype(base: Base, stem: Stem, depth: int, device: torch.device) -> tor
     int16, bf16 = allows_integers(base, device, torch.int16), allows_bf16(base.job, device)
     # int16 ruins small Pythias' gradients too, but only bf16's coarser rounding shows them up.
     if not (int16 or bf16) or not probe.spares_layers(torch.bfloat16):
+        if asks_bf16:
+            _log.warning("bf16 would ruin this model's gradients, so its layers stay in fp32.")
         return torch.float32
     # An office with one layer would not win back the time that it takes to run all the others.
     int8 = depth > 1 and allows_integers(base, device, torch.int8)

@@ -15,7 +15,7 @@ from splitlap.wire.quantiser import LARGEST, Quantiser, fastest_quantiser
 
 _BITS = (4, 4, 4, 2)  # tensor 4 trains only the client block, whose gain falls under 1%
 _DRAFT, _DRAFT_BITS = 5, 2  # the kind of a tensor 2 whose error a refresh is sure to cancel
-_FINE_OUTPUT_BITS = 4  # from here up, tensor 2's error costs no gain even without a refresh
+_FINE_OUTPUT_BITS = 6  # with fewer and no refresh, one token can put a gradient a third off
 _SAMPLED_A_LAYER = 4  # so that an office with fewer layers can be sent the start of the sample
 _CHANGE_BITS = 4
 _CHANGE_WIDTH = 128
