@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 from test_protocol_scenarios import events, hello, offices, train
 
+from splitlap.job import Clients
 from splitlap.lab.simulator.office import Learner
 from splitlap.lab.simulator.referee import Referee
 from splitlap.lab.simulator.scenario import TOKENS, Fault, Scenario, make_job
@@ -12,6 +13,7 @@ from splitlap.protocol.evaluation import Candidate, History, Sums
 from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.messages import Score
+from splitlap.protocol.status import LossPoint
 from splitlap.protocol.tier_messages import Claim, Confirm
 
 
@@ -37,7 +39,7 @@ def test_one_false_score_of_two_decides_nothing():
 
 
 def test_a_checkpoint_that_only_new_offices_scored_is_not_the_best():
-    history = scored(scored(History(), 0, 1, day=3), 1, 1, day=2)
+    history = scored(scored(History(), 0, 2, day=3), 1, 2, day=2)
     history = scored(scored(history, 2, 2, night=9), 3, 2, night=8)
     assert history.best_checkpoint == 1
 
@@ -60,6 +62,20 @@ def test_one_offices_overflow_is_left_out_of_the_reported_loss():
     history = scored(History(), 0, 3, full=True, a=3, b=3, c=3)
     history = scored(history, 1, 3, full=True, a=2, b=2, c=1e12)
     assert history.before_and_after(1) == (3, 2) == tuple(x.loss for x in history.points)
+
+
+def test_the_best_checkpoint_of_release_0_1_0_stays_until_one_is_better():
+    best, points = {"a": Sums(2000, 1000)}, (LossPoint(0, 0, 0, 3), LossPoint(4, 0, 0, 2))
+    history = History(best=best, best_checkpoint=4, latest_checkpoint=4, points=points)
+    history = history.with_scores(Candidate(9), {"a": Sums(2200, 1000)}, {"a": Sums(900, 300)}, 1)
+    assert history.better_than(9) == 4
+    assert scored(history, 10, 1, a=2.9).best_checkpoint == 4
+    assert scored(history, 10, 1, a=2.7).best_checkpoint == 10
+
+
+def test_a_new_office_does_not_put_a_trained_checkpoint_level_with_the_base():
+    history = scored(scored(History(), 0, 2, a=6), 5, 2, late=1.1)
+    assert scored(history, 6, 2, a=1, late=1).loss_of(6) == 1
 
 
 def test_an_older_loss_is_not_shown_for_a_newer_checkpoint():
@@ -141,3 +157,24 @@ def test_a_leader_gives_up_its_lease_when_the_job_ends():
     while world.clock.now < ended + 0.5:
         world.clock.step()
     assert world.tier.registry.holder is None
+
+
+def test_regular_kills_do_not_keep_a_job_from_ending():
+    """Its first and last evaluations take over 40 s each, and no generation lasts 20."""
+    kills = tuple(Fault("crash_server", at, 1) for at in range(20, 600, 20))
+    job = make_job(train(), budget_trips=4, every_seconds=3)
+    result = simulate(Scenario(job, offices(*[10] * 16, held_out=8, rtt=0.5), 1, kills))
+    assert events(result, "finish")[-1]["time"] < kills[-1].at
+    assert sum(each.loss_after is not None for each in result.status.clients) > 12  # 4 in each
+
+
+@pytest.mark.parametrize(("resumed", "begins_at"), [(True, 60), (False, 0.1)])
+def test_a_resumed_job_gathers_its_offices_and_a_regrouped_one_does_not(resumed, begins_at):
+    job = replace(make_job(train()), clients=Clients(gather_seconds=60))
+    leader = Leader(job, 2, Record(number=3), 4, ["server"], "model", 0, resumed=resumed)
+    leader.set_roster(frozenset("ab"))
+    leader.from_shard("server", Claim("a", 0, hello()), 0)
+    leader.from_shard("server", Confirm("a", 1), 0)
+    for now in (0.1, 30, 60):
+        leader.poll(now)
+    assert leader.measures.started_at == begins_at

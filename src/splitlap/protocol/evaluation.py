@@ -46,10 +46,19 @@ class Candidate(Struct, frozen=True):
     steps: dict[str, int] = {}
 
 
+class Gathered(Struct, frozen=True):
+    """A full evaluation so far. It can take longer than a generation lasts."""
+
+    checkpoint: int = -1
+    full: Scores = {}
+    briefs: Scores = {}
+
+
 class History(Struct, frozen=True):
     first: Scores = {}  # full
     latest: Scores = {}
     best_briefs: Scores = {}  # or an office's first, if it came after the best
+    best: Scores = {}  # full; only release 0.1.0 wrote these, in place of those
     latest_was_brief: bool = False
     rise: float = 0  # of the latest over the best
     offsets: dict[str, float] = {}  # each office's brief loss less the curve, when it last scored
@@ -59,6 +68,7 @@ class History(Struct, frozen=True):
     best_steps: dict[str, int] = {}
     latest_checkpoint: int = -1
     points: tuple[LossPoint, ...] = ()
+    gathered: Gathered = Gathered()
 
     def with_best(self, best: Candidate) -> "History":
         return replace(
@@ -71,11 +81,20 @@ class History(Struct, frozen=True):
 
     def without(self, client: str) -> "History":
         """Its held-out text may have changed, so no later score can be set against these."""
-        kept = ("first", "latest", "best_briefs", "offsets")
+        kept = ("first", "latest", "best_briefs", "best", "offsets")
         tables = {name: dict(getattr(self, name)) for name in kept}
         for table in tables.values():
             table.pop(client, None)
-        return replace(self, **tables)
+        full = _but(self.gathered.full, {client})
+        gathered = replace(self.gathered, full=full, briefs=_but(self.gathered.briefs, {client}))
+        return replace(self, **tables, gathered=gathered)
+
+    def gathered_for(self, checkpoint: int) -> Gathered:
+        return self.gathered if self.gathered.checkpoint == checkpoint else Gathered(checkpoint)
+
+    def with_gathered(self, checkpoint: int, full: Scores, briefs: Scores) -> "History":
+        had = self.gathered_for(checkpoint)
+        return replace(self, gathered=Gathered(checkpoint, had.full | full, had.briefs | briefs))
 
     def with_first(self, scores: Scores) -> "History":
         return replace(self, first=self.first | _sane(scores))
@@ -90,17 +109,21 @@ class History(Struct, frozen=True):
             latest_checkpoint=scored.number,
             latest_was_brief=bool(briefs and not full),
             rise=0,
+            gathered=Gathered(),
         )
         if not briefs:
             return history
-        history = history._on_same_text(full, briefs)._judged(scored, full, briefs, voters)
+        history = history._with_briefs_of_best(full, briefs)._on_same_text(full, briefs)
+        history = history._judged(scored, full, briefs, voters)
         full, briefs = _reported(full), _reported(briefs)
         points, loss = self.points, history._on_curve(full, briefs)
         if loss is not None:
             earlier = (each for each in points if each.checkpoint != scored.number)
             point = LossPoint(scored.number, scored.tokens, scored.seconds, loss)
             points = _thinned([*earlier, point], history.best_checkpoint)
-        offsets = {name: sums.mean - points[-1].loss for name, sums in _sane(briefs).items()}
+        # If all are new, the curve is taken to have been level, which at its start it never is.
+        placed = _sane(briefs) if loss is not None or points[-1].checkpoint else {}
+        offsets = {name: sums.mean - points[-1].loss for name, sums in placed.items()}
         return replace(
             history,
             first=history.first if self.points else _sane(full),
@@ -118,6 +141,15 @@ class History(Struct, frozen=True):
             self, latest={}, rise=0, latest_checkpoint=-1, points=points, offsets=offsets
         )
 
+    def _with_briefs_of_best(self, full: Scores, briefs: Scores) -> "History":
+        """Each has moved since then by as much as its office's full score."""
+        both = (self.best.keys() & _sane(full).keys()) - _differing(self.best, full)
+        rises = {name: full[name].mean - self.best[name].mean for name in both}
+        moved = {
+            n: Sums(s.loss - s.tokens * rises[n], s.tokens) for n, s in briefs.items() if n in both
+        }
+        return replace(self, best_briefs=self.best_briefs | moved, best=_but(self.best, both))
+
     def _on_same_text(self, full: Scores, briefs: Scores) -> "History":
         """Another number of tokens is other text, as after a change of `held_out_batches`."""
         gone = _differing(self.best_briefs, briefs)
@@ -129,18 +161,22 @@ class History(Struct, frozen=True):
         )
 
     def _judged(self, scored: Candidate, full: Scores, briefs: Scores, voters: int) -> "History":
-        rises = _rises(self.best_briefs, briefs, voters)
-        # Those that came after the best can still tell that it is worse than no training at all.
-        over_base = _rises(self.first, full, voters) if self.began_untrained else []
-        if over_base and not rises and (median_low(over_base) > 0 or not self.best_checkpoint):
-            rises = over_base
+        # Offices that have yet to come can keep a job from being ended, but not from having a best.
+        known = min(voters, len(self.best_briefs.keys() | briefs.keys()))
+        rises = self._rises(full, briefs, known)
         begins = not (self.best_briefs or self.best_checkpoint or rises)
         if begins or scored.number == self.best_checkpoint or (rises and median_high(rises) <= 0):
             best = self.best_briefs | _sane(briefs)  # or these few would be all of the next median
-            return replace(self, best_briefs=best).with_best(scored)
-        if not rises:
-            return replace(self, best_briefs=_sane(briefs) | self.best_briefs)
-        return replace(self, rise=median_low(rises))
+            return replace(self, best_briefs=best, best={}).with_best(scored)
+        if rises := self._rises(full, briefs, voters):
+            return replace(self, rise=median_low(rises))
+        return replace(self, best_briefs=_sane(briefs) | self.best_briefs)
+
+    def _rises(self, full: Scores, briefs: Scores, voters: int) -> list[float]:
+        """Offices that came after the best can still tell if this is worse than no training."""
+        over_base = _rises(self.first, full, voters) if self.began_untrained else []
+        tells = over_base and (median_low(over_base) > 0 or not self.best_checkpoint)
+        return _rises(self.best_briefs, briefs, voters) or (over_base if tells else [])
 
     def _on_curve(self, full: Scores, briefs: Scores) -> float | None:
         if not self.points:

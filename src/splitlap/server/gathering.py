@@ -9,8 +9,6 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-from msgspec.structs import replace
-
 from splitlap.cut import choose_cut, has_choice
 from splitlap.job import Job
 from splitlap.learning.base import Base
@@ -80,23 +78,25 @@ class Gathering:
 
     async def _stop(self) -> None:
         commit = await self.watch.take_commit()
-        final = commit.final or Status(mode=self.watch.job.train.mode, ending="stopped")
         if not (commit.final or commit.generation):
-            await self.watch.swap(replace(commit, final=final))
-        self.watch.publish(STATUS_FILE, final)
+            final = Status(mode=self.watch.job.train.mode, ending="stopped")
+            await self.watch.end(self.watch.job, commit, final)
+        if ended := self.watch.own_commit.final:
+            self.watch.publish(STATUS_FILE, ended)
 
     def _resolve_if_gathered(self, base: Base) -> bool:
         job, roster, now = self.watch.job, self.watch.roster, time.monotonic()
-        known = [
-            x for name, x in profiles.read_offices(self.registry).items() if name in roster.clients
-        ]
+        offices = profiles.read_offices(self.registry)
+        known = [each for name, each in offices.items() if name in roster.clients]
+        awaited = roster.clients - offices.keys() - self.watch.not_awaited
         if len(known) > self._introduced:
             self._introduced, self._newcomer_at = len(known), now
         waited = now - self._newcomer_at >= job.clients.gather_seconds
-        if not known or not (waited or len(known) == len(roster.clients)):
+        if not known or (awaited and not waited):
             return False
         speeds = list(profiles.read_servers(self.registry).values())
-        facts = gathered_facts(base, job, known, len(roster.clients), speeds, len(roster.servers))
+        invited = len(known) + len(awaited)
+        facts = gathered_facts(base, job, known, invited, speeds, len(roster.servers))
         resolved = resolve(choose_cut(job, facts), facts)
         profiles.store_resolved(self.registry, job, resolved)
         return True

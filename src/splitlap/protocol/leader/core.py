@@ -56,13 +56,16 @@ class Leader(Core):
         now: float,
         score_in_seconds: float = 0,
         rollback: bool = False,
+        resumed: bool = False,
     ) -> None:
         super().__init__()
         self.job, self.generation, self.servers = job, generation, servers
         self.version, self.merges, self.now = record.version, record.merges, now
         self._merged_at = record.version
-        self._is_new = not (record.number or rollback)  # else it goes on with whoever is back
+        # Otherwise it goes on with whoever is back.
+        self._is_new = resumed or not (record.number or rollback)
         self._patience = min(job.clients.gather_seconds, RETURN_SECONDS)
+        self._gather_seconds = job.clients.gather_seconds if resumed else self._patience
         self.directory = Directory(self, generation, record.accounts, model, job.train.epochs)
         self.batching = Batching(servers)
         self.placement = Placement(servers)
@@ -79,6 +82,7 @@ class Leader(Core):
         self._start_unscored = not score_in_seconds  # a checkpoint never holds its own score
         self.evaluator.due_at = now + score_in_seconds
         self._work_at_cut = 0
+        self._block_blew_up = False
         self._has_results, self._servers_limit = False, True
         self._version_seconds = 0.0
         self._plan_at = self._swept_at = self._began_at = now
@@ -116,7 +120,7 @@ class Leader(Core):
 
     @property
     def has_diverged(self) -> bool:
-        return self.evaluator.loss_rose or self._has_blown_up()
+        return self.evaluator.loss_rose or self._block_blew_up or self._has_blown_up()
 
     def _has_blown_up(self) -> bool:
         """Bad tensors from most offices are the model's fault. One office alone cannot show it."""
@@ -153,6 +157,10 @@ class Leader(Core):
                 if len(digests) == len(self.servers):
                     record = self.open.assemble(self.generation, self.measures, self.history)
                     self.emit(Persist(record, set(digests.values()), self.evaluator.fallbacks))
+            case t.BlownUp():
+                self._block_blew_up = True
+                if self.open is not None and self.open.record is None:
+                    self.open = None  # its ledger may have steps that its block lacks
             case t.Scored():
                 self.evaluator.take(server, message, now)
             case t.Report():
@@ -232,8 +240,7 @@ class Leader(Core):
         elapsed, self._swept_at = self.now - self._swept_at, self.now
         self.measures.attendance.given_up = self.directory.given_up(self.now)
         self.measures.attendance.end_grace(self.directory.lost_text)
-        self.measures.count_absence({*self.directory.owners, *self._moving()}, elapsed)
-        self.measures.count_work()
+        self._take_attendance(elapsed)
         self.measures.run_clock(bool(self.directory.owners))
         self._servers_limit = servers_limit(
             self.placement.reports.values(), self.measures, self._servers_limit
@@ -247,6 +254,10 @@ class Leader(Core):
         if self.job.train.bound:  # with K = 0 all wait for a move, so those follow a commit
             self._move_clients()
 
+    def _take_attendance(self, elapsed: float) -> None:
+        self.measures.count_absence({*self.directory.owners, *self._moving()}, elapsed)
+        self.measures.count_work()
+
     def _move_clients(self) -> None:
         owners, started_at = self.directory.owners, self.measures.started_at
         if started_at is None or self.now - started_at <= FIRST_MOVE_SECONDS:
@@ -259,12 +270,11 @@ class Leader(Core):
                 self.emit(ToShard(owners[client], t.Move(client, server, urgent)))
 
     def _start_once_gathered(self) -> None:
-        """A new job's offices have gathered already, but each must load its layers."""
+        """A new job's offices have only their layers to load. A resumed job's must gather."""
         present, measures = self.directory.answered, self.measures
-        waited = self.now - self.directory.newcomer_at >= self._patience
-        expected = (measures.roster & self.gathered or measures.roster) - set(
-            self.directory.suspects
-        )
+        waited = self.now - self.directory.newcomer_at >= self._gather_seconds
+        awaited = measures.unfinished & measures.remaining(())
+        expected = (awaited & self.gathered or awaited) - self.directory.suspects.keys()
         if present and (not self._is_new or waited or expected <= present):
             measures.started_at = self.now
             self.cadence.cut_at, self.cadence.cut_version = self.now, self.version
@@ -281,7 +291,7 @@ class Leader(Core):
         started = self.measures.started_at is not None
         has_work = batching.total("results") + batching.total("folded") > self._work_at_cut
         has_work = has_work or bool(self.measures.reread and self.open is None)
-        if self._start_unscored and started:
+        if self._start_unscored and started and ending in (None, "regroup", "diverged"):
             self._score_start(has_work, hurry=diverged)
         # The base model's score must be in the first checkpoint, or a rollback would lose it.
         waits = diverged or self.evaluator.in_doubt or ending or not self.measures.record.number
@@ -343,7 +353,8 @@ class Leader(Core):
         """After a restart, they need a moment to return and score the last checkpoint."""
         returning = self.now - self._began_at < self._patience
         away = self.measures.roster - self.directory.owners.keys() - self.directory.suspects.keys()
-        return returning and bool(away)
+        scored = self.history.gathered_for(self.measures.record.number).full
+        return returning and bool(away - scored.keys())
 
     def _send_plan(self, admitting: bool, collecting: bool) -> None:
         gap, measures, now = PLAN_GAP_SECONDS * len(self.servers), self.measures, self.now
@@ -412,6 +423,8 @@ class Leader(Core):
         return max(1, ceil((trips - self.batching.total("open_trips")) / len(self.servers)))
 
     def _close(self, merge: bool, cut: bool = False) -> None:
+        if not self.measures.attendance.absent.isdisjoint(self.directory.owners):
+            self._take_attendance(0)  # or the first steps of one that is back would lack its share
         self.version += 1
         if merge:
             self.merges, self._merged_at = self.merges + 1, self.version
