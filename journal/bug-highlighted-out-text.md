@@ -1,0 +1,11 @@
+# Text that was highlighted out was learnt
+
+**Found by** the independent test of an office's files. Dark grey or navy words under a black highlight were learnt from every format, and so was blue on blue from DOCX and DOC.
+
+**Cause.** Ink was concealed only within 40 levels of its background, and four of Word's sixteen highlights were known.
+
+**Fix.** On a nearly black background, ink with a contrast under about 3 to 1 is concealed, in PDF too. DOCX and DOC share one table of all sixteen.
+
+**Tests.** `test_dim_ink_under_a_black_marker_or_its_own_colour_is_concealed` and the one after it. The first case holds. The tester also saw blue on blue from LibreOffice's RTF. The test's own RTF did not show that, and no copy from LibreOffice was tried again.
+
+**Cost.** Dim text on a dark page is left out, and named.
