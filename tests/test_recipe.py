@@ -42,6 +42,11 @@ def test_bits_stay_where_links_are_not_the_limit_or_the_model_is_narrow():
     assert resolved(shape=PYTHIA, mbps=0.5).wire.bits == (5, 2, 4, 2)
 
 
+def test_far_too_many_epochs_do_not_spoil_the_first_few():
+    few, many = (resolved(f"train.epochs={n}", shape=PYTHIA, offices=4, trips=20) for n in (4, 99))
+    assert (many.model.rank, many.train.batch) == (few.model.rank, few.train.batch)
+
+
 def test_a_delicate_model_gets_a_fine_first_tensor_on_any_link():
     assert [resolved(server=x, delicate=True).wire.bits[0] for x in (BUSY, UNMEASURED)] == [8, 8]
 

@@ -37,6 +37,7 @@ GRAPH_BYTES = 50  # that a layer keeps for the backward pass, for each value of 
 BATCH_TOKENS = 4  # times the root of the job's tokens
 LARGEST_BATCH_TOKENS = 16384  # the largest that has been scored
 FEWEST_VERSIONS = 128
+USEFUL_EPOCHS = 4  # a job with more may be at its best by then, so its rank and versions suit that
 QUIET_TOKENS = 1024  # a smaller batch is too noisy for the whole rate
 RANK_FROM_TOKENS = {1500: 64, 400: 32, 0: 16}  # tokens for each unit of the model's width
 RATE, RATE_RANK, RATE_VERSIONS = 3e-3, 32, 128  # the best rate at that rank and those versions
@@ -123,14 +124,14 @@ def _max_staleness(job: Job, facts: Facts) -> int:
 
 
 def _batch(job: Job, facts: Facts) -> int:
-    tokens = _tokens(job, facts)
-    best = min(BATCH_TOKENS * sqrt(tokens), tokens / FEWEST_VERSIONS, LARGEST_BATCH_TOKENS)
+    by_versions = _useful_tokens(job, facts) / FEWEST_VERSIONS
+    best = min(BATCH_TOKENS * sqrt(_tokens(job, facts)), by_versions, LARGEST_BATCH_TOKENS)
     return ceil(best / _trip_tokens(job))
 
 
 def _rank(job: Job, facts: Facts) -> int:
     """Only a narrow model has been scored over a job long enough for a higher rank."""
-    tokens = _tokens(job, facts) / facts.width if facts.width < NARROW_WIDTH else 0
+    tokens = _useful_tokens(job, facts) / facts.width if facts.width < NARROW_WIDTH else 0
     rank = next(rank for least, rank in RANK_FROM_TOKENS.items() if tokens >= least)
     return max(min(rank, max(16, facts.width // 2)), job.model.start_rank or 0)
 
@@ -191,6 +192,11 @@ def _tokens(job: Job, facts: Facts) -> float:
     if train.max_seconds:
         trips = min(trips, train.max_seconds * _trips_a_second(job, facts))
     return min(trips * _trip_tokens(job), train.max_tokens or inf)
+
+
+def _useful_tokens(job: Job, facts: Facts) -> float:
+    trips = USEFUL_EPOCHS * sum(office.per_epoch for office in facts.offices)
+    return min(_tokens(job, facts), trips * _trip_tokens(job))
 
 
 def _trips_a_second(job: Job, facts: Facts) -> float:

@@ -69,7 +69,7 @@ def test_a_job_does_not_end_far_above_its_best(rise, ending, monkeypatch):
         answer = carry_out(learner, work)
         if isinstance(answer, Score):
             loss = 3 + rise * (learner._scoring.merges > 0)
-            return Score(loss * TOKENS, TOKENS, answer.number)
+            return Score(loss * 256, 256, answer.number)
         return answer
 
     monkeypatch.setattr(Learner, "carry_out", worse_once_trained)

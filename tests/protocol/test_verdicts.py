@@ -38,6 +38,14 @@ def test_one_false_score_of_two_decides_nothing():
     assert scored(history, 2, 2, a=3, b=3).diverged
 
 
+def test_a_few_one_word_answers_must_show_more_than_chance():
+    history = scored(History(), 0, 2, 8, True, a=1, b=1)
+    noisy = scored(history, 1, 2, 8, True, a=1.4, b=1.4)
+    assert not noisy.ends_badly(1) and noisy.better_than(1) is None
+    assert not scored(history, 1, 2, 8, a=1.7, b=1.7).diverged
+    assert scored(history, 1, 2, 8, a=3, b=3).diverged
+
+
 def test_a_checkpoint_that_only_new_offices_scored_is_not_the_best():
     history = scored(scored(History(), 0, 2, day=3), 1, 2, day=2)
     history = scored(scored(history, 2, 2, night=9), 3, 2, night=8)

@@ -61,6 +61,7 @@ class History(Struct, frozen=True):
     best: Scores = {}  # full; only release 0.1.0 wrote these, in place of those
     latest_was_brief: bool = False
     rise: float = 0  # of the latest over the best
+    chance: float = 0  # the rise that so few tokens could show for no reason
     offsets: dict[str, float] = {}  # each office's brief loss less the curve, when it last scored
     best_checkpoint: int = 0
     best_saved: int = 0  # its micro-batches and tokens
@@ -169,7 +170,8 @@ class History(Struct, frozen=True):
             best = self.best_briefs | _sane(briefs)  # or these few would be all of the next median
             return replace(self, best_briefs=best, best={}).with_best(scored)
         if rises := self._rises(full, briefs, voters):
-            return replace(self, rise=median_low(rises))
+            tokens = sum(each.tokens for each in briefs.values())
+            return replace(self, rise=median_low(rises), chance=CHANCE_NATS / sqrt(tokens or 1))
         return replace(self, best_briefs=_sane(briefs) | self.best_briefs)
 
     def _rises(self, full: Scores, briefs: Scores, voters: int) -> list[float]:
@@ -189,18 +191,16 @@ class History(Struct, frozen=True):
 
     @property
     def diverged(self) -> bool:
-        return self.rise > DIVERGED_NATS
+        return self.rise > max(DIVERGED_NATS, 2 * self.chance)
 
     def ends_badly(self, checkpoint: int) -> bool:
         """A falling rate can hide most of a blow-up, and still leave a model far from the best."""
         is_scored = self.latest_checkpoint == checkpoint and not self.latest_was_brief
-        return is_scored and self.rise > FINAL_NATS
+        return is_scored and self.rise > max(FINAL_NATS, self.chance)
 
     def better_than(self, checkpoint: int) -> int | None:
         """The best checkpoint, if it is clearly better. 0 is the base model."""
-        tokens = sum(each.tokens for each in self.best_briefs.values())
-        margin = max(CLEAR_NATS, CHANCE_NATS / sqrt(tokens or 1))
-        is_worse = self.latest_checkpoint == checkpoint and self.rise > min(margin, FINAL_NATS)
+        is_worse = self.latest_checkpoint == checkpoint and self.rise > max(CLEAR_NATS, self.chance)
         return self.best_checkpoint if is_worse else None
 
     def loss_of(self, checkpoint: int) -> float | None:
