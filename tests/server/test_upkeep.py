@@ -390,9 +390,9 @@ def test_a_server_that_is_cut_off_leaves_the_model_to_the_others(story, monkeypa
 def test_a_server_that_is_cut_off_says_nothing_of_the_end_or_the_roster(story, monkeypatch):
     @story
     async def _(tier):
+        tier.save(1, "a", final=ENDED)
         await tier.start("a")
         dialler = await requests.open_dialler(options := tier.office())
-        tier.save(1, "a", final=ENDED)
         await tier.look()
         tier.cut_off("a", monkeypatch)
         channel, _ = await dialler.greet(dialler.home)

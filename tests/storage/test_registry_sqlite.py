@@ -126,3 +126,13 @@ def test_a_node_that_started_with_a_full_disk_recovers_with_it(registry):
     finally:
         resource.setrlimit(resource.RLIMIT_FSIZE, limits)
     assert registry.hold("lease", "server", 5) == "server"
+
+
+def test_a_keeper_that_outlives_its_node_changes_no_file(tmp_path):
+    registry = open_registry(RegistrySettings(path=str(tmp_path / "registry.sqlite")))
+    registry.put("job", b"saved")
+    before = {path: path.read_bytes() for path in tmp_path.iterdir()}
+    keeper = registry._entries._keeper
+    keeper._socket.close()
+    keeper.process.wait()
+    assert {path: path.read_bytes() for path in tmp_path.iterdir()} == before

@@ -6,6 +6,7 @@ It runs as a script, without site-packages: one JSON request a line, one JSON an
 """
 
 import json
+import os
 import sqlite3
 import sys
 import time
@@ -41,6 +42,8 @@ def serve(path: str, setup: str) -> None:
         except sqlite3.Error as error:
             answer = str(error)
         print(json.dumps(answer), flush=True)
+    # Closing would fold the log in and remove it, under a copy or a restore of the node's folder.
+    os._exit(0)
 
 
 if __name__ == "__main__":
