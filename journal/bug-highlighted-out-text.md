@@ -9,3 +9,5 @@
 **Tests.** `test_dim_ink_under_a_black_marker_or_its_own_colour_is_concealed` and the one after it. The first case holds. The tester also saw blue on blue from LibreOffice's RTF. The test's own RTF did not show that, and no copy from LibreOffice was tried again.
 
 **Cost.** Dim text on a dark page is left out, and named.
+
+The same tester saw Markdown's `[//]: #` comments and rows with a `kto_tag` of 0 learnt. Both are now left out and named. A `label` of 0 is still learnt: data sets for classification keep their class's number there, and 0.1.0 promised to ignore that field.

@@ -21,7 +21,7 @@ from splitlap.learning.model_files import fingerprint
 from splitlap.protocol import messages as m
 from splitlap.protocol.leader.directory import SUPERSEDED
 from splitlap.protocol.ledger import Account
-from splitlap.records.snapshot import Snapshot
+from splitlap.records.snapshot import SNAPSHOT, Snapshot
 from splitlap.server.enrol import open_server, serve
 from splitlap.wire import connect, credentials, probe
 from splitlap.wire.channel import ChannelClosed
@@ -209,6 +209,15 @@ def test_a_bad_payload_is_named_and_the_office_starts_afresh(site, caplog):
     assert with_servers(site, in_turn(bad, ended), lambda: node.run_client(site.options)) == "limit"
     assert "sent something unusable" in caplog.text
     assert hellos[1] == hellos[0]  # it does not claim to hold the block that it could not read
+
+
+@pytest.mark.parametrize("was_accepted", [False, True])
+def test_a_refusal_costs_only_a_snapshot_that_was_never_accepted(site, was_accepted):
+    afresh = [lambda hello: welcome(site, hello, math.nan)] * was_accepted  # as after a `resume`
+    script = in_turn(*afresh, [m.Refused("no.")])
+    with pytest.raises(UserError, match="no"):
+        with_servers(site, script, lambda: node.run_client(site.options))
+    assert (site.options.folder / SNAPSHOT).exists() == was_accepted
 
 
 def test_an_office_that_is_stuck_in_a_step_asks_for_no_more(site, caplog, monkeypatch):

@@ -140,6 +140,7 @@ def test_a_layout_gives_its_chat_which_reads_back_as_itself(messages, row):
         ({"messages": [Q, A | {"tool_calls": [{"function": {}}]}]}, "tool call"),
         ({"prompt": "Due?", "completion": "Never.", "label": False}, "bad answer"),
         ({"messages": [Q, BAD], "kto_tag": False}, "bad answer"),
+        ({"messages": [Q, BAD], "kto_tag": 0}, "bad answer"),
         ({"messages": [Q, A], "tools": "[" + '{"a":' * 40 + "1" + "}" * 40 + "]"}, "nested"),
     ],
 )

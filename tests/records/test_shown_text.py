@@ -144,3 +144,9 @@ def test_a_sum_at_the_top_of_each_page_is_no_running_header():
     ]
     text, _ = read_back("a.pdf", pdf(*pages))
     assert all(due in text for due in ("1215", "1530", "1845")) and "Ashby" not in text
+
+
+@pytest.mark.parametrize("note", ["[//]: # (SECRET)", '[comment]: <> "SECRET"', "[SECRET]: #"])
+def test_a_comment_written_as_a_link_is_left_out(note):
+    text, problems = read_back("a.md", f"Pay.\n\n{note}\n[act]: #part-2\n".encode())
+    assert (text.split(), problems) == (["Pay.", "[act]:", "#part-2"], [(None, CONCEALED)])

@@ -175,6 +175,7 @@ async def _train(dialler: Dialler, compute: Executor, log: EventLog) -> Ending:
                 snapshot.unlink(missing_ok=True)
             raise
         except CodecError as error:
+            on_trial = on_trial and not office.core.generation
             _log.warning(
                 "%s sent something unusable (%s). Going back to what is saved. "
                 "If this happens again, tell the operator.",
@@ -184,6 +185,8 @@ async def _train(dialler: Dialler, compute: Executor, log: EventLog) -> Ending:
             office, ending = None, None  # half of that message may have been acted on
             dialler.avoid()
             await asyncio.sleep(BAD_PAYLOAD_SECONDS)
+        else:
+            on_trial = on_trial and not office.core.generation  # a later `Office` starts at 0
         if office is not None and (other := office.other_text):
             _log.warning(OTHER_TEXT if options.reread == "changes" else "Adding the whole folder.")
             office = None

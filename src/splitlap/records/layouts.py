@@ -225,7 +225,8 @@ def _chat(turns: list[Any], fields: dict[str, Any]) -> Chat:
         raise Unusable(f"has more than {MOST_MESSAGES:,} messages; split it")
     if _first(fields, MEDIA):
         raise Unusable(NOT_TEXT)
-    if any(field_name(str(fields.get(name))) == "false" for name in ("label", "kto_tag")):
+    label, tag = (field_name(str(fields.get(name))) for name in ("label", "kto_tag"))
+    if label == "false" or tag in ("false", "0"):  # a `label` of 0 is most often a class's number
         raise Unusable("is labelled as a bad answer, which is not learnt")
     messages = [_message(_by_name(turn)) for turn in turns]
     messages = [message for message in messages if message.content or message.role != "system"]

@@ -12,6 +12,7 @@ from splitlap.records.formats.found import CONCEALED, LARGEST_MARKUP, Found, req
 # Code comes first, since its marks are only text. What is never closed runs to the end.
 MARKED = re.compile(
     r"(?P<code>^ {0,3}(?P<fence>```|~~~).*?(?:^ {0,3}(?P=fence)|\Z)|`[^`\n]*`|\\~|~{3,})"
+    r"|^ {0,3}\[[^]\n]+\]: *(?:#|<>)(?: [^\n]*)?$"  # a link to nowhere, used as a comment
     r"|<!--.*?(?:-->|\Z)"
     r"|<(?P<tag>s|del|strike)(?: [^<>]*)?>.*?(?:</(?P=tag)>|\Z)"
     r"|~~(?=\S)(?:(?!~~|\n\n).)+~~",
