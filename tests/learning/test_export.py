@@ -9,7 +9,7 @@ import torch
 from huggingface_hub import ModelCard
 from safetensors.torch import load_file, save_file
 from tiny_models import job_for, write_model
-from transformers import AutoTokenizer
+from transformers import AutoConfig, AutoTokenizer
 
 from splitlap.errors import UserError
 from splitlap.learning import stock
@@ -110,3 +110,17 @@ def test_a_model_that_could_never_stop_is_refused(tmp_path):
     tokenizer = ModelTokenizer(base_model(tmp_path, CHATML, twins=(0, 258)))
     with pytest.raises(UserError, match=re.escape("its end-of-text token, <|endoftext|>")):
         tokenizer.require_learnable()
+
+
+def test_a_whole_model_is_also_in_the_words_of_transformers_4(tmp_path):
+    rope = {"rope_type": "linear", "factor": 2.0, "rope_theta": 7.0}
+    folder, out = write_model(tmp_path / "base", "llama", rope_parameters=rope), tmp_path / "out"
+    AutoTokenizer.from_pretrained(folder, extra_special_tokens=["a"]).save_pretrained(folder)
+    export(folder, job_for(folder), *initial_weights(folder, job_for(folder)), out, merged=True)
+    config = json.loads((out / "config.json").read_text())
+    assert (config["rope_theta"], config["rope_scaling"]["factor"]) == (7, 2)
+    assert AutoConfig.from_pretrained(out).rope_parameters == rope
+    words = json.loads((out / "tokenizer_config.json").read_text())
+    assert words["tokenizer_class"] == "PreTrainedTokenizerFast"
+    assert "extra_special_tokens" not in words
+    assert "a" in AutoTokenizer.from_pretrained(out).all_special_tokens

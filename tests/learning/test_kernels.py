@@ -142,3 +142,11 @@ def test_a_damaged_library_in_the_cache_is_built_again(damage, tmp_path, monkeyp
     healed = damaged.stat().st_ino
     compiled.__wrapped__(source)
     assert damaged.stat().st_ino == healed
+
+
+def test_a_user_with_no_home_trains_without_the_kernels(tmp_path, monkeypatch):
+    (tmp_path / "word.c").write_text("int one(void) { return 1; }")
+    for name in ("HOME", "XDG_CACHE_HOME"):
+        monkeypatch.delenv(name, raising=False)
+    monkeypatch.setattr("pwd.getpwuid", {}.__getitem__)
+    assert compiled.__wrapped__(tmp_path / "word.c") is None

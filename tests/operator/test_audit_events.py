@@ -369,3 +369,59 @@ def test_a_line_that_no_node_writes_names_its_log():
     del story.find("server-1", "accept", 2)["client"]
     with pytest.raises(UserError, match="server-1's log"):
         story.audit()
+
+
+def restored():
+    """The servers' logs begin at the backup. The office had gone on from it once before."""
+    story = Story()
+    for server in SERVERS:
+        story.logs[server] = [each for each in story.logs[server] if each["generation"] == 2]
+    own = {"merges": 2, "made_in": 2, "whole": False, "size": 8}
+    story.logs["server-0"].append(line("share", 2, digest="new", **own))
+    story.logs["office"].append(line("adopt", 2, digest="new", **own))
+    given_up = [
+        line("resume", 2, checkpoint=1, merges=1),
+        line("adopt", 2, digest="old", **own),
+        line("resume", 2, checkpoint=2),
+        update(2, 3),
+        line("resume", 2, checkpoint=7),
+    ]
+    story.logs["office"][8:8] = given_up
+    return story, own
+
+
+def test_a_history_that_a_restore_gave_up_is_named_and_is_no_violation():
+    story, own = restored()
+    report = story.audit()
+    assert report.violations == []
+    assert "Some steps of office: a restore" in report.describe()
+    assert "saved     held in the events here" in report.describe()
+
+    story.logs["office"] += [line("resume", 2, checkpoint=1, merges=1), update(2, 1)]
+    story.logs["office"].append(line("adopt", 2, digest="wrong", **own))
+    assert "two shared blocks" in story.audit().describe()
+
+
+def test_steps_that_the_operator_gave_up_by_recover_are_named():
+    story = Story()
+    story.logs["server-0"].append(line("commit", 2, checkpoint=3, version=5, saved=4, merged={}))
+    report = audit_events(story.logs, JOB, [story.record], recovered_from=2)
+    assert report.violations == [] and "gave up after checkpoint 2" in report.describe()
+
+
+def test_the_merges_of_a_commit_that_was_never_logged_are_checked():
+    story = Story()
+    story.remove("server-0", "commit", 1)
+    story.logs["server-1"].insert(1, line("fold", 1, client="office", merge=1, base=0, seqs=[0, 1]))
+    for server in SERVERS:
+        story.find(server, "resume", 2)["merges"] = 1
+    assert (story.audit().violations, len(story.audit().unchecked)) == ([], 1)
+    story.find("server-1", "fold", 1)["seqs"] = [0, 3]
+    assert "without the server's half" in story.audit().describe()
+
+
+def test_a_followers_lost_log_does_not_excuse_a_withdrawal():
+    story = Story()
+    story.change_ledger(rereads=Rereads(("a",), 1, all_numbers(0, 1, JOB.train.epochs)))
+    story.logs["server-1"] = []
+    assert "by no reread" in story.audit().describe()

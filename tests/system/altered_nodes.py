@@ -99,6 +99,17 @@ def with_once_broken(words):
     return with_known_gradients(words)
 
 
+def with_gradients_added_twice(words):
+    real_backward = ServerBlock.backward
+
+    def backward(self, *arguments, **options):
+        gradient, returned = real_backward(self, *arguments, **options)
+        return gradient + gradient, returned
+
+    ServerBlock.backward = backward
+    return main(words)
+
+
 def with_no_deadlines(words):
     """For a job whose exact result is checked: no office is given up for a busy machine's delay."""
     session.LEAST_STALL_SECONDS = scoring.LEAST_SECONDS_AWAITED = dialler.DOUBT_SECONDS = FOR_EVER

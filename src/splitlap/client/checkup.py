@@ -15,6 +15,7 @@ from typing import Literal
 import psutil
 
 from splitlap.client.dialler import Dialler, OfficeOptions
+from splitlap.client.memory import free_bytes
 from splitlap.client.preparation import base_model, office_snapshot, outdated
 from splitlap.client.requests import REACH_CURE, ask_account, open_dialler
 from splitlap.client.trial import Trial, try_block
@@ -129,11 +130,11 @@ async def _link(dialler: Dialler, address: str) -> Finding:
 
 
 def _memory(options: OfficeOptions, model: Path, job: Job) -> Finding:
-    free = psutil.virtual_memory().available
+    free = free_bytes()
     if used := _running_client_bytes(options.folder):  # a trial beside it could starve it
         text = f"The running client uses {used / GIB:.1f} GiB, and {free / GIB:.1f} more are free."
         return Finding("ok", "memory", text)
-    cure = "Close other programs, or use a box with more memory."
+    cure = "Close other programs, or use a box or a container with more memory."
     try:
         # Apart, so that we live to say so if the kernel kills it.
         with ProcessPoolExecutor(1, get_context("fork")) as process:

@@ -11,7 +11,7 @@ from transformers import GenerationConfig
 
 from splitlap.errors import UserError
 from splitlap.job import Job
-from splitlap.learning import stock
+from splitlap.learning import older_readers, stock
 from splitlap.learning.base import Base
 from splitlap.learning.card import Provenance, settings_of, write_card
 from splitlap.learning.export_folder import export_folder
@@ -53,6 +53,7 @@ def export(
                 Path(scratch, "generation_config.json")
             )
             tokenizer.save(scratch)
+            older_readers.rewrite_tokenizer_config(place.scratch)
             card = "MODEL_CARD.md" if place.is_users("README.md") else "README.md"
             write_card(facts, is_adapter, place.scratch / card)
             place.replace(folder)
@@ -96,6 +97,6 @@ def _write_model(base: Base, client: Tensor, server: Tensor, stops: list[int], o
     # The base's own file: transformers renames settings in ways that other programs misread.
     config = json.loads((base.folder / "config.json").read_bytes())
     config.pop("auto_map", None)  # names code that is not exported
-    config |= {"dtype": "float32", "torch_dtype": "float32"}
+    config |= {"dtype": "float32", "torch_dtype": "float32"} | older_readers.rotary_settings(config)
     config["eos_token_id"] = stops if len(stops) > 1 else stops[0]  # some read only this file
     Path(out, "config.json").write_text(json.dumps(config, indent=2))

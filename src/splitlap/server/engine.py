@@ -97,6 +97,7 @@ class Engine:
             begin.generation,
             checkpoint=record.number,
             version=record.version,
+            merges=record.merges,
             rollback=begin.rollback,
             members=list(begin.members),
             bound=job.train.bound,

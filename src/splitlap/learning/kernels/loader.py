@@ -21,9 +21,10 @@ def compiled(source: Path, *flags: str) -> ctypes.CDLL | None:
     """The loaded library, or None on a machine that cannot build it."""
     text = source.read_bytes() + HEADER.read_bytes()
     version = hashlib.sha256(text + str(COMPILE + flags).encode()).hexdigest()[:16]
-    caches = Path(os.environ.get("XDG_CACHE_HOME") or "~/.cache").expanduser()
+    caches = Path(os.environ.get("XDG_CACHE_HOME") or "~/.cache")
     built = caches / "splitlap" / f"{source.stem}-{version}.so"
     try:
+        built = built.expanduser()  # a RuntimeError for a user with no home
         if not _is_whole(built):
             built.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
             with TemporaryDirectory(dir=built.parent) as scratch:
@@ -34,7 +35,7 @@ def compiled(source: Path, *flags: str) -> ctypes.CDLL | None:
                 fresh.write_bytes(library + hashlib.sha256(library).digest())
                 fresh.replace(built)
         return ctypes.CDLL(str(built))
-    except (OSError, subprocess.CalledProcessError) as error:
+    except (OSError, RuntimeError, subprocess.CalledProcessError) as error:
         log.warning(
             "The fast %s kernel needs gcc and a writable %s (%s). "
             "Training is the same without it, but slower.",

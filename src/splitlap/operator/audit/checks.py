@@ -24,12 +24,14 @@ def audit_events(
     roster: Iterable[str] = (),
     partial: Collection[str] = (),
     per_epoch: Mapping[str, int] | None = None,
+    recovered_from: int | None = None,
 ) -> Report:
     """Reads each node's events once, in their order.
 
     `records` are committed checkpoints, the newest among them. `roster` names the clients that
     stayed, and `partial` the nodes whose logs are known to lack events. `per_epoch` is the
-    number of micro-batches of clients that no record has.
+    number of micro-batches of clients that no record has. `recovered_from` is the checkpoint at
+    which the operator last recovered the job.
     """
     report = Report()
     kept = sorted(records, key=lambda record: record.number)
@@ -45,7 +47,7 @@ def audit_events(
                 "Restore the log from a backup."
             ) from error
     history = History(evidence, kept, job.train.bound, report)
-    history.check(kept[-1].number if kept else None)
+    history.check(kept[-1].number if kept else None, recovered_from)
     _check_fresh(evidence, history, report)
     _check_accepted(evidence, job, ending, report)
     newest = kept[-1] if kept else Record()
@@ -56,7 +58,7 @@ def audit_events(
     )
     _name_gaps(evidence, logs.keys(), report)
     _name_offices(newest, evidence, report)
-    _check_withdrawn(newest, evidence, report)
+    _check_withdrawn(newest, evidence, history.has_every_leader, report)
     return report
 
 
@@ -99,9 +101,11 @@ def _check_complete(record: Record, job: Job, clients: list[str], report: Report
             report.violate("complete", message)
 
 
-def _check_withdrawn(record: Record, evidence: Evidence, report: Report) -> None:
-    """Only an office may withdraw its text, and none of that may be learnt afterwards."""
-    is_whole = not (report.has_gaps or report.counts["unlogged"])  # only a leader logs a reread
+def _check_withdrawn(record: Record, evidence: Evidence, is_whole: bool, report: Report) -> None:
+    """Only an office may withdraw its text, and none of that may be learnt afterwards.
+
+    Only a leader logs a reread, so `is_whole` says whether every leader's log is here.
+    """
     for client, account in record.accounts.items():
         withdrawn = account.rereads.withdrawn
         report.counts["withdrawn"] += len(withdrawn)
@@ -109,13 +113,16 @@ def _check_withdrawn(record: Record, evidence: Evidence, report: Report) -> None
             report.violate("complete", f"{named(learnt)} of {client} was withdrawn, and learnt.")
         if (unasked := withdrawn - evidence.withdrawn[client]).edges and is_whole:
             report.violate("complete", f"{named(unasked)} of {client} is withdrawn, by no reread.")
+        elif unasked.edges:
+            report.pass_over(f"Whether {client} asked for its withdrawals: a leader's log is gone.")
 
 
 def _name_offices(record: Record, evidence: Evidence, report: Report) -> None:
     """An office's side is checked only where its own log has the steps that were saved."""
     logged: dict[str, Ranges] = defaultdict(Ranges)
     for life in evidence.lives:
-        logged[life.client] |= life.applied
+        if not life.in_doubt:
+            logged[life.client] |= life.applied
     saved = {name: each.client_set for name, each in record.accounts.items() if each.saved.edges}
     absent = sorted(name for name in saved if not logged[name].edges)
     partly = sorted(n for n in saved.keys() - absent if (saved[n] - logged[n]).edges)
@@ -135,7 +142,7 @@ def _name_gaps(evidence: Evidence, nodes: Collection[str], report: Report) -> No
     if partial := evidence.partial:
         cause = "old events were deleted to bound the log, or a disk was full"
         report.pass_over(f"Part of the work of {listed(partial)}: {cause}.")
-    report.has_gaps = bool(absent or partial)
+    report.has_gaps = bool(absent or partial or report.counts["unlogged"])
     if count := report.counts["unlogged"]:
         report.pass_over(f"{count:,} entries in the checkpoints' ledgers: no log has them.")
     if report.counts["client apply"] and not report.counts["adopt"]:

@@ -37,7 +37,7 @@ def audit_folder(folder: Path, which: int | None = None) -> Report:
     if is_in_use(folder):  # logs that are read in turn while they grow would contradict each other
         raise UserError(f"the job in {folder} is running. Wait for it, or use `splitlap stop`.")
     run = RunFolder(folder).record if (folder / RECORD).exists() else None
-    job = run.job if run else control.current_job(folder, which)
+    job = run.resolved if run else control.current_job(folder, which)
     numbers = control.kept_checkpoints(folder, which)[-CHECKPOINTS_READ:]
     records, unreadable = [], []
     for number in numbers:
@@ -52,6 +52,7 @@ def audit_folder(folder: Path, which: int | None = None) -> Report:
     clients, epochs = status.clients if status else [], job.train.epochs
     handed_in = {path.stem: read_ledger(path) for path in sorted(folder.glob(f"nodes/*{SUFFIX}"))}
     ledgers = {name: events for name, (its_job, events) in handed_in.items() if its_job == job_id}
+    commit = control.last_commit(folder, which)
     report = audit_events(
         {**ledgers, **read_together(nodes)},
         job,
@@ -59,6 +60,7 @@ def audit_folder(folder: Path, which: int | None = None) -> Report:
         ending=status.ending if status and not lost_newest else None,
         roster=[client.name for client in clients if client.state != "removed"],
         partial={name for name, node in nodes.items() if not is_complete(node)} | _filled(folder),
+        recovered_from=commit.recovered_from if commit.recovered_at else None,
         # A job that diverged may have gone back to its start, and have no checkpoint.
         per_epoch={
             each.name: each.micro_batches // epochs for each in clients if each.micro_batches

@@ -37,6 +37,7 @@ class Chain:
     start: int | None  # None if no log has its beginning
     bound: int
     whole: bool  # no line of any of its servers is missing
+    has_leader: bool = False  # nor of its leader
     checkpoints: list[Checkpoint] = field(default_factory=list)
 
 
@@ -63,20 +64,34 @@ class History:
         self._saved: Counter[int] = Counter()
         self._inexact: set[int] = set()
         self._unseen: set[str] = set()  # clients with a merged contribution that no log has
+        self._recovered_from: int | None = None
         self._gather_commits(records)
         for number in sorted(evidence.generations):
             self._add_chain(number, bound)
         for _, checkpoint in sorted(self.checkpoints.items()):
             self.chains[checkpoint.generation].checkpoints.append(checkpoint)
 
-    def check(self, final: int | None) -> None:
+    @property
+    def has_every_leader(self) -> bool:
+        return not self._breaks and all(chain.has_leader for chain in self.chains.values())
+
+    @property
+    def _breaks(self) -> list[int]:
+        """The generations before which the servers' logs are gone, as they are after a restore."""
+        logged = {number for number, chain in self.chains.items() if chain.start is not None}
+        return sorted(number for number in logged if number > 1 and number - 1 not in logged)
+
+    def check(self, final: int | None, recovered_from: int | None = None) -> None:
         """`final` is the checkpoint from which the job would go on."""
+        self._recovered_from = recovered_from
+        self._doubt_lives()
         self._check_starts(final)
         self._check_blocks()
         lives: dict[str, list[Life]] = defaultdict(list)
         for life in self.evidence.lives:
-            self._check_resume(life)
-            lives[life.client].append(life)
+            if not life.in_doubt:
+                self._check_resume(life)
+                lives[life.client].append(life)
         clients = {c for each in self.evidence.generations.values() for c in each.applied}
         clients |= {c for each in self.checkpoints.values() for c in each.merged or ()}
         for client in sorted(clients | self.evidence.per_epoch.keys()):
@@ -126,16 +141,39 @@ class History:
             self._unsaved(f"the servers of generation {number} resumed from different steps")
         line = next(iter(resumes.values()))
         start, members = line["checkpoint"], line.get("members", resumes)
-        whole = all(name in resumes and name not in self.evidence.partial for name in members)
+        whole = [name in resumes and name not in self.evidence.partial for name in members]
         if start and start not in self.checkpoints:
             # Its leader died between the commit and the line, or the line has been rotated away.
             earlier = (chain for chain in reversed(self.chains.values()))
             parent = next((c for c in earlier if c.start is None or c.start < start), None)
             if parent is not None:
-                self.checkpoints[start] = Checkpoint(start, parent.number, line["version"])
+                self.checkpoints[start] = Checkpoint(
+                    start, parent.number, line["version"], merges=line.get("merges")
+                )
         elif line["version"] != (self.checkpoints[start].version if start else 0):
             self._unsaved(f"generation {number} resumed checkpoint {start} at another version")
-        self.chains[number] = Chain(number, start, line.get("bound", bound), whole)
+        self.chains[number] = Chain(
+            number, start, line.get("bound", bound), all(whole), all(whole[:1])
+        )
+
+    def _doubt_lives(self) -> None:
+        """A restore uses numbers again, so an office's log may have two generations of one number.
+
+        It is known to be in the servers' once it holds a block that they made.
+        """
+        breaks, joined, doubted = self._breaks, Counter[str](), set()
+        for life in self.evidence.lives:
+            if life.last_block:
+                made_in, block, digest = life.last_block
+                if digest in self.evidence.shared.get(block, ()):
+                    joined[life.node] = max(joined[life.node], made_in)
+            life.in_doubt = any(joined[life.node] < each <= life.generation for each in breaks)
+            if life.in_doubt and life.applied.edges:
+                doubted.add(life.node)
+        if doubted:
+            self.report.pass_over(
+                f"Some steps of {listed(doubted)}: a restore may have given up their history."
+            )
 
     def _check_starts(self, final: int | None) -> None:
         newest = 0
@@ -151,7 +189,9 @@ class History:
             self._check_start("the job would go on", final, newest)
 
     def _check_start(self, what: str, start: int, newest: int) -> None:
-        if start < newest and not self._diverged(start, newest):
+        if start < newest and start == self._recovered_from:
+            self.report.pass_over(f"The steps that `recover` gave up after checkpoint {start}.")
+        elif start < newest and not self._diverged(start, newest):
             self._unsaved(f"{what} from checkpoint {start}, although {newest} was committed")
 
     def _diverged(self, start: int, newest: int) -> bool:
@@ -162,7 +202,9 @@ class History:
         return {start, newest} <= losses.keys() and losses[newest] > losses[start]
 
     def _check_blocks(self) -> None:
-        for block, adopted in self.evidence.adopted.items():
+        for block, lives in self.evidence.adopted.items():
+            if not (adopted := {x: life.node for x, life in lives.items() if not life.in_doubt}):
+                continue
             sent = self.evidence.shared.get(block) or dict(islice(adopted.items(), 1))
             known, witness = next(iter(sent.items()))
             for digest in adopted.keys() - sent.keys():
@@ -208,6 +250,9 @@ class History:
                     ledger = self._compare(client, checkpoint.record, ledger)
                 ledgers[checkpoint.number] = ledger
         for life in lives:
+            resumed = self.checkpoints.get(life.checkpoint or 0)
+            if resumed and resumed.generation > life.generation:
+                continue  # another of that number, which a restore gave up
             again = life.applied & ledgers.get(life.checkpoint or 0, UNKNOWN).client
             if again.edges:
                 self._twice(f"{life.node} applied {named(again)} to a block that already had it")
@@ -243,15 +288,17 @@ class History:
         ledger: Ledger,
         folded: list[tuple[int, Ranges]],
     ) -> Ledger:
-        if checkpoint.merged is None:
+        by_folds = None
+        if ledger.client_exact and checkpoint.merges is not None:
+            last = bisect_right(folded, checkpoint.merges, key=itemgetter(0)) - 1
+            by_folds = folded[last][1] - ledger.client
+        seqs = by_folds if checkpoint.merged is None else checkpoint.merged.get(client, Ranges())
+        if seqs is None:
             self.report.pass_over(
                 f"Which contributions checkpoint {checkpoint.number} merged: no log has its commit."
             )
             return replace(ledger, client_exact=False)
-        seqs, where = (
-            checkpoint.merged.get(client, Ranges()),
-            f"checkpoint {checkpoint.number} merged",
-        )
+        where = f"checkpoint {checkpoint.number} merged"
         if (again := seqs & ledger.client).edges:
             self._twice(f"{where} {named(again)} of {client} a second time")
         if (alone := seqs - ledger.server).edges and ledger.server_exact:
@@ -259,10 +306,8 @@ class History:
         offered, base = self.evidence.offers.get(
             (client, chain.number, checkpoint.number), (None, None)
         )
-        has_folds = self.evidence.generations[chain.number].folds
-        if has_folds and ledger.client_exact and checkpoint.merges is not None:
-            last = bisect_right(folded, checkpoint.merges, key=itemgetter(0)) - 1
-            offered = folded[last][1] - ledger.client
+        if self.evidence.generations[chain.number].folds and by_folds is not None:
+            offered = by_folds
         elif not seqs.edges:
             return ledger
         if offered is None:

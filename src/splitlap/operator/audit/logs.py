@@ -54,6 +54,8 @@ class Life:
     checkpoint: int | None  # None where the log has lost the `resume`
     client: str = ""
     applied: Ranges = field(default_factory=Ranges)
+    last_block: tuple[int, Block, str] | None = None  # the generation that made it, and its digest
+    in_doubt: bool = False  # it may belong to a history that a restore gave up
 
 
 @dataclass
@@ -67,7 +69,7 @@ class Evidence:
     offers: dict[tuple[str, int, int], tuple[Ranges, int | None]] = field(default_factory=dict)
     # Their digests, each with a node that logged it. Processors may round the news differently.
     shared: dict[Block, dict[str, str]] = field(default_factory=lambda: defaultdict(dict))
-    adopted: dict[Block, dict[str, str]] = field(default_factory=lambda: defaultdict(dict))
+    adopted: dict[Block, dict[str, Life]] = field(default_factory=lambda: defaultdict(dict))
     withdrawn: dict[str, Ranges] = field(default_factory=lambda: defaultdict(Ranges))
     losses: dict[int, float] = field(default_factory=dict)
     peak_held: dict[str, int] = field(default_factory=dict)
@@ -217,7 +219,9 @@ class LogReader:
             self.evidence.offers[key] = seqs, event.get("base")
 
     def _adopt(self, event: Event) -> None:
-        self.evidence.adopted[_block(event)][event["digest"]] = self.node
+        self.evidence.adopted[_block(event)][event["digest"]] = self._life
+        made_in = event["made_in" if "made_in" in event else "generation"]
+        self._life.last_block = made_in, _block(event), event["digest"]
         self.report.counts["adopt"] += 1
         if not event["whole"] and event["merges"] - 1 != self._merges:
             self._lacks("saved", f"added merge {event['merges']}'s change to another block")
