@@ -26,7 +26,7 @@ def rotary_settings(config: Settings) -> Settings:
     rope, older = config.get("rope_parameters") or {}, {}
     if "sliding_attention" in rope:
         older["rope_local_base_freq"] = rope["sliding_attention"]["rope_theta"]
-    rope = dict(rope.get("full_attention", rope))
+    rope = rope.get("full_attention") or rope
     names = {"rope_theta": "rotary_emb_base", "partial_rotary_factor": "rotary_pct"}
     for name in names.keys() & rope.keys():
         older[names[name] if config["model_type"] == "gpt_neox" else name] = rope[name]
