@@ -86,6 +86,23 @@ def test_a_server_that_is_30_times_slower_drops_nothing(correction, monkeypatch)
     assert not [event for event in events(result, "drop") if event["reason"] == "stale"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="versions do not wait for it")
+def test_a_slow_servers_gradients_are_of_the_weights_that_they_are_applied_to(monkeypatch):
+    outdated = []
+
+    def finish_backward(self, task, *more, real=Trips.finish_backward):
+        before = self.done
+        real(self, task, *more)
+        outdated.append(self.done > before and task.version != self.pipeline.version)
+
+    monkeypatch.setattr(Trips, "finish_backward", finish_backward)
+    try:
+        simulate(overloaded("refresh"))
+    except Violation as violation:
+        pytest.fail(str(violation))
+    assert not any(outdated)
+
+
 def test_the_referee_notices_a_drop_from_a_servers_own_queue(monkeypatch):
     def take_gradient(self, trip, *more, real=Trips.take_gradient):
         real(self, trip, *more)

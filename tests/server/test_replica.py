@@ -5,7 +5,11 @@ from tier_helpers import on_tier
 from splitlap.job import Job, Model, Train, Wire
 from splitlap.learning.layout import Layout
 from splitlap.learning.optimizer import BlockOptimizer, server_step
+from splitlap.protocol.ledger import Record
+from splitlap.protocol.tier_messages import Close
 from splitlap.server.replica import Replica
+from splitlap.server.shared_block import PartialMerge, SharedBlock
+from splitlap.storage.contents import Contents
 
 pytestmark = pytest.mark.timeout(120, method="thread")
 
@@ -126,6 +130,25 @@ def test_soap_learns_alike_on_any_tier_and_every_server_has_the_same_state(width
     for weights, theirs in on_tier(4, work):
         assert torch.equal(weights, alone)
         torch.testing.assert_close(theirs, state, rtol=0, atol=0)
+
+
+@pytest.mark.parametrize("prose_is_served", [False, True])
+def test_no_micro_batch_counts_more_than_once_beside_an_office_of_short_answers(prose_is_served):
+    """Each token's gradient is 1, so a micro-batch is worth one rate. One server has each kind."""
+    job, nothing = make_job(optimizer="sgd"), torch.zeros(LAYOUT.size)
+    start = Contents(Record(), job, nothing, nothing, {}, (LAYOUT, LAYOUT))
+
+    def work(collective):
+        block, part = SharedBlock(job, start, collective, 128), PartialMerge.empty(LAYOUT.size)
+        if collective.rank:
+            part.add(nothing + 20, tokens=20, count=20)
+        else:
+            (part.add_served if prose_is_served else part.add)(nothing + 512, tokens=512, count=1)
+        block.merge(part, 0, Close(1, 0, True, None, 1))
+        return block.replica.weights
+
+    for weights in on_tier(2, work):
+        assert 1 <= weights.mean() / -job.rate <= 21.001
 
 
 def test_a_merge_too_small_to_hide_its_words_waits_for_more_even_across_a_restart():

@@ -294,8 +294,8 @@ class Member:
                 assert gradient is not None
                 lower, own = gradient.tensor_split([len(gradient) - len(self.replica.weights)])
                 self._run(self._tier, None, self.replica.accumulate, own, tokens, count)
-                if len(lower):  # the office's contribution will bring the counts
-                    self._run(self._merger, None, self._fold_own, self._merge, lower)
+                if len(lower):
+                    self._run(self._merger, None, self._fold_own, self._merge, lower, tokens, count)
             case s.Step(close, ages):
                 self._step(close, ages)
             case s.HeldOutPass(requests):
@@ -413,9 +413,9 @@ class Member:
         merge.add(gradient if share == 1 else share * gradient, fold.tokens, len(seqs))
         return share < 1
 
-    def _fold_own(self, merge: PartialMerge, gradient: Tensor) -> None:
+    def _fold_own(self, merge: PartialMerge, gradient: Tensor, tokens: int, count: int) -> None:
         """For the layers of the shared block that this server ran."""
-        merge.add(self._learnt.evened(gradient), 0, 0)
+        merge.add_served(self._learnt.evened(gradient), tokens, count)
 
     def _folded(self, client: str, shortened: bool) -> None:
         if shortened:

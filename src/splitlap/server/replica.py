@@ -43,6 +43,8 @@ class Total(NamedTuple):
     tokens: float
     micro_batches: float
     age_sum: float
+    served_tokens: float = 0  # of the trips for which a server ran some of the shared block
+    served: float = 0
 
     def joined_by(self, other: "Total", batch: int) -> "Total":
         """This one has aged by about as many versions as the other has batches."""
@@ -52,6 +54,8 @@ class Total(NamedTuple):
             self.tokens + other.tokens,
             self.micro_batches + other.micro_batches,
             self.age_sum + other.age_sum + waited,
+            self.served_tokens + other.served_tokens,
+            self.served + other.served,
         )
 
 
@@ -88,25 +92,30 @@ class Replica:
             self._waiting = Total(gradient, *optimizer_state[WAITING].tolist())
         self.weights = weights.to(device)
         self._gradient = torch.zeros_like(self.weights)
-        self._tokens = self._count = 0
-        self._age_sum = 0.0
+        self._counts = np.zeros(len(Total._fields) - 1)
 
-    def accumulate(self, gradient_sum: Tensor, tokens: int, count: int, age_sum: float = 0) -> None:
+    def accumulate(
+        self,
+        gradient_sum: Tensor,
+        tokens: int,
+        count: int,
+        age_sum: float = 0,
+        served_tokens: int = 0,
+        served: int = 0,
+    ) -> None:
         """Adds the summed gradient of `count` micro-batches with `tokens` labelled tokens.
 
-        `age_sum` is the sum of their ages in server versions, which only a merge heeds.
+        Only a merge heeds the rest. `age_sum` is the sum of their ages in server versions.
         """
         self._gradient += gradient_sum.to(self._gradient.device)
-        self._tokens += tokens
-        self._count += count
-        self._age_sum += age_sum
+        self._counts += tokens, count, age_sum, served_tokens, served
 
     def step(self, batch: int, progress: float, share: float = 1) -> Tensor:
         """Steps on every server, by `share` of the rate. Returns the weights as a new tensor."""
         total = self._reduce()
         if self._waiting:
             total, self._waiting = self._waiting.joined_by(total, batch), None
-        gradient, tokens, count, age_sum = total
+        gradient, tokens, count, age_sum, served_tokens, served = total
         if self._shared_width is None:
             if not tokens:
                 return self.weights
@@ -115,7 +124,8 @@ class Replica:
             self._waiting = total
             return self.weights
         else:
-            age = age_sum / count
+            # Or prose that a server ran would be divided by the few tokens of short answers.
+            age, tokens = age_sum / count, max(tokens, count * served_tokens / max(1, served))
             step = shared_step(self._job, progress, tokens, count / batch, age, self._shared_width)
         square = gradient.new_tensor([squared_norm(gradient)], dtype=torch.float64)
         squares = self._gather(square, [1] * len(self._sizes))
@@ -141,17 +151,16 @@ class Replica:
         return state
 
     def _reduce(self) -> Total:
-        counts = self._note(self._tokens, self._count, self._age_sum)
+        counts = self._note(*self._counts)
         pieces = self._gradient.to(self._dtype).split(self._sizes)
         sizes = [size + len(counts) for size in self._sizes]
         outgoing = torch.cat([part for piece in pieces for part in (piece, counts)]).split(sizes)
         length = sizes[self._collective.rank]
         parts = self._collective.exchange(outgoing, [length] * len(sizes)).view(-1, length)
         self._gradient.zero_()
-        self._tokens = self._count = 0
-        self._age_sum = 0.0
+        self._counts.fill(0)
         sums, notes = parts.tensor_split([-len(counts)], dim=1)
-        totals = notes.flatten().clone().view(torch.float32).view(-1, 3).sum(0).tolist()
+        totals = notes.flatten().clone().view(torch.float32).view(len(sizes), -1).sum(0).tolist()
         return Total(sums.sum(0, dtype=torch.float32), *totals)
 
     def _gather(self, own: Tensor, sizes: list[int]) -> Tensor:

@@ -24,6 +24,8 @@ class PartialMerge:
     gradient: Tensor
     tokens: int = 0
     count: int = 0
+    served_tokens: int = 0
+    served: int = 0
 
     @classmethod
     def empty(cls, size: int) -> "PartialMerge":
@@ -33,6 +35,12 @@ class PartialMerge:
         self.gradient[: len(gradient)] += gradient.cpu()
         self.tokens += tokens
         self.count += count
+
+    def add_served(self, gradient: Tensor, tokens: int, count: int) -> None:
+        """For layers that the server ran. Those trips' contributions may join a later merge."""
+        self.add(gradient, 0, 0)
+        self.served_tokens += tokens
+        self.served += count
 
 
 class SharedBlock:
@@ -51,7 +59,8 @@ class SharedBlock:
     def merge(self, part: PartialMerge, ages: int, close: Close) -> tuple[bytes, bytes]:
         """Steps it with the other servers. Returns it coded whole, and as news."""
         learnt, codec = self._learnt, self._codec
-        self.replica.accumulate(part.gradient, part.tokens, part.count, ages)
+        served = part.served_tokens, part.served
+        self.replica.accumulate(part.gradient, part.tokens, part.count, ages, *served)
         weights = self.replica.step(close.batch, close.progress, close.share).cpu()
         if not weights.abs().max() <= LARGEST_WEIGHT:
             self.has_blown_up, weights = True, learnt.take(self.held)
