@@ -172,6 +172,21 @@ async def test_a_proxy_gets_its_password_and_nothing_readable():
         assert not any(word in proxy.carried for word in (b"canary", b"office", b"Splitlap"))
 
 
+@pytest.mark.parametrize("alert", [42, 45, 48])  # bad certificate, expired, unknown authority
+@on_uvloop
+async def test_an_alert_from_a_stranger_is_no_refusal(alert):
+    async def firewall(reader, writer):
+        await reader.read(1)
+        writer.write(bytes([21, 3, 3, 0, 2, 2, alert]))
+        await reader.read()
+        writer.close()
+
+    async with await asyncio.start_server(firewall, HOST, 0) as server:
+        with pytest.raises(ChannelClosed) as closed:
+            await dial(f"{HOST}:{server.sockets[0].getsockname()[1]}", CLIENT, silence=60)
+    assert not (closed.value.refused or closed.value.by_date) and "alert" in closed.value.reason
+
+
 @on_uvloop
 async def test_trouble_on_the_way_is_named_and_is_no_refusal():
     async with Proxy(status="407 Proxy Authentication Required") as proxy:

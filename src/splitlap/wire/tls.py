@@ -167,13 +167,14 @@ class TlsStream(asyncio.BufferedProtocol):
             self.transport.write(data)
 
     def _fail(self, error: Exception) -> None:
+        closed = _explain(error, is_authentic=self.peer is not None)
         if self.peer is None and self._outgoing.pending:
             # Closing over unread bytes would reset the connection, and the alert would be lost.
             self._flush()
             asyncio.get_running_loop().call_later(1, self.transport.abort)
-            self._report(_explain(error))
+            self._report(closed)
         else:
-            self.close(_explain(error))
+            self.close(closed)
 
     def _report(self, closed: ChannelClosed) -> None:
         self.closed = closed
@@ -185,7 +186,8 @@ class TlsStream(asyncio.BufferedProtocol):
         on_closed(closed)
 
 
-def _explain(error: Exception) -> ChannelClosed:
+def _explain(error: Exception, is_authentic: bool) -> ChannelClosed:
+    """Until the peer has shown its certificate, an alert may come from anything on the way."""
     if isinstance(error, ssl.SSLCertVerificationError):
         # Not a refusal: a hotel's login page or a wrong clock says nothing about our credentials.
         if error.verify_code in (_NOT_YET_VALID, _EXPIRED):
@@ -196,6 +198,6 @@ def _explain(error: Exception) -> ChannelClosed:
             f"the peer is not of this cluster ({error.verify_message}). Check the address, and "
             "exempt it from any firewall that inspects TLS"
         )
-    if cause := _ALERTS.get(alert := getattr(error, "reason", "")):
+    if is_authentic and (cause := _ALERTS.get(alert := getattr(error, "reason", ""))):
         return ChannelClosed(f"{cause}. {_CURE}", refused=True, by_date=alert != _UNKNOWN_CA)
     return ChannelClosed(f"TLS failed: {error}")
