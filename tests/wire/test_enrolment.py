@@ -12,7 +12,9 @@ from wire_helpers import HOST, NOTE, Note, Proxy, credentials_for, on_uvloop, sh
 
 from splitlap.cli.main import main
 from splitlap.client import enrol as client_module
+from splitlap.client.dialler import OfficeOptions
 from splitlap.client.enrol import enrol, remember_servers, renew_if_due
+from splitlap.client.requests import open_dialler
 from splitlap.errors import UserError
 from splitlap.job import Job, Model
 from splitlap.learning.builtin import write_builtin_model
@@ -86,7 +88,7 @@ async def test_an_office_joins_every_server_with_a_key_of_its_own(cluster, tmp_p
     (tmp_path / "invite").unlink()
     remember_servers(tmp_path / "node", ["new:1", addresses[1]])
     again, remembered = await enrol(tmp_path / "invite", tmp_path / "node")  # no server is up
-    assert again.identity == credentials.identity and remembered == [addresses[1], "new:1"]
+    assert again.identity == credentials.identity and remembered == [*addresses, "new:1"]
 
 
 @on_uvloop
@@ -177,8 +179,11 @@ async def test_an_ended_office_is_out_until_it_is_invited_again(cluster, tmp_pat
 async def test_a_revoked_server_neither_joins_nor_answers(cluster, tmp_path):
     async with running(tmp_path) as (revoked, kept):
         cluster.revoke("s0")
-        credentials, addresses = await enrol(tmp_path / "invite", tmp_path / "node")
-        assert addresses == [kept.address]
+        kept.roster.read()
+        office = await open_dialler(OfficeOptions(tmp_path / "invite", tmp_path / "node"))
+        assert office.servers == [kept.address]
+        credentials = office.credentials
+        credentials.revoked.clear()  # as in an office that has yet to hear
         assert "revoked" in await refusal(kept, revoked.credentials)
         with pytest.raises(ChannelClosed, match="no longer part") as closed:
             await greeting(revoked, credentials)

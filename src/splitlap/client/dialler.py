@@ -2,9 +2,11 @@
 
 import asyncio
 import dataclasses
+import math
 import random
 import time
-from contextlib import suppress
+from collections.abc import Collection
+from contextlib import closing, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
@@ -30,8 +32,10 @@ from splitlap.storage.jobs import job_folder
 from splitlap.wire.channel import OFFICE_HEARTBEAT_SECONDS, Channel, ChannelClosed
 from splitlap.wire.connect import dial
 from splitlap.wire.credentials import Credentials
+from splitlap.wire.revocation import SERVERS_PATH, Revocation, Servers
 
 FROM_SERVER: msgspec.msgpack.Decoder[m.Message] = msgspec.msgpack.Decoder(m.FromServer)
+_SERVERS = msgspec.msgpack.Decoder(Servers)
 SILENCE_SECONDS = 10.0
 DOUBT_SECONDS = 1.25 * OFFICE_HEARTBEAT_SECONDS  # of silence, and two round trips for a lost packet
 DOUBT_GAP_SECONDS = 10.0  # each handshake costs the server
@@ -39,6 +43,9 @@ RENEWAL_SECONDS = 3600.0
 GREETING_SECONDS = 2.5  # at first, for about four round trips
 LONGEST_GREETING_SECONDS = 4 * SILENCE_SECONDS
 LONGEST_PAUSE_SECONDS = 5.0
+ASK_SECONDS = 60.0  # between two questions of who has been revoked
+ASK_NEXT_SECONDS = 0.5
+SERVERS_BYTES = 2**20  # thousands of revocations
 UPGRADE_SECONDS, UPGRADE_NEWS_SECONDS = 30.0, 3600.0
 
 
@@ -94,6 +101,9 @@ class Dialler:
         self._failures = 0
         self._patience = GREETING_SECONDS
         self._replacement: tuple[Channel, m.Settings] | None = None
+        self._revocations: set[Revocation] = set()
+        self._asked_at = -math.inf
+        self._asker: asyncio.Task[None] | None = None
 
     @classmethod
     async def open(cls, options: OfficeOptions) -> "Dialler":
@@ -130,8 +140,65 @@ class Dialler:
 
     async def connect(self) -> tuple[Channel, m.Settings]:
         """Tries for as long as it takes. Raises `UserError` only if the office is refused."""
-        self._channel, settings = await self._keep_trying()
-        return self._channel, settings
+        if self._asker:
+            self._asker.cancel()
+        while True:
+            channel, settings = await self._keep_trying()
+            self._channel = channel
+            if time.monotonic() > self._asked_at + 2 * ASK_SECONDS:
+                await self.ask_around()
+            if channel.peer.serial not in self.credentials.revoked:
+                self._asker = asyncio.create_task(self._keep_asking(channel))
+                return channel, settings
+            channel.close()
+
+    async def ask_around(self, seconds: float | None = None) -> None:
+        """Learns who has been revoked from two servers, since none would say so of itself."""
+        answers: dict[str, Servers] = {}
+
+        async def ask(address: str) -> None:
+            with suppress(ChannelClosed, TimeoutError):
+                async with asyncio.timeout(seconds or self._patience):
+                    with closing(channel := await self._dial(address, SERVERS_PATH)):
+                        channel.limit = SERVERS_BYTES
+                        answers[channel.peer.serial] = await channel.receive(_SERVERS)
+
+        untried = random.sample(self.servers, len(self.servers))
+        asking: set[asyncio.Task[None]] = set()
+        try:
+            while len(answers) < 2 and (untried or asking):
+                if untried:
+                    asking.add(asyncio.create_task(ask(untried.pop())))
+                _, asking = await asyncio.wait(
+                    asking, timeout=ASK_NEXT_SECONDS, return_when=asyncio.FIRST_COMPLETED
+                )
+        finally:
+            for task in asking:
+                task.cancel()
+        if answers:
+            self._asked_at = time.monotonic()
+        told = {each for answer in answers.values() for each in answer.revocations}
+        root = self.credentials.root
+        news = {each for each in told - self._revocations if each.is_signed_by(root)}
+        gone = {each.address for each in news if each.serial not in self.credentials.revoked}
+        self._revocations |= news
+        self.credentials.revoked.update(each.serial for each in news)
+        honest = (answers[serial] for serial in answers.keys() - self.credentials.revoked)
+        self._note_servers([address for each in honest for address in each.addresses], gone)
+
+    async def _keep_asking(self, channel: Channel) -> None:
+        await asyncio.sleep(self._asked_at + ASK_SECONDS - time.monotonic())
+        while not channel.closed:
+            await self.ask_around(LONGEST_GREETING_SECONDS)  # behind the tensors
+            if channel.peer.serial in self.credentials.revoked:
+                channel.close("it has been revoked")
+            await asyncio.sleep(ASK_SECONDS)
+
+    def _note_servers(self, listed: list[str], gone: Collection[str] = ()) -> None:
+        kept = [address for address in self.servers if address in listed or address not in gone]
+        self.servers = list(dict.fromkeys([*kept, *listed])) or self.servers
+        with suppress(UserError):  # a full disk must not stop the training
+            remember_servers(self.options.folder, self.servers, self._revocations)
 
     async def _keep_trying(self) -> tuple[Channel, m.Settings]:
         replacement, self._replacement = self._replacement, None
@@ -144,6 +211,11 @@ class Dialler:
                 greeted = await self._try_next()
                 note_release(self.options.folder, "")
                 return greeted
+            except TurnedAway:
+                known = len(self.credentials.revoked)
+                await self.ask_around()
+                if len(self.credentials.revoked) == known:  # or it may have been a revoked server
+                    raise
             except OtherRelease as other:
                 note_release(self.options.folder, other.release)
                 self.commentary.say(upgrade_advice(other.release), gap=UPGRADE_NEWS_SECONDS)
@@ -182,16 +254,19 @@ class Dialler:
             await asyncio.sleep(RENEWAL_SECONDS)
             await renew_if_due(self.credentials, self.options.folder, self.options.proxy)
 
+    async def _dial(self, address: str, path: str) -> Channel:
+        return await dial(
+            address,
+            self.credentials,
+            silence=SILENCE_SECONDS,
+            proxy=self.options.proxy,
+            max_mbps=self.options.max_mbps,
+            path=path,
+        )
+
     async def dial(self, address: str, path: str = "/") -> Channel:
         try:
-            return await dial(
-                address,
-                self.credentials,
-                silence=SILENCE_SECONDS,
-                proxy=self.options.proxy,
-                max_mbps=self.options.max_mbps,
-                path=path,
-            )
+            return await self._dial(address, path)
         except ChannelClosed as closed:
             failure = judged(closed, self.credentials, address)
             if failure.release:
@@ -212,12 +287,10 @@ class Dialler:
         if not isinstance(settings, m.Settings):
             channel.close("expected the job's settings")
             raise ChannelClosed("the server did not send the job's settings")
-        if settings.servers and set(settings.servers) != set(self.servers):
-            self.servers = settings.servers
-            if self.home not in self.servers:  # it was revoked, or has moved
-                self.home = address
-            with suppress(UserError):  # a full disk must not stop the training
-                remember_servers(self.options.folder, settings.servers)
+        if not set(settings.servers) <= set(self.servers):
+            self._note_servers(settings.servers)
+        if settings.servers and self.home not in settings.servers:  # it was revoked, or has moved
+            self.home = address
         return channel, settings
 
     async def _try_next(self) -> tuple[Channel, m.Settings]:

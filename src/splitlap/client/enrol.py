@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import random
+from collections.abc import Collection
 from contextlib import suppress
 from pathlib import Path
 
@@ -21,6 +22,7 @@ from splitlap.wire.invite import (
     Invite,
     read_invite,
 )
+from splitlap.wire.revocation import Revocation
 
 CREDENTIALS_FILE = "credentials.json"
 RELEASE_FILE = "needed-release"
@@ -38,6 +40,12 @@ class _Kept(msgspec.Struct, frozen=True):
     key: str
     servers: list[str]
     chain: str = ""  # empty until a server has answered
+    revocations: frozenset[Revocation] = frozenset()
+
+    def credentials(self, key: str, chain: str) -> Credentials:
+        credentials = Credentials(self.root, key, chain)
+        credentials.revoked.update(each.serial for each in self.revocations)
+        return credentials
 
 
 async def enrol(
@@ -51,8 +59,9 @@ async def enrol(
             whose = "another cluster" if kept.root != invite.root else repr(kept.name)
             raise UserError(f"{node_dir} belongs to {whose}. Choose another folder with --dir.")
         if kept is None or kept.serial != invite.serial:
-            kept = await _spend(invite, node_dir, proxy, keep_trying)
-    credentials = Credentials(kept.root, kept.key, kept.chain)
+            revocations = kept.revocations if kept else frozenset()
+            kept = await _spend(invite, revocations, node_dir, proxy, keep_trying)
+    credentials = kept.credentials(kept.key, kept.chain)
     await renew_if_due(credentials, node_dir, proxy)
     return credentials, kept.servers
 
@@ -74,11 +83,23 @@ async def renew_if_due(credentials: Credentials, node_dir: Path, proxy: str | No
         )
 
 
-def remember_servers(node_dir: Path, servers: list[str]) -> None:
+def remember_servers(
+    node_dir: Path, servers: list[str], revocations: Collection[Revocation] = ()
+) -> None:
     """Keeps today's addresses for the next start, when those in the invite may all be gone."""
     kept = _load(node_dir / CREDENTIALS_FILE)
-    if kept and servers and set(servers) != set(kept.servers):
-        _save(node_dir / CREDENTIALS_FILE, _with_servers(kept, servers))
+    if kept is None:
+        return
+    gone = {each.address for each in revocations if each not in kept.revocations} - {*servers}
+    new = replace(
+        kept,
+        servers=[
+            address for address in _with_servers(kept, servers).servers if address not in gone
+        ],
+        revocations=kept.revocations.union(revocations),
+    )
+    if new.servers and new != kept:
+        _save(node_dir / CREDENTIALS_FILE, new)
 
 
 def note_release(node_dir: Path, release: str) -> bool:
@@ -111,7 +132,13 @@ def judged(closed: ChannelClosed, credentials: Credentials, address: str) -> Cha
     )
 
 
-async def _spend(invite: Invite, node_dir: Path, proxy: str | None, keep_trying: bool) -> _Kept:
+async def _spend(
+    invite: Invite,
+    revocations: frozenset[Revocation],
+    node_dir: Path,
+    proxy: str | None,
+    keep_trying: bool,
+) -> _Kept:
     # The key is on disk before any server sees it, so a crash or a lost reply costs only a retry.
     pending_path = node_dir / f"enrolling-{invite.serial}.json"
     pending = _load(pending_path)
@@ -119,7 +146,8 @@ async def _spend(invite: Invite, node_dir: Path, proxy: str | None, keep_trying:
         key = key_to_text(new_key())
         pending = _Kept(invite.name, invite.serial, invite.root, key, invite.servers)
         _save(pending_path, pending)
-    bootstrap = Credentials(invite.root, invite.key, invite.chain)
+    pending = replace(pending, revocations=revocations)
+    bootstrap = pending.credentials(invite.key, invite.chain)
     pause, warned = 0.1, False
     while True:
         try:
@@ -178,10 +206,11 @@ async def _ask(
 
 
 def _with_servers(kept: _Kept, servers: list[str]) -> _Kept:
-    """Keeps the invite's order, which spreads the offices over the servers."""
-    known = [address for address in kept.servers if address in servers]
-    new = [address for address in servers if address not in known]
-    return replace(kept, servers=known + new or kept.servers)
+    """Keeps the invite's order, which spreads the offices over the servers.
+
+    A server can only add addresses. Taking one away needs the root key's word.
+    """
+    return replace(kept, servers=list(dict.fromkeys([*kept.servers, *servers])))
 
 
 def _load(path: Path) -> _Kept | None:

@@ -11,7 +11,7 @@ from types import UnionType
 
 from msgspec.structs import replace
 
-from splitlap.client.dialler import FROM_SERVER, Dialler, OfficeOptions
+from splitlap.client.dialler import FROM_SERVER, SILENCE_SECONDS, Dialler, OfficeOptions
 from splitlap.client.enrol import enrol
 from splitlap.errors import RunError, UserError
 from splitlap.job import FIRST_JOB, job_number
@@ -32,7 +32,9 @@ REACH_CURE = (
 async def open_dialler(options: OfficeOptions) -> Dialler:
     """Raises `ChannelClosed` if the office has yet to enrol and no server answers."""
     enrolled = await enrol(options.invite, options.folder, options.proxy, keep_trying=False)
-    return Dialler(options, *enrolled)
+    dialler = Dialler(options, *enrolled)
+    await dialler.ask_around(SILENCE_SECONDS)
+    return dialler
 
 
 async def ask_settings(options: OfficeOptions, number: int | None = None) -> m.Settings:

@@ -26,6 +26,7 @@ from splitlap.wire.credentials import (
     public_key,
 )
 from splitlap.wire.invite import ENROL_PATH, CertificateReply, CertificateRequest, read_invite
+from splitlap.wire.revocation import SERVERS_PATH, Servers
 
 _REQUEST = msgspec.msgpack.Decoder(CertificateRequest)
 _NO_REGISTRY = "the server cannot reach its registry just now"
@@ -58,6 +59,8 @@ class ServerIdentity:
         )
 
     def note_caller(self, caller: Caller, refusal: str) -> None:
+        if caller.path == SERVERS_PATH:  # which an ended invite may ask for too
+            return
         peer = caller.peer
         if peer and (peer.role in ("client", "invite") or (refusal and peer.role == "server")):
             self.sightings.note(peer.name, release=caller.release, address=caller.address)
@@ -102,14 +105,18 @@ async def serve(
 ) -> Listener:
     """Listens. `handler` sees only members of the roster, and never an enrolment or a renewal."""
 
-    async def admit(peer: Identity, issuer: str) -> None:
+    async def admit(peer: Identity, issuer: str, path: str) -> None:
         if await _objection(server.roster, server.credentials.identity):
             raise ChannelClosed("this server is no longer part of the cluster")
-        if objection := await _objection(server.roster, peer, issuer):
+        # An office that only a revoked server has enrolled must be able to learn of that.
+        if path != SERVERS_PATH and (objection := await _objection(server.roster, peer, issuer)):
             raise ChannelClosed(objection, refused=True)
 
     async def dispatch(channel: Channel) -> None:
-        if channel.peer.role == "invite" or channel.path == ENROL_PATH:
+        if channel.path == SERVERS_PATH:
+            roster = server.roster.last_read()
+            channel.send(Servers(list(roster.servers.values()), roster.revocations))
+        elif channel.peer.role == "invite" or channel.path == ENROL_PATH:
             await _serve_enrolment(channel, server)
         else:
             await handler(channel)

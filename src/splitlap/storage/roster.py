@@ -19,6 +19,7 @@ from msgspec.structs import replace
 from splitlap.errors import UserError
 from splitlap.storage.registry import Entry, Registry
 from splitlap.wire.credentials import Identity
+from splitlap.wire.revocation import Revocation
 
 # Rewritten after each change, so that a reader can tell with one small read that nothing changed.
 _CHANGES = "roster/changes"
@@ -35,15 +36,28 @@ class Member(msgspec.Struct, frozen=True, omit_defaults=True):
     address: str = ""  # a server's
     key: str = ""  # an office's, once it has enrolled
     invited_at: float = 0  # orders one name's invites
+    revocations: tuple[Revocation, ...] = ()  # of all this server's invites that have ended
+
+    @property
+    def is_signed_off(self) -> bool:
+        return any(each.serial == self.serial for each in self.revocations)
 
 
 def _merged(known: Member | None, other: Member | None) -> Member | None:
     if known is None or other is None:
         return known or other
     if known.serial != other.serial:
-        return other if other.invited_at > known.invited_at else known
-    state = max(known.state, other.state, key=("active", "left", "revoked").index)
-    return replace(known, state=state, key=known.key or other.key)
+        merged = other if other.invited_at > known.invited_at else known
+    else:
+        state = max(known.state, other.state, key=("active", "left", "revoked").index)
+        merged = replace(known, state=state, key=known.key or other.key)
+    merged = replace(merged, revocations=_all_revocations(known, other))
+    return replace(merged, state="revoked") if merged.is_signed_off else merged
+
+
+def _all_revocations(*members: Member) -> tuple[Revocation, ...]:
+    """In one order, so that equal rosters compare equal."""
+    return tuple(sorted({each for member in members for each in member.revocations}))
 
 
 _decode = msgspec.json.Decoder(Member).decode
@@ -91,6 +105,10 @@ class RosterView:
     def servers(self) -> dict[str, str]:
         return {member.name: member.address for member in self.active("server")}
 
+    @cached_property
+    def revocations(self) -> list[Revocation]:
+        return [each for member in self.members.values() for each in member.revocations]
+
     def allows(self, identity: Identity) -> bool:
         """Whether a connection that was admitted may stay."""
         return _objection(self.members.get(identity.name), identity) is None
@@ -100,7 +118,7 @@ class RosterView:
 
 
 class Roster:
-    """Every call but `vouches_for` blocks, and may raise `RegistryUnavailable`."""
+    """Every call but `vouches_for` and `last_read` blocks, and may raise `RegistryUnavailable`."""
 
     def __init__(self, registry: Registry) -> None:
         self._registry = registry
@@ -131,6 +149,9 @@ class Roster:
         if known != self._scanned[2].members:
             self._scanned = (None, -_RESCAN_SECONDS, self._scanned[2])
         return known
+
+    def last_read(self) -> RosterView:
+        return self._scanned[2]
 
     def servers(self) -> dict[str, str]:
         return self._scan(_FOLDERS["server"]).servers
@@ -196,7 +217,8 @@ class Roster:
 
         def put(member: Member) -> None:
             earlier = self._get(member.role, member.name)[0] or member
-            member = replace(member, invited_at=max(time.time(), earlier.invited_at + 1))
+            at = max(time.time(), earlier.invited_at + 1)
+            member = replace(member, invited_at=at, revocations=_all_revocations(earlier, member))
             self._registry.put(_FOLDERS[member.role] + member.name, msgspec.json.encode(member))
 
         with ThreadPoolExecutor(_WRITERS) as writers:

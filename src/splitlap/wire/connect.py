@@ -41,11 +41,12 @@ class Caller(NamedTuple):
     peer: Identity | None  # TLS does not say whose certificate it has refused
     release: str = ""
     expires_at: float = 0
+    path: str = "/"
 
 
 Note = Callable[[Caller, str], None]  # with the reason, if it is refused
 Handler = Callable[[Channel], Awaitable[None]]
-Admit = Callable[[Identity, str], Awaitable[None]]  # with the serial of its issuer
+Admit = Callable[[Identity, str, str], Awaitable[None]]  # with its issuer's serial, and the path
 
 log = logging.getLogger(__name__)
 _library_log = log.getChild("websockets")
@@ -96,6 +97,8 @@ async def _call(
         peer = await opening.peer(silence)
         if peer.role != "server":
             raise ChannelClosed(f"{address} is not a server")
+        if peer.serial in credentials.revoked:
+            raise ChannelClosed(f"the server at {address} has been revoked")
         request = websocket.connect()
         request.headers.update({_VERSION: _version(credentials.identity), _SILENCE: str(silence)})
         request.headers.update({_RATE: str(rate), _RELEASE: RELEASE})
@@ -215,11 +218,12 @@ class Listener:
             raise
         request = await opening.head(HANDSHAKE_SECONDS)
         assert isinstance(request, Request)
-        caller = Caller(stream.address, peer, _release(request.headers), stream.peer_expires_at)
+        release = _release(request.headers)
+        caller = Caller(stream.address, peer, release, stream.peer_expires_at, request.path)
         try:
             _require_our_version(request.headers, peer)
             if self._admit:
-                await self._admit(peer, stream.peer_issuer)
+                await self._admit(peer, stream.peer_issuer, request.path)
             peer_silence, rate = _number(request.headers, _SILENCE), _number(request.headers, _RATE)
             response = websocket.accept(request)
             self._note(caller, "")

@@ -187,6 +187,7 @@ class Credentials:
     def __init__(self, root: str, key: str, chain: str) -> None:
         self.root = root
         self.key = key
+        self.revoked: set[str] = set()  # the serials of servers that it will not talk to
         self.replace(chain)
 
     def replace(self, chain: str) -> None:

@@ -1,0 +1,156 @@
+"""An office and a server that was revoked, but never heard of it or will not say."""
+
+import asyncio
+from contextlib import ExitStack, asynccontextmanager
+
+import pytest
+from msgspec.structs import replace
+from ports import reserved_address
+
+from splitlap.client import dialler, requests
+from splitlap.client.dialler import FROM_SERVER, Dialler
+from splitlap.protocol import messages as m
+from splitlap.server.enrol import open_server, serve
+from splitlap.storage.registry import RegistrySettings, open_registry
+from splitlap.storage.roster import Roster
+from splitlap.wire.channel import ChannelClosed
+from splitlap.wire.revocation import Revocation
+from splitlap.wire.sockets import split_address
+
+
+@pytest.fixture(autouse=True)
+def _patient(monkeypatch):
+    monkeypatch.setattr(dialler, "GREETING_SECONDS", 60)
+
+
+def read_server(site, name):
+    server = open_server(site.folder / f"{name}.invite")
+    server.roster.read()
+    return server
+
+
+@asynccontextmanager
+async def listening(site, *servers):
+    """Each goes by the roster as it last read it."""
+    with ExitStack() as cleanup:
+        for server in servers:
+
+            async def greet(channel, server=server):
+                listed = list(server.roster.last_read().servers.values())
+                channel.send(m.Settings(site.job, "", listed))
+                await channel.receive(FROM_SERVER)
+
+            listener = await serve(server, *split_address(server.address), greet, lambda _: 60)
+            cleanup.callback(listener.close)
+        async with asyncio.timeout(120):
+            yield
+
+
+def story(test):
+    """The office has enrolled, and dials `stale` first."""
+
+    async def run(site, monkeypatch):
+        servers = [read_server(site, f"server-{n}") for n in range(2)]
+        async with listening(site, *servers):
+            home = (await Dialler.open(site.options)).home
+        for server in servers:
+            server.roster.read()
+        stale, honest = sorted(servers, key=lambda server: server.address != home)
+        await test(site, monkeypatch, stale, honest)
+
+    def blocking(site, monkeypatch):
+        asyncio.run(run(site, monkeypatch))
+
+    return blocking
+
+
+def end(site, how, name):
+    if how == "revoke":
+        site.cluster.revoke(name)
+    else:
+        site.cluster.invite_server(name, reserved_address(), site.folder / "again.invite")
+
+
+@pytest.mark.parametrize("how", ["revoke", "invite again"])
+def test_an_office_that_starts_refuses_a_revoked_server_for_good(site, monkeypatch, how):
+    async def test(site, _, stale, honest):
+        end(site, how, stale.name)
+        honest.roster.read()
+        async with listening(site, stale, honest):
+            channel, _ = await (await Dialler.open(site.options)).connect()
+            assert channel.peer.name == honest.name
+        async with listening(site, stale):
+            restarted = await Dialler.open(site.options)
+            assert stale.address not in restarted.servers
+            with pytest.raises(ChannelClosed, match="has been revoked"):
+                await restarted.greet(stale.address)
+
+    story(test)(site, monkeypatch)
+
+
+@story
+async def test_an_office_leaves_a_server_that_is_revoked_under_it(site, monkeypatch, stale, honest):
+    monkeypatch.setattr(dialler, "ASK_SECONDS", 0.05)
+    async with listening(site, stale, honest):
+        channel, _ = await (await Dialler.open(site.options)).connect()
+        assert channel.peer.name == stale.name
+        site.cluster.revoke(stale.name)
+        honest.roster.read()
+        with pytest.raises(ChannelClosed, match="has been revoked"):
+            await channel.receive(FROM_SERVER)
+
+
+@story
+async def test_a_revoked_server_cannot_turn_an_office_away(site, monkeypatch, stale, honest):
+    site.cluster.revoke(stale.name)
+    honest.roster.read()
+    monkeypatch.setattr(stale.roster, "vouches_for", lambda peer: peer.role == "server")
+    monkeypatch.setattr(stale.roster, "objection", lambda _: "go away")
+    async with listening(site, stale, honest):
+        channel, _ = await (await Dialler.open(site.options)).connect()
+        assert channel.peer.name == honest.name
+
+
+@story
+async def test_no_server_can_take_another_off_an_offices_list(site, _, stale, honest):
+    site.cluster.invite_server("new", added := reserved_address(), site.folder / "new.invite")
+    honest.roster.read()
+    async with listening(site, honest):
+        assert added in (await requests.open_dialler(site.options)).servers
+    target = honest.credentials.identity.serial
+    forged = Revocation.signed(stale.credentials.authority, target, honest.address)
+    stale.roster.last_read().revocations.append(forged)
+    async with listening(site, stale):
+        office = await Dialler.open(site.options)
+        await office.connect()
+    for each in office, await Dialler.open(site.options):
+        assert {added, honest.address} <= set(each.servers) and not each.credentials.revoked
+
+
+def test_a_revoked_server_cannot_write_its_invite_back_into_the_roster(site):
+    active = site.cluster.refresh().members["server-0"]
+    site.cluster.revoke("server-0")
+    witness = read_server(site, "server-1").roster
+    for forged in replace(active, serial="0" * 32), active:
+        Roster(site.cluster.shared).add([forged])
+        view = witness.read()
+    assert list(view.servers) == ["server-1"]
+
+
+def test_a_server_that_the_first_release_revoked_is_signed_off_too(site):
+    settings = RegistrySettings(path=site.cluster.settings.path)
+    Roster(open_registry(settings)).revoke("server-0")
+    site.cluster.refresh()
+    (revocation,) = read_server(site, "server-1").roster.read().revocations
+    assert revocation.address == site.addresses[0]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only another server can tell the office"
+)
+@story
+async def test_an_office_that_reaches_no_other_server_refuses_it_too(site, _, stale, honest):
+    site.cluster.revoke(stale.name)
+    async with listening(site, stale):
+        office = await requests.open_dialler(site.options)
+        assert stale.credentials.identity.serial in office.credentials.revoked
