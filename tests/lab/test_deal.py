@@ -127,14 +127,19 @@ def test_an_office_whose_folder_holds_a_run_is_not_left_out(tmp_path):
         prepare_offices(job(data), tmp_path / "run")
 
 
-def test_no_two_clients_get_the_same_paragraph(tmp_path):
+def test_a_documents_copies_and_versions_go_to_one_client(tmp_path):
     notes = [f"Note {n} is about a lease that ends early in the spring.\n" for n in range(30)]
-    texts = [*notes, *notes, "Memo\n\n" + notes[0] + "It was filed.", "short", "short"]
+    longer = [
+        f"{note}Reply {n} says that the notice came too late.\n" for n, note in enumerate(notes)
+    ]
+    form = "This letter is confidential, and is meant only for its addressee.\nRef. "
+    texts = [*longer[:15], *notes, *notes, *longer[15:], *(f"{form}{n}" for n in range(99))]
     (tmp_path / "all.jsonl").write_text("\n".join(json.dumps({"text": x}) for x in texts))
-    offices = prepare_offices(job(tmp_path / "all.jsonl"), tmp_path / "run")
-    dealt = "".join(documents(*offices.values()))
-    for part in (*(f"Note {n} " for n in range(30)), "short", "It was filed"):
-        assert dealt.count(part) == 1
+    offices = prepare_offices(job(tmp_path / "all.jsonl", skew=0), tmp_path / "run")
+    shares = ["".join(documents(each)) for each in offices.values()]
+    for n in range(30):
+        assert [x.count(f"Note {n} ") for x in shares if f"Note {n} " in x] == [2]
+    assert max(map(len, shares)) < 2 * min(map(len, shares))
 
 
 def test_a_dealt_corpus_may_move_but_not_become_another(corpus, tmp_path, caplog):

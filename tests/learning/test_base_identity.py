@@ -7,6 +7,7 @@ import shutil
 import pytest
 from msgspec.structs import replace
 from tiny_models import job_for, moved_weights, write_model
+from transformers import AutoModelForCausalLM
 
 from splitlap.errors import UserError
 from splitlap.learning import model_files
@@ -61,3 +62,13 @@ def test_an_adapter_names_a_place_that_has_its_base(base, tmp_path, name, revisi
     export(base, job, *moved_weights(base, job), tmp_path / "out")
     config = json.loads((tmp_path / "out/adapter_config.json").read_text())
     assert config["base_model_name_or_path"] == (name if kept else str(base))
+
+
+def test_an_adapter_with_its_own_base_outlives_the_folder_that_it_came_from(base, tmp_path):
+    job, out = job_for(base), tmp_path / "out"
+    weights, known = moved_weights(base, job), fingerprint(base)
+    export(base, job, *weights, out, with_base=True)
+    shutil.rmtree(base)
+    assert AutoModelForCausalLM.from_pretrained(out).active_adapters()
+    export(out / "base-model", job, *weights, out, merged=True)
+    assert has_digest(known, out / "base-model")

@@ -223,7 +223,7 @@ def test_the_integer_layers_agree_too(tmp_path, cut, family, dtype, tolerance, m
     )
     monkeypatch.setattr("splitlap.learning.precision.NARROWEST_FOR_16_BITS", 0)
     monkeypatch.setattr("splitlap.learning.blocks.allows_16_bits", lambda *_: False)  # the head
-    monkeypatch.setattr(torch.cpu, "_is_amx_tile_supported", lambda: False)
+    monkeypatch.setattr(torch.cpu, "_init_amx", lambda: False)
     write_model(
         tmp_path, family, hidden_size=2 * wide.DEEP[dtype], intermediate_size=3 * wide.DEEP[dtype]
     )
@@ -274,7 +274,8 @@ def test_small_updates_to_16_bit_weights_reach_the_reported_loss(tmp_path, preci
 
 @pytest.mark.parametrize("amx", [False, True])
 def test_auto_rounds_only_where_it_does_no_harm(tmp_path, amx, monkeypatch):
-    monkeypatch.setattr(torch.cpu, "_is_amx_tile_supported", lambda: amx)
+    monkeypatch.setattr(torch.cpu, "_is_amx_tile_supported", lambda: True)
+    monkeypatch.setattr(torch.cpu, "_init_amx", lambda: amx)  # the kernel may refuse it
     sizes = {"hidden_size": 512, "intermediate_size": 64, "num_hidden_layers": 2}
     folder = write_model(tmp_path, "gpt_neox", dtype=torch.float16, **sizes)
     job = job_for(folder, precision="auto")

@@ -8,6 +8,7 @@ from dataclasses import replace
 import pytest
 
 from splitlap.cli.main import main
+from splitlap.client.introduction import LEAST_TIMED_BYTES
 from splitlap.job import Job, Model, with_settings
 from splitlap.lab.network.links import LinkSettings
 from splitlap.learning.builtin import write_builtin_model
@@ -132,6 +133,8 @@ def test_the_command_plans_from_a_size_alone(tmp_path, capsys, monkeypatch):
     words = ["plan", str(tmp_path / "job.toml"), "--set=local.server_cores=1", "--office-cores=1"]
     assert main(words) == 2
     assert "--tokens" in capsys.readouterr().err
+    assert main([*words, "--tokens=1e5", "--set=server.memory_mib=0.001"]) == 2
+    assert "server.memory_mib" in capsys.readouterr().err
     assert main([*words, "--tokens=1e9", "--set=local.clients=20", "--hours=Sun", "--json"]) == 0
     plan = json.loads(capsys.readouterr().out)
     lockstep, overlapped = plan["forecasts"]
@@ -142,3 +145,13 @@ def test_the_command_plans_from_a_size_alone(tmp_path, capsys, monkeypatch):
     assert len(overlapped["offices"]) == 20
     assert lockstep["calendar_seconds"] == pytest.approx(7 * lockstep["seconds"], abs=7 * 86400)
     assert lockstep["seconds"] > overlapped["seconds"] > 0
+
+    chats = {"client-0": Holding(micro_batches=100, tokens=500, held_out=1)}
+    monkeypatch.setattr(forecasts, "_dealt", lambda *_: chats)
+    assert main([*words, "--tokens=1", "--set=train.sequence_length=64", "--json"]) == 0
+    assert json.loads(capsys.readouterr().out)["pseudonym_seconds"] >= 100 * 64 / 730
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it leaves out the link's timing")
+def test_a_small_jobs_traffic_has_what_an_office_sends_to_time_its_link():
+    assert expect(work=(50,)).offices[0].bytes_up >= LEAST_TIMED_BYTES

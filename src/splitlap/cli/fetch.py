@@ -44,7 +44,7 @@ def run(arguments: argparse.Namespace) -> int:
     if (client.dim(), server.dim(), client.numel() + server.numel()) != (1, 1, sum(sizes)):
         raise unusable
     client, server = torch.cat([client, server]).split(sizes)  # this office's cut may be its own
-    if base == options.model or base.parent.name == FILES_FOLDER:  # so that the adapter loads here
+    if base == options.model:  # so that the adapter loads here
         job = replace(job, model=replace(job.model, name=str(base.resolve())))
     export(
         base,
@@ -55,6 +55,7 @@ def run(arguments: argparse.Namespace) -> int:
         arguments.merged,
         weights.checkpoint,
         weights.steps,
+        with_base=base.parent.name == FILES_FOLDER,  # an office that leaves deletes its state
     )
     print(f"Wrote the model, as of checkpoint {weights.checkpoint}, to {arguments.out}.")
     return 0

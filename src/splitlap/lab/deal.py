@@ -6,7 +6,8 @@ import logging
 import os
 import tempfile
 from array import array
-from collections.abc import Callable, Iterable, Iterator
+from collections import Counter
+from collections.abc import Callable
 from contextlib import suppress
 from itertools import islice
 from pathlib import Path
@@ -20,14 +21,15 @@ from splitlap.errors import UserError
 from splitlap.job import Job
 from splitlap.lab.outputs import is_for_runs, require_apart
 from splitlap.records.contents import Stamp, differences, stamps
-from splitlap.records.documents import Document, strings
+from splitlap.records.documents import Document, Text
 from splitlap.records.folder import is_clutter, read_documents
-from splitlap.records.repeats import Repeats
+from splitlap.records.repeats import pieces_of
 from splitlap.records.report import Report
 from splitlap.storage.files import write_file
 from splitlap.text import counted, printable
 
 DEFAULT_CLIENTS = 8
+MOST_VERSIONS = 16  # more are a form letter, which would all go to one client
 SHARE, FILES = "documents.jsonl", "files.json"
 
 log = logging.getLogger(__name__)
@@ -164,34 +166,64 @@ def _dealt_folders(deal: Deal, out: Path, ignore: Path) -> dict[str, Path]:
     return {name: dealt / name for name in names}
 
 
-def _without_repeats(documents: Iterable[Document]) -> Iterator[bytes]:
-    """As an office drops its own. Otherwise one client would learn what another holds out."""
-    repeats, seen = Repeats(), set[bytes]()
-    for document in documents:
-        part = repeats.new_part(document, "")
-        digests = {hashlib.sha256(msgspec.json.encode(each)).digest() for each in (document, part)}
-        if strings(part) and seen.isdisjoint(digests):
-            yield msgspec.json.encode(part)
-        seen |= digests
+class _Versions:
+    """Groups a document's versions, so that no client learns what another holds out.
+
+    Each client drops the repeats in its own share, once it knows which documents it must skip.
+    """
+
+    def __init__(self) -> None:
+        self.groups = array("q")  # of each document
+        self._first_sizes: list[int] = []  # of each group, in passages
+        self._members: Counter[int] = Counter()
+        self._holders: dict[bytes, int] = {}
+
+    def add(self, document: Document) -> None:
+        is_text = isinstance(document, Text)
+        own = {x.digest for x in pieces_of(document, "") if not (is_text and x.may_recur)}
+        shared = Counter(self._holders[each] for each in own if each in self._holders)
+        alike = (
+            group
+            for group, count in sorted(shared.items(), key=lambda each: (-each[1], each[0]))
+            if 2 * count >= min(len(own), self._first_sizes[group])
+            and self._members[group] < MOST_VERSIONS
+        )
+        if (group := next(alike, None)) is None:
+            group = len(self._first_sizes)
+            self._first_sizes.append(len(own))
+        self.groups.append(group)
+        self._members[group] += 1
+        for digest in own:
+            self._holders.setdefault(digest, group)
+
+    def owners(self, sizes: NDArray[np.int64], clients: int, skew: float) -> NDArray[np.int64]:
+        if len(self._first_sizes) < clients:
+            return assign(sizes, clients, skew)
+        groups = np.frombuffer(self.groups, np.int64)
+        return assign(np.bincount(groups, sizes).astype(np.int64), clients, skew)[groups]
 
 
 def _deal(deal: Deal, dealt: Path, ignore: Path) -> None:
-    report, lengths = Report(), array("q")
+    report, lengths, versions, seen = Report(), array("q"), _Versions(), set()
     dealt.parent.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryFile(dir=dealt.parent) as scratch:
-        for line in _without_repeats(read_documents(Path(deal.data), report, lambda x: x, ignore)):
-            lengths.append(scratch.write(line + b"\n"))
+        for document in read_documents(Path(deal.data), report, lambda each: each, ignore):
+            line = msgspec.json.encode(document)
+            if (digest := hashlib.sha256(line).digest()) not in seen:
+                seen.add(digest)
+                versions.add(document)
+                lengths.append(scratch.write(line + b"\n"))
         scratch.flush()
         if report.skipped:
             log.warning("%s: %s", deal.data, report)
         clients = deal.clients or min(DEFAULT_CLIENTS, len(lengths))
         if clients > len(lengths):
             raise UserError(
-                f"without repeats, {deal.data} has {counted(len(lengths), 'document')}, too few "
+                f"without copies, {deal.data} has {counted(len(lengths), 'document')}, too few "
                 f"for {clients} clients. Lower local.clients, or add documents."
             )
         sizes = np.frombuffer(lengths, np.int64)
-        starts, owners = np.cumsum(sizes) - sizes, assign(sizes, clients, deal.skew)
+        starts, owners = np.cumsum(sizes) - sizes, versions.owners(sizes, clients, deal.skew)
         for earlier in dealt.glob(f"client-*/{SHARE}"):
             earlier.unlink()
         dealt.mkdir(mode=0o700, exist_ok=True)
@@ -199,5 +231,5 @@ def _deal(deal: Deal, dealt: Path, ignore: Path) -> None:
             folder = dealt / f"client-{client}"
             folder.mkdir(mode=0o700, exist_ok=True)
             with (folder / SHARE).open("wb") as share:
-                for document in np.flatnonzero(owners == client):
-                    share.write(os.pread(scratch.fileno(), sizes[document], starts[document]))
+                for each in np.flatnonzero(owners == client):
+                    share.write(os.pread(scratch.fileno(), sizes[each], starts[each]))

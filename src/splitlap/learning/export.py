@@ -1,6 +1,7 @@
 """Writes both blocks as one folder that stock transformers and peft load."""
 
 import json
+import shutil
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -15,8 +16,10 @@ from splitlap.learning import older_readers, stock
 from splitlap.learning.base import Base
 from splitlap.learning.card import Provenance, settings_of, write_card
 from splitlap.learning.export_folder import export_folder
-from splitlap.learning.model_files import fingerprint, name_for_readers, require_whole
+from splitlap.learning.model_files import fingerprint, name_for_readers, require_whole, shared_files
 from splitlap.learning.tokenizer import ModelTokenizer
+
+BASE_FOLDER = "base-model"
 
 
 def export(
@@ -28,17 +31,22 @@ def export(
     merged: bool = False,
     checkpoint: int = 0,
     steps: dict[str, int] | None = None,
+    with_base: bool = False,
 ) -> None:
     """A PEFT adapter, or a whole fp32 model if `merged` or the job trained in full.
 
     It replaces an earlier export in `out`, once the new one is on the disk, and no other file.
+    `with_base` gives an adapter its own copy of a base model whose folder may go.
     """
     if out.resolve() == folder.resolve():
         raise UserError(f"{out} holds the base model. Export to another folder.")
     require_whole(folder)
-    job = replace(job, model=replace(job.model, name=name_for_readers(job, folder)))
+    is_adapter, own_base = job.model.adapter == "lora" and not merged, out.resolve() / BASE_FOLDER
+    with_base = (with_base and is_adapter) or folder.resolve() == own_base
+    name = str(own_base) if with_base else name_for_readers(job, folder)
+    job = replace(job, model=replace(job.model, name=name))
     base, tokenizer = Base(folder, job), ModelTokenizer(folder)
-    model, is_adapter = job.model, job.model.adapter == "lora" and not merged
+    model = job.model
     facts = Provenance(
         model.name, model.revision, fingerprint(folder), checkpoint, steps or {}, settings_of(job)
     )
@@ -54,6 +62,8 @@ def export(
             )
             tokenizer.save(scratch)
             older_readers.rewrite_tokenizer_config(place.scratch)
+            if with_base:
+                _copy_base(folder, place.scratch / BASE_FOLDER)
             card = "MODEL_CARD.md" if place.is_users("README.md") else "README.md"
             write_card(facts, is_adapter, place.scratch / card)
             place.replace(folder)
@@ -64,6 +74,15 @@ def export(
         raise UserError(
             f"cannot write the model to {out}: {error}. Choose a writable folder with room."
         ) from error
+
+
+def _copy_base(folder: Path, to: Path) -> None:
+    to.mkdir()
+    for file in shared_files(folder):
+        try:
+            (to / file.name).hardlink_to(file.resolve())
+        except OSError:  # another disk, or one that has no links
+            shutil.copyfile(file, to / file.name)
 
 
 def _generation_config(folder: Path, tokenizer: ModelTokenizer) -> GenerationConfig:

@@ -40,7 +40,7 @@ def allows_integers(base: Base, device: torch.device, dtype: torch.dtype) -> boo
     model = base.job.model
     if model.precision != "auto" or base.job.wire.codec == "fp32" or model.adapter != "lora":
         return False
-    if device.type != "cpu" or torch.cpu._is_amx_tile_supported():  # which is made for bf16
+    if device.type != "cpu" or torch.cpu._init_amx():  # made for bf16, if the kernel allows it
         return False
     shapes = (shape for layer in base.layers for shape in projections(layer).values())
     return wide.suits(shapes, dtype)

@@ -18,6 +18,7 @@ from splitlap.lab.compare.measures import Curves, Point, measure
 from splitlap.lab.compare.report import excerpt, write_report
 from splitlap.lab.compare.study import Spread, study_modes, summarise
 from splitlap.lab.summary import Summary
+from splitlap.protocol.leader.checkpointing import Cadence
 
 JOB = Job(model=Model(name="some/model"))
 JOBS = mode_jobs(JOB, [], [])
@@ -204,3 +205,13 @@ def test_a_mistake_in_a_sweeps_last_value_is_found_before_any_run(sweep, tmp_pat
     with pytest.raises(UserError, match=sweep[0].split(".")[-1]):
         study_modes(JOB, tmp_path, key=sweep[0], values=["1", sweep[1]])
     assert not list(tmp_path.iterdir())
+
+
+@pytest.mark.parametrize(("seconds", "fewest", "most"), [(25, 15, 25), (3600, 120, 170)])
+def test_even_a_short_comparison_has_a_curve(seconds, fewest, most):
+    job = mode_jobs(Job(model=Model(name="any")), [], [])["async"]
+    cadence, cuts = Cadence(job.checkpoint, 0, 0, 0, 0), 0
+    for version in range(10 * seconds):
+        if cadence.is_due(version, True, version / 10, False):
+            cadence.cut_at, cuts = version / 10, cuts + 1
+    assert fewest <= cuts <= most

@@ -39,6 +39,7 @@ from splitlap.records.pseudonyms.options import KEEP_NAMES
 from splitlap.records.snapshot import open_snapshot
 from splitlap.server.gathering import gathered_facts
 from splitlap.server.gpu import require_gpu
+from splitlap.server.model_check import check_job
 
 MODELLED_TRIPS = 10_000  # a longer job is modelled in miniature
 MODELLED_TRIPS_AN_OFFICE = 25
@@ -116,6 +117,7 @@ def plan_job(
         require_gpu()
     bench = Bench(job.local.device, cores.servers[0])  # it forks, so it comes before any thread
     model = base_folder(job := with_start(job))
+    check_job(model, job)
     base = Base(model, job)
     holdings = _counted(job, model) if tokens is None else _dealt(job, tokens)
     links = draw_links(job, list(holdings))
@@ -138,7 +140,9 @@ def plan_job(
         forecasts = [
             replace(x, calendar_seconds=hours.end_of(x.seconds, now) - now) for x in forecasts
         ]
-    largest = max(each.tokens for each in holdings.values()) if job.local.pseudonymise else 0
+    # Names are looked for in a chat's questions too, which `tokens` leaves out.
+    size = job.train.micro_batch * job.train.sequence_length * job.local.pseudonymise
+    largest = size * max(each.micro_batches for each in holdings.values())
     finding_names = largest / (NAMES_TOKENS_A_CORE_SECOND * office_cores)
     return Plan(len(cores.servers[0]), office_cores, finding_names, forecasts)
 

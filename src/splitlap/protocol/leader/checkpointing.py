@@ -1,13 +1,15 @@
 """When the leader cuts a checkpoint, and how the servers' parts become its record."""
 
 from dataclasses import dataclass, field
+from math import inf
 
-from splitlap.job import Checkpoint
+from splitlap.job import MOST_KEPT, Checkpoint
 from splitlap.protocol.evaluation import History
 from splitlap.protocol.leader.measures import Measures
 from splitlap.protocol.ledger import Account, Record
 
 USUAL_CHECKPOINT_SECONDS = 30
+SHORTEST_CURVE_SECONDS, CURVE_STEP = 1, 0.1  # the second is a share of the time so far
 LONGEST_DELAY_SECONDS = 30  # of a cut, for a micro-batch that it would make too old
 
 
@@ -57,6 +59,7 @@ class Cadence:
     cut_at: float
     cut_version: int
     closed_at: float  # of the last version
+    began_at: float
     took_seconds: float = 0  # from the last cut to its commit
 
     def is_due(self, version: int, has_work: bool, now: float, for_a_score: bool) -> bool:
@@ -64,7 +67,8 @@ class Cadence:
         by_versions = versions is not None and version - self.cut_version >= versions
         if self._by_versions_only:
             return by_versions
-        return has_work and (by_versions or for_a_score or now - self.cut_at >= self._interval)
+        by_time = now - self.cut_at >= min(self._interval, self._curve_interval)
+        return has_work and (by_versions or for_a_score or by_time)
 
     def is_overdue(self, now: float) -> bool:
         """It has waited too long for a version to fill."""
@@ -78,6 +82,14 @@ class Cadence:
     @property
     def _by_versions_only(self) -> bool:
         return bool(self.settings.every_versions and not self.settings.every_seconds)
+
+    @property
+    def _curve_interval(self) -> float:
+        """A job that keeps them all is scored afterwards, and a short one needs points too."""
+        if self.settings.keep < MOST_KEPT or self.settings.every_seconds:
+            return inf
+        step = CURVE_STEP * (self.cut_at - self.began_at)
+        return max(SHORTEST_CURVE_SECONDS, step, 10 * self.took_seconds)
 
     @property
     def _interval(self) -> float:
