@@ -16,9 +16,9 @@ They were compared by argument. Only the last was built.
 | Ask the ledger what is learnt, withdraw the rest as one range, and pack it again | The answer is out of date when a trip lands or a server rolls back, so it needs two phases and both snapshots on disk. |
 | **Erase passages in place, and append new ones** | Chosen: nothing depends on the ledger, so there is no race. |
 
-The unit is the paragraph that repeats are dropped by. Each token is marked with its document, and a paragraph is found
+The unit is the line. Each token is marked with its document, and a line is found
 within that by counting line breaks, which pseudonyms keep. Offsets from the tokenizer would have slowed every first start. If the count
-differs, as when foreign sentences were left out, the whole document goes.
+differs, the whole document goes.
 
 Added text has numbers of its own from 2⁴⁸. Numbers after the last epoch's would have changed meaning when a `resume` raised `epochs`.
 The hello carries the digest of each reread, so a snapshot from an old disk cannot bring deleted text back.

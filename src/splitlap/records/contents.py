@@ -4,6 +4,8 @@ It stays at the office, since whoever has it can test a guess at a passage.
 """
 
 import hashlib
+import os
+from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -11,11 +13,13 @@ from typing import NamedTuple
 import msgspec
 from msgspec import field
 
-from splitlap.records.folder import list_files
+from splitlap.records.folder import NO_TEXT, ONLY_QUOTES, list_files
 from splitlap.records.formats.readers import reader
 from splitlap.records.repeats import Piece
 from splitlap.records.report import PLACES_NAMED, Report
 from splitlap.text import counted
+
+UNMOUNTED = "is empty, where a disk or share was mounted; mount it again, or remove the folder"
 
 
 class Stamp(NamedTuple):
@@ -36,6 +40,50 @@ class Contents(msgspec.Struct):
     files: dict[str, Stamp] = field(default_factory=dict)
     sources: list[Source] = field(default_factory=list)
     withdrawn: set[bytes] = field(default_factory=set)  # pieces, which may have been learnt
+    held: dict[str, set[bytes]] = field(default_factory=dict)  # each file's documents and pieces
+    mounts: set[str] = field(default_factory=set)  # folders of those files
+    columns: tuple[str, ...] = ()
+
+    def take_reading(
+        self,
+        data: Path,
+        files: dict[str, Stamp],
+        held: dict[str, set[bytes]],
+        columns: Sequence[str],
+        report: Report,
+    ) -> set[bytes]:
+        """Returns all that the folder holds. Failing to read a text is no proof that it is gone."""
+        away = {name for name in self.mounts if _is_empty(data / name) and not _mounted(data, name)}
+        for name in sorted(away):
+            report.skip(name, UNMOUNTED)
+        unread = {
+            name for name, why in report.skipped.items() if why.keys() - {NO_TEXT, ONLY_QUOTES}
+        }
+        for name, old in self.held.items():
+            is_same = name in files and files[name].digest == self.files[name].digest
+            if name not in held and not unread.isdisjoint([name, *_folders(name)]):
+                held[name], files[name] = old, self.files[name]
+            elif is_same and tuple(columns) == self.columns:
+                held[name] = held.get(name, set()) | old
+        self.held = {name: held[name] for name in held if name in files}
+        self.files, self.columns = files, tuple(columns)
+        folders = {folder for name in held for folder in _folders(name)}
+        self.mounts = away | {name for name in folders if _mounted(data, name)}
+        return set().union(*held.values())
+
+
+def _folders(name: str) -> list[str]:
+    return [str(folder) for folder in Path(name).parents[:-1]]
+
+
+def _mounted(data: Path, folder: str) -> bool:
+    return os.path.ismount(os.path.realpath(data / folder))
+
+
+def _is_empty(folder: Path) -> bool:
+    with suppress(OSError):
+        return not os.listdir(folder)
+    return False
 
 
 def stamps(data: Path, ignore: Path, known: dict[str, Stamp]) -> dict[str, Stamp]:

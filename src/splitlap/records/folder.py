@@ -20,6 +20,7 @@ from splitlap.text import printable
 T = TypeVar("T")
 
 DEEPEST_FOLDER = 64
+NO_TEXT, ONLY_QUOTES = "has no text", "only quotes other mail"
 CLUTTER = re.compile(
     r"\..*|~\$.*|~.*\.tmp|.*\.lock|.*~|thumbs\.db|ehthumbs\.db|desktop\.ini",
     re.IGNORECASE | re.DOTALL,
@@ -102,7 +103,7 @@ def _read(
         yield from take(name, "a quoted message", quotation)
     for name in names:
         if name not in report.read and name not in report.skipped:
-            report.skip(name, "only quotes other mail" if name in quoting else "has no text")
+            report.skip(name, ONLY_QUOTES if name in quoting else NO_TEXT)
     if not report.read:
         raise NoUsableText(data, report, f"Give it {FORMATS} files.")
 

@@ -1,4 +1,8 @@
-"""Drops passages of prose that have been seen before. A model recites what it reads many times."""
+"""Drops passages of prose that have been seen before. A model recites what it reads many times.
+
+A passage is what repeats. A line is what a reread adds or erases, since text with no full stops,
+such as a log, is one long passage that changes with each entry.
+"""
 
 import hashlib
 import re
@@ -12,64 +16,103 @@ from splitlap.records.documents import Chat, Document, Text
 
 # A paragraph, even if its lines are wrapped: it ends with a sentence's line, or at a blank one.
 PASSAGE = re.compile(r".+?(?:[.?!:][\"'\u201d)]?\n|\n(?=[> ]*\n)|\Z)(?:[> ]*\n)*", re.DOTALL)
+LINE = re.compile(r".+?(?:\n|\Z)(?:[> ]*\n)*", re.DOTALL)
 FEWEST_CHARACTERS = 40  # shorter ones, such as headings, give a document its shape
 WORD = re.compile(r"\w+")
 DIGEST_BYTES = 12
 
 
 class Piece(NamedTuple):
-    """A passage, or an answer with all that leads to it."""
+    """A line, or an answer with all that leads to it."""
 
     digest: bytes
     lines: int
     may_recur: bool
+    passage: bytes = b""  # of which it is one line among several
+
+    @property
+    def digests(self) -> set[bytes]:
+        return {self.digest, self.passage or self.digest}
 
 
 class Repeats:
     def __init__(self, seen: Collection[bytes] = ()) -> None:
-        """`seen` has the pieces of earlier segments."""
+        """`seen` has the digests of earlier segments' pieces."""
         self.dropped = 0
-        self.pieces: list[Piece] = []  # what was kept of the last document
         self._seen = set(seen)
 
     def new_part(self, document: Document, file: str) -> Document:
+        if isinstance(document, Chat):
+            return self.new_answers(document)[0]
+        text = document.text
+        stretches, _ = new_stretches(lines_of(text), list(self.new_lines(text, file)))
+        return Text("".join(text[start:end] for start, end in stretches))
+
+    def new_answers(self, chat: Chat) -> tuple[Chat, list[Piece]]:
         """An answer that was seen is still read, but not learnt."""
-        if isinstance(document, Text):
-            return Text(self.without(document.text, file))
-        answers = dict(_answers(document))
+        answers = dict(_answers(chat))
         old = {at for at, piece in answers.items() if piece.digest in self._seen}
-        self.pieces = [piece for at, piece in answers.items() if at not in old]
-        turns = (replace(m, weight=0) if at in old else m for at, m in enumerate(document.messages))
-        return Chat(()) if old and not self.pieces else Chat(tuple(turns), document.tools)
+        pieces = [piece for at, piece in answers.items() if at not in old]
+        turns = (replace(m, weight=0) if at in old else m for at, m in enumerate(chat.messages))
+        return Chat(()) if old and not pieces else Chat(tuple(turns), chat.tools), pieces
 
-    def without(self, text: str, file: str = "") -> str:
-        new = [(passage, piece) for passage, piece in _passages(text, file) if self._is_new(piece)]
-        self.pieces, kept = [piece for _, piece in new], "".join(passage for passage, _ in new)
-        if new and len(kept) < len(text):
-            kept = kept.rstrip("\n> ")
-            self.pieces[-1] = self.pieces[-1]._replace(lines=new[-1][0].rstrip("\n> ").count("\n"))
-        return kept
-
-    def _is_new(self, piece: Piece) -> bool:
-        new = piece.digest not in self._seen
-        if not piece.may_recur:
-            self._seen.add(piece.digest)
-        self.dropped += not new
-        return new
+    def new_lines(self, text: str, file: str) -> Iterator[Piece | None]:
+        """For each of `lines_of(text)`, its piece if it is new."""
+        for whole, pieces in _passages(text, file):
+            new = [piece if self._seen.isdisjoint(piece.digests) else None for piece in pieces]
+            self._seen.update(each.digest for each in (whole, *pieces) if not each.may_recur)
+            self.dropped += not any(new)
+            yield from new
 
 
-def pieces_of(document: Document, file: str) -> Iterator[Piece]:
-    found = _passages(document.text, file) if isinstance(document, Text) else _answers(document)
-    return (piece for _, piece in found)
+def lines_of(text: str) -> list[str]:
+    """Each with the blank ones that follow it."""
+    return [line for passage in PASSAGE.findall(text) for line in LINE.findall(passage)]
 
 
-def _passages(text: str, file: str) -> Iterator[tuple[str, Piece]]:
-    """Case, wrapping, punctuation and the marks of a quotation make no difference."""
+def new_stretches(
+    lines: list[str], pieces: list[Piece | None]
+) -> tuple[list[tuple[int, int]], list[Piece]]:
+    """Where the lines that have a piece are, and those pieces with the line breaks that stay."""
+    stretches: list[tuple[int, int]] = []
+    kept, end = [], 0
+    last = max((at for at, piece in enumerate(pieces) if piece and lines[at]), default=-1)
+    for at, (line, piece) in enumerate(zip(lines, pieces, strict=True)):
+        start, end = end, end + len(line)
+        if piece and line:
+            line = line.rstrip("\n> ") if at == last < len(lines) - 1 else line
+            joins = stretches and stretches[-1][1] == start
+            stretches.append((stretches.pop()[0] if joins else start, start + len(line)))
+            kept.append(piece._replace(lines=line.count("\n")))
+    return stretches, kept
+
+
+def digests_of(document: Document, file: str) -> set[bytes]:
+    """Of all its pieces."""
+    if not isinstance(document, Text):
+        return {piece.digest for _, piece in _answers(document)}
+    pieces = (piece for _, own in _passages(document.text, file) for piece in own)
+    return {digest for piece in pieces for digest in piece.digests}
+
+
+def _passages(text: str, file: str) -> Iterator[tuple[Piece, list[Piece]]]:
     for passage in PASSAGE.findall(text):
-        plain = " ".join(WORD.findall(passage.casefold()))
-        is_short = len(plain) < FEWEST_CHARACTERS  # and so the same only within one file
-        digest = hashlib.sha256(f"{file * is_short}\n{plain}".encode()).digest()[:DIGEST_BYTES]
-        yield passage, Piece(digest, passage.count("\n"), is_short)
+        whole, lines = _piece(passage, file), LINE.findall(passage)
+        if len(lines) == 1:
+            yield whole, [whole]
+            continue
+        *first, last = (_piece(line, file)._replace(passage=whole.digest) for line in lines)
+        # After a heading or a greeting, a last line with a capital is a paragraph of its own.
+        last = last._replace(may_recur=last.may_recur or not lines[-1][0].isupper())
+        yield whole, [*(piece._replace(may_recur=True) for piece in first), last]
+
+
+def _piece(text: str, file: str) -> Piece:
+    """Case, wrapping, punctuation and the marks of a quotation make no difference."""
+    plain = " ".join(WORD.findall(text.casefold()))
+    is_short = len(plain) < FEWEST_CHARACTERS  # and so the same only within one file
+    digest = hashlib.sha256(f"{file * is_short}\n{plain}".encode()).digest()[:DIGEST_BYTES]
+    return Piece(digest, text.count("\n"), is_short)
 
 
 def _answers(chat: Chat) -> Iterator[tuple[int, Piece]]:

@@ -1,7 +1,8 @@
 """Brings a snapshot up to date with its folder, without changing what any number means.
 
 1. A passage that is no longer anywhere in the folder is erased from the sequences that hold it. A
-   chat goes whole. A micro-batch with nothing left is withdrawn.
+   chat goes whole. A micro-batch with nothing left is withdrawn. A file that cannot be read today
+   counts as holding what it held.
 2. A passage or an answer that the job has never had goes into a new segment, at the end.
 3. All else stays in its place, learnt or not. So nothing here depends on the ledger, and a rollback
    cannot make anything be learnt twice.
@@ -89,8 +90,10 @@ class Earlier:
     def _withdraw(
         self, source: Source, tokens: Tokens, present: Container[bytes], tokeniser: Tokeniser
     ) -> NDArray[np.bool_]:
-        """Which of its tokens go. Passages are found by line breaks, which pseudonyms keep."""
-        stays = np.array([piece.digest in present for piece in source.pieces], bool)
+        """Which of its tokens go. Pieces are found by line breaks, which pseudonyms keep."""
+        stays = np.array(
+            [any(each in present for each in piece.digests) for piece in source.pieces], bool
+        )
         if stays.all():
             return np.zeros(len(tokens), bool)
         ends, gone = np.cumsum([piece.lines for piece in source.pieces]), np.ones(len(tokens), bool)
@@ -101,7 +104,7 @@ class Earlier:
                 piece = np.searchsorted(ends[:-1], np.cumsum(breaks) - breaks, "right")
                 gone = ~stays[piece] & (tokens != tokeniser.end_of_text)
         stays &= not gone.all()
-        self.contents.withdrawn |= {piece.digest for piece in compress(source.pieces, ~stays)}
+        self.contents.withdrawn.update(*(each.digests for each in compress(source.pieces, ~stays)))
         source.pieces = list(compress(source.pieces, stays))
         return gone
 

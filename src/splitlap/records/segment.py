@@ -24,7 +24,7 @@ from tqdm import tqdm
 from splitlap.records.contents import Contents
 from splitlap.records.documents import Chat, Document, Text, Unusable, strings, with_strings
 from splitlap.records.pseudonyms.options import Privacy, listed_names
-from splitlap.records.repeats import Piece, Repeats, pieces_of
+from splitlap.records.repeats import Piece, Repeats, digests_of, lines_of, new_stretches
 from splitlap.records.report import Report
 
 NOT_ENGLISH = (
@@ -39,13 +39,18 @@ class Entry(NamedTuple):
     file: str
     place: str | None
     is_chat: bool
-    offset: int = 0
-    size: int = 0
+    stored: tuple[int, int] = (0, 0)  # its offset and bytes in the scratch file
+    size: int = 0  # bytes that are to be learnt
     pieces: Sequence[Piece] = ()
+    new: Sequence[tuple[int, int]] = ()  # the stretches of prose that are to be learnt
 
 
 class Segment:
-    """Its documents wait in a scratch file, without repeats, and without what `earlier` has."""
+    """Its documents wait in a scratch file.
+
+    Each is judged and searched for names whole. Only then do its repeats go, and what `earlier`
+    has. So a document that is skipped takes no other's text, and a new line keeps its context.
+    """
 
     def __init__(
         self,
@@ -53,36 +58,48 @@ class Segment:
         found: Iterable[tuple[str, str | None, Document]],
         report: Report,
         earlier: Contents,
+        privacy: Privacy,
+        screen: Callable[[Document], Document] = lambda document: document,
     ) -> None:
-        self._scratch, self._report = scratch, report
+        """Keeps what `screen` makes of each document, and skips those for which it raises."""
+        self._scratch, self._report, self._privacy = scratch, report, privacy
         self.replaced: Counter[tuple[str, str]] = Counter()  # by kind and original
-        entries: dict[bytes, Entry] = {}
+        self.held: dict[str, set[bytes]] = {}  # by file: the digests of its documents and pieces
+        digests, usable = set(), []
         for file, place, document in found:
             digest = hashlib.sha256(msgspec.json.encode(document)).digest()
-            if digest in entries:
-                report.repeats += 1
+            entry = Entry(digest, file, place, isinstance(document, Chat))
+            try:
+                document = screen(document)
+            except Unusable as problem:
+                self.skip(entry, str(problem))
             else:
-                entry = Entry(digest, file, place, isinstance(document, Chat))
-                entries[digest] = self._write(entry, document)
-        self._whole = hashlib.sha256(b"".join(sorted(entries))).digest()
-        # The lowest digests are held out. They come last, so that a repeat is trained on once.
-        self._entries = sorted(entries.values(), reverse=True)
-        self.present: set[bytes] = set()  # the digests of the folder's documents and pieces
-        if earlier.sources:
-            pieces = (pieces_of(each, entry.file) for entry, each in self._read())
-            self.present = {*entries, *(piece.digest for own in pieces for piece in own)}
+                report.repeats += digest in digests
+                usable += [self._write(entry, document)] if digest not in digests else []
+            digests.add(digest)
+            self.held.setdefault(file, set()).update({digest}, digests_of(document, file))
+        self._whole = hashlib.sha256(b"".join(sorted(digests))).digest()
         known = {source.digest for source in earlier.sources}
-        self._entries = [entry for entry in self._entries if entry.digest not in known]
         # What may recur is a repeat only in a new version of its own document.
         seen = {
-            piece.digest
+            digest
             for source in earlier.sources
             for piece in source.pieces
-            if not piece.may_recur or source.digest not in entries
+            for digest in piece.digests
+            if not piece.may_recur or source.digest not in digests or digest == piece.passage
         }
         repeats = Repeats(seen | earlier.withdrawn)
-        parts = ((entry, repeats.new_part(each, entry.file)) for entry, each in self._read())
-        self._rewrite((entry._replace(pieces=repeats.pieces), part) for entry, part in parts)
+        self._searched: list[Entry] = []  # for names that recur
+        self._entries: list[Entry] = []
+        # The lowest digests are held out. They come last, so that a repeat is trained on once.
+        for entry, document in self._read(sorted(usable, reverse=True)):
+            try:
+                entry = self._prepared(entry, document, None if entry.digest in known else repeats)
+            except Unusable as problem:
+                self.skip(entry, str(problem))
+            else:
+                self._searched.append(entry)
+                self._entries += [entry] if entry.size else []
         report.repeats += repeats.dropped
 
     @property
@@ -90,58 +107,62 @@ class Segment:
         """Bytes of text."""
         return sum(entry.size for entry in self._entries)
 
-    def screen(self, check: Callable[[Document], Document]) -> None:
-        """Keeps what `check` makes of each document, and skips those for which it raises."""
-        kept = []
-        for entry, document in self._read():
-            try:
-                checked = check(document)
-            except Unusable as problem:
-                self.skip(entry, str(problem))
-            else:
-                kept.append(entry if checked is document else self._write(entry, checked))
-        self._entries = kept
-
-    def documents(
-        self, privacy: Privacy, tags: Path, cores: int
-    ) -> Generator[tuple[Entry, Document], None, None]:
+    def documents(self, tags: Path, cores: int) -> Generator[tuple[Entry, Document], None, None]:
         """As they are to be learnt. `tags` is a file that keeps the detector's work."""
+        privacy = self._privacy
         self._report.replaced = None if privacy.keep_names else {}
         if privacy.keep_names or not self._entries:
-            yield from self._read()
+            yield from ((e, _new_part(e, each)) for e, each in self._read(self._entries))
             return
         # These take seconds to import.
         from splitlap.records.pseudonyms.detector import Detector, load_tagger
         from splitlap.records.pseudonyms.pseudonymiser import Pseudonymiser, known_names
 
         tagger = load_tagger(privacy.detector)
-        self._rewrite(self._in_english())
         # Slow on purpose: in a very small segment, the few names are all that there is to guess.
         key = hashlib.scrypt(self._whole, salt=b"splitlap pseudonyms", n=2**14, r=8, p=4)
         with closing(Detector(tagger, tags)) as detector:
             names = Pseudonymiser(detector, known_names(listed_names(privacy)), key)
             with _progress_bar(sum(map(len, self._texts()))) as bar:
                 names.study(self._texts, cores, bar.update)
-            for entry, document in self._read():
-                texts = names.replace(*_in_context(document), entry.digest)
-                yield entry, with_strings(document, texts)
+            for entry, document in self._read(self._entries):
+                texts, own = _in_context(document)
+                shown = own if entry.is_chat else [entry.new]
+                yield entry, with_strings(document, names.replace(texts, shown, entry.digest))
         self.replaced = names.replaced
         kinds = Counter(kind for kind, _ in names.replaced.elements())
         self._report.replaced = dict(kinds.most_common())
 
-    def _in_english(self) -> Iterator[tuple[Entry, Document]]:
-        from splitlap.records.pseudonyms.language import english_only
-
-        for entry, document in self._read():
-            texts = [text for _, text in strings(document)]
-            english = list(map(english_only, texts))
-            if english == texts:
-                yield entry, document
-            elif not entry.is_chat and len(english[0]) > (1 - MOST_FOREIGN) * len(texts[0]):
+    def _prepared(self, entry: Entry, document: Document, repeats: Repeats | None) -> Entry:
+        """Without `repeats` nothing of it is new."""
+        pieces: list[Piece] = []
+        if isinstance(document, Chat):
+            if any(self._in_english([text]) != [text] for _, text in strings(document)):
+                raise Unusable(NOT_ENGLISH)
+            part, pieces = repeats.new_answers(document) if repeats else (Chat(()), [])
+            whole: Document = part if part.messages else document
+            size = len(msgspec.json.encode(part)) if strings(part) else 0
+        else:
+            lines = self._in_english(lines_of(document.text))
+            if (whole := Text("".join(lines))) != document:
+                if len(whole.text) <= (1 - MOST_FOREIGN) * len(document.text):
+                    raise Unusable(NOT_ENGLISH)
                 self._report.skip(entry.file, NOT_ENGLISH, f"sentences of {entry.place or 'it'}")
-                yield entry, Text(english[0])
-            else:
-                self.skip(entry, NOT_ENGLISH)
+            if repeats:
+                new, pieces = new_stretches(
+                    lines, list(repeats.new_lines(document.text, entry.file))
+                )
+                entry = entry._replace(new=new)
+            size = len(msgspec.json.encode(_new_part(entry, whole))) if pieces else 0
+        entry = entry._replace(size=size, pieces=pieces)
+        return entry if whole == document else self._write(entry, whole)
+
+    def _in_english(self, lines: list[str]) -> list[str]:
+        if self._privacy.keep_names:
+            return lines
+        from splitlap.records.pseudonyms.language import english_lines
+
+        return english_lines(lines)
 
     def skip(self, entry: Entry, reason: str) -> None:
         """Takes back a document that was counted as read."""
@@ -151,33 +172,37 @@ class Segment:
             del self._report.read[entry.file]
 
     def _texts(self) -> Iterator[str]:
-        for _, document in self._read():
+        for _, document in self._read(self._searched):
             yield from _in_context(document)[0]
 
-    def _read(self) -> Iterator[tuple[Entry, Document]]:
+    def _read(self, entries: list[Entry]) -> Iterator[tuple[Entry, Document]]:
         self._scratch.flush()
-        for entry in self._entries:
-            content = os.pread(self._scratch.fileno(), entry.size, entry.offset)
+        for entry in entries:
+            offset, size = entry.stored
+            content = os.pread(self._scratch.fileno(), size, offset)
             yield entry, msgspec.json.decode(content, type=Chat if entry.is_chat else Text)
-
-    def _rewrite(self, documents: Iterable[tuple[Entry, Document]]) -> None:
-        self._entries = [self._write(entry, each) for entry, each in documents if strings(each)]
 
     def _write(self, entry: Entry, document: Document) -> Entry:
         offset = self._scratch.tell()
-        size = self._scratch.write(msgspec.json.encode(document))
-        return entry._replace(offset=offset, size=size)
+        return entry._replace(stored=(offset, self._scratch.write(msgspec.json.encode(document))))
 
 
-def _in_context(document: Document) -> tuple[list[str], list[int]]:
-    """Its strings, and where each truly starts. A tool's argument is read after its name."""
-    texts, starts, label = [], [], ""
+def _new_part(entry: Entry, document: Document) -> Document:
+    if isinstance(document, Chat):
+        return document
+    return Text("".join(document.text[start:end] for start, end in entry.new))
+
+
+def _in_context(document: Document) -> tuple[list[str], list[Sequence[tuple[int, int]]]]:
+    """Its strings, and each one's own stretch. A tool's argument is read after its name."""
+    texts, label = [], ""
+    own: list[Sequence[tuple[int, int]]] = []
     for kind, text in strings(document):
         lead = label if kind == "turn" else ""
         texts.append(lead + text)
-        starts.append(len(lead))
+        own.append([(len(lead), len(texts[-1]))])
         label = f"{text.replace('_', ' ')}: " if kind == "label" else ""
-    return texts, starts
+    return texts, own
 
 
 def _progress_bar(characters: int) -> "tqdm[Never]":

@@ -147,6 +147,10 @@ class Snapshot:
             known = {name: older.get(name, Stamp(0, 0, b"")) for name in names}
         return differences(known, now)
 
+    def is_outdated(self, data: Path, node_dir: Path, columns: Sequence[str]) -> bool:
+        chosen = self.manifest.read_contents().columns if self.manifest.contents else columns
+        return tuple(chosen) != tuple(columns) or bool(self.differences(data, node_dir))
+
     def note_accepted(self, job_dir: Path) -> None:
         """A copy of the manifest, which tells what was learnt if the snapshot is lost."""
         if self.manifest.contents:
@@ -252,7 +256,7 @@ def open_snapshot(
             _require_privacy(kept, privacy, path)
             if kept.manifest.is_blind and reread == "all":
                 other = other or kept.account(train.epochs)
-            if not (other or (reread and kept.differences(data, node_dir))):
+            if not (other or (reread and kept.is_outdated(data, node_dir, columns))):
                 return kept
             if kept.manifest.contents:  # one of release 0.1.0 can only be given up
                 earlier = Earlier(kept.manifest, kept.manifest.read_contents(), kept.rows)
@@ -281,8 +285,8 @@ def find_names_ahead(
     cores, report = cores or len(os.sched_getaffinity(0)), Report()
     with _writing_in(node_dir), TemporaryFile(dir=node_dir / SNAPSHOT.parent) as texts:
         found = read_with_places(data, report, node_dir, columns, cores)
-        segment = Segment(texts, found, report, Contents())
-        with closing(segment.documents(privacy, node_dir / TAGS, cores)) as documents:
+        segment = Segment(texts, found, report, Contents(), privacy)
+        with closing(segment.documents(node_dir / TAGS, cores)) as documents:
             if next(documents, None) is None:  # the first comes when all have been searched
                 raise NoUsableText(data, report)
     return report
@@ -311,25 +315,26 @@ class _Reading:
     ) -> Counter[tuple[str, str]]:
         """Returns what was replaced."""
         recipe, contents = self.recipe, earlier.contents if earlier else Contents()
-        contents.files, report, found = (self.early and self.early.take()) or read_now(
+        files, report, found = (self.early and self.early.take()) or read_now(
             self.data, self.node_dir, self.columns, self.cores, contents.files
         )
         if earlier and earlier.manifest.is_blind:
             found = iter(())
         with TemporaryFile(dir=scratch) as texts, TemporaryFile(dir=scratch) as tokens:
-            segment = Segment(texts, found, report, contents)
             # Before pseudonyms, which would take the word inside a control token for a name.
-            segment.screen(self.tokeniser.without_controls)
+            screen = self.tokeniser.without_controls
+            segment = Segment(texts, found, report, contents, self.privacy, screen)
+            present = contents.take_reading(self.data, files, segment.held, self.columns, report)
             if on_estimate and segment.size and not self.privacy.keep_names:
                 each = BYTES_A_TOKEN * recipe.sequence_length * recipe.micro_batch
                 on_estimate(-(-segment.size // each))
             tags = self.node_dir / TAGS
-            with closing(segment.documents(self.privacy, tags, self.cores)) as documents:
+            with closing(segment.documents(tags, self.cores)) as documents:
                 encoded = self.tokeniser.encode_all(self._laid_out(segment, documents), self.cores)
                 spool = packing.Spool(tokens, encoded, len(contents.sources) + 1)
             if not (self.entries or earlier):
                 raise NoUsableText(self.data, report)
-            before = earlier and earlier.copy(segment.present, writer, self.tokeniser)
+            before = earlier and earlier.copy(present, writer, self.tokeniser)
             # Later segments hold nothing out, so that the loss is always measured on the same text.
             split = self._split(hold_out=not earlier or earlier.sequences is None)
             length = recipe.sequence_length

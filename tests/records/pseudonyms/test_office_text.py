@@ -240,3 +240,20 @@ def test_a_control_token_is_never_taken_for_a_name(office, monkeypatch):
     )
     assert sorted(map(str.strip, office.texts(snapshot))) == ["It is.", "The rent is due."]
     assert "control token" in str(snapshot.report)
+
+
+@pytest.mark.parametrize(
+    "spoiler", [f"{SPANISH} {SPANISH}", "It says <|endoftext|> in the middle."]
+)
+def test_a_document_that_is_skipped_takes_no_others_text(office, tagged, spoiler):
+    letters = [
+        f"The hearing is now in room {n}, so please bring the signed lease." for n in range(12)
+    ]
+    snapshot = office.prepare([*letters, *(f"{letter}\n\n{spoiler}" for letter in letters)])
+    assert sorted(office.texts(snapshot)) == sorted(letters)
+
+
+def test_a_paragraph_is_a_repeat_after_any_greeting(office):
+    body = "This letter is confidential, and is meant for its addressee alone."
+    snapshot = office.prepare([f"Dear client {n},\n{body}" for n in range(9)], KEEP_NAMES)
+    assert "".join(office.texts(snapshot)).count(body) == 1

@@ -5,6 +5,7 @@ from contextlib import closing
 
 import pytest
 
+from splitlap.records.documents import Text
 from splitlap.records.pseudonyms import detector
 from splitlap.records.pseudonyms.language import english_only
 from splitlap.records.pseudonyms.pseudonymiser import Pseudonymiser, known_names
@@ -17,7 +18,7 @@ def replace(tagged, tmp_path):
         with closing(detector.Detector(detector.load_tagger(None), tmp_path / "tags")) as tags:
             names = Pseudonymiser(tags, known_names(listed), key)
             names.study(lambda: [*texts, *others], 1, lambda _: None)
-            return "|".join(names.replace(list(texts), [0] * len(texts), b"document"))
+            return "|".join(names.replace(list(texts), [[(0, len(t))] for t in texts], b"document"))
 
     return replace
 
@@ -40,6 +41,14 @@ def replace(tagged, tmp_path):
         "Judge [Hill] heard Mr [Foreman], Dr [Fu] and our client [Ada].",
         "Rang [Orla Venkatrell] about Mr [Ring].",
         "The witness, [Иванов], and [王伟] both signed the form.",
+        "She was born on\n[12/03/1980].\nDate of birth:\n[14 March 1936]",
+        "Name\tDate of birth\tHearing\nx\t[12/03/1980]\t4 May 2021\ny\t[1 May 1977]\t5 May 2021",
+        "See order no. [FL-2023-00421], order [2:21-cv-04417] and Case No. [21-345].",
+        "Account number: [4417000], ref: [12.50].",
+        "Client: [Orla Venkatrell]\nEmployment Tribunal claim",
+        "The [Orla Venkatrell] Employment Tribunal claim is under the Housing Act.",
+        "Lives at [12] [The] Green, [8] [The] Crescent, [45] [May] Street or [27] [County] Road.",
+        "Dr [Daubert] and Mr [Bivens] filed a Jencks motion.",
         "Filed [Quillfeather]_lease.pdf under [QUILLFEATHER], for [quillfeather]'s son.",
     ],
 )
@@ -61,11 +70,18 @@ def test_identifiers_go_and_the_words_around_them_stay(replace, marked):
         "Hill v Chief Constable [1989] AC 53 was cited in the Leeds County Court.",
         "The Sherman Act, section 10501, Rule 12(b)(6) and Directive 2004/38/EC apply in Texas.",
         "It cost 12 500 000 in 2019\u20132020: see id. at 1234\u201336 and §§ 1001\u20131005.",
+        "We won 45250 GBP and CHF 48750, after an offer of 27500 and 12500 in damages.",
+        "Executive Order 13769 and the order of 4 May apply. The case: 12/03/2021, claim: 12,500.",
         "On 17 April 2021, at 10:30, she paid $12,500.00 and £25000 for 2019-2020; due 04/17/2022.",
     ],
 )
 def test_authorities_dates_and_sums_stay(replace, text):
     assert replace(text) == text
+
+
+def test_a_date_that_answers_a_question_about_a_birth_goes(replace):
+    assert "1936" not in replace("What is her date of birth?", "It is 12/03/1936.")
+    assert "1936" in replace("When was the deed signed?", "It was 12/03/1936.")
 
 
 def test_a_case_without_a_report_is_the_offices_own(replace):
@@ -117,6 +133,12 @@ def test_the_list_adds_what_nothing_else_finds(replace):
     assert re.fullmatch(pattern, result)
 
 
+@pytest.mark.parametrize("name", ["Ada Okwu", "An Do", "Mark Justice"])
+@pytest.mark.parametrize("text", ["Name: {}\nSort Code: none", "The {} Employment Tribunal claim"])
+def test_a_listed_name_goes_whatever_it_resembles_or_stands_beside(replace, name, text):
+    assert set(name.split()).isdisjoint(replace(text.format(name), listed=[name]).split())
+
+
 @pytest.mark.parametrize(
     "foreign",
     [
@@ -133,6 +155,7 @@ def test_foreign_sentences_are_found_and_shorthand_is_not(foreign):
 def test_a_repeated_paragraph_is_dropped_however_it_is_wrapped_or_quoted():
     repeats = Repeats()
     first = "Advice\n\nThe landlord must return the deposit\nwithin thirty days.\nYours,\n"
-    assert repeats.without(first) == first
+    assert repeats.new_part(Text(first), "").text == first
     again = "Advice\n\n> The landlord must return\n> the deposit within thirty days.\n\nIt is late."
-    assert (repeats.without(again), repeats.dropped) == ("Advice\n\nIt is late.", 1)
+    kept = repeats.new_part(Text(again), "").text
+    assert (kept, repeats.dropped) == ("Advice\n\nIt is late.", 1)

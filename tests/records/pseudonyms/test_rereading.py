@@ -1,7 +1,9 @@
 """A reread erases what is gone and adds what is new, and no number changes its meaning."""
 
+import os
 import shutil
 from collections import Counter
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
@@ -166,3 +168,89 @@ def test_a_replacement_is_given_up_if_the_old_box_went_on_teaching(folder):
     account = replace(account, server_set=Ranges.below(1))
     assert new.manifest.is_overtaken(account)
     assert not folder.marks(folder.open(reread="changes", other=account))
+
+
+def break_link(folder, share, monkeypatch):
+    share.rename(share.with_name("away"))
+    return lambda: share.with_name("away").rename(share)
+
+
+def unmount(folder, share, monkeypatch):
+    undo = break_link(folder, share, monkeypatch)
+    share.mkdir()
+    return undo
+
+
+def damage(folder, share, monkeypatch):
+    text = (share / "b.txt").read_bytes()
+    (share / "b.txt").write_bytes(b"\x1f\x8b\0\0\x81" * 40)
+    return lambda: (share / "b.txt").write_bytes(text)
+
+
+@pytest.mark.parametrize("fault", [break_link, unmount, damage])
+def test_text_that_cannot_be_read_today_is_kept_until_it_is_deleted(folder, fault, monkeypatch):
+    folder.write(a="#$", b="%&")
+    (share := folder.data.with_name("share")).mkdir()
+    (folder.data / "b.txt").rename(share / "b.txt")
+    (folder.data / "share").symlink_to(share)
+    monkeypatch.setattr(os.path, "ismount", lambda path: (Path(path) / "b.txt").exists())
+    folder.open()
+    undo = fault(folder, share, monkeypatch)
+    for marks in "#", "#*":
+        folder.write(a=marks)
+        away = folder.open(reread="changes")
+        assert folder.marks(away) == Counter(f"{marks}%&" * EPOCHS)
+        assert "share" in str(away.report)
+    undo()
+    assert folder.marks(folder.open(reread="changes")) == Counter("#*%&" * EPOCHS)
+    fault(folder, share, monkeypatch)
+    folder.open(reread="changes")
+    (folder.data / "share").unlink()
+    assert folder.marks(folder.open(reread="changes")) == Counter("#*" * EPOCHS)
+
+
+def test_a_reread_follows_the_choice_of_columns(folder):
+    folder.write(a="#$")
+    (folder.data / "log.csv").write_text(
+        'Notes,Private\n"Public % and then some words.","Private & and other words."\n'
+    )
+    assert folder.marks(folder.open()) == Counter("#$" * EPOCHS)
+    for columns, marks in (["Private"], "#$&"), ([], "#$&"), (["Notes"], "#$%"):
+        assert folder.marks(folder.open(reread="changes", columns=columns)) == Counter(
+            marks * EPOCHS
+        )
+
+
+def test_a_log_with_no_full_stops_gains_and_loses_single_lines(folder):
+    def write(name, marks):
+        lines = [f"Entry {m} says that the roof is {'very ' * MARKS.index(m)}old" for m in marks]
+        (folder.data / name).write_text("\n".join(f"{line}, and needs work" for line in lines))
+
+    write("log.txt", "#$%")
+    old = folder.open()
+    write("log.txt", "#%&")
+    folder.open(reread="changes")
+    (folder.data / "log.txt").rename(folder.data / "moved.txt")
+    new = folder.open(reread="changes")
+    assert folder.marks(new) == Counter("#%&" * EPOCHS)
+    assert folder.marks(new, range(old.per_epoch * EPOCHS)) == Counter("#%" * EPOCHS)
+
+
+def test_an_edit_beside_a_foreign_sentence_erases_nothing_else(office, tagged):
+    folder = Folder(office, PSEUDONYMS, 1)
+    folder.write(a="#$%&")
+    note, foreign = folder.data / "a.txt", "El cliente no ha pagado la renta desde marzo.\n"
+    note.write_text(note.read_text().replace("$ on it.\n", f"$ on it. {foreign}{foreign}"))
+    folder.open()
+    note.write_text(note.read_text().replace("bill %", "new bill *"))
+    assert folder.marks(folder.open(reread="changes")) == Counter("#$*&" * EPOCHS)
+
+
+def test_a_new_paragraph_is_searched_for_names_with_the_rest_of_its_note(office, tagged):
+    first, more = "Our client is Mrs Winter, who came in about a roof.", "Winter is in hospital #."
+    data = office.write(["Held out.", first])
+    office.prepare(["Held out.", first])
+    office.write(["Held out.", f"{first}\n\n{more}"])
+    node, model = office.folder / "node", office.model
+    texts = "".join(office.texts(open_snapshot(data, node, model, office.job, 1, reread="changes")))
+    assert "is in hospital" in texts and "Winter" not in texts and texts.count("Our client") == 1

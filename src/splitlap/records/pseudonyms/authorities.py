@@ -45,7 +45,8 @@ OTHER_REPORTS = re.compile(
 )
 MAY_CITE = re.compile(r"\d\s[A-Z][^\n\d]{0,25}\d|§")
 INSTITUTION = re.compile(
-    rf"""\b(?:{CAPITAL}\s){{1,4}}(?:Act|Code|Convention|Regulations|Rules|Amendment|Treaty|Tribunal
+    rf"""\b(?:{CAPITAL}\ ){{1,4}}
+        (?:Act|Code|Convention|Regulations|Rules|Amendment|Treaty|Tribunal
         |(?:County|Crown|District|Superior|Supreme|Circuit|Family|High|Regional|Assize|Security
             |Administrative|Criminal|Civil|Probate|Municipal|Magistrates?['\u2019]?s?)\sCourt
         |Court(?=\sof\s[A-Z]))\b""",
@@ -59,14 +60,16 @@ SHORT_LAW = re.compile(
 )
 # Most eponyms are also someone's name, so each counts only in its own phrase.
 TERMS = re.compile(
-    r"""\b(?:alford\ plea|allen\ charge|anders\ brief|anton\ piller|batson\ challenge|bivens
-    |brady\ (?:material|violation|motion|disclosure|request|order)s?
-    |calderbank|chevron\ deference|daubert
-    |erie\ doctrine|faretta|franks\ hearing|frye\ (?:hearing|test|standard)|giglio\ material|jencks
-    |mareva|markman\ hearing|marsden\ (?:motion|hearing)|mckenzie\ friend|mirandi[sz]ed
+    r"""\b(?:alford\ plea|allen\ charge|anders\ brief|anton\ piller|batson\ challenge
+    |brady\ (?:material|violation|motion|disclosure|request|order)s?|chevron\ deference
+    |(?:bivens|calderbank|daubert|faretta|jencks|mareva|pitchess|ponzi|wednesbury)
+        \ (?:act|action|challenge|claim|hearing|injunction|letter|material|motion|offer|order
+            |principle|remedy|scheme|standard|test|unreasonable(?:ness)?|waiver)s?
+    |erie\ doctrine|franks\ hearing|frye\ (?:hearing|test|standard)|giglio\ material
+    |markman\ hearing|marsden\ (?:motion|hearing)|mckenzie\ friend|mirandi[sz]ed
     |miranda\ (?:warning|right|waiver|violation)s?|monell\ (?:claim|liability)|newton\ hearing
-    |norwich\ pharmacal|pitchess|ponzi|roth\ ira|scott\ schedule|terry\ (?:stop|frisk)
-    |tomlin\ order|totten\ trust|wednesbury|(?:john|jane)\ doe|(?:king|queen)['\u2019]s\ bench
+    |norwich\ pharmacal|roth\ ira|scott\ schedule|terry\ (?:stop|frisk)
+    |tomlin\ order|totten\ trust|(?:john|jane)\ doe|(?:king|queen)['\u2019]s\ bench
     |lloyd['\u2019]s\ rep)\b""",
     re.VERBOSE | re.IGNORECASE,
 )
@@ -89,8 +92,13 @@ def cited_cases(text: str) -> Iterator[tuple[int, int]]:
         yield min((name.start() for name in names if name), default=start), end
 
 
-def institutions_and_terms(text: str) -> Iterator[tuple[int, int]]:
-    for pattern in (INSTITUTION, SHORT_LAW, TERMS):
+def institutions(text: str) -> Iterator[tuple[int, int]]:
+    """With the words that lead up to each, which may be someone's name after all."""
+    return (match.span() for match in INSTITUTION.finditer(text))
+
+
+def laws_and_terms(text: str) -> Iterator[tuple[int, int]]:
+    for pattern in (SHORT_LAW, TERMS):
         yield from (match.span() for match in pattern.finditer(text))
 
 

@@ -31,7 +31,7 @@ NATIONALITIES = ("ish", "an", "ans", "ese", "ic", "ch", "i", "im", "ims")
 FORMS_AND_WORDS = ("limited", "incorporated", "corporation", "co")
 FORMS_OF_ADDRESS = frozenset({"mr", "mrs", "ms", "mx"})
 NOT_IN_NAMES = words.ROLES | words.LEGAL
-FREE, CITED, TAKEN = 0, 1, 2
+FREE, CITED, TAKEN, INSTITUTION = range(4)
 
 
 @dataclass
@@ -96,7 +96,7 @@ class Word:
 
 def find(texts: list[str], tags: list[dict[int, Tag]], known: Known) -> list[list[Span]]:
     """The identifiers in each of a document's strings, in order and apart."""
-    spans, strings = zip(*map(_read, texts, tags), strict=True)
+    spans, strings = zip(*map(_read, texts, tags, ["", *texts]), strict=True)
     everything = [word for string in strings for word in string]
     cited = {word.key for word in everything if word.state == CITED}
     no_capitals = not any(word.stands_out for word in everything)
@@ -123,6 +123,8 @@ def find(texts: list[str], tags: list[dict[int, Tag]], known: Known) -> list[lis
         found |= {word.key: word.kind for word in everything if word.kind is Kind.PERSON}
         for word in everything:
             kind = found.get(word.key) or (word.key not in cited and known.words.get(word.key))
+            if kind is Kind.PERSON and word.state == INSTITUTION and not is_common(word.key):
+                word.state = FREE
             if kind and word.may_be_name and (word.kind or _is_same_name(word, kind, casual)):
                 word.kind = kind
         for string in strings:
@@ -131,7 +133,7 @@ def find(texts: list[str], tags: list[dict[int, Tag]], known: Known) -> list[lis
     return [sorted([*own, *_mentions(string)]) for own, string in zip(spans, strings, strict=True)]
 
 
-def _read(text: str, tags: dict[int, Tag]) -> tuple[list[Span], list[Word]]:
+def _read(text: str, tags: dict[int, Tag], previous: str) -> tuple[list[Span], list[Word]]:
     """What the patterns find, and the words, each knowing whether something has claimed it."""
     states, spans, plain = bytearray(len(text)), [], text.translate(patterns.DASHES)
 
@@ -146,15 +148,20 @@ def _read(text: str, tags: dict[int, Tag]) -> tuple[list[Span], list[Word]]:
             states[start:end] = bytes(old or state for old in states[start:end])
 
     take(patterns.matches(patterns.CERTAIN, plain))
+    take(patterns.birth_columns(plain))
+    take(patterns.birth_answer(previous, plain))
     protect(authorities.cited_cases(text), CITED)
+    take(patterns.matches(patterns.LABELLED, plain))
     protect((match.span() for match in patterns.INNOCENT.finditer(plain)), TAKEN)
     take(patterns.matches(patterns.LIKELY, plain))
-    protect(authorities.institutions_and_terms(text), TAKEN)
+    protect(authorities.laws_and_terms(text), TAKEN)
+    protect(authorities.institutions(text), INSTITUTION)
     string: list[Word] = []
     for match in words.WORD.finditer(text):
         start, before = match.start(), string[-1] if string else None
         gap, tag = text[before.end if before else 0 : start], tags.get(start, NO_TAG)
-        string.append(Word(start, match[0], fold(match[0]), gap, tag, states[start], before))
+        state = FREE if states[start] == INSTITUTION and tag.person >= LIKELY else states[start]
+        string.append(Word(start, match[0], fold(match[0]), gap, tag, state, before))
     return spans, string
 
 
@@ -166,7 +173,9 @@ def _mark_listed(string: list[Word], known: Known) -> None:
             if kind := known.phrases.get(tuple(keys[at : at + length])):
                 for word in string[at : at + length]:
                     surname = word.key in words.ONLY_SURNAMES and word is not string[at]
-                    if word.state != TAKEN and (surname or is_distinctive(word.key, kind)):
+                    title = word.key in words.TITLES and word is string[at]
+                    named = kind is Kind.PERSON and word.text.istitle() and not title
+                    if word.state != TAKEN and (surname or named or is_distinctive(word.key, kind)):
                         word.kind = kind
 
 

@@ -9,6 +9,7 @@ from splitlap.records.pseudonyms import words
 # A sentence ends at a full stop, or with its line unless that is only wrapped.
 SENTENCE = re.compile(r"(?s).+?(?:(?<=\w{3})[.?!]\s+|(?<![a-z,])\n|\n(?![a-z])|\Z)")
 PARAGRAPH = re.compile(r"(?s).+?(?:\n\n|\Z)")
+GONE = "\0"  # which tidy text never has
 NOT_WORDS = re.compile(r"\S{0,64}[\d/@_]\S{0,200}")
 FEWEST_WORDS = 4
 FEWEST_STRANGE = 3
@@ -18,10 +19,26 @@ FEWEST_OTHER_LETTERS = 8  # more than a name in another script has
 
 
 def english_only(text: str) -> str:
-    """Whole paragraphs are judged too, since short sentences say too little."""
-    for unit in (SENTENCE, PARAGRAPH):
-        text = unit.sub(lambda match: "" if _is_foreign(match[0]) else match[0], text)
-    return text
+    return english_lines([text])[0]
+
+
+def english_lines(lines: list[str]) -> list[str]:
+    """What is left of each line of one text. One that keeps any words keeps its end too.
+
+    Whole paragraphs are judged as well, since short sentences say too little.
+    """
+
+    def blanked(match: re.Match[str]) -> str:
+        return GONE * len(match[0]) if _is_foreign(match[0].replace(GONE, "")) else match[0]
+
+    text, kept, end = PARAGRAPH.sub(blanked, SENTENCE.sub(blanked, "".join(lines))), [], 0
+    for line in lines:
+        start, end = end, end + len(line)
+        left = line if text[start:end] == line else text[start:end].replace(GONE, "")
+        if left != line:
+            left = left.rstrip() + line[len(line.rstrip()) :] if left.strip() else ""
+        kept.append(left)
+    return kept
 
 
 def _is_foreign(sentence: str) -> bool:

@@ -48,6 +48,9 @@ CODE = r"(?=[\w/:.-]{0,20}\d)[a-z\d]+(?:[-/:.][a-z\d]+){0,8}"
 NUMBERED = """case|matter|file|claim|docket|account|acct|a/c|policy|ref|reference|invoice|inv|loan
     |passport|licen[cs]e|plate|reg|vin|ssn|mrn|id|badge|booking|inmate|member|pin|ending(?:\\ in)?
     |ext|tel|phone|cell|application|cause|index|title|plot|last\\ (?:four|4)"""
+CURRENCY = "usd|gbp|eur|chf|cad|aud|nzd|jpy|cny|inr|zar|sek|nok|dkk"
+MONEY = """offer|sum|award|damages|compensation|arrears|rent|salary|wage|fee|cost|settlement|balance
+    |debt|payment|total|amount|deposit|value|price|fine|income|interest|tax"""
 DASHES = str.maketrans(dict.fromkeys("\u2010\u2011\u2012\u2013\u2212", "-"))  # as typeset
 
 
@@ -65,7 +68,7 @@ CERTAIN = [
             (?P<WEB>[^\s<>"')\]]*[\w/])""",
         r"(?<![\w@.-])(?P<WEB>[\w-]{2,63}\.(?:com|net|org|co\.uk|org\.uk))\b",
         r"(?<![\w@])@(?P<WEB>[a-z_]\w{2,30})",
-        rf"""(?<![a-z])(?:{BORN}|b(?=\.\ ?\d))(?![a-z])[^\d\n]{{0,40}}?
+        rf"""(?<![a-z])(?:{BORN}|b(?=\.\ ?\d))(?![a-z])\D{{0,40}}?
             (?P<BIRTH>{DATE})""",
         rf"""(?<![a-z])(?:{BORN})\W{{1,4}}(?:(?:on|in|is)\s)?
             (?P<BIRTH>{PART_OF_DATE})""",
@@ -76,6 +79,8 @@ CERTAIN = [
             \ (?:{MAYBE_STREET})\b""",
         rf"""(?<![\w$£€.,/-])(?!{YEAR})(?P<NUMBER>\d{{1,5}})
             \ (?!(?:rail|high|sub|motor|free|gate)way)(?P<STREET>(?-i:[A-Z][a-z]{{3,}}way))\b""",
+        rf"""(?<![\w$£€.,/-])(?!{YEAR})(?P<NUMBER>\d{{1,5}}[a-z]?),?\ (?P<STREET>{CAPITALISED})
+            \ (?={CAPITALISED})(?:{STREET}|(?<=the\ )(?!court|dr\b)(?:{MAYBE_STREET}))\b""",
         rf"""\b(?={CAPITALISED})(?P<STREET>{STREET_WORD})
             \ (?={CAPITALISED})(?:{STREET})\b(?!\.?\ {CAPITALISED})""",
         rf"""\b(?:{STREET}|{MAYBE_STREET})\.?,\s(?P<TOWN>{CAPITALISED}(?:\ {CAPITALISED})?)
@@ -93,6 +98,14 @@ CERTAIN = [
         r"\bsort\ ?code\W{1,3}(?P<NUMBER>\d\d[ -]?\d\d[ -]?\d\d)",
     )
 ]
+# Its label makes it an identifier, though it looks like a sum or a range.
+LABELLED = [
+    _compile(rf"""(?<![a-z])(?:(?:{NUMBERED})\.?[ _](?:number|num|no|id)\.?[\s:\#]{{1,4}}
+        |(?:account|acct|policy|ref|reference)\.?\ ?[:\#]\s?)
+        (?!{DATE}|{YEAR}\b(?![-/]))(?=(?:[a-z/:.-]{{0,9}}\d){{3}})(?P<NUMBER>{CODE})(?!,?\d)""")
+]
+BIRTH_WORD, ANY_DATE = _compile(rf"(?<![a-z])(?:{BORN})(?![a-z])"), _compile(DATE)
+CELL = re.compile(r"(?:^|(?<=[\t|]))[^\t|\n]*")
 # Numbers that name nobody: dates, times, sums of money, measures, and parts of laws.
 INNOCENT = _compile(rf"""
     (?<![\w/:.-])(?:{DATE}(?:T[\d:.]+Z?)?|{YEAR}[-/](?:{YEAR}|\d\d)|\d\d?/\d\d?
@@ -100,11 +113,14 @@ INNOCENT = _compile(rf"""
         |\d\d?[:.]\d\d(?::\d\d)?(?:[ap]m)?(?:-\d\d?[:.]\d\d(?:[ap]m)?)?
         |\d{{1,3}}(?:,\d{{3}})+(?:\.\d+)?|\d+\.\d\d?|\d{{1,3}}-\d{{1,3}}|\d{{1,4}}000)(?![/:.-]?\w)
     |\b{DAY}\ (?:of\ )?{MONTH}|\b{MONTH}\ (?:{YEAR}|{DAY})\b
-    |(?:[$£€]|\b(?:usd|gbp|eur))\ ?\d[\d,.]*(?:-[\d,.]+)?
+    |(?:[$£€]|\b(?:{CURRENCY}))\ ?\d[\d,.]*(?:-[\d,.]+)?
+    |\b(?:{MONEY})s?\ of\ \d{{1,7}}\b(?![/:-]\w)
+    |(?<![\w/:-])\d{{1,9}}(?:\ ?[£€](?!\ ?\d)|\ ?(?:{CURRENCY})\b|\ in\ (?:{MONEY})s?\b)
     |\bat\ \d{{4}}-\d{{2,4}}\b(?!-)
     |\b\d{{1,9}}\ (?:dollars|pounds|euros|miles|acres|shares|words)\b
     |(?:§|\b(?:sections?|articles?|rules?|regulations?|directive|forms?|law|act|decree|protocol
-        |chapter|paragraphs?|clause|order|resolution|exhibit|pp?\.))
+        |chapter|paragraphs?|clause|resolution|exhibit|pp?\.|executive\ order
+        |order(?!\ ?(?:nos?\.\ ?)?(?:[a-z/:.-]{{0,9}}\d){{5}})))
         \ ?(?:\(E[UC]\)\ )?(?:nos?\.\ ?)?{CODE}
 """)
 LIKELY = [
@@ -127,3 +143,22 @@ def matches(patterns: list[re.Pattern[str]], text: str) -> Iterator[Span]:
         for match in pattern.finditer(text):
             for name in pattern.groupindex:
                 yield Span(*match.span(name), Kind[name])
+
+
+def birth_answer(question: str, text: str) -> Iterator[Span]:
+    """The first date of a message, if the one before asks when someone was born."""
+    asks = BIRTH_WORD.search(question) and not ANY_DATE.search(question)
+    if asks and (date := ANY_DATE.search(text)):
+        yield Span(*date.span(), Kind.BIRTH)
+
+
+def birth_columns(text: str) -> Iterator[Span]:
+    """In a table, the dates below a heading such as Date of birth."""
+    columns: list[int] = []
+    for line in re.finditer(r".+", text):
+        cells = list(CELL.finditer(line[0]))
+        for cell in (cells[at] for at in columns if at < len(cells)):
+            if date := ANY_DATE.search(line[0], *cell.span()):
+                yield Span(line.start() + date.start(), line.start() + date.end(), Kind.BIRTH)
+        headed = [at for at, cell in enumerate(cells) if BIRTH_WORD.search(cell[0])]
+        columns = (columns or headed) if len(cells) > 1 else []

@@ -5,8 +5,9 @@ one note of a hundred would still be learnt. The second replaces them, afresh in
 """
 
 import hmac
+from bisect import bisect_left, bisect_right
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 
 from splitlap.records.pseudonyms import words
 from splitlap.records.pseudonyms.detector import Detector
@@ -39,25 +40,27 @@ class Pseudonymiser:
     def spans(self, texts: list[str]) -> list[list[Span]]:
         return find(texts, [self._detector.tags(text) for text in texts], self._known)
 
-    def replace(self, texts: list[str], starts: list[int], document: bytes) -> list[str]:
+    def replace(
+        self, texts: list[str], shown: list[Sequence[tuple[int, int]]], document: bytes
+    ) -> list[str]:
         """`texts` are all the strings of one document, and `document` is its digest.
 
-        What comes before each one's start is only context, and is not returned.
+        Of each, only the stretches that are `shown` are returned. The rest is context.
         """
-        spans = [
-            [span._replace(start=max(start, span.start)) for span in found if span.end > start]
-            for start, found in zip(starts, self.spans(texts), strict=True)
-        ]
+        spans = self.spans(texts)
         surrogates = Surrogates(hmac.digest(self._key, document, "sha256"), texts, spans)
 
-        def pieces(text: str, done: int, found: list[Span]) -> Iterator[str]:
-            for span in found:
-                self.replaced[span.kind.value, text[span.start : span.end]] += 1
-                yield text[done : span.start] + surrogates.of(text, span)
-                done = span.end
-            yield text[done:]
+        def pieces(text: str, own: Sequence[tuple[int, int]], found: list[Span]) -> Iterator[str]:
+            ends = [span.end for span in found]
+            for done, end in own:
+                for span in found[bisect_right(ends, done) : bisect_left(found, (end,))]:
+                    span = span._replace(start=max(done, span.start), end=min(end, span.end))
+                    self.replaced[span.kind.value, text[span.start : span.end]] += 1
+                    yield text[done : span.start] + surrogates.of(text, span)
+                    done = span.end
+                yield text[done:end]
 
-        return ["".join(pieces(*each)) for each in zip(texts, starts, spans, strict=True)]
+        return ["".join(pieces(*each)) for each in zip(texts, shown, spans, strict=True)]
 
 
 def known_names(lines: Iterable[str]) -> Known:

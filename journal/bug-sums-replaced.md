@@ -1,0 +1,9 @@
+# Sums of money were learnt as random numbers
+
+**Found by** the independent test of the offices. `45250 GBP`, `CHF 48750`, `offer of 27500` and `12500 in damages` were replaced.
+
+**Cause.** Any five digits count as a reference, and only four leading currencies excused them.
+
+**Fix.** More currencies, on either side, and the words of money. A bare number cannot be told from an account's, and still goes.
+
+**Test.** `test_authorities_dates_and_sums_stay`. **Cost.** None.
