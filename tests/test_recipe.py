@@ -42,6 +42,11 @@ def test_bits_stay_where_links_are_not_the_limit_or_the_model_is_narrow():
     assert resolved(shape=PYTHIA, mbps=0.5).wire.bits == (5, 2, 4, 2)
 
 
+def test_far_too_many_epochs_do_not_spoil_the_first_few():
+    few, many = (resolved(f"train.epochs={n}", shape=PYTHIA, offices=4, trips=20) for n in (4, 99))
+    assert (many.model.rank, many.train.batch) == (few.model.rank, few.train.batch)
+
+
 def test_a_delicate_model_gets_a_fine_first_tensor_on_any_link():
     assert [resolved(server=x, delicate=True).wire.bits[0] for x in (BUSY, UNMEASURED)] == [8, 8]
 
@@ -121,6 +126,14 @@ def test_a_key_that_is_set_stays_and_the_others_fit_it():
 def test_other_rules_keep_their_constant_rates(setting, rate):
     train = resolved(setting).train
     assert (train.optimizer, train.schedule, train.learning_rate) == ("adam", "constant", rate)
+
+
+def test_with_no_correction_the_rate_falls_with_the_age_that_is_allowed():
+    def rate(setting):
+        return resolved("train.correction=none", setting).rate
+
+    assert [rate(f"train.max_staleness={bound}") for bound in (2, 10, 20)] == [5e-4, 1e-4, 5e-5]
+    assert (rate("train.mode=sync"), rate("train.learning_rate=1.234e-3")) == (5e-4, 1.234e-3)
 
 
 def test_a_job_that_has_begun_keeps_what_its_file_leaves_out():

@@ -1,14 +1,13 @@
 """Gathers the evidence for an audit from a run's folder, or from a cluster's."""
 
-import fcntl
 from pathlib import Path
 
 import msgspec
 
 from splitlap.errors import UserError
 from splitlap.job import FIRST_JOB
-from splitlap.lab.outputs import FAULTS, LOCK, RECORD
-from splitlap.lab.run_folder import RunFolder
+from splitlap.lab.outputs import FAULTS, RECORD
+from splitlap.lab.run_folder import RunFolder, is_in_use
 from splitlap.operator import control
 from splitlap.operator.audit import Report, audit_events
 from splitlap.operator.audit.handed_in import SUFFIX, read_ledger
@@ -35,9 +34,10 @@ def audit_folder(folder: Path, which: int | None = None) -> Report:
             f"{folder} has no {str(pattern).replace('*', 'NAME')}. Give a run's folder, or a "
             "cluster's folder into which you have copied the nodes' logs."
         )
-    _require_rest(folder)
+    if is_in_use(folder):  # logs that are read in turn while they grow would contradict each other
+        raise UserError(f"the job in {folder} is running. Wait for it, or use `splitlap stop`.")
     run = RunFolder(folder).record if (folder / RECORD).exists() else None
-    job = run.job if run else control.current_job(folder, which)
+    job = run.resolved if run else control.current_job(folder, which)
     numbers = control.kept_checkpoints(folder, which)[-CHECKPOINTS_READ:]
     records, unreadable = [], []
     for number in numbers:
@@ -52,6 +52,7 @@ def audit_folder(folder: Path, which: int | None = None) -> Report:
     clients, epochs = status.clients if status else [], job.train.epochs
     handed_in = {path.stem: read_ledger(path) for path in sorted(folder.glob(f"nodes/*{SUFFIX}"))}
     ledgers = {name: events for name, (its_job, events) in handed_in.items() if its_job == job_id}
+    commit = control.last_commit(folder, which)
     report = audit_events(
         {**ledgers, **read_together(nodes)},
         job,
@@ -59,6 +60,7 @@ def audit_folder(folder: Path, which: int | None = None) -> Report:
         ending=status.ending if status and not lost_newest else None,
         roster=[client.name for client in clients if client.state != "removed"],
         partial={name for name, node in nodes.items() if not is_complete(node)} | _filled(folder),
+        recovered_from=commit.recovered_from if commit.recovered_at else None,
         # A job that diverged may have gone back to its start, and have no checkpoint.
         per_epoch={
             each.name: each.micro_batches // epochs for each in clients if each.micro_batches
@@ -72,18 +74,6 @@ def audit_folder(folder: Path, which: int | None = None) -> Report:
         else:
             report.pass_over(f"Checkpoint {number}: it has no good copy.")
     return report
-
-
-def _require_rest(folder: Path) -> None:
-    """Logs that are read one after another while they grow would contradict each other."""
-    if (folder / LOCK).exists():
-        with (folder / LOCK).open() as lock:
-            try:
-                fcntl.flock(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
-            except BlockingIOError:
-                raise UserError(
-                    f"the job in {folder} is running. Wait for it, or use `splitlap stop`."
-                ) from None
 
 
 def _filled(folder: Path) -> set[str]:
