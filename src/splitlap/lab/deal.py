@@ -23,7 +23,7 @@ from splitlap.lab.outputs import is_for_runs, require_apart
 from splitlap.records.contents import Stamp, differences, stamps
 from splitlap.records.documents import Document, Text
 from splitlap.records.folder import is_clutter, read_documents
-from splitlap.records.repeats import pieces_of
+from splitlap.records.repeats import Repeats, digests_of
 from splitlap.records.report import Report
 from splitlap.storage.files import write_file
 from splitlap.text import counted, printable
@@ -179,8 +179,11 @@ class _Versions:
         self._holders: dict[bytes, int] = {}
 
     def add(self, document: Document) -> None:
-        is_text = isinstance(document, Text)
-        own = {x.digest for x in pieces_of(document, "") if not (is_text and x.may_recur)}
+        if isinstance(document, Text):  # headings and the like make no two documents alike
+            lines = filter(None, Repeats().new_lines(document.text, ""))
+            own = {x.passage or x.digest for x in lines if x.passage or not x.may_recur}
+        else:
+            own = digests_of(document, "")
         shared = Counter(self._holders[each] for each in own if each in self._holders)
         alike = (
             group
