@@ -10,6 +10,7 @@ from transformers import AutoModelForCausalLM
 
 from splitlap.cli.main import main
 from splitlap.job import Job, Model, Train
+from splitlap.lab.notes import write_case_notes
 from splitlap.learning import stock
 from splitlap.learning.base import Base
 from splitlap.learning.builtin import write_builtin_model
@@ -112,3 +113,14 @@ def test_no_instruction_is_followed_by_repeating_it_or_by_silence():
     for each in instructions():
         assert not each.is_followed("")
         assert each.kind == "reading" or not each.is_followed(each.prompt), each.prompt
+
+
+@pytest.mark.parametrize("older_split", [False, True])
+def test_no_text_is_called_held_out_if_the_first_release_chose_it(site, tmp_path, older_split):
+    job = Job(Model(str(site / "base")), train=Train(sequence_length=96))
+    weights = initial_weights(site / "base", job)
+    export(site / "base", job, *weights, tmp_path / "model", older_split=older_split)
+    write_case_notes(tmp_path / "notes", offices=1, notes=3, seed=1)
+    assert evaluate(tmp_path, tmp_path / "out", "--keep-names", model="model") == 0
+    result = json.loads((tmp_path / "out/evaluation.json").read_text())
+    assert (result["held_out_loss"] is None) == older_split

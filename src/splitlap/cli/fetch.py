@@ -55,6 +55,7 @@ def run(arguments: argparse.Namespace) -> int:
         arguments.merged,
         weights.checkpoint,
         weights.steps,
+        weights.older_split,
         with_base=base.parent.name == FILES_FOLDER,  # an office that leaves deletes its state
     )
     print(f"Wrote the model, as of checkpoint {weights.checkpoint}, to {arguments.out}.")

@@ -47,6 +47,7 @@ class Provenance(msgspec.Struct, frozen=True):
     checkpoint: int
     steps: dict[str, int]
     settings: dict[str, Any]
+    older_split: bool = False  # release 0.1.0 chose the held-out text, so `evaluate` cannot find it
 
 
 def settings_of(job: Job) -> dict[str, Any]:

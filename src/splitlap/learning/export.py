@@ -31,6 +31,7 @@ def export(
     merged: bool = False,
     checkpoint: int = 0,
     steps: dict[str, int] | None = None,
+    older_split: bool = False,
     with_base: bool = False,
 ) -> None:
     """A PEFT adapter, or a whole fp32 model if `merged` or the job trained in full.
@@ -48,7 +49,13 @@ def export(
     base, tokenizer = Base(folder, job), ModelTokenizer(folder)
     model = job.model
     facts = Provenance(
-        model.name, model.revision, fingerprint(folder), checkpoint, steps or {}, settings_of(job)
+        model.name,
+        model.revision,
+        fingerprint(folder),
+        checkpoint,
+        steps or {},
+        settings_of(job),
+        older_split,
     )
     try:
         with export_folder(out) as place, stock.quiet():

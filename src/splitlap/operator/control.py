@@ -377,7 +377,17 @@ def export_checkpoint(
     shape = describe(base, saved.job)
     saved.require_layouts(shape.client, shape.server)
     record = saved.record
-    export(base, saved.job, saved.client, saved.server, out, merged, record.number, record.steps)
+    export(
+        base,
+        saved.job,
+        saved.client,
+        saved.server,
+        out,
+        merged,
+        record.number,
+        record.steps,
+        record.older_split,
+    )
     return record.number
 
 

@@ -1,17 +1,16 @@
 """Sends the servers what only the operator has: a starting adapter, or a base model's folder."""
 
 import asyncio
-import shutil
 from contextlib import closing, suppress
 from pathlib import Path
 
 from splitlap.errors import UserError
 from splitlap.job import Job
-from splitlap.learning.model_files import ADAPTER_FILES, has_digest, resolve_model, shared_files
+from splitlap.learning.model_files import has_digest, resolve_model, shared_files
 from splitlap.operator.cluster import Cluster, writing
 from splitlap.server.peers import SILENCE_SECONDS
+from splitlap.server.supplies import copy_adapter
 from splitlap.storage.commit import WANTS_LEASES, read_job
-from splitlap.storage.files import replacing
 from splitlap.wire import transfer as t
 from splitlap.wire.channel import ChannelClosed
 from splitlap.wire.connect import dial
@@ -21,13 +20,8 @@ def keep_start(cluster: Path, job: Job) -> None:
     """In the cluster's folder, so that the user's own may change or go."""
     if job.model.start_from and job.model.start_digest:
         kept = cluster / t.FILES_FOLDER / job.model.start_digest
-        for name in ADAPTER_FILES:
-            with (
-                writing(kept),
-                Path(job.model.start_from, name).open("rb") as source,
-                replacing(kept / name) as copy,
-            ):
-                shutil.copyfileobj(source, copy)
+        with writing(kept):
+            copy_adapter(Path(job.model.start_from), kept)
         if not has_digest(kept.name, kept):
             raise UserError(f"{job.model.start_from} changed while it was read. Run this again.")
 

@@ -90,6 +90,11 @@ class Record(Struct, frozen=True, kw_only=True):
         return self.generation, self.merges
 
     @property
+    def older_split(self) -> bool:
+        """Release 0.1.0 chose some office's held-out text, by a rule that is gone."""
+        return not all(account.rebuildable for account in self.accounts.values())
+
+    @property
     def steps(self) -> dict[str, int]:
         return {client: len(account.saved) for client, account in self.accounts.items()}
 

@@ -277,6 +277,7 @@ class Weights(Message, frozen=True):
     checkpoint: int
     payload: bytes
     steps: dict[str, int] = {}  # with the last piece. Other offices are numbered, not named
+    older_split: bool = False  # as in `Record`
 
 
 FromClient = (

@@ -346,8 +346,10 @@ class Node:
         if held:
             channel.send(m.Refused("the operator has yet to approve this model. Try again later."))
         elif files := await source.lend(reference):
-            steps = _steps_for(channel.peer.name, files[RECORD_FILE])
-            await send_in_pieces(channel, m.Weights(reference.number, files[WEIGHTS_FILE], steps))
+            record = msgspec.json.decode(files[RECORD_FILE], type=Record)
+            steps = _steps_for(channel.peer.name, record.steps)
+            whole = m.Weights(reference.number, files[WEIGHTS_FILE], steps, record.older_split)
+            await send_in_pieces(channel, whole)
 
     async def keep_looking(self) -> NoReturn:
         """Follows the registry, and ends the connections of anyone who has been revoked."""
@@ -412,11 +414,10 @@ async def send_in_pieces(channel: Channel, whole: m.Weights) -> None:
     for start in range(0, len(whole.payload) + 1, PIECE_BYTES):  # a short piece marks the end
         piece = whole.payload[start : start + PIECE_BYTES]
         steps = whole.steps if len(piece) < PIECE_BYTES else {}
-        await channel.send_and_wait(m.Weights(whole.checkpoint, piece, steps))
+        await channel.send_and_wait(m.Weights(whole.checkpoint, piece, steps, whole.older_split))
 
 
-def _steps_for(office: str, record: bytes) -> dict[str, int]:
-    steps = msgspec.json.decode(record, type=Record).steps
+def _steps_for(office: str, steps: dict[str, int]) -> dict[str, int]:
     others = sorted((count for name, count in steps.items() if name != office), reverse=True)
     numbered = {f"another office ({at})": count for at, count in enumerate(others, 1)}
     return {office: steps.get(office, 0)} | numbered

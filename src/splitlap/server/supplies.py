@@ -7,17 +7,26 @@ them on. An office may have the base model and the detector, but not the adapter
 import asyncio
 import logging
 import random
+import shutil
 from collections import defaultdict
 from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
 
 from splitlap.errors import RunError, UserError
-from splitlap.learning.model_files import base_folder, fingerprint, has_digest, shared_files
+from splitlap.learning.model_files import (
+    ADAPTER_FILES,
+    base_folder,
+    fingerprint,
+    has_digest,
+    resolve_model,
+    shared_files,
+)
 from splitlap.records.pseudonyms.detector import find_detector
 from splitlap.server import peers
 from splitlap.server.watch import Watch
 from splitlap.storage.commit import WANTS_LEASES
+from splitlap.storage.files import replacing
 from splitlap.storage.registry import RegistryUnavailable
 from splitlap.wire import transfer as t
 from splitlap.wire.channel import Channel, ChannelClosed
@@ -28,6 +37,12 @@ ASK_GAP_SECONDS = 1.0
 HUB_GAP_SECONDS = 60.0
 
 _log = logging.getLogger(__name__)
+
+
+def copy_adapter(source: Path, to: Path) -> None:
+    for name in ADAPTER_FILES:
+        with (source / name).open("rb") as file, replacing(to / name) as copy:
+            shutil.copyfileobj(file, copy)
 
 
 class Supplies:
@@ -82,7 +97,9 @@ class Supplies:
 
     async def _listing(self, key: str) -> t.Listing | None:
         if key != t.DETECTOR and not await self._find(key):
-            return None
+            places = await asyncio.to_thread(self._earlier_places, key)
+            if not await self._find(key, *places):
+                return None
         async with self._busy[key]:
             if key not in self._found:
                 self._found[key] = await asyncio.to_thread(find_detector, None)
@@ -93,9 +110,31 @@ class Supplies:
 
     async def _find(self, key: str, *places: Path) -> bool:
         for folder in (self._kept / key, *places):
-            if key not in self._found and await asyncio.to_thread(has_digest, key, folder):
-                self._found[key] = folder
+            if key not in self._found and (
+                good := await asyncio.to_thread(self._take, key, folder)
+            ):
+                self._found[key] = good
         return key in self._found
+
+    def _take(self, key: str, folder: Path) -> Path | None:
+        """An adapter is read much later, when another export may be in the user's folder."""
+        kept = self._kept / key
+        if not has_digest(key, folder):
+            return None
+        if folder == kept or not (folder / ADAPTER_FILES[0]).exists():
+            return folder
+        with suppress(OSError):
+            copy_adapter(folder, kept)
+        return kept if has_digest(key, kept) else None
+
+    def _earlier_places(self, key: str) -> list[Path]:
+        """Where this server had an earlier job's base model."""
+        places = []
+        for model in (x.job.model for x in self._watch.other_jobs if x.commit.model == key):
+            with suppress(UserError):
+                places.append(resolve_model(model.name, model.revision, download=False))
+            places += [self._given] if self._given else []
+        return places
 
     async def _ask_around(self, key: str, what: str) -> None:
         """For a while. The lease tells the operator's commands what to send."""

@@ -135,7 +135,8 @@ def evaluate(request: Request, say: Callable[[str], object] = lambda _: None) ->
             privacy=KEEP_NAMES,
             columns=request.columns,
         )
-        sequences = _sample(snapshot, request.tokens, tokenizer)
+        knows_split = facts is not None and not facts.older_split
+        sequences = _sample(snapshot, request.tokens, tokenizer, knows_split)
         names = recall.find_names(sequences, tokenizer, request.privacy, Path(scratch.name))
 
     def results(model: Any) -> _Results:
@@ -164,7 +165,7 @@ def evaluate(request: Request, say: Callable[[str], object] = lambda _: None) ->
         base_model=name,
         data=str(request.data),
         files="\n".join(snapshot.report.lines(most_names=10)),
-        held_out_loss=_loss(both, sequences, True) if snapshot.held_out else None,
+        held_out_loss=_loss(both, sequences, True) if snapshot.held_out and knows_split else None,
         other_loss=_loss(both, sequences, False),
         prompts=list(map(Answers, both.base.prompts, tuned.prompts, prompts)),
         instructions=_instructions(both),
@@ -274,12 +275,14 @@ class _Prompt(Struct):
     prompt: str
 
 
-def _sample(snapshot: Snapshot, tokens: int, tokenizer: ModelTokenizer) -> list[recall.Sequence]:
+def _sample(
+    snapshot: Snapshot, tokens: int, tokenizer: ModelTokenizer, knows_split: bool
+) -> list[recall.Sequence]:
     """Both parts are shuffled, so their first sequences are a fair sample."""
     most = math.ceil(tokens / snapshot.recipe.sequence_length)
     batches = [(snapshot.held_out_batch(at), True) for at in range(min(most, snapshot.held_out))]
     batches += [(snapshot.batch(0, at), False) for at in range(min(most, snapshot.per_epoch))]
-    return [recall.Sequence(batch, held_out, tokenizer) for batch, held_out in batches]
+    return [recall.Sequence(batch, held and knows_split, tokenizer) for batch, held in batches]
 
 
 def _loss(both: Both[_Results], sequences: list[recall.Sequence], held_out: bool) -> Loss:
