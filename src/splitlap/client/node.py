@@ -24,7 +24,13 @@ from splitlap.client.dialler import (
 from splitlap.client.hours import Hours
 from splitlap.client.introduction import introduce
 from splitlap.client.learner import Learner
-from splitlap.client.preparation import end_early_reading, outdated, prepare, reading_at_once
+from splitlap.client.preparation import (
+    OutOfHours,
+    end_early_reading,
+    outdated,
+    prepare,
+    reading_at_once,
+)
 from splitlap.client.requests import LEDGER_BYTES
 from splitlap.client.tracing import STAGES, Tracer
 from splitlap.client.trouble import report
@@ -159,14 +165,18 @@ async def _train(dialler: Dialler, compute: Executor, log: EventLog) -> Ending:
         if settings.id != options.job:
             channel.close()
             return "stopped"
-        if not settings.resolved:
-            office, resolved = None, await introduce(dialler, channel, settings, compute)
-            if resolved is None:
-                continue
-            settings = resolved
-        if office is None or office.settings != _lasting(settings):
-            office = None  # its memory is needed for the new one
-            office = await _set_up(dialler, settings, compute, log)
+        try:
+            if not settings.resolved:
+                office, resolved = None, await introduce(dialler, channel, settings, compute)
+                if resolved is None:
+                    continue
+                settings = resolved
+            if office is None or office.settings != _lasting(settings):
+                office = None  # its memory is needed for the new one
+                office = await _set_up(dialler, settings, compute, log)
+        except OutOfHours:
+            channel.close("the office's working hours are over")
+            continue
         await office.catch_up()
         try:
             ending = await office.session(channel)
@@ -190,7 +200,8 @@ async def _train(dialler: Dialler, compute: Executor, log: EventLog) -> Ending:
         if office is not None and (other := office.other_text):
             _log.warning(OTHER_TEXT if options.reread == "changes" else "Adding the whole folder.")
             office = None
-            office = await _set_up(dialler, settings, compute, log, other)
+            with suppress(OutOfHours):  # the servers will say so again
+                office = await _set_up(dialler, settings, compute, log, other)
         if office is not None:
             await office.sit_out_pause()
         if ending is not None and ending in LAST_ENDINGS:

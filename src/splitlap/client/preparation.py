@@ -13,6 +13,7 @@ from huggingface_hub.errors import HFValidationError
 from huggingface_hub.utils import validate_repo_id  # type: ignore[attr-defined]
 
 from splitlap.client.dialler import OfficeOptions
+from splitlap.client.hours import Hours
 from splitlap.client.learner import Learner
 from splitlap.client.requests import ask_folder
 from splitlap.client.trouble import blaming
@@ -38,6 +39,15 @@ from splitlap.wire.transfer import DETECTOR, FILES_FOLDER
 SERVERS_SECONDS = 60.0  # they may still be getting it themselves
 
 _log = logging.getLogger(__name__)
+
+
+class OutOfHours(Exception):
+    """Waiting in the search for names would hold its memory and its lock, so it is broken off."""
+
+
+def _keep_to(hours: Hours) -> None:
+    if not hours.are_now():
+        raise OutOfHours
 
 
 def require_data(options: OfficeOptions) -> None:
@@ -144,6 +154,7 @@ def office_snapshot(
             reread=options.reread,
             other=other,
             early=options.early,
+            on_progress=partial(_keep_to, options.hours),
         )
     finally:
         load_tagger.cache_clear()  # training needs its memory

@@ -107,7 +107,9 @@ class Segment:
         """Bytes of text."""
         return sum(entry.size for entry in self._entries)
 
-    def documents(self, tags: Path, cores: int) -> Generator[tuple[Entry, Document], None, None]:
+    def documents(
+        self, tags: Path, cores: int, on_progress: Callable[[], object] = lambda: None
+    ) -> Generator[tuple[Entry, Document], None, None]:
         """As they are to be learnt. `tags` is a file that keeps the detector's work."""
         privacy = self._privacy
         self._report.replaced = None if privacy.keep_names else {}
@@ -124,7 +126,7 @@ class Segment:
         with closing(Detector(tagger, tags)) as detector:
             names = Pseudonymiser(detector, known_names(listed_names(privacy)), key)
             with _progress_bar(sum(map(len, self._texts()))) as bar:
-                names.study(self._texts, cores, bar.update)
+                names.study(self._texts, cores, lambda done: (bar.update(done), on_progress()))
             for entry, document in self._read(self._entries):
                 texts, own = _in_context(document)
                 shown = own if entry.is_chat else [entry.new]

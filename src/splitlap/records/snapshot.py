@@ -237,11 +237,13 @@ def open_snapshot(
     reread: Reread = "",
     other: Account | None = None,
     early: EarlyReading | None = None,
+    on_progress: Callable[[], object] = lambda: None,
 ) -> Snapshot:
     """The snapshot in `node_dir`. `data` is read only if there is no good one for this job.
 
     Without `keep`, a new one lasts only as long as the result, and so does not pin the text.
     `on_estimate` hears about how many micro-batches an epoch has, before names are looked for.
+    `on_progress` may raise to break off that search, whose work so far is kept.
     With `reread` it is brought up to date with `data`. `other` is the servers' account of this
     office, if they have found that it is of other text than this snapshot. `early` stands in for
     `data` while it is open.
@@ -267,7 +269,9 @@ def open_snapshot(
         reading = _Reading(data, node_dir, recipe, tokeniser, cores, privacy, columns, early)
         try:
             with _private_file(partial) as file:
-                replaced = reading.write(Writer(file), path.parent, earlier, on_estimate)
+                replaced = reading.write(
+                    Writer(file), path.parent, earlier, on_estimate, on_progress
+                )
             snapshot = Snapshot(partial)
             snapshot.replaced = replaced
             if keep:
@@ -312,6 +316,7 @@ class _Reading:
         scratch: Path,
         earlier: Earlier | None,
         on_estimate: Callable[[int], object] | None,
+        on_progress: Callable[[], object],
     ) -> Counter[tuple[str, str]]:
         """Returns what was replaced."""
         recipe, contents = self.recipe, earlier.contents if earlier else Contents()
@@ -329,7 +334,7 @@ class _Reading:
                 each = BYTES_A_TOKEN * recipe.sequence_length * recipe.micro_batch
                 on_estimate(-(-segment.size // each))
             tags = self.node_dir / TAGS
-            with closing(segment.documents(tags, self.cores)) as documents:
+            with closing(segment.documents(tags, self.cores, on_progress)) as documents:
                 encoded = self.tokeniser.encode_all(self._laid_out(segment, documents), self.cores)
                 spool = packing.Spool(tokens, encoded, len(contents.sources) + 1)
             if not (self.entries or earlier):
