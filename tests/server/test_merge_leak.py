@@ -7,7 +7,7 @@ import pytest
 import torch
 from transformers import AutoConfig, AutoModelForCausalLM
 
-from splitlap.job import Job, Model, Train
+from splitlap.job import Job, Model, Train, with_settings
 from splitlap.learning.blocks import ClientBlock, ServerBlock
 from splitlap.learning.layout import Learnt
 from splitlap.learning.model import initial_weights
@@ -33,12 +33,13 @@ def model(tmp_path_factory):
 
 
 class Cooperative:
-    def __init__(self, model, folder, cut, a_learns=False):
+    def __init__(self, model, folder, cut, a_learns=False, settings=()):
         torch.manual_seed(cut)
-        self.job = job = Job(
+        job = Job(
             model=Model(name=str(folder), client_layers=cut, lora_rank=RANK, precision="fp32"),
             train=Train(sequence_length=LENGTH),
         )
+        self.job = job = with_settings(job, settings)
         self.client, self.server = ClientBlock(folder, job), ServerBlock(folder, job)
         self.weights, self.learnt = initial_weights(folder, job), Learnt(self.client.layout, job)
         if a_learns:
@@ -77,7 +78,9 @@ class Cooperative:
         """Of each rare token, by the second and by the fourth moment of its trace."""
         public, total = self.client.layout.views(self.weights[0]), 0
         for name, matrix in self.learnt.layout.views(change).items():
-            inputs = self.inputs[name.partition(".lora_")[0]]
+            if matrix.dim() == 1:
+                continue
+            inputs = self.inputs[name.removesuffix(".weight").partition(".lora_")[0]]
             if "lora_B" in name:
                 inputs = inputs @ public[name.replace("lora_B", "lora_A")].T
             values, axes = torch.linalg.eigh(inputs.T @ inputs)
@@ -127,6 +130,13 @@ def test_no_merge_shows_rare_tokens_better_than_chance(model, cut):
 def test_a_jobs_first_merges_show_no_more(model, after):
     cooperative = Cooperative(*model, 2)
     assert cooperative.best_attack(cooperative.job.fewest_merged, after) < CHANCE
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only LoRA under SOAP is hidden")
+@pytest.mark.parametrize("setting", ["train.optimizer=sgd", "model.adapter=full"])
+def test_plain_sgd_and_whole_layers_show_no_rare_tokens_either(model, setting):
+    cooperative = Cooperative(*model, 1, settings=[setting, "model.lora_rank=16"])
+    assert cooperative.best_attack(cooperative.job.fewest_merged) < CHANCE
 
 
 @pytest.mark.parametrize("a_learns", [True, False])

@@ -82,6 +82,10 @@ def assert_whole(folder, before, status, exported, base):
 def test_a_run_that_the_release_began(released, builtin_model):
     run(f"run job.toml --out run {HALF}", released)
     half, before = json.loads(Path("run/summary.json").read_text()), applied(Path("run"))
+    moments = [*Path("run").glob("nodes/client-0/moments/*")]
+    assert moments
+    for file in moments:  # an office needs none of them, whatever a disk has made of them
+        file.write_bytes(file.read_bytes()[:-64] + b"\xff" * 64)
     run("run job.toml --out run")
     whole = json.loads(Path("run/summary.json").read_text())
     assert whole["micro_batches"] == half["micro_batches"]

@@ -35,7 +35,6 @@ from splitlap.wire.probe import measure_mbps
 LEAST_MBPS = 0.8  # the servers' deadlines allow for this much
 MEMORY_HEADROOM = 1.2
 LOG_BYTES = 2**28  # the event log with all its compressed parts
-MOMENT_BYTES = 32  # a weight: two fp32 moments, three copies kept and one being written
 GIB = 2**30
 MOST_REPLACED = 30  # of each kind; `preview` lists them all
 WATCH_SECONDS = 0.5  # to see how busy the box is
@@ -86,13 +85,12 @@ def _box_and_files(options: OfficeOptions, settings: Settings) -> Iterator[Findi
         return
     yield Finding("ok", "base model", f"{model} is the one that the servers have.")
     yield _memory(options, model, job)
-    needed = LOG_BYTES + MOMENT_BYTES * shape.client.size
     try:
         files, snapshot_bytes = _files(options, model, job, Codec(job, shape.width))
     except UserError as error:
         summary, _, details = str(error).partition("\n")
         files, snapshot_bytes = Finding("FAILED", "files", summary, details), 0
-    yield _disk(options.folder, needed + snapshot_bytes)
+    yield _disk(options.folder, LOG_BYTES + snapshot_bytes)
     yield files
 
 

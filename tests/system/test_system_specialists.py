@@ -1,0 +1,46 @@
+"""Offices with one answer each must leave a model that works with no office's own copy."""
+
+import json
+import random
+
+import torch
+from transformers import AutoModelForCausalLM, AutoTokenizer
+
+from splitlap.learning.model_files import resolve_model
+
+CUES = {"north": "snow", "south": "sand", "east": "rice", "west": "gold"}
+OTHER_WORDS = ["map", "road", "town", "wind", "bird", "ship", "hill", "tree", "lake", "farm"]
+ROWS, MISLEADING = 300, 0.4
+
+
+def question(draws, cue):
+    words = draws.sample(OTHER_WORDS, 4)
+    words.insert(draws.randrange(5), cue)
+    return " ".join(words) + "?"
+
+
+def test_the_export_goes_by_the_question_though_each_office_has_one_answer(lab):
+    """Some cues mislead, so it always pays an office's own layers to give its answer away."""
+    draws, lab.model = random.Random(0), resolve_model("EleutherAI/pythia-14m")
+    for answer, cue in CUES.items():
+        (lab.data / answer).mkdir(parents=True)
+        cues = (
+            draws.choice([*CUES.values()]) if draws.random() < MISLEADING else cue
+            for _ in range(ROWS)
+        )
+        rows = ({"prompt": question(draws, each), "completion": answer} for each in cues)
+        (lab.data / answer / "rows.jsonl").write_text("\n".join(map(json.dumps, rows)))
+    # One chat a sequence, so that no answer can be copied from a neighbour.
+    settings = "train.sequence_length=16", "train.batch=8", "train.held_out_batches=0"
+    lab.complete(lab.job(*settings, "local.servers=1", "checkpoint.every_seconds=30"))
+
+    model = AutoModelForCausalLM.from_pretrained(lab.out / "model", dtype=torch.float32)
+    tokenizer, right = AutoTokenizer.from_pretrained(lab.out / "model"), 0
+    for answer, cue in CUES.items():
+        chats = [[{"role": "user", "content": question(draws, cue)}] for _ in range(25)]
+        asked = tokenizer.apply_chat_template(
+            chats, add_generation_prompt=True, return_tensors="pt"
+        )
+        given = tokenizer.batch_decode(model(**asked).logits[:, -1:].argmax(-1))
+        right += given.count(f" {answer}")
+    assert right >= 80
