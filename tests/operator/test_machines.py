@@ -83,7 +83,7 @@ def test_revoking_a_server_fails_until_etcd_refuses_it(tmp_path, monkeypatch, ca
     new = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes"
     openssl(f"{new} -subj /CN=etcd-ca -keyout ca-key.pem -out ca.pem")
     signed = f"{new} -CA ca.pem -CAkey ca-key.pem -addext basicConstraints=CA:FALSE"
-    for name in "member", "operator", "own":
+    for name in "member", "operator", "own", "later":
         address = f"-addext subjectAltName=IP:{host}"
         openssl(f"{signed} -subj /CN={name} -keyout {name}-key.pem -out {name}.pem {address}")
     Path("revoked.txt").touch()
@@ -112,6 +112,12 @@ def test_revoking_a_server_fails_until_etcd_refuses_it(tmp_path, monkeypatch, ca
         assert main(["invite", "cluster", "s3", "--server", "127.0.0.1:3"]) == 0
         assert "cannot be shut out alone" in capsys.readouterr().out
         assert main(["revoke", "cluster", "s1", "--erased"]) == 0
+
+        again = invite.format("later", "later-key").replace("s2", "s3").replace(":1", ":3")
+        assert main(again.split()) == 0
+        openssl(f"{CA} -revoke later.pem")
+        openssl(f"{CA} -gencrl -out crl.pem")
+        assert main(["revoke", "cluster", "s3"]) == 2  # its first invite has the operator's key
 
 
 def test_a_cluster_moves_from_a_file_to_etcd(tmp_path):
