@@ -36,6 +36,26 @@ def test_a_backward_pass_that_drags_on_lets_the_loop_run_again(one_core, monkeyp
     assert asyncio.run(serve()) is done
 
 
+def test_a_pass_that_hangs_ends_its_server(one_core, monkeypatch):
+    task, freed = Task("forward", [Item(b"")]), threading.Event()
+    monkeypatch.setattr(lanes, "LOOK_SECONDS", 0.001)
+    monkeypatch.setattr(lanes, "LEAST_HUNG_SECONDS", 0.01)
+
+    async def serve():
+        monkeypatch.setattr(Lane, "run", lambda *_: Done([]))
+        await one_core.run(task, torch.empty(0))
+        monkeypatch.setattr(Lane, "run", lambda *_: freed.wait() and Done([]))
+        hung = one_core.run(task, torch.empty(0))
+        try:
+            await one_core.watch_for_hangs()
+        finally:
+            freed.set()
+            await hung
+
+    with pytest.raises(lanes.PassHung, match="a forward pass has hung"):
+        asyncio.run(serve())
+
+
 def test_what_was_due_is_sent_before_the_loop_is_held(one_core, monkeypatch):
     order = []
     monkeypatch.setattr(Lane, "run", lambda *_: order.append("pass") or Done([]))

@@ -11,7 +11,7 @@ import psutil
 
 from splitlap.cli.node import add_node_arguments, node_cores, node_folder, run_node
 from splitlap.learning.threads import share_one_heap
-from splitlap.server.lanes import Lanes
+from splitlap.server.lanes import Lanes, PassHung
 from splitlap.server.node import ServerOptions, run_server
 from splitlap.server.watch import JobChanged
 
@@ -36,13 +36,15 @@ def run(arguments: argparse.Namespace) -> int:
     try:
         run_node(run_server(options))
     except JobChanged:
-        _start_again(arguments.words)
+        _start_again(arguments.words, "The cluster has moved to another job.")
+    except PassHung as error:
+        _start_again(arguments.words, f"Starting again, since {error}. Check this machine.")
     return 0
 
 
-def _start_again(words: list[str]) -> NoReturn:
+def _start_again(words: list[str], why: str) -> NoReturn:
     """In the same process. Lanes must fork before any thread, and a model leaves memory behind."""
-    logging.getLogger(__name__).info("The cluster has moved to another job.")
+    logging.getLogger(__name__).info(why)
     for child in psutil.Process().children():  # the new program would never reap them
         with suppress(psutil.NoSuchProcess):
             child.kill()

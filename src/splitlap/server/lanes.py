@@ -18,13 +18,14 @@ from contextlib import suppress
 from multiprocessing.connection import Connection
 from pathlib import Path
 from queue import LifoQueue
-from typing import Any, cast
+from typing import Any, NoReturn, cast
 
 import msgspec
 import psutil
 import torch
 from torch import Tensor
 
+from splitlap.errors import RunError
 from splitlap.job import Job, Model
 from splitlap.learning.blocks import ServerBlock
 from splitlap.learning.known_answer import KnownAnswer
@@ -47,6 +48,13 @@ TURNS_TO_SEND = 3  # of the loop: the last pass's results, and then the credit t
 SHARE_OF_TRIP = {"forward": 0.25, "backward": 0.75, "held out": 0.25}
 SHARE_WITH_GRAPH = 0.5  # of either pass
 WARM_UP_KIB = 2**18
+HUNG_FACTOR = 20  # times the longest that such a pass has taken
+LEAST_HUNG_SECONDS, FIRST_HUNG_SECONDS = 20.0, 900.0
+LOOK_SECONDS = 1.0
+
+
+class PassHung(RunError):
+    """Nothing can end the pass but the end of its process."""
 
 
 def count_lanes(folder: Path, values: int, cores: int) -> int:
@@ -182,6 +190,8 @@ class Lanes:
         self._job: Job | None = None
         self._loading, self._counting = threading.Lock(), threading.Lock()
         self._running_since: dict[Lane, float] = {}
+        self._kinds: dict[Lane, tuple[str, int]] = {}  # of each lane's last pass, with its size
+        self._longest: dict[str, float] = {}  # seconds for a micro-batch, by the kind of pass
         self._finished_seconds = self._recent_seconds = self._recent_trips = 0.0
         self.seconds_per_micro_batch = 0.0
 
@@ -209,6 +219,23 @@ class Lanes:
             self._choose(folder, sizes)
         if job != self._job:
             await asyncio.wrap_future(self._threads.submit(self._load, folder, job))
+
+    async def watch_for_hangs(self) -> NoReturn:
+        """A server whose pass hangs still sends heartbeats, and would keep its offices for ever.
+
+        It counts looks and not the clock, so that a pause of the whole process is no hang.
+        """
+        looks: dict[tuple[Lane, float], int] = {}
+        while True:
+            await asyncio.sleep(LOOK_SECONDS)
+            with self._counting:
+                looks = {each: looks.get(each, -1) + 1 for each in self._running_since.items()}
+                for (lane, _), count in looks.items():
+                    kind, size = self._kinds[lane]
+                    longest = self._longest.get(kind)
+                    limit = FIRST_HUNG_SECONDS if longest is None else HUNG_FACTOR * longest * size
+                    if (seconds := count * LOOK_SECONDS) > max(LEAST_HUNG_SECONDS, limit):
+                        raise PassHung(f"a {kind} pass has hung for {seconds:.0f} s")
 
     def forget_pace(self) -> None:
         with self._counting:
@@ -252,21 +279,23 @@ class Lanes:
                     list(threads.map(lambda lane: lane.load(folder, job), lanes))
                 # Not beside them: two teams of threads on the same cores take many times as long.
                 self.known_answer = KnownAnswer(folder, job)
-                self._job = job
+                self._job, self._longest = job, {}
             finally:
                 for lane in lanes:
                     self._free.put(lane)
 
     def _run(self, task: Task, weights: Tensor) -> Done:
-        lane, peak = self._free.get(), _peak_kib()
+        lane, peak, size = self._free.get(), _peak_kib(), len(task.items)
         with self._counting:
             self._running_since[lane] = time.monotonic()
+            self._kinds[lane] = task.kind, size
         try:
             done = lane.run(task, weights)
         finally:
             with self._counting:
                 ran = time.monotonic() - self._running_since.pop(lane)
                 self._finished_seconds += ran / self.count
+                self._longest[task.kind] = max(self._longest.get(task.kind, 0), ran / size)
             self._free.put(lane)
         # New memory faults in once, and can make a healthy server's first passes four times slower.
         if _peak_kib() - peak < WARM_UP_KIB:
