@@ -223,6 +223,40 @@ def test_a_follower_that_loses_the_registry_leaves_until_it_is_back():
     assert cut_off in members(run(world, 110))
 
 
+@pytest.mark.parametrize("rank", [1, 2])
+def test_three_servers_save_when_only_one_of_them_reaches_both_others(rank):
+    world = run(world_of(3), 20)
+    first = members(world)
+    world.tier.cut_link(first[0], first[rank], 1000)
+    assert longest_gap(run(world, 200), "commit", since=20) < 60
+    assert members(world)[0] == first[3 - rank]
+    assert len(times(world, "resign")) <= 2
+
+
+def test_a_leader_does_not_give_up_unsaved_work_for_a_server_that_is_down():
+    world = run(world_of(3), 20)
+    world.tier.crash(members(world)[1], 1000)
+    assert not times(run(world, 200), "resign")
+
+
+def test_leaders_seldom_give_way_for_a_server_that_none_can_reach():
+    world = run(world_of(3), 20)
+    world.tier.partition(alone := members(world)[1], 2000)
+    run(world, 600)
+    assert f"{alone} cannot reach" in notice(world)
+    assert world.tier.generation.number <= 10
+
+
+def test_one_of_two_servers_that_keeps_falling_silent_sits_out():
+    world = run(world_of(2), 20)
+    flapping = members(world)[1]
+    for moment in 40, 60:
+        world.tier.pause(flapping, 8)
+        run(world, moment)
+    assert f"{flapping} sits out: it keeps falling silent" in notice(world)
+    assert times(run(world, 80), "commit")[-1] > 60
+
+
 def waits(arrived: str, predecessor: str) -> bool:
     """Server "a" has taken the lease, and "bcde" are up."""
     view = f.View("abcde", frozenset(), frozenset(), 5, 0, "", JOB, False, False, 0)
@@ -274,6 +308,10 @@ def test_a_leader_that_hears_nobody_blames_nobody():
 )
 def test_few_sit_out_and_no_broken_link_remains(unreached, out):
     assert left_out(unreached) == out
+
+
+def test_a_newcomer_sits_out_rather_than_a_member():
+    assert left_out({"a": ["b"], "b": ["a"]}, members=["b"]) == {"a": ["b"]}
 
 
 def test_a_leader_keeps_gathering_while_most_live_servers_are_missing():

@@ -26,7 +26,7 @@ from splitlap.server import peers, upkeep, watch
 from splitlap.server.enrol import open_server, serve
 from splitlap.server.supplies import Supplies
 from splitlap.storage.checkpoints import RECORD_FILE, seal
-from splitlap.storage.commit import HEAD_KEY, Commit, Kept, read_commit
+from splitlap.storage.commit import ALIVE_LEASES, HEAD_KEY, Commit, Kept, read_commit
 from splitlap.storage.contents import WEIGHTS_FILE
 from splitlap.storage.events import BackgroundLog
 from splitlap.storage.jobs import add_job, move_on
@@ -141,6 +141,23 @@ def story(tmp_path, monkeypatch):
                 tier.stop(*tier.nodes)
 
     return lambda steps: uvloop.run(tell(steps))
+
+
+def test_of_two_machines_with_one_invite_only_one_serves(story):
+    @story
+    async def _(tier):
+        await tier.start("a")
+        first = tier.nodes["a"].watch
+        with pytest.raises(RegistryUnavailable, match="'a' also runs in"):
+            watch.Watch(open_server(Path("a.invite")), Path("spare"))
+        watch.Watch(open_server(Path("a.invite")), Path("a"))  # a restart need not wait
+
+        ((lease, holder),) = first.registry.holders(ALIVE_LEASES).items()
+        first.registry.release(lease, holder)  # as when it has been cut off for a while
+        spare = watch.Watch(open_server(Path("a.invite")), Path("spare"))
+        with pytest.raises(watch.NameTaken, match="spare"):
+            await first.look()
+        await spare.look()
 
 
 @pytest.mark.parametrize("final", [None, ENDED])

@@ -156,10 +156,10 @@ def with_followers_cut_apart(words):
     """No knock of one follower reaches another until the job has made two commits."""
     nodes, real_unreachable = folder_of(words).parent, peers.unreachable
 
-    async def unreachable(addresses):
+    async def unreachable(addresses, credentials):
         events = (line for server in nodes.glob("server-*") for line in read_events(server))
         if sum(line["event"] == "commit" for line in events) >= 2:
-            return await real_unreachable(addresses)
+            return await real_unreachable(addresses, credentials)
         return tuple(addresses)
 
     peers.unreachable = unreachable

@@ -40,6 +40,7 @@ class Join(Message, frozen=True):
 class Knocked(Message, frozen=True):
     unreached: tuple[str, ...]
     fetch_seconds: float = 0  # of its last download since it was a member
+    padding: bytes = b""  # a link that loses only large packets must not pass for a good one
 
 
 class Stored(Message, frozen=True):
@@ -68,6 +69,8 @@ class Campaign(Effect):
 class Renew(Effect):
     """The leader's lease. Answer with `elected`."""
 
+    inquires: bool = False  # say first, with `unreached_by`, who has failed to dial this server
+
 
 @dataclass(slots=True)
 class Release(Effect):
@@ -76,7 +79,10 @@ class Release(Effect):
 
 @dataclass(slots=True)
 class Follow(Effect):
-    """Dial it and send `join`. When it begins a generation, say `invited` and take part."""
+    """Dial it and send `join`. When it begins a generation, say `invited` and take part.
+
+    If it cannot be dialled, leave word of that in the registry.
+    """
 
     leader: str
     join: Join

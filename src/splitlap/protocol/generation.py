@@ -9,6 +9,8 @@
 - Members are those that get through, since a server may reach the registry and not its peers. A
   leader that most servers cannot reach stands down, and follows the next one at once: servers that
   rested in turn would each find themselves alone, for ever.
+- A leader that lacks servers for its copies, while one says that it cannot dial it, lets the others
+  try. None may do better, and each try gives up unsaved work, so it does so ever less often.
 - Any broken link between members ends the generation, and the next starts from the newest
   committed checkpoint. There is no other way to start, so every crash exercises it.
 - A change that can wait (a server joins, a slow one sits out, the job's settings change) drains
@@ -18,6 +20,7 @@
 Feed it events, then call `poll` and carry out the effects in order.
 """
 
+from collections.abc import Collection
 from math import inf
 from statistics import median_low
 from typing import Literal
@@ -27,17 +30,19 @@ from splitlap.protocol.effects import Core, Effect
 from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.leader.placement import SLOW_FACTOR
 from splitlap.protocol.lineup import TOO_SLOW, Lineup
-from splitlap.protocol.replication import Replication
+from splitlap.protocol.replication import COPIES, Replication
 
 LEASE_SECONDS = 3.0
 REST_SECONDS = 0.1
 ENDED_REST_SECONDS = 1.0
 ABSTAIN_SECONDS = 2 * LEASE_SECONDS  # so that another server takes the lease
+HEAD_START_SECONDS = 1.0
 WARM_GATHER_SECONDS = 1.0  # since the last arrival
 COLD_GATHER_SECONDS = 20.0
 STEER_SECONDS = 1.0
 REGISTRY_SILENCE_SECONDS = 12.0
 LONELY_SECONDS = 6.0
+SHORT_SECONDS, FIRST_YIELD_GAP_SECONDS, LONGEST_YIELD_GAP_SECONDS = 8.0, 120.0, 3600.0
 STUCK_DRAIN_SECONDS = 30.0
 TIMING_GAP_SECONDS = 20.0  # while it sits out as too slow
 LONGEST_SLOW_SECONDS = 1800.0  # then it is judged by real work again
@@ -70,10 +75,14 @@ class Failover(Core):
         self._heard_at: dict[str, float] = {}
         self._gather_until = self._warm_until = self._steer_at = self._accompanied_at = 0.0
         self._knocking = self._draining = False
+        self._unreached_by: set[str] = set()
+        self._short_since, self._yields_from, self._yield_gap = inf, now, FIRST_YIELD_GAP_SECONDS
 
     @property
     def notice(self) -> str:
         parts = [*self.lineup.notices(self.now), self.replication.notice(self.now)]
+        if self._short_since < inf:
+            parts.append(f"{', '.join(sorted(self._unreached_by))} cannot reach {self.name}.")
         return " ".join(filter(None, parts))
 
     # Events.
@@ -110,8 +119,11 @@ class Failover(Core):
             self._gone, self._followed = [self._followed, *silent], ""
             if self._usual_seconds is not None:
                 self._stands_from = now + ABSTAIN_SECONDS
+            elif now < self._yields_from:  # those that have not tried come first
+                self._stands_from = max(self._stands_from, now + HEAD_START_SECONDS)
         self.phase, self.leader, self._members, self._heard_at = "resting", None, [], {}
         self._is_member = self._knocking = self._draining = False
+        self._unreached_by, self._short_since = set(), inf
         self._due_at = now + (ENDED_REST_SECONDS if self.view.ended else REST_SECONDS)
 
     def met(self) -> None:
@@ -167,6 +179,9 @@ class Failover(Core):
         elif server in self._members:
             self._heard_at[server] = now
 
+    def unreached_by(self, servers: Collection[str]) -> None:
+        self._unreached_by = set(servers)
+
     def lost(self, server: str, reason: str, now: float) -> None:
         self.lineup.remove(server)
         self.replication.lost(server)
@@ -210,7 +225,7 @@ class Failover(Core):
             self._keep_lease()
         if self.phase == "gathering":
             self._gather()
-        if self._knocking and (others := self.lineup.able_to_meet(now)) is not None:
+        if self._knocking and (others := self.lineup.able_to_meet(now, self._members)) is not None:
             self._knocking = False
             self._line_up([self.name, *others])
         if self.leader is not None and self.replication.checkpoint is not None:
@@ -246,13 +261,19 @@ class Failover(Core):
     def _is_cut_off(self) -> bool:
         return bool(self.view.obstacle) and self.now - self.view.seen_at > REGISTRY_SILENCE_SECONDS
 
+    @property
+    def _is_short(self) -> bool:
+        """Of servers that could store a copy."""
+        too_few = 1 + len(self.lineup.linked) < min(COPIES, len(self.view.servers))
+        return too_few or self.replication.stuck_since < inf
+
     def _keep_lease(self) -> None:
         # Perhaps only this server has lost the registry, and another could save.
         if self._is_cut_off:
             self.end(self.view.obstacle, self.now)
         elif self.now >= self._due_at:
             self._due_at = inf
-            self.emit(f.Renew())
+            self.emit(f.Renew(inquires=self._is_short))
 
     def _gather(self) -> None:
         excused = {self.name, *self._gone, *self.lineup.excluded(self.now)}
@@ -310,8 +331,16 @@ class Failover(Core):
         if lineup.linked or leader.directory.owners or view.alive == 1:
             self._accompanied_at = now
         stuck = now - self.replication.stuck_since > STUCK_DRAIN_SECONDS
+        self._unreached_by = (self._unreached_by - lineup.linked) & {*view.servers}
+        is_cause = self._is_short and self._unreached_by
+        self._short_since = min(self._short_since, now) if is_cause else inf
+        yields = lineup.linked and now >= max(self._short_since + SHORT_SECONDS, self._yields_from)
         if now - self._accompanied_at > LONELY_SECONDS:
             self._stand_down("no server or office can reach this one")
+        elif yields:
+            self._yields_from = now + self._yield_gap
+            self._yield_gap = min(2 * self._yield_gap, LONGEST_YIELD_GAP_SECONDS)
+            self._stand_down("a server that is needed for the copies cannot reach this one")
         elif self._draining and stuck and not view.stop_requested:
             self.end("the checkpoint before a regrouping cannot be saved", now)
 

@@ -83,7 +83,7 @@ class Lineup:
         elif server in self._knocks:
             self._knocks[server] = answer.unreached
 
-    def able_to_meet(self, now: float) -> list[str] | None:
+    def able_to_meet(self, now: float, members: Collection[str] = ()) -> list[str] | None:
         """None until all who were asked have answered, are gone, or are far behind most."""
         if awaited := self._awaited:
             if 2 * len(awaited) > len(self._knocks) + 1:  # as when all have restarted
@@ -95,7 +95,8 @@ class Lineup:
             del self._knocks[server]
             self._terms[server] = (inf, FETCHING)
         asked = self._knocks.keys()
-        self._cut_off = left_out({name: asked & (x or ()) for name, x in self._knocks.items()})
+        unreached = {name: asked & (x or ()) for name, x in self._knocks.items()}
+        self._cut_off = left_out(unreached, members)
         return [server for server in asked if server not in self._cut_off]
 
     def note_silence(self, followers: Mapping[str, float], now: float) -> list[str]:
@@ -127,13 +128,15 @@ class Lineup:
             self._times[server] += 1
 
 
-def left_out(unreached: Mapping[str, Collection[str]]) -> dict[str, list[str]]:
+def left_out(
+    unreached: Mapping[str, Collection[str]], members: Collection[str] = ()
+) -> dict[str, list[str]]:
     """Servers without which no link is broken, each with those that it is cut from."""
     broken = {frozenset((one, other)) for one in unreached for other in unreached[one]}
     out = {}
     while broken:
         counts = Counter(name for link in broken for name in link)
-        worst = max(counts, key=lambda name: (counts[name], name))
+        worst = max(counts, key=lambda name: (counts[name], name not in members, name))
         out[worst] = sorted(name for link in broken if worst in link for name in link - {worst})
         broken = {link for link in broken if worst not in link}
     return out

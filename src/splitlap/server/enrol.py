@@ -12,6 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from splitlap.errors import UserError
+from splitlap.server.peers import KNOCK_PATH, answer_knock
 from splitlap.storage.registry import Registry, RegistrySettings, RegistryUnavailable, open_registry
 from splitlap.storage.roster import Roster
 from splitlap.storage.sightings import Sightings
@@ -116,6 +117,8 @@ async def serve(
         if channel.path == SERVERS_PATH:
             roster = server.roster.last_read()
             channel.send(Servers(list(roster.servers.values()), roster.revocations))
+        elif channel.path == KNOCK_PATH and channel.peer.role == "server":
+            await answer_knock(channel)
         elif channel.peer.role == "invite" or channel.path == ENROL_PATH:
             await _serve_enrolment(channel, server)
         else:

@@ -9,6 +9,7 @@ import io
 from collections import defaultdict
 from collections.abc import Callable, Mapping
 from contextlib import closing, suppress
+from itertools import starmap
 
 import msgspec
 
@@ -27,6 +28,8 @@ from splitlap.wire.sockets import split_address
 
 LARGEST_MESSAGE = 2**40  # from a peer that the operator vouches for
 CENSUS_SECONDS = 5.0
+KNOCK_PATH = "/knock"
+PADDING = bytes(2**15)  # fills packets of any size, which a link with a wrong MTU loses
 KNOCK_SECONDS = 1.5  # time for TCP to send a lost SYN once more
 
 
@@ -50,6 +53,7 @@ class Knock(Message, frozen=True):
 
     servers: tuple[str, ...]
     newest: Reference | None
+    padding: bytes = PADDING
 
 
 class Stranded(Message, frozen=True):
@@ -177,17 +181,24 @@ def having(census: Mapping[str, frozenset[str]], reference: Reference) -> list[s
     return sorted(server for server, names in census.items() if copy_name(reference) in names)
 
 
-async def unreachable(addresses: Mapping[str, str]) -> tuple[str, ...]:
-    """The names of the servers that do not take a connection from this one."""
+async def answer_knock(channel: Channel) -> None:
+    channel.send(await channel.receive(DECODER))
 
-    async def answers(address: str) -> bool:
-        try:
-            async with asyncio.timeout(KNOCK_SECONDS):
-                _, writer = await asyncio.open_connection(*split_address(address))
-        except OSError:
-            return False
-        writer.close()
-        return True
 
-    answered = await asyncio.gather(*map(answers, addresses.values()))
+async def unreachable(addresses: Mapping[str, str], credentials: Credentials) -> tuple[str, ...]:
+    """The names of the servers with which this one could not exchange gradients."""
+
+    async def answers(name: str, address: str) -> bool:
+        with suppress(OSError, ChannelClosed):
+            async with asyncio.timeout(KNOCK_SECONDS):  # the kernel answers this, however busy
+                (await asyncio.open_connection(*split_address(address)))[1].close()
+            async with asyncio.timeout(SILENCE_SECONDS):
+                call = dial(address, credentials, silence=SILENCE_SECONDS, path=KNOCK_PATH)
+                with closing(await call) as channel:
+                    channel.send(Knock((), None))
+                    await channel.receive(DECODER)
+                    return channel.peer.name == name
+        return False
+
+    answered = await asyncio.gather(*starmap(answers, addresses.items()))
     return tuple(name for name, reached in zip(addresses, answered, strict=True) if not reached)

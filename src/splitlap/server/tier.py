@@ -81,7 +81,7 @@ class Tier:
         self._engine, self._rules.model = engine, engine.fingerprint
         self._poller = Poller(self._poll)
         try:
-            await self._poller.failure()
+            await first_of(self._poller.failure(), engine.lanes.watch_for_hangs())
         finally:
             self._poller.stop()
             self._rules.end("", time.monotonic())  # so that it takes nobody on
@@ -155,8 +155,8 @@ class Tier:
                 self.log.write(event, self.watch.commit.generation, **fields)
             case f.Campaign(stands):
                 self._spawn(self._campaign(stands))
-            case f.Renew():
-                self._spawn(self._renew())
+            case f.Renew(inquires):
+                self._spawn(self._renew(inquires))
             case f.Release(holder):
                 self._poller.spawn(self.watch.resign(holder))
             case f.Follow(leader, join):
@@ -232,10 +232,11 @@ class Tier:
         self._rules.view = self._view()
         self._rules.elected(holder, time.monotonic())
 
-    async def _renew(self) -> None:
+    async def _renew(self, inquires: bool) -> None:
         holder = None
         with suppress(RegistryUnavailable):
             holder = await self.watch.campaign()
+            self._rules.unreached_by(await self.watch.unreached_by() if inquires else ())
         self._rules.elected(holder, time.monotonic())
 
     async def _time_passes(self) -> None:
@@ -305,7 +306,8 @@ class Tier:
             await self.watch.look()
         addresses = {name: at for name, at in self.watch.roster.servers.items() if name in servers}
         seconds = 0 if self.member else self.copies.download_seconds
-        self._to_leader(leader, f.Knocked(await peers.unreachable(addresses), seconds))
+        unreached = await peers.unreachable(addresses, self.watch.server.credentials)
+        self._to_leader(leader, f.Knocked(unreached, seconds, peers.PADDING))
 
     async def _store(self, leader: str, reference: Reference, stranded: dict[str, bytes]) -> None:
         number, sources = reference.number, self.sources(reference, [leader])
@@ -325,9 +327,10 @@ class Tier:
                 channel = await dial(
                     address, credentials, silence=f.SILENCE_SECONDS, path=self._path
                 )
-        except TimeoutError:
-            raise GenerationOver(f"{leader} does not answer") from None
-        except ChannelClosed as closed:
+        except (TimeoutError, ChannelClosed) as closed:
+            self._poller.spawn(self.watch.note_unreached(leader))
+            if isinstance(closed, TimeoutError):
+                raise GenerationOver(f"{leader} does not answer") from None
             if not isinstance(closed.__cause__, ConnectionRefusedError):
                 raise
             self._rules.turned_away(closed.reason, time.monotonic())

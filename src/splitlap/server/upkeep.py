@@ -154,7 +154,8 @@ async def prune_everywhere(watch: Watch, copies: Copies) -> None:
 
     async def here() -> None:
         with suppress(TimeoutError):
-            await asyncio.wait_for(prune(watch, copies), peers.CENSUS_SECONDS)
+            async with asyncio.timeout(peers.CENSUS_SECONDS):
+                await prune(watch, copies)
 
     servers = watch.roster.servers
     others = {name: servers[name] for name in servers.keys() & watch.alive_names - {copies.name}}

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import math
+import socket
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -14,7 +15,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from splitlap.errors import UserError
+from splitlap.errors import RunError, UserError
 from splitlap.job import Job
 from splitlap.protocol.generation import LEASE_SECONDS
 from splitlap.protocol.status import Sighting, Status
@@ -177,6 +178,16 @@ def _load(folder: Path) -> RegistryCopy | None:
         return None
 
 
+class NameTaken(RunError):
+    """Two processes with one name would push each other out of the tier for ever."""
+
+
+def _place(folder: Path) -> str:
+    """The folder is locked, so no other running server has the same."""
+    boot = Path("/proc/sys/kernel/random/boot_id").read_text()[:8]
+    return printable(f"{folder.resolve()} on {socket.gethostname()} (boot {boot})")
+
+
 class GenerationOver(Exception):
     """This generation cannot go on. The next starts from the newest committed checkpoint."""
 
@@ -185,6 +196,7 @@ class Watch:
     def __init__(self, server: ServerIdentity, folder: Path) -> None:
         """Blocks, and raises `RegistryUnavailable`."""
         self.server, self.registry, self.folder = server, server.registry, folder
+        self._place = _place(folder)
         self.obstacle = ""
         self.unwritten = ""  # why a commit waits, though the registry may still be read
         self.own_commit, self._own_revision = (
@@ -235,6 +247,17 @@ class Watch:
             await asyncio.to_thread(
                 self.registry.release, keys.LEADER_LEASE, holder or self.server.name
             )
+
+    async def note_unreached(self, leader: str) -> None:
+        key = f"{keys.UNREACHED_LEASES}{leader}/{self.server.name}"
+        with suppress(RegistryUnavailable):
+            await asyncio.to_thread(self.registry.hold, key, "unreached", ALIVE_SECONDS)
+
+    async def unreached_by(self) -> set[str]:
+        """The servers that have just failed to reach this one as their leader."""
+        prefix = f"{keys.UNREACHED_LEASES}{self.server.name}/"
+        leases = await asyncio.to_thread(self.registry.holders, prefix)
+        return {key.removeprefix(prefix) for key in leases}
 
     async def take_commit(self) -> Commit:
         """Reads the record afresh, as the base of the next `swap`."""
@@ -312,7 +335,10 @@ class Watch:
         # From here on, the keys and the folder are those of the job that is current now.
         self.registry, self.other_jobs = witness.registry, witness.other_jobs
         self.folder = job_folder(self.folder, witness.registry.job)
-        self._look()
+        try:
+            self._look()
+        except NameTaken as error:  # a dead process's lease ends within seconds
+            raise RegistryUnavailable(str(error)) from error
         identity = self.server.credentials.identity
         if not self.roster.allows(identity):
             raise UserError(self.server.roster.objection(identity))
@@ -320,7 +346,10 @@ class Watch:
     def _look(self) -> None:
         try:
             self._witness.learn_endpoints()
-            self.registry.hold(keys.ALIVE_LEASES + self.server.name, "alive", ALIVE_SECONDS)
+            name = self.server.name
+            place = self.registry.hold(keys.ALIVE_LEASES + name, self._place, ALIVE_SECONDS)
+            if place != self._place:
+                raise NameTaken(f"{name!r} also runs in {printable(place)}. Stop one of the two.")
             commit, job = self._witness.read_commit()[0], self._witness.read_job()
             self.commit, self.job, self.roster = commit, job, self.server.roster.read()
             self.dismissed = keys.read_dismissed(self.registry)

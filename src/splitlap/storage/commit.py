@@ -23,6 +23,7 @@ DISMISSED_KEYS = "dismissed/"
 LEADER_LEASE = "leader"
 ALIVE_LEASES = "alive/"
 AHEAD_LEASES = "ahead/"
+UNREACHED_LEASES = "unreached/"  # a leader's name, and that of a server that cannot reach it
 WANTS_LEASES = "wants/"  # the digest of what a server lacks, and its name
 
 RECOVER = "Rebuild it with `splitlap recover CLUSTER --from FOLDER...`"

@@ -37,7 +37,12 @@ class Registry:
     def __init__(self, clock: Clock) -> None:
         self.clock, self.commit = clock, Commit()
         self.seen_at: dict[str, float] = {}
+        self.unreached_at: dict[tuple[str, str], float] = {}  # by leader and follower
         self._lease = ("", 0.0)
+
+    def unreached_by(self, leader: str) -> list[str]:
+        recent = (x for x, at in self.unreached_at.items() if self.clock.now - at < ALIVE_SECONDS)
+        return [follower for unreached, follower in recent if unreached == leader]
 
     @property
     def alive(self) -> int:

@@ -96,8 +96,8 @@ class Server:
                 self.tier.referee.record(self.name, self.rules.view.generation, effect)
             case f.Campaign(stands):
                 soon(self._campaign, stands)
-            case f.Renew():
-                soon(self._renew)
+            case f.Renew(inquires):
+                soon(self._renew, inquires)
             case f.Release(holder) if self.clock.now >= self.machine.registry_lost_until:
                 self.process.after(self.network.delay(), self.registry.release, holder)
             case f.Follow(leader, join):
@@ -148,8 +148,10 @@ class Server:
             holder = self.registry.hold(self.name) if stands else self.registry.holder
         self.tell_rules(self.rules.elected, holder)
 
-    def _renew(self) -> None:
+    def _renew(self, inquires: bool) -> None:
         answers = self.clock.now >= self.machine.registry_lost_until
+        if answers:
+            self.rules.unreached_by(self.registry.unreached_by(self.name) if inquires else ())
         self.tell_rules(self.rules.elected, self.registry.hold(self.name) if answers else None)
 
     # Links.
@@ -160,6 +162,7 @@ class Server:
             self.network.seconds_cut((self.name, leader))
             or other.process.paused_until > self.clock.now
         ):
+            self.registry.unreached_at[leader, self.name] = self.clock.now
             self.term.after(DIAL_SECONDS, self.tell_rules, self.rules.end, "no answer")
         elif not other.process.alive:
             self.tell_rules(self.rules.turned_away, "the connection was refused")
