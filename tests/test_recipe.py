@@ -47,6 +47,12 @@ def test_far_too_many_epochs_do_not_spoil_the_first_few():
     assert (many.model.rank, many.train.batch) == (few.model.rank, few.train.batch)
 
 
+@pytest.mark.parametrize("setting", ['cuts=[{client="a",layers=1,window=2}]', "start_rank=4"])
+def test_a_job_that_has_begun_keeps_its_cuts_and_its_start(setting):
+    with pytest.raises(UserError, match=f"model.{setting.partition('=')[0]} was"):
+        continued(make_job(), make_job(f"model.{setting}"))
+
+
 def test_a_delicate_model_gets_a_fine_first_tensor_on_any_link():
     assert [resolved(server=x, delicate=True).wire.bits[0] for x in (BUSY, UNMEASURED)] == [8, 8]
 

@@ -297,8 +297,8 @@ def filled(job: Job, values: Mapping[str, object]) -> Job:
 def require_resumable(saved: Job, new: Job) -> None:
     """Refuses a change to what the saved weights and the ledger's indices depend on."""
     fixed = ["seed", "model.client_layers", "model.adapter", "model.lora_rank", "model.name"]
-    fixed += ["model.lora_targets"]
-    fixed += ["model.start_from", "model.start_digest"]
+    fixed += ["model.lora_targets", "model.cuts"]
+    fixed += ["model.start_from", "model.start_digest", "model.start_rank"]
     fixed += ["train.sequence_length", "train.micro_batch", "train.optimizer", "train.correction"]
     for key in fixed:
         before, after = attrgetter(key)(saved), attrgetter(key)(new)

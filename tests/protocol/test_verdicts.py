@@ -11,8 +11,9 @@ from splitlap.lab.simulator.scenario import TOKENS, Fault, Scenario, make_job
 from splitlap.lab.simulator.world import World, simulate
 from splitlap.protocol.evaluation import Candidate, History, Sums
 from splitlap.protocol.leader.core import Leader
-from splitlap.protocol.ledger import Record
+from splitlap.protocol.ledger import Account, Record
 from splitlap.protocol.messages import Score
+from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.status import LossPoint
 from splitlap.protocol.tier_messages import Claim, Confirm
 
@@ -174,6 +175,17 @@ def test_regular_kills_do_not_keep_a_job_from_ending():
     result = simulate(Scenario(job, offices(*[10] * 16, held_out=8, rtt=0.5), 1, kills))
     assert events(result, "finish")[-1]["time"] < kills[-1].at
     assert sum(each.loss_after is not None for each in result.status.clients) > 12  # 4 in each
+
+
+def test_a_complete_job_that_is_resumed_waits_for_offices_that_may_have_added_text():
+    job = replace(make_job(train()), clients=Clients(gather_seconds=60))
+    done = Account("digest", 5, Ranges.below(5), Ranges.below(5))
+    record = Record(number=3, accounts={"a": done}, history=History(latest_checkpoint=3))
+    leader = Leader(job, 2, record, 4, ["server"], "model", 0, resumed=True)
+    leader.set_roster(frozenset("a"))
+    for now in (30, 61):
+        leader.poll(now)
+        assert leader.finished == (now > 60)
 
 
 @pytest.mark.parametrize(("resumed", "begins_at"), [(True, 60), (False, 0.1)])

@@ -126,7 +126,7 @@ def test_a_job_that_diverges_stops_at_its_best_checkpoint(lab, rate, optimizer):
     model = exported.read_bytes()
 
     wild = ["train.epochs=2", f"train.learning_rate={rate}", "checkpoint.every_versions=5"]
-    summary = lab.run(lab.job(*wild))
+    summary = lab.run(lab.job(*wild, "train.schedule=constant"))  # a falling rate mends most
     assert (summary.ending, summary.succeeded) == ("diverged", False)
     assert str(good.checkpoint) in summary.notice
     assert summary.checkpoint == good.checkpoint

@@ -1,8 +1,13 @@
 """How a real job ends when its model is ruined, or its settings cannot be honoured."""
 
+import time
+
+from altered_nodes import folder_of
+
 from splitlap.cli.main import main
 from splitlap.lab import run
-from splitlap.operator.control import load_checkpoint
+from splitlap.operator.control import last_commit, load_checkpoint
+from splitlap.protocol.evaluation import FINAL_NATS
 from splitlap.server.shared_block import SharedBlock
 from splitlap.wire.quantiser import LARGEST
 
@@ -42,3 +47,30 @@ def test_a_stop_while_a_run_starts_again_ends_it(lab, monkeypatch):
     lab.complete(lab.job())
     monkeypatch.setattr(run, "prepare_texts", stopped_meanwhile)
     assert lab.run(lab.job("train.epochs=9")).ending == "stopped"
+
+
+def with_two_offices_back_only_after_a_commit(words):
+    folder = folder_of(words)
+    if folder.name.startswith(("client-1", "client-2")):
+        good = int((folder.parents[2] / "good").read_text())
+        while last_commit(folder.parents[1]).newest.number == good:
+            time.sleep(0.1)
+    return main(words)
+
+
+def test_offices_that_return_late_do_not_hide_a_ruin(lab):
+    lab.write_notes(offices=3, notes=6)
+    good = lab.complete(lab.job("train.learning_rate=1e-2", "train.optimizer=adam"))
+    (lab.folder / "good").write_text(str(good.checkpoint))
+    wild = lab.job("train.epochs=2", "train.learning_rate=5", "clients.gather_seconds=0")
+    summary = lab.run(wild, entry=f"{__name__}:with_two_offices_back_only_after_a_commit")
+    assert (summary.ending, summary.checkpoint) == ("diverged", good.checkpoint)
+
+
+def test_a_blow_up_that_a_falling_rate_mends_in_part_is_not_what_is_handed_over(lab):
+    lab.write_notes(offices=3, notes=6)
+    good = lab.complete(lab.job("train.learning_rate=1e-2", "train.optimizer=soap"))
+    wild = ["train.epochs=2", "train.learning_rate=5", "checkpoint.every_versions=5"]
+    summary = lab.run(lab.job(*wild))
+    losses = {point.checkpoint: point.loss for point in summary.losses}
+    assert losses[last_commit(lab.out).preferred.number] < good.loss_after + FINAL_NATS

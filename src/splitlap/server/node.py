@@ -17,7 +17,7 @@ from splitlap.errors import UserError
 from splitlap.job import Job, Local, job_number
 from splitlap.learning.threads import executor, use_cores
 from splitlap.protocol import messages as m
-from splitlap.protocol.ledger import Record
+from splitlap.protocol.ledger import Record, unsent
 from splitlap.protocol.status import ServerLoad
 from splitlap.server import peers
 from splitlap.server.collective import EXCHANGE_PATH
@@ -41,6 +41,7 @@ from splitlap.storage.events import LOG_NAME, BackgroundLog
 from splitlap.storage.folder import occupy
 from splitlap.storage.jobs import JobRegistry, job_path
 from splitlap.storage.registry import RegistryUnavailable
+from splitlap.text import counted
 from splitlap.wire.channel import PIECE_BYTES, Channel, ChannelClosed
 from splitlap.wire.credentials import Identity
 from splitlap.wire.probe import after_probes
@@ -54,6 +55,10 @@ CUT_OFF_SECONDS = 3.0  # since the registry last answered
 MOST_CONNECTIONS_A_PEER = 4
 LOAD_EVENT_SECONDS = 5.0
 UNPREPARED = "it was not ready to train, and its own log says why"
+ADDED_TOO_LATE = (
+    "the job ended before this office reread its files, and has not learnt {} of its text. Ask the "
+    "operator for `splitlap resume`, and run this again within a minute of it."
+)
 TROUBLES: dict[m.TroubleKind, str] = {
     "files": "it could not prepare its files",
     "model": "it could not get the base model",
@@ -273,15 +278,11 @@ class Node:
                 break
             if time.monotonic() > min(until, self.watch.seen_at + CUT_OFF_SECONDS):
                 break
-        member, final = self.tier.member, self.watch.commit.final
+        member = self.tier.member
         if member is None:
-            if final is not None:  # the office will exit, and a resume may be a second old
-                try:
-                    final = (await self.watch.confirmed_commit()).final
-                except RegistryUnavailable:
-                    return
-            if final is not None and final.ending:
-                channel.send(m.Ended(final.ending))
+            if self.watch.commit.final is not None:
+                with suppress(RegistryUnavailable):
+                    await self._tell_ending(channel, hello, job)
         elif came_early and hello.home in self.tier.other_addresses:
             # After an outage, the offices wait at whichever servers were first to listen.
             channel.send(m.Redirect(hello.home))
@@ -291,6 +292,20 @@ class Node:
                 self.watch.server.note_refusal(channel.peer, channel.address, hang_up.reason)
             elif channel in self._arrived:
                 self._arrived[channel] = hang_up.reason
+
+    async def _tell_ending(self, channel: Channel, hello: m.Hello, job: Job) -> None:
+        commit = await self.watch.confirmed_commit()  # it will exit, and a resume may be new
+        if not (commit.final and commit.final.ending):
+            return
+        if commit.final.ending == "complete" and commit.start and hello.rereads.added:
+            if not (files := await self.copies.lend(commit.start)):
+                return
+            record, epochs = msgspec.json.decode(files[RECORD_FILE], type=Record), job.train.epochs
+            account = record.accounts.get(channel.peer.name)
+            if account and (left := len(unsent(account.after(hello.rereads, epochs), epochs))):
+                channel.send(m.Refused(ADDED_TOO_LATE.format(counted(left, "step"))))
+                return
+        channel.send(m.Ended(commit.final.ending))
 
     def _note_arrival(self, channel: Channel, arrival: m.Arrive) -> None:
         self._arrived[channel] = UNPREPARED

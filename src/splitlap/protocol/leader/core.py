@@ -351,7 +351,10 @@ class Leader(Core):
 
     def _awaits_offices(self) -> bool:
         """After a restart, they need a moment to return and score the last checkpoint."""
-        returning = self.now - self._began_at < self._patience
+        # A job that is resumed with nothing to do can only be waiting for text that they added.
+        is_void = not self._has_results and self.measures.ending() == "complete"
+        patience = self._gather_seconds if is_void else self._patience
+        returning = self.now - self._began_at < patience
         away = self.measures.roster - self.directory.owners.keys() - self.directory.suspects.keys()
         scored = self.history.gathered_for(self.measures.record.number).full
         return returning and bool(away - scored.keys())
