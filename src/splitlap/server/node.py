@@ -26,7 +26,7 @@ from splitlap.server.engine import Engine
 from splitlap.server.enrol import ServerIdentity, open_server, serve
 from splitlap.server.gathering import Gathering
 from splitlap.server.gpu import require_gpu
-from splitlap.server.lanes import Lanes
+from splitlap.server.lanes import Lanes, PassHung
 from splitlap.server.member import FROM_CLIENT
 from splitlap.server.model_check import require_checked
 from splitlap.server.poller import first_of
@@ -94,7 +94,7 @@ async def run_server(options: ServerOptions) -> None:
         try:
             with closing(BackgroundLog(watch.folder / LOG_NAME)) as log:
                 await _serve_job(options, watch, log)
-        except (UserError, asyncio.CancelledError) as error:
+        except (UserError, PassHung, asyncio.CancelledError) as error:
             reason = str(error) or "it was told to stop"
             identity.sightings.note(identity.name, event="left", reason=reason)
             await _write_sightings(watch)
@@ -274,7 +274,8 @@ class Node:
         until = time.monotonic() + HELLO_WAITS_SECONDS
         while True:
             with suppress(TimeoutError):
-                await asyncio.wait_for(self.tier.wait(), CUT_OFF_WAITS_SECONDS)
+                async with asyncio.timeout(CUT_OFF_WAITS_SECONDS):
+                    await self.tier.wait()
                 break
             if time.monotonic() > min(until, self.watch.seen_at + CUT_OFF_SECONDS):
                 break

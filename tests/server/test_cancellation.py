@@ -1,0 +1,21 @@
+"""SIGTERM cancels a node's tasks once, so none may miss it."""
+
+import asyncio
+import math
+from types import SimpleNamespace
+
+from splitlap.server.node import Node
+
+
+def test_a_server_that_holds_an_office_does_not_miss_a_cancellation_as_the_wait_ends():
+    async def is_cancelled():
+        async def wait():
+            task.cancel()
+
+        watch = SimpleNamespace(commit=SimpleNamespace(final=None), seen_at=math.inf)
+        node = SimpleNamespace(tier=SimpleNamespace(member=None, wait=wait), watch=watch)
+        task = asyncio.create_task(Node._take_on(node, None, None, None))
+        await asyncio.wait([task])
+        return task.cancelled()
+
+    assert asyncio.run(is_cancelled())
