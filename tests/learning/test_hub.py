@@ -6,18 +6,21 @@ import os
 import shutil
 import socket
 import threading
-from argparse import Namespace
+from argparse import ArgumentParser, Namespace
 from contextlib import ExitStack
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from types import SimpleNamespace
 
 import pytest
 from huggingface_hub import close_session, constants, hf_hub_download
 
 from splitlap.cli.common import use_proxy
 from splitlap.cli.main import main
+from splitlap.cli.node import add_office_arguments, office_options
 from splitlap.errors import RunError, UserError
 from splitlap.job import Job, Model
 from splitlap.learning import hub as module
+from splitlap.learning import hub_rate
 from splitlap.learning.builtin import write_builtin_model
 from splitlap.learning.model_files import base_folder, fingerprint, pinned, resolve_model
 from splitlap.operator.control import current_job
@@ -140,6 +143,20 @@ def test_a_hub_that_never_answers_is_not_waited_for(hub, monkeypatch):
             pinned(Job(Model(NAME, revision="unseen")))
         with pytest.raises(RunError, match="did not supply"):
             resolve_model(NAME, FIRST)
+
+
+def test_the_cap_of_an_office_covers_its_downloads(hub, tmp_path, monkeypatch):
+    """By a clock that only the waiting moves."""
+    slept, parser = [0.0], ArgumentParser()
+    clock = SimpleNamespace(sleep=slept.append, monotonic=lambda: sum(slept))
+    monkeypatch.setattr(hub_rate, "time", clock)
+    add_office_arguments(parser)
+    with ExitStack() as cleanup:
+        office_options(parser.parse_args(["invite", "--max-mbps=0.08"], Namespace(cleanup=cleanup)))
+        assert constants.HF_HUB_DISABLE_XET
+        assert fingerprint(folder := resolve_model(NAME)) == hub.fingerprint
+        module.knock(NAME, None)  # a piece is paid for by the next
+    assert sum(slept) >= sum(each.stat().st_size for each in folder.iterdir()) / 10_000
 
 
 def test_the_proxy_of_an_office_covers_its_downloads(hub, monkeypatch):

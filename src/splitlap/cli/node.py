@@ -16,6 +16,7 @@ from splitlap.cli.common import add_proxy_argument, positive_count, use_proxy
 from splitlap.client.dialler import OfficeOptions
 from splitlap.errors import UserError
 from splitlap.lab.signals import end_if_singled_out
+from splitlap.learning.hub_rate import downloading_at
 
 
 def add_node_arguments(parser: argparse.ArgumentParser) -> None:
@@ -53,11 +54,14 @@ def node_cores(arguments: argparse.Namespace) -> int:
 def office_options(arguments: argparse.Namespace, **more: Any) -> OfficeOptions:
     if arguments.model is not None and not os.path.isdir(arguments.model):
         raise UserError(f"--model {arguments.model} is not a folder. Give the base model's.")
+    proxy = use_proxy(arguments)
+    if arguments.max_mbps:
+        arguments.cleanup.enter_context(downloading_at(arguments.max_mbps))
     return OfficeOptions(
         arguments.invite,
         node_folder(arguments),
         model=arguments.model,
-        proxy=use_proxy(arguments),
+        proxy=proxy,
         max_mbps=arguments.max_mbps,
         cores=node_cores(arguments),
         **more,
