@@ -147,6 +147,15 @@ def test_a_complete_job_says_if_its_last_checkpoint_is_not_its_best(loss_by_step
     assert status.ending == "complete" and notice in status.notice
 
 
+def test_a_rise_that_too_few_offices_saw_is_named_at_the_end(loss_by_steps):
+    loss_by_steps(lambda steps: 9 if not steps else 2 if steps < 300 else 4)
+    gone = tuple(Fault("vanish", 3, target=number) for number in (1, 2))
+    job = make_job(train(max_tokens=400 * TOKENS), every_seconds=1)
+    scenario = Scenario(job, offices(900, 900, 900), 1, (Fault("stop", 1.5), *gone))
+    status = simulate(scenario).status
+    assert status.ending == "limit" and "Too few offices scored the last" in status.notice
+
+
 def test_the_last_score_outlives_a_resume_to_which_offices_return_late(loss_by_steps):
     """All is well up to the stop, and the ruin that follows is still better than the base."""
     stop = (Fault("stop", 3), *(Fault("crash", 4.5, 40, number) for number in (1, 2)))

@@ -7,7 +7,7 @@ from altered_nodes import folder_of
 from splitlap.cli.main import main
 from splitlap.lab import run
 from splitlap.operator.control import last_commit, load_checkpoint
-from splitlap.protocol.evaluation import FINAL_NATS
+from splitlap.protocol.evaluation import FINAL_NATS, History, Sums
 from splitlap.server.shared_block import SharedBlock
 from splitlap.wire.quantiser import LARGEST
 
@@ -74,3 +74,35 @@ def test_a_blow_up_that_a_falling_rate_mends_in_part_is_not_what_is_handed_over(
     summary = lab.run(lab.job(*wild))
     losses = {point.checkpoint: point.loss for point in summary.losses}
     assert losses[last_commit(lab.out).preferred.number] < good.loss_after + FINAL_NATS
+
+
+def with_scores_that_only_rise(words):
+    real = History.with_scores
+
+    def with_scores(self, scored, full, briefs, voters):
+        def raised(scores):
+            return {x: Sums(s.loss * (1 + 9 * scored.number), s.tokens) for x, s in scores.items()}
+
+        return real(self, scored, raised(full), raised(briefs), voters)
+
+    History.with_scores = with_scores
+    return main(words)
+
+
+def test_a_job_that_never_beats_its_base_keeps_its_checkpoints_and_resumes_from_the_start(lab):
+    lab.write_notes(offices=2, notes=4)
+    job = lab.job("checkpoint.every_versions=5")
+    summary = lab.run(job, entry=f"{__name__}:with_scores_that_only_rise")
+    assert (summary.ending, summary.checkpoint, summary.saved) == ("diverged", 0, 0)
+    export = ["export", str(lab.out), "--out", str(lab.folder / "asked")]
+    assert not (lab.out / "model").exists() and main(export) == 2
+    assert main([*export, "--checkpoint", "last"]) == 0
+
+    lab.complete(job)
+    last = max(
+        line["generation"] for line in lab.events("*", "finish") if line["ending"] == "diverged"
+    )
+    assert {x["checkpoint"] for x in lab.events("*", "resume") if x["generation"] == last + 1} == {
+        0
+    }
+    assert (lab.out / "model").exists()

@@ -61,6 +61,7 @@ class History(Struct, frozen=True):
     best: Scores = {}  # full; only release 0.1.0 wrote these, in place of those
     latest_was_brief: bool = False
     rise: float = 0  # of the latest over the best
+    doubt: float = 0  # the same, if too few offices could tell
     chance: float = 0  # the rise that so few tokens could show for no reason
     offsets: dict[str, float] = {}  # each office's brief loss less the curve, when it last scored
     best_checkpoint: int = 0
@@ -110,6 +111,7 @@ class History(Struct, frozen=True):
             latest_checkpoint=scored.number,
             latest_was_brief=bool(briefs and not full),
             rise=0,
+            doubt=0,
             gathered=Gathered(),
         )
         if not briefs:
@@ -172,7 +174,8 @@ class History(Struct, frozen=True):
         if rises := self._rises(full, briefs, voters):
             tokens = sum(each.tokens for each in briefs.values())
             return replace(self, rise=median_low(rises), chance=CHANCE_NATS / sqrt(tokens or 1))
-        return replace(self, best_briefs=_sane(briefs) | self.best_briefs)
+        doubt = median_low(_rises(self.best_briefs, briefs, 0) or [0])
+        return replace(self, best_briefs=_sane(briefs) | self.best_briefs, doubt=doubt)
 
     def _rises(self, full: Scores, briefs: Scores, voters: int) -> list[float]:
         """Offices that came after the best can still tell if this is worse than no training."""

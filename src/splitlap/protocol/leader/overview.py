@@ -3,7 +3,7 @@
 from statistics import median
 
 from splitlap.choices import choices
-from splitlap.protocol.evaluation import History
+from splitlap.protocol.evaluation import FINAL_NATS, History
 from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.ledger import Account
 from splitlap.protocol.status import (
@@ -145,6 +145,11 @@ def _shortfall(leader: Leader) -> str:
         return (
             f"Checkpoint {best} has a lower held-out loss than the last, by {history.rise:.2f}, "
             "so it is the one that is handed over."
+        )
+    if history.doubt > FINAL_NATS and history.best_checkpoint:
+        return (
+            "Too few offices scored the last checkpoint to judge it, but those find it worse than "
+            f"checkpoint {history.best_checkpoint}, which `export --checkpoint best` gives."
         )
     before, after = history.before_and_after(last)
     is_worse = last and history.began_untrained and before and after and after > before
