@@ -11,6 +11,7 @@ from splitlap.lab.simulator.scenario import TOKENS, Fault, Scenario, make_job
 from splitlap.lab.simulator.world import World, simulate
 from splitlap.protocol.evaluation import Candidate, History, Sums
 from splitlap.protocol.leader.core import Leader
+from splitlap.protocol.leader.overview import overview
 from splitlap.protocol.ledger import Account, Record
 from splitlap.protocol.messages import Score
 from splitlap.protocol.ranges import Ranges
@@ -147,13 +148,14 @@ def test_a_complete_job_says_if_its_last_checkpoint_is_not_its_best(loss_by_step
     assert status.ending == "complete" and notice in status.notice
 
 
-def test_a_rise_that_too_few_offices_saw_is_named_at_the_end(loss_by_steps):
-    loss_by_steps(lambda steps: 9 if not steps else 2 if steps < 300 else 4)
-    gone = tuple(Fault("vanish", 3, target=number) for number in (1, 2))
-    job = make_job(train(max_tokens=400 * TOKENS), every_seconds=1)
-    scenario = Scenario(job, offices(900, 900, 900), 1, (Fault("stop", 1.5), *gone))
-    status = simulate(scenario).status
-    assert status.ending == "limit" and "Too few offices scored the last" in status.notice
+def test_a_rise_that_too_few_offices_saw_is_named_at_the_end():
+    history = scored(scored(History(), 0, 3, a=9, b=9, c=9), 1, 3, a=2, b=2, c=2)
+    record = Record(number=2, history=scored(history, 2, 3, full=True, a=4))
+    leader = Leader(make_job(train()), 1, record, 3, ["server"], "model", 0)
+    leader.set_roster(frozenset("abc"))
+    leader.finished = True
+    assert not leader.has_diverged
+    assert "find it worse than checkpoint 1" in overview(leader, 0, 0).notice
 
 
 def test_the_last_score_outlives_a_resume_to_which_offices_return_late(loss_by_steps):
