@@ -13,6 +13,6 @@
 Files that change in place only get a warning, since the manual has always said that a job keeps the text that it first read.
 
 **Tests.** `test_a_project_is_renamed_and_gains_an_office_but_keeps_its_text_and_base`, `test_an_office_whose_folder_holds_a_run_is_not_left_out` and
-`test_a_dealt_corpus_may_move_but_not_become_another`. The late office's message has no test of its own. All four first cases now hold.
+`test_a_dealt_corpus_may_move_but_not_become_another`. The late office is in `test_an_office_checks_trains_fetches_and_leaves`. All four first cases now hold.
 
 **Cost.** A start walks the data's folders once more, and a resume verifies each snapshot and hashes the files whose times have changed. `dealt/files.json` is new.

@@ -13,6 +13,7 @@ import pytest
 from peft import AutoPeftModelForCausalLM
 
 from splitlap.cli.main import main
+from splitlap.client.node import TOOK_NO_PART
 from splitlap.client.preparation import office_snapshot
 from splitlap.job import with_settings
 from splitlap.learning.builtin import write_builtin_model
@@ -89,6 +90,11 @@ def test_an_office_checks_trains_fetches_and_leaves(site, capsys, caplog):
         # As an office that was away, and whose files have moved since.
         assert main(site.words("client", "--data", str(site.folder / "moved"))) == 0
         assert "The job has ended" in capsys.readouterr().out
+
+        assert TOOK_NO_PART not in caplog.text
+        site.cluster.invite_client("late", late := site.folder / "late.invite")
+        assert main(["client", str(late), *site.words("client", *data)[2:]]) == 0
+        assert TOOK_NO_PART in caplog.text
 
         assert main(site.words("fetch", "--out", str(out))) == 0
         assert read_provenance(out).steps == {"office": read_status(site.cluster.folder).saved}

@@ -53,9 +53,9 @@ def command(job, out, *more):
     return [sys.executable, "-m", "splitlap", "run", job, "--out", out, *more]
 
 
-def is_training(out):
+def is_training(out, versions=0):
     status = read_status(out) if (out / "nodes").exists() else None
-    return status is not None and status.version > 0
+    return status is not None and status.version > versions
 
 
 def test_a_job_is_stopped_moved_resumed_and_reported_again(job, tmp_path):
@@ -115,7 +115,7 @@ def test_a_project_is_renamed_and_gains_an_office_but_keeps_its_text_and_base(jo
 
 
 def signal_every_process(run):
-    for process in reversed([psutil.Process(run.pid), *psutil.Process(run.pid).children(True)]):
+    for process in [psutil.Process(run.pid), *psutil.Process(run.pid).children(True)]:
         with suppress(psutil.NoSuchProcess):
             process.terminate()
 
@@ -132,7 +132,7 @@ def test_a_scheduler_or_a_lost_terminal_stops_a_run_as_ctrl_c_does(job, tmp_path
     pipe = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
     with subprocess.Popen(command(job, tmp_path, *never), **pipe) as run:
         try:
-            until(lambda: run.poll() is not None or is_training(tmp_path))
+            until(lambda: run.poll() is not None or is_training(tmp_path, versions=20))
             ask(run)
             assert run.wait() == 0
         finally:
