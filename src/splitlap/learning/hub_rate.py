@@ -7,7 +7,7 @@ from contextlib import contextmanager
 from functools import partial
 
 from huggingface_hub import constants, get_session, set_client_factory
-from huggingface_hub.utils import httpx
+from huggingface_hub.utils import httpx  # type: ignore[attr-defined]
 
 
 class _Pacer:
