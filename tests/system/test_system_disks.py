@@ -1,5 +1,6 @@
 """One server's disk hangs for longer than a silence may last."""
 
+import asyncio
 import os
 import signal
 import threading
@@ -13,6 +14,7 @@ from splitlap.operator.audit.folder import audit_folder
 from splitlap.operator.control import request_stop
 from splitlap.protocol.failover_messages import SILENCE_SECONDS
 from splitlap.protocol.leader.core import Leader
+from splitlap.server.upkeep import Upkeep
 from splitlap.storage.events import OTHERS_NAME
 
 
@@ -42,6 +44,8 @@ def with_a_leaders_disk_that_hangs(words):
     working.set()
     os.write, os.fsync, os.replace = map(hanging, (os.write, os.fsync, os.replace))
     Leader.committed = committed
+    # It copies to all servers once the job has stopped. Any other repair is a save that downloads.
+    Upkeep.repair = lambda _: asyncio.sleep(0)
     return main(words)
 
 
