@@ -14,20 +14,21 @@ from splitlap.errors import UserError
 from splitlap.job import Job, Model, job_number
 from splitlap.operator import control, recovery
 from splitlap.operator.cluster import Cluster, init_cluster
+from splitlap.operator.folders import Folders
 from splitlap.operator.recovery import recover
 from splitlap.protocol.status import Status
 from splitlap.server.enrol import open_server
 from splitlap.server.watch import GenerationOver, JobChanged, Watch
 from splitlap.storage.checkpoints import CheckpointStore, seal
-from splitlap.storage.commit import HEAD_KEY, Commit, Kept, read_commit, read_job
+from splitlap.storage.commit import HEAD_KEY, Commit, Kept, read_commit, read_dismissed, read_job
 from splitlap.storage.files import encode_sealed, read_sealed
-from splitlap.storage.jobs import add_job, job_folder, move_on
+from splitlap.storage.jobs import JobRegistry, add_job, job_folder, move_on
 from splitlap.storage.registry import RegistrySettings, RegistryUnavailable
 from splitlap.storage.registry_copy import read_copy
 from splitlap.wire.credentials import Identity
 
 JOB = Job(Model("m"), seed=7)
-S0, S1 = Path("s0"), Path("s1")
+S0, S1, BACKUP = Path("s0"), Path("s1"), Path("backup")
 
 
 def new_cluster(name):
@@ -310,3 +311,123 @@ def test_recovery_brings_back_every_job_and_never_an_earlier_one_as_current(clus
     recover(cluster, [S1, S0])
     jobs = control.list_jobs(Path("cluster"))
     assert [(x.job.seed, x.commit.checkpoints) for x in jobs] == [(7, (first,)), (2, (second,))]
+
+
+def back_up(monkeypatch, *reachable):
+    monkeypatch.setattr(recovery, "fetch_copy", lambda _, it: Folders(reachable).files(it))
+    recovery.back_up(Path("cluster"), BACKUP)
+
+
+def test_a_backup_keeps_what_it_had_of_a_job_whose_servers_are_away(cluster, monkeypatch):
+    commit(cluster, first := write(S0, 1))
+    back_up(monkeypatch, S0)
+    commit(cluster, write(S0, 5), final=ENDED)
+    control.dismiss(Path("cluster"), ["office"])
+    next_job(cluster, 2)
+    with pytest.raises(UserError, match="job 1's model"):
+        back_up(monkeypatch)
+    assert control.kept_checkpoints(BACKUP, 1) == [1, 5]
+    assert Folders([BACKUP]).files(first.reference)
+    back_up(monkeypatch, S0)
+    assert control.kept_checkpoints(BACKUP, 1) == [5]
+    lose(cluster)
+    recovered(BACKUP)
+    assert read_dismissed(JobRegistry(cluster.shared, "1")) == {"office"}
+
+
+def test_a_backup_can_be_restored_into_a_registry_that_outlived_the_servers(cluster, monkeypatch):
+    commit(cluster, first := write(S0, 2))
+    back_up(monkeypatch, S0)
+    commit(cluster, write(S0, 8))
+    with pytest.raises(UserError, match=r"checkpoint 8 was saved.*Here: 2"):
+        recovered(BACKUP)
+    assert recovered(BACKUP, number=2) == (first,)
+
+
+def test_a_backup_beside_a_servers_folder_drops_no_kept_checkpoint(cluster, monkeypatch):
+    commit(cluster, *(kept := tuple(write(S0, number) for number in range(1, 5))), final=ENDED)
+    look(S0)
+    back_up(monkeypatch, S0)
+    lose(cluster)
+    assert recovered(BACKUP, S0) == kept
+    assert read_commit(cluster.shared)[0].final == ENDED
+
+
+@pytest.mark.parametrize("moved_on", [False, True])
+def test_a_server_that_was_down_does_not_follow_a_recovery_that_knew_less(cluster, moved_on):
+    commit(cluster, write(S1, 1), final=ENDED)
+    look(S1)
+    job = next_job(cluster, 2) if moved_on else "1"
+    commit(cluster, newest := write(job_folder(S0, job), 2), job=job, turn=int(moved_on))
+    look(S0)
+    lose(cluster)
+    recovered(S1)
+    with pytest.raises(RegistryUnavailable, match="splitlap recover"):
+        look(S0)
+    assert recovered(S0)[-1] == look(S0).commit.checkpoints[-1] == newest
+
+
+def test_a_server_as_old_as_the_registry_leads_nobody_past_saved_work(cluster):
+    commit(cluster, first := write(S1, 1))
+    look(S1)
+    commit(cluster, write(S0, 9))
+    look(S0)
+    commit(cluster, first, generation=2)  # restored, and s1 has begun a generation on it
+    with pytest.raises(RegistryUnavailable, match="older than this server's"):
+        look(S0)
+    with pytest.raises(RegistryUnavailable, match="older than what 's0' has seen"):
+        look(S1)
+    assert steps(recovered(S0)) == [(9, 1)] and look(S1).commit.generation == 2
+
+
+def test_a_copy_that_was_never_committed_does_not_stand_in_for_the_saved_one(cluster):
+    commit(cluster, first := write(S1, 1))
+    look(S1), write(S1, 2)
+    commit(cluster, first, write(S0, 2, generation=2))
+    look(S0)
+    lose(cluster)
+    with pytest.raises(RegistryUnavailable):
+        look(S0)
+    with pytest.raises(UserError, match="checkpoint 2 was saved"):
+        recovered(S1)
+
+
+def test_a_server_does_not_follow_another_clusters_registry(cluster):
+    look(S0)
+    lose(cluster)
+    other = init_cluster(Path("other"), JOB, cluster.settings)
+    with pytest.raises(RegistryUnavailable, match="another cluster"):
+        look(S0)
+    assert not other.roster.read().members
+
+
+def test_a_cluster_does_not_move_into_another_of_the_first_release(cluster):
+    commit(cluster, write(S0, 1))
+    look(S0)
+    other = new_cluster("other")
+    other.shared.delete("cluster")
+    with pytest.raises(UserError, match="serves another cluster"):
+        recover(Cluster.open(Path("cluster"), other.settings), [S0])
+
+
+def test_a_folder_whose_record_is_damaged_still_has_every_job(cluster):
+    commit(cluster, first := write(S0, 7), final=ENDED)
+    job = next_job(cluster, 2)
+    second = write(job_folder(S0, job), 1)
+    (S0 / "registry.json").write_text("{")
+    assert (control.kept_checkpoints(S0), control.kept_checkpoints(S0, 1)) == ([1], [7])
+    lose(cluster)
+    recovered(S0)
+    jobs = control.list_jobs(Path("cluster"))
+    assert [each.commit.newest for each in jobs] == [first.reference, second.reference]
+
+
+def test_a_running_servers_name_is_still_in_use_after_a_recovery(cluster):
+    commit(cluster, write(S0, 1))
+    (server := look(S0).server).note_start()
+    server.sightings.write()
+    lose(cluster)
+    recovered(S0)
+    server.sightings.note("s0", event="came")
+    server.sightings.write()
+    assert cluster.in_use(["s0"]) == ["s0"]

@@ -313,6 +313,19 @@ def test_copies_of_generations_that_are_over_are_pruned(story):
         assert {*node.copies.store.references()} == {tier.kept[0].reference, open_one.reference}
 
 
+def test_a_server_back_with_an_old_folder_prunes_only_once_it_has_something_newer(story):
+    @story
+    async def _(tier):
+        tier.save(1, ["a"])
+        await tier.start("a")
+        node, old = tier.nodes["a"], tier.kept.pop()
+        for holders in [], ["a"]:
+            tier.kept = [tier.write(9, holders)]
+            tier.commit(generation=2)
+            await upkeep.prune(node.watch, node.copies)
+            assert node.copies.store.has(old.reference) == (not holders)
+
+
 def test_pruning_is_over_before_an_ending_and_does_not_go_on_after_it(story):
     @story
     async def _(tier):

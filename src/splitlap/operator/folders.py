@@ -8,14 +8,19 @@ copy that a commit has passed over, because its leader died, is never used.
 
 import logging
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
-from contextlib import suppress
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from operator import attrgetter
 from pathlib import Path
 from typing import Literal
 
+import msgspec
+from msgspec.structs import replace
+
 from splitlap.errors import UserError
-from splitlap.storage.checkpoints import BadCopy, CheckpointStore, Reference
+from splitlap.job import Job, job_number
+from splitlap.protocol.status import Status
+from splitlap.storage.checkpoints import JOB_FILE, BadCopy, CheckpointStore, Reference
 from splitlap.storage.commit import CHECKPOINTS_FOLDER, HEAD_FILE, Commit, Kept
 from splitlap.storage.files import read_sealed
 from splitlap.storage.jobs import KeptJob, job_folders
@@ -52,23 +57,48 @@ class Folders:
 
     def jobs(self) -> dict[str, KeptJob]:
         """The newest that is known of each, by id."""
-        copies = self.copies.values()
-        known = [x for copy in copies for x in (*copy.other_jobs, KeptJob(copy.commit, copy.job))]
+        known = [each for copy in self.copies.values() for each in copy.jobs]
+        recorded = {each.commit.job for each in known}
+        for commit in self._commits:  # of a folder with no record, so a checkpoint gives the job
+            kept = tuple(self.safe(commit)) if commit.job not in recorded else ()
+            if kept and (files := self.files(newest := kept[-1].reference)):
+                job = msgspec.json.decode(files[JOB_FILE], type=Job)
+                stopped = Status(mode=job.train.mode, ending="stopped", checkpoint=newest.number)
+                ended = replace(
+                    commit,
+                    checkpoints=kept,
+                    generation=max(commit.generation, newest.generation),
+                    next_checkpoint=max(commit.next_checkpoint, newest.number + 1),
+                    final=commit.final if commit.final and newest == commit.newest else stopped,
+                )
+                known.append(KeptJob(ended, job))
         return {x.commit.job: x for x in sorted(known, key=attrgetter("commit.recency"))}
 
-    def safe(self, commit: Commit) -> list[Kept]:
-        """Oldest first. Those that `commit` lists need not be in these folders."""
+    def safe(self, commit: Commit, told: Iterable[Kept] = ()) -> list[Kept]:
+        """Oldest first. Those that `commit` lists or servers have `told` of need not be here."""
+        found, saved = self._found[commit.job], {each.reference: each for each in told}
+        # An older record may list more, and a backup's lists only what it holds.
+        records = [*self._commits, *(x.commit for copy in self.copies.values() for x in copy.jobs)]
+        older = {
+            kept.reference.number: kept
+            for each in sorted(records, key=attrgetter("recency"))
+            for kept in each.checkpoints
+            if kept.reference in found
+            and commit.newest
+            and kept.reference.number < commit.newest.number
+        } | {kept.reference.number: kept for kept in commit.checkpoints}
         later = [
             each
-            for each in self._found[commit.job]
+            for each in found | saved.keys()
             if each.number >= commit.next_checkpoint and each.generation >= commit.generation
         ]
         chain: list[Kept] = []
         for each in sorted(later, key=lambda each: (-each.generation, -each.number)):
             # A later generation uses the number of a copy that was never committed again.
-            if (not chain or each.number < chain[0].reference.number) and self.files(each):
-                chain.insert(0, Kept(each, ()))
-        return [*commit.checkpoints, *chain]
+            is_before = not chain or each.number < chain[0].reference.number
+            if is_before and (each in saved or self.files(each)):
+                chain.insert(0, saved.get(each) or Kept(each, ()))
+        return [*(older[number] for number in sorted(older)), *chain]
 
     def files(self, reference: Reference) -> dict[str, bytes] | None:
         for store in self._stores:
@@ -85,15 +115,24 @@ class Folders:
         for job, own in job_folders(folder).items():
             self._stores.append(CheckpointStore(own / CHECKPOINTS_FOLDER))
             self._found[job].update(self._stores[-1].references())
-        name = REGISTRY_FILE
-        try:
+        with _unless_damaged(folder / REGISTRY_FILE):
             if copy := read_copy(folder):
                 self.copies[folder] = copy
                 self._commits.append(copy.commit)
-            elif (folder / (name := HEAD_FILE)).exists():  # all that the first release kept
-                self._commits.append(read_sealed(folder / name, Commit))
-        except ValueError as error:
-            _log.warning("%s is damaged (%s), and is left out.", folder / name, error)
+                return
+        # All that the first release kept is `head.json`. Without that too, the last job is current.
+        for job, own in job_folders(folder).items():
+            self._commits.append(Commit(job=job, turn=job_number(job) - 1))
+            with _unless_damaged(own / HEAD_FILE), suppress(FileNotFoundError):
+                self._commits[-1] = read_sealed(own / HEAD_FILE, Commit)
+
+
+@contextmanager
+def _unless_damaged(path: Path) -> Iterator[None]:
+    try:
+        yield
+    except ValueError as error:
+        _log.warning("%s is damaged (%s), and is left out.", path, error)
 
 
 def pick(commit: Commit, choice: Choice, where: Path | str) -> Reference:

@@ -65,8 +65,9 @@ def before_replacing(cluster: Cluster, name: str) -> list[str]:
 
 def hand_over(cluster: Cluster, name: str, count: int) -> list[str]:
     """Has `count` other servers keep each checkpoint. Returns those that only `name` may have."""
-    servers, has_run = cluster.roster.servers(), bool(cluster.in_use([name]))
-    kept = _kept(cluster.commits())
+    servers, kept = cluster.roster.servers(), _kept(commits := cluster.commits())
+    holders = {x for commit in commits for each in commit.checkpoints for x in each.holders}
+    has_run = name in holders or cluster.in_use([name])
 
     async def spread(reference: Reference, census: dict[str, frozenset[str]]) -> int:
         having, copies = peers.having(census, reference), 0

@@ -1,6 +1,5 @@
 """Backs up a running job, and rebuilds a registry from servers' folders or from a backup."""
 
-import logging
 import time
 from collections.abc import Sequence
 from pathlib import Path
@@ -14,16 +13,15 @@ from splitlap.operator.cluster import Cluster, reaching_registry, writing
 from splitlap.operator.control import fetch_copy, open_cluster, require_current
 from splitlap.operator.folders import Folders, choose, listed
 from splitlap.storage import commit as keys
-from splitlap.storage.checkpoints import JOB_FILE, CheckpointStore
+from splitlap.storage.checkpoints import JOB_FILE, CheckpointStore, Reference
 from splitlap.storage.commit import Commit, Kept, read_ahead, read_commit, read_job, swap_commit
 from splitlap.storage.jobs import JOBS, JobRegistry, job_folder, keep_ended, other_jobs
 from splitlap.storage.ownership import strays
 from splitlap.storage.registry import Registry
 from splitlap.storage.registry_copy import REGISTRY_FILE, RegistryCopy, write_copy
+from splitlap.storage.roster import Roster
 
 BACKUP_TRIES = 5
-
-_log = logging.getLogger(__name__)
 
 
 def back_up(folder: Path, out: Path) -> Commit:
@@ -38,94 +36,131 @@ def back_up(folder: Path, out: Path) -> Commit:
             commit = read_commit(cluster.shared)[0]
             if earlier and commit.position < earlier.commit.position:
                 raise UserError(f"the backup in {out} is newer than the registry. {keys.RECOVER}")
-            registry = JobRegistry(cluster.shared, commit.job)
             others = other_jobs(cluster.shared, commit.job)
-            if commit.checkpoints or not others:
-                newest = choose(commit.checkpoints, None, folder)
-                if not _fetch(folder, newest, _store(out, commit)):
-                    continue
+            if not others:
+                choose(commit.checkpoints, None, folder)
             # In a job of release 0.1.0, the oldest may be the best.
-            commit = _with_copies(folder, out, commit, (0, -1))
-            others = tuple(
-                replace(each, commit=_with_copies(folder, out, each.commit, (-1,)))
+            commit = _with_copies(folder, out, commit, (0, -1), earlier)
+            if not (missing := _missing(out, commit)):
+                break
+        else:
+            raise UserError(
+                f"no good copy of checkpoint {missing[-1].number} can be reached. Start the "
+                "servers that hold it, and run this again."
+            )
+        registry = JobRegistry(cluster.shared, commit.job)
+        copy = RegistryCopy(
+            cluster=cluster.id,
+            commit=commit,
+            job=read_job(registry),
+            members=cluster.refresh().members,
+            dismissed=keys.read_dismissed(registry),
+            other_jobs=tuple(
+                replace(each, commit=_with_copies(folder, out, each.commit, (-1,), earlier))
                 for each in others
+            ),
+        )
+        copy = replace(copy, strays=strays(out, earlier, copy))
+        write_copy(out, copy)
+        for job in copy.jobs:
+            listed_here = [each.reference for each in job.commit.checkpoints]
+            _store(out, job.commit).prune(listed_here, strays=copy.strays)
+        if lacking := [each.commit.job for each in copy.other_jobs if _missing(out, each.commit)]:
+            raise UserError(
+                f"no good copy of job {job_number(lacking[-1])}'s model can be reached. {out} has "
+                "all else, and what it had of that job. Start the servers, and run this again."
             )
-            copy = RegistryCopy(
-                cluster=cluster.id,
-                commit=commit,
-                job=read_job(registry),
-                members=cluster.refresh().members,
-                dismissed=keys.read_dismissed(registry),
-                other_jobs=others,
-            )
-            copy = replace(copy, strays=strays(out, earlier, copy))
-            write_copy(out, copy)
-            for each in (commit, *(each.commit for each in others)):
-                _store(out, each).prune((x.reference for x in each.checkpoints), 0, copy.strays)
-            return commit
-    raise UserError(
-        f"no good copy of checkpoint {newest.reference.number} can be reached. Start the servers "
-        "that hold it, and run this again."
-    )
+    return commit
 
 
 def _store(out: Path, commit: Commit) -> CheckpointStore:
     return CheckpointStore(job_folder(out, commit.job) / keys.CHECKPOINTS_FOLDER)
 
 
-def _with_copies(folder: Path, out: Path, commit: Commit, places: Sequence[int]) -> Commit:
-    """Copies the best checkpoint, and those at these places. The job's own stay listed anyway."""
+def _with_copies(
+    folder: Path, out: Path, commit: Commit, places: Sequence[int], earlier: RegistryCopy | None
+) -> Commit:
+    """Copies the best checkpoint, those at these places, and the job's own.
+
+    Those last stay listed even if they cannot be had, and so then does all that `earlier` listed.
+    """
+    own = [x for x in commit.checkpoints if x.reference in _needed(commit)]
     placed = [commit.checkpoints[at] for at in places if commit.checkpoints]
-    wanted = [x for x in commit.checkpoints if x in placed or x.reference.number == commit.best]
-    had = [each for each in wanted if _fetch(folder, each, _store(out, commit))]
-    needed = commit.newest, commit.start, commit.preferred
-    if missing := [x for x in commit.checkpoints if x.reference in needed and x not in had]:
-        _log.warning("No copy of job %d's model can be reached.", job_number(commit.job))
-    return replace(commit, checkpoints=tuple(x for x in commit.checkpoints if x in had + missing))
+    wanted = {*own, *placed, *(x for x in commit.checkpoints if x.reference.number == commit.best)}
+    kept = {each for each in wanted if _fetch(folder, each, _store(out, commit))}
+    if earlier and not kept.issuperset(own):
+        before = [x.commit for x in earlier.jobs if x.commit.job == commit.job]
+        kept |= {x for old in before for x in old.checkpoints if _number(x) < _number(own[-1])}
+    by_number = {_number(each): each for each in (*kept, *own)}
+    return replace(commit, checkpoints=tuple(by_number[number] for number in sorted(by_number)))
+
+
+def _number(kept: Kept) -> int:
+    return kept.reference.number
+
+
+def _needed(commit: Commit) -> list[Reference]:
+    return [each for each in (commit.start, commit.preferred, commit.newest) if each]
+
+
+def _missing(out: Path, commit: Commit) -> list[Reference]:
+    return [each for each in dict.fromkeys(_needed(commit)) if not _store(out, commit).has(each)]
 
 
 def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None) -> Commit:
-    """Goes on from checkpoint `number`, by default the newest. The servers may be up."""
+    """Goes on from checkpoint `number`, by default the newest. The servers may be up.
+
+    Only a `number` gives anything up. Without one, a server that was down and knows of later work
+    still refuses to follow the registry.
+    """
     folders, shared = Folders(sources), cluster.shared
     for folder, copy in folders.copies.items():
         if copy.cluster != cluster.id:
             raise UserError(f"{folder} belongs to another cluster. Leave it out.")
     with reaching_registry():
+        _require_no_strangers(cluster, folders)
         cluster.require_own_registry(claim=True)
         current, revision = read_commit(shared)
         known = folders.newest_commit(current)
         registry = JobRegistry(shared, known.job)
-        safe = folders.safe(known)
         # Every source but a server's own word may be as old as the registry.
         ahead = read_ahead(shared, known).values()
-        if later := [each.job for each in ahead if each.job != known.job]:
-            raise UserError(
-                f"a server has gone on to job {job_number(later[0])}, and these folders have not. "
-                "Add a new copy of a server's folder."
-            )
+        for each in ahead:
+            if (each.job, each.position[:2]) != (known.job, known.position[:2]):
+                raise UserError(
+                    f"a server has gone on to job {job_number(each.job)} as it is now, and these "
+                    "folders have not. Add a new copy of a server's folder."
+                )
         told = [kept for each in ahead for kept in each.newest]
-        start, files = _start(folders, safe, told, number)
+        safe = folders.safe(known, told)
+        start, files = _start(folders, safe, number)
         job_before = read_job(registry) if registry.get(keys.JOB_KEY) else None
         job = _job(registry, folders, current, known, start, files)
 
         kept = tuple(safe[: safe.index(start) + 1] if start else ())
         seen = [each.reference for each in [*safe, *told]]
-        positions = [known.position, *(each.position for each in ahead)]
-        ended = known.final and known.final.ending != "failed" and kept == known.checkpoints
+        # What has been used of both counters, whoever used it.
+        used = [known.position[2:], *(each.position[2:] for each in ahead)]
+        used += [(each.number + 1, each.generation) for each in seen]
+        used += [current.position[2:]] * (current.job == known.job)
+        newest = start.reference if start else None
+        ended = known.final and known.final.ending != "failed" and newest == known.newest
         commit = replace(
             known,
-            generation=max([known.generation, *(each.generation for each in seen)]),
-            next_checkpoint=max([known.next_checkpoint, *(each.number + 1 for each in seen)]),
+            next_checkpoint=max(number for number, _ in used),
+            generation=max(generation for _, generation in used),
             checkpoints=kept,
             running=not ended,
             final=known.final if ended else None,
             resumed_at=time.time(),
-            recovered_from=start.reference.number if start else 0,
-            recovered_at=max(time.time(), *(at + 1 for at, *_ in positions)),
         )
+        if number is not None:
+            at = max(time.time(), known.recovered_at + 1)
+            commit = replace(commit, recovered_at=at, recovered_from=number)
         for copy in folders.copies.values():
             cluster.roster.remember(copy.members.values())
-            keys.add_dismissed(JobRegistry(shared, copy.commit.job), copy.dismissed)
+        for name, each_job in folders.jobs().items():
+            keys.add_dismissed(JobRegistry(shared, name), each_job.dismissed)
         _restore_other_jobs(shared, folders, known.job)
         cluster.refresh()
         # Servers wait until the job is there and the commit is new, so what is wrong comes last.
@@ -139,6 +174,17 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
     return commit
 
 
+def _require_no_strangers(cluster: Cluster, folders: Folders) -> None:
+    """A registry of release 0.1.0 names no owner, so one that a cluster moves to must know it."""
+    if cluster.is_moving and not cluster.shared.get(keys.OWNER_KEY):
+        theirs = {each.serial for each in Roster(cluster.shared).read().members.values()}
+        ours = {each.serial for copy in folders.copies.values() for each in copy.members.values()}
+        if theirs and not theirs & ours:
+            raise UserError(
+                f"{cluster.settings} already serves another cluster. Choose another --etcd-prefix."
+            )
+
+
 def _restore_other_jobs(shared: Registry, folders: Folders, current: str) -> None:
     for name, kept in folders.jobs().items():
         ended = JobRegistry(shared, name, current=False)
@@ -148,13 +194,13 @@ def _restore_other_jobs(shared: Registry, folders: Folders, current: str) -> Non
 
 
 def _start(
-    folders: Folders, safe: list[Kept], told: list[Kept], number: int | None
+    folders: Folders, safe: list[Kept], number: int | None
 ) -> tuple[Kept | None, dict[str, bytes]]:
     """Saved steps are given up only if the operator names an older checkpoint."""
-    if not safe and not told and number is None:
+    if not safe and number is None:
         return None, {}
-    wanted = choose([*told, *safe], number, "these folders")
-    if wanted in safe and (files := folders.files(wanted.reference)):
+    wanted = choose(safe, number, "these folders")
+    if files := folders.files(wanted.reference):
         return wanted, files
     whole = [each.reference.number for each in safe if folders.files(each.reference)]
     raise UserError(

@@ -161,9 +161,16 @@ class Copies:
         kept = [each.reference for each in commit.checkpoints]
         newest = kept[-1].number if kept else 0
         self._remembered = {k: v for k, v in self._remembered.items() if k.number >= newest}
+
+        def remove(has_newer: bool) -> None:
+            spared = list(record.strays)
+            if not (has_newer or (kept and copy_name(kept[-1]) in self.store.names())):
+                # Back with an old folder, it may have the last copies that are left anywhere.
+                spared += [each for each in self.store.references() if each.number <= newest]
+            self.store.prune(kept, commit.generation, spared)
+
         if commit.final is None:
-            pruning = self._writer.submit(self.store.prune, kept, commit.generation, record.strays)
-            await asyncio.wrap_future(pruning)
+            await asyncio.wrap_future(self._writer.submit(remove, bool(self._remembered)))
 
     def _remember(self, reference: Reference, build: Callable[[], Mapping[str, bytes]]) -> None:
         older = [each for each in self._remembered.items() if each[0].number < reference.number]

@@ -48,16 +48,14 @@ class ServerIdentity:
     _logged: dict[str, float] = field(default_factory=dict)
 
     def note_start(self) -> None:
-        self.sightings.note(
-            self.name,
-            event="starting",
-            process=self.sightings.process,
-            release=RELEASE,
-            address=self.address,
-            serial=self.credentials.identity.serial,
-            enrolled_at=time.time(),
-            enrolled_from=self.address,
-        )
+        self.sightings.own = {
+            "release": RELEASE,
+            "address": self.address,
+            "serial": self.credentials.identity.serial,
+            "enrolled_at": time.time(),
+            "enrolled_from": self.address,
+        }
+        self.sightings.note(self.name, event="starting", process=self.sightings.process)
 
     def note_caller(self, caller: Caller, refusal: str) -> None:
         if caller.path == SERVERS_PATH:  # which an ended invite may ask for too

@@ -122,6 +122,8 @@ class Witness:
     def _read_any_commit(self) -> tuple[Commit, int]:
         """Raises `RegistryUnavailable` if it is older than one that this server has seen."""
         registry = self._server.registry
+        if (owner := registry.get(keys.OWNER_KEY)) and owner.value.decode() != self._cluster:
+            raise RegistryUnavailable("it now belongs to another cluster")
         seen = self._newest  # before the read, so that a commit made meanwhile is no alarm
         commit, revision = read_commit(registry)
         if commit.position < seen.position:
@@ -129,6 +131,8 @@ class Witness:
             newest = msgspec.json.encode(ahead).decode()
             registry.hold(AHEAD_LEASES + self._server.name, newest, AHEAD_SECONDS)
             raise RegistryUnavailable(f"it is older than this server's copy of it. {RECOVER}")
+        for name in keys.read_ahead(registry, commit):  # this one's folder may be just as old
+            raise RegistryUnavailable(f"it is older than what {name!r} has seen of it. {RECOVER}")
         return commit, revision
 
     def note_commit(self, commit: Commit) -> None:
@@ -346,11 +350,12 @@ class Watch:
     def _look(self) -> None:
         try:
             self._witness.learn_endpoints()
+            commit = self._witness.read_commit()[0]  # first, lest it write to another's registry
             name = self.server.name
             place = self.registry.hold(keys.ALIVE_LEASES + name, self._place, ALIVE_SECONDS)
             if place != self._place:
                 raise NameTaken(f"{name!r} also runs in {printable(place)}. Stop one of the two.")
-            commit, job = self._witness.read_commit()[0], self._witness.read_job()
+            job = self._witness.read_job()
             self.commit, self.job, self.roster = commit, job, self.server.roster.read()
             self.dismissed = keys.read_dismissed(self.registry)
             self.not_awaited = self.dismissed | self._expired()

@@ -15,6 +15,7 @@ from splitlap.protocol.status import Ending, Status
 from splitlap.storage.checkpoints import Reference
 from splitlap.storage.registry import Registry
 
+OWNER_KEY = "cluster"  # its id
 HEAD_KEY = "head"
 JOB_KEY = "job"
 STOP_KEY = "stop"
@@ -75,10 +76,10 @@ class Commit(Struct, frozen=True, kw_only=True):
     final: Status | None = None
     # A restored backup uses generation and checkpoint numbers again, so offices go by this too.
     resumed_at: float = 0
-    recovered_at: float = 0
+    recovered_at: float = 0  # when the operator last went back to a checkpoint
     gathers: bool = False  # nothing has been saved since a resume
     renews_grace: bool = False  # the absences in `start` count no more
-    recovered_from: int = 0  # the newest checkpoint that the last recovery kept
+    recovered_from: int = 0  # that checkpoint
 
     @property
     def newest(self) -> Reference | None:
@@ -127,8 +128,8 @@ class Commit(Struct, frozen=True, kw_only=True):
 
     @property
     def position(self) -> Position:
-        """Never goes down, unless the registry has lost data."""
-        return self.recovered_at, self.turn, self.generation, self.next_checkpoint
+        """Never goes down, unless the registry has lost data. Saved work counts before tries."""
+        return self.recovered_at, self.turn, self.next_checkpoint, self.generation
 
     @property
     def recency(self) -> tuple[Position, float, bool]:

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from splitlap.errors import UserError
 from splitlap.job import FIRST_JOB, Job, job_number
-from splitlap.storage.commit import HEAD_KEY, JOB_KEY, Commit, read_job, swap_commit
+from splitlap.storage.commit import HEAD_KEY, JOB_KEY, Commit, read_dismissed, read_job, swap_commit
 from splitlap.storage.registry import Entry, Registry
 
 JOBS = "jobs"  # in the registry, and in a node's folder
@@ -26,6 +26,7 @@ _ENDED = "ended/"  # the last commit of each job that the cluster has moved on f
 class KeptJob(Struct, frozen=True):
     commit: Commit
     job: Job
+    dismissed: frozenset[str] = frozenset()
 
 
 class JobRegistry:
@@ -87,7 +88,7 @@ def other_jobs(shared: Registry, current: str) -> tuple[KeptJob, ...]:
     """In the order of their numbers."""
     commits = [msgspec.json.decode(x.value, type=Commit) for x in shared.scan(_ENDED).values()]
     return tuple(
-        KeptJob(commit, read_job(JobRegistry(shared, commit.job)))
+        KeptJob(commit, read_job(own := JobRegistry(shared, commit.job)), read_dismissed(own))
         for commit in sorted(commits, key=lambda commit: job_number(commit.job))
         if commit.job != current
     )

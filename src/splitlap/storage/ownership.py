@@ -41,8 +41,7 @@ def strays(folder: Path, old: RegistryCopy | None, new: RegistryCopy) -> tuple[R
     """Those of `new`, which takes the place of `old` in this folder."""
     if old and old.commit.recovered_at == new.commit.recovered_at:
         return old.strays
-    commits = [new.commit, *(each.commit for each in new.other_jobs)]
-    listed = {kept.reference for commit in commits for kept in commit.checkpoints}
+    listed = {kept.reference for job in new.jobs for kept in job.commit.checkpoints}
     return tuple(
         each
         for each in _found(folder)

@@ -30,6 +30,10 @@ class RegistryCopy(Struct, frozen=True, kw_only=True):
     endpoints: tuple[str, ...] = ()  # etcd's members
     invite: str = ""  # the serial of the invite from which they were learnt
 
+    @property
+    def jobs(self) -> tuple[KeptJob, ...]:
+        return *self.other_jobs, KeptJob(self.commit, self.job, self.dismissed)
+
 
 def cluster_id(root: str) -> str:
     return hashlib.sha256(root.encode()).hexdigest()

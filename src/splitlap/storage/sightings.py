@@ -40,6 +40,7 @@ class Sightings:
     def __init__(self, registry: Registry, name: str) -> None:
         self._registry, self._name = registry, name
         self.process = f"{name}/{time.time():.3f}"
+        self.own: dict[str, Any] = {}  # in each write of its own entry, which a registry may lose
         self._unwritten: dict[str, dict[str, Any]] = {}
         self._written_at: dict[str, float] = {}
         self._lock = threading.Lock()
@@ -68,7 +69,7 @@ class Sightings:
     def _write(self, name: str, fields: dict[str, Any]) -> bool:
         entry = self._registry.get(_FOLDER + name)
         old = _decode(entry.value) if entry else Sighting()
-        new = replace(old, **fields)
+        new = replace(old, **(self.own if name == self._name else {}) | fields)
         if fields.get("event") == "left" and new.process != self.process:
             return True  # it has come to another server since
         if new.serial == old.serial and old.enrolled_at:
