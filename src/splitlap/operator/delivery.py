@@ -6,11 +6,11 @@ from pathlib import Path
 
 from splitlap.errors import UserError
 from splitlap.job import Job
-from splitlap.learning.model_files import has_digest, resolve_model, shared_files
+from splitlap.learning.model_files import ADAPTER_FILES, has_digest, resolve_model, shared_files
 from splitlap.operator.cluster import Cluster, writing
 from splitlap.server.peers import SILENCE_SECONDS
-from splitlap.server.supplies import copy_adapter
 from splitlap.storage.commit import WANTS_LEASES, read_job
+from splitlap.storage.files import copy_files
 from splitlap.wire import transfer as t
 from splitlap.wire.channel import ChannelClosed
 from splitlap.wire.connect import dial
@@ -21,7 +21,7 @@ def keep_start(cluster: Path, job: Job) -> None:
     if job.model.start_from and job.model.start_digest:
         kept = cluster / t.FILES_FOLDER / job.model.start_digest
         with writing(kept):
-            copy_adapter(Path(job.model.start_from), kept)
+            copy_files(ADAPTER_FILES, Path(job.model.start_from), kept)
         if not has_digest(kept.name, kept):
             raise UserError(f"{job.model.start_from} changed while it was read. Run this again.")
 

@@ -7,7 +7,6 @@ them on. An office may have the base model and the detector, but not the adapter
 import asyncio
 import logging
 import random
-import shutil
 from collections import defaultdict
 from contextlib import closing, suppress
 from functools import partial
@@ -26,7 +25,7 @@ from splitlap.records.pseudonyms.detector import find_detector
 from splitlap.server import peers
 from splitlap.server.watch import Watch
 from splitlap.storage.commit import WANTS_LEASES
-from splitlap.storage.files import replacing
+from splitlap.storage.files import copy_files
 from splitlap.storage.registry import RegistryUnavailable
 from splitlap.wire import transfer as t
 from splitlap.wire.channel import Channel, ChannelClosed
@@ -37,12 +36,6 @@ ASK_GAP_SECONDS = 1.0
 HUB_GAP_SECONDS = 60.0
 
 _log = logging.getLogger(__name__)
-
-
-def copy_adapter(source: Path, to: Path) -> None:
-    for name in ADAPTER_FILES:
-        with (source / name).open("rb") as file, replacing(to / name) as copy:
-            shutil.copyfileobj(file, copy)
 
 
 class Supplies:
@@ -124,7 +117,7 @@ class Supplies:
         if folder == kept or not (folder / ADAPTER_FILES[0]).exists():
             return folder
         with suppress(OSError):
-            copy_adapter(folder, kept)
+            copy_files(ADAPTER_FILES, folder, kept)
         return kept if has_digest(key, kept) else None
 
     def _earlier_places(self, key: str) -> list[Path]:

@@ -3,8 +3,9 @@
 import fcntl
 import hashlib
 import os
+import shutil
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import BinaryIO, TypeVar
@@ -84,3 +85,9 @@ def read_sealed(path: Path, kind: type[T]) -> T:
 
 def _sealed(fields: bytes) -> bytes:
     return b'%b%b",%b' % (_OPENING, hashlib.sha256(fields).hexdigest().encode(), fields)
+
+
+def copy_files(names: Iterable[str], source: Path, to: Path) -> None:
+    for name in names:
+        with (source / name).open("rb") as file, replacing(to / name) as copy:
+            shutil.copyfileobj(file, copy)
