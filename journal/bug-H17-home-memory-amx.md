@@ -9,4 +9,4 @@
 | AMX was chosen by the processor's flag alone | The kernel is asked for it | `test_auto_rounds_only_where_it_does_no_harm` |
 | A truncated kernel gave SIGBUS | 0.2.0 had a digest already | `test_a_damaged_library_in_the_cache_is_built_again` |
 
-The limit was a mock, and no processor with AMX was at hand. **Cost.** None.
+A first version added the process's own memory on top of the limit, and the first case still passed the box. The limit was a mock, and no processor with AMX was at hand. **Cost.** None.

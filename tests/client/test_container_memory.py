@@ -27,3 +27,4 @@ def test_free_memory_is_within_the_limit_of_any_group_above(
     (tmp_path / folder / files[1]).write_text("5000\n")
     (tmp_path / folder / "memory.stat").write_text(f"anon 4700\n{files[2]} 300\n")
     assert memory.free_bytes() == 4300
+    assert memory.free_bytes(own=8000) == 9000

@@ -140,7 +140,7 @@ def _memory(options: OfficeOptions, model: Path, job: Job) -> Finding:
     except (BrokenProcessPool, MemoryError):
         return Finding("FAILED", "memory", f"A trial step ran out of memory. {cure}")
     needed = MEMORY_HEADROOM * trial.memory_bytes
-    free += psutil.Process().memory_info().rss
+    free = free_bytes(psutil.Process().memory_info().rss)
     text = f"Training needs about {needed / GIB:.1f} GiB, and {free / GIB:.1f} are free."
     if needed > free:
         return Finding("FAILED", "memory", f"{text} {cure}")

@@ -13,20 +13,22 @@ FILES = {
 }
 
 
-def free_bytes() -> int:
-    free = [int(psutil.virtual_memory().available)]
+def free_bytes(own: int = 0) -> int:
+    """If this process gave up `own` bytes."""
+    free = [int(psutil.virtual_memory().available) + own]
     for line in OWN_GROUPS.read_text().splitlines() if OWN_GROUPS.exists() else []:
-        _, controller, own = line.split(":", 2)
+        _, controller, path = line.split(":", 2)
         # A container may show its own group as the root, so every level is tried.
-        for group in (Path(own), *Path(own).parents) if controller in FILES else ():
+        for group in (Path(path), *Path(path).parents) if controller in FILES else ():
             with suppress(OSError, ValueError):  # no such group here, or its limit is "max"
-                free.append(_room(GROUPS / controller / group.relative_to("/"), *FILES[controller]))
+                folder = GROUPS / controller / group.relative_to("/")
+                free.append(_room(folder, own, *FILES[controller]))
     return max(0, min(free))
 
 
-def _room(group: Path, limit: str, used: str, prefix: str) -> int:
-    room = int((group / limit).read_text()) - int((group / used).read_text())
+def _room(group: Path, own: int, limit: str, usage: str, prefix: str) -> int:
+    most, used = (int((group / name).read_text()) for name in (limit, usage))
     with suppress(OSError):  # cached files count as used, but are given up
         figures = dict(map(str.split, (group / "memory.stat").read_text().splitlines()))
-        room += sum(int(figures.get(prefix + x, 0)) for x in ("active_file", "inactive_file"))
-    return room
+        used -= sum(int(figures.get(prefix + x, 0)) for x in ("active_file", "inactive_file"))
+    return most - max(0, used - own)

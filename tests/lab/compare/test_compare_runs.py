@@ -128,3 +128,13 @@ def held_out_loss(model, folder):
     batches = [each.held_out_batch(index) for each in snapshots for index in range(each.held_out)]
     ids, labels = (torch.cat(list(map(torch.tensor, part))) for part in zip(*batches, strict=True))
     return float(torch.nn.functional.cross_entropy(model(ids).logits.transpose(1, 2), labels))
+
+
+def test_a_comparison_says_that_its_runs_diverged(tmp_path):
+    write_demo(tmp_path)
+    for office in ("client-1", "client-2", "client-3"):
+        shutil.rmtree(tmp_path / "offices" / office)
+    wild = SMALL | {"train.learning_rate": 100}
+    result = compare(tmp_path, settings=wild, async_settings={}, held_out_tokens=256)
+    assert not result.succeeded and "The sync run ended as diverged" in result.notes[0]
+    assert result.curves.sync[-1].tokens == result.sync.tokens_saved

@@ -82,11 +82,15 @@ def compare_modes(
     jobs = {mode: with_choices(each, chosen(runs[mode])) for mode, each in jobs.items()}
 
     histories = {mode: read_history(runs[mode]) for mode in jobs}
-    say(f"Scoring {sum(len(history.commits) for history in histories.values())} checkpoints.")
-    judge = Judge(model, jobs["sync"], sample, runs["sync"])
-    sync, async_ = (
-        [judge.base, *judge.points(runs[mode], histories[mode].commits, progress=progress)]
+    # A run that diverged ends at the checkpoint that it went back to, as its tokens do.
+    commits = {
+        mode: {n: x for n, x in histories[mode].commits.items() if n <= summaries[mode].checkpoint}
         for mode in jobs
+    }
+    say(f"Scoring {sum(map(len, commits.values()))} checkpoints.")
+    judge = Judge(model, jobs["sync"], sample, runs["sync"], summaries["sync"].checkpoint)
+    sync, async_ = (
+        [judge.base, *judge.points(runs[mode], commits[mode], progress=progress)] for mode in jobs
     )
     curves, target = Curves(sync=sync, async_=async_), judge.target
     if target is not None and seconds_to(target, async_) is None and summaries["async"].succeeded:

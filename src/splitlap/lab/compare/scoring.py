@@ -54,12 +54,17 @@ def held_out_sample(job: Job, run: Path, most_tokens: int) -> tuple[Tensor, Tens
 class Judge:
     """Gives every checkpoint the same text, in stock transformers and fp32.
 
-    The last checkpoint of `reference` sets the quality. A run's last checkpoint reads all the text,
+    Checkpoint `last` of `reference` sets the quality. A run's last checkpoint reads all the text,
     and an earlier one only until it is clear on which side of that quality it lies.
     """
 
     def __init__(
-        self, model: Path, job: Job, sample: tuple[Tensor, Tensor], reference: Path
+        self,
+        model: Path,
+        job: Job,
+        sample: tuple[Tensor, Tensor],
+        reference: Path,
+        last: int | None = None,
     ) -> None:
         self._model, self._cut = model, job.model.cut
         self._scorer = Scorer(model, job)
@@ -70,8 +75,8 @@ class Judge:
         self._scorer.use(*initial_weights(model, job, start))
         self._reference = self._sums(slice(None))
         self.base = Point(0, 0, 0, 0, self._mean(self._reference))
-        if kept_checkpoints(reference):
-            self._use(reference, None)
+        if last := max(kept_checkpoints(reference), default=0) if last is None else last:
+            self._use(reference, last)
             self._reference = self._sums(slice(None))
         self.target = target_loss(self.base.loss, self._mean(self._reference))
 
@@ -92,7 +97,7 @@ class Judge:
             commit = commits[number]
             yield Point(number, commit.version, commit.tokens_saved, seconds[number], loss, error)
 
-    def _use(self, run: Path, number: int | None) -> None:
+    def _use(self, run: Path, number: int) -> None:
         saved = load_checkpoint(run, number)
         if saved.job.model.cut != self._cut:
             del self._scorer  # its memory is needed for the new one
