@@ -8,6 +8,7 @@ from contextlib import ExitStack
 from datetime import timedelta
 from pathlib import Path
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 from ports import reserved_address
@@ -31,7 +32,7 @@ from splitlap.server.watch import Watch
 from splitlap.storage.profiles import note_office
 from splitlap.storage.registry import RegistrySettings, RegistryUnavailable, open_registry
 from splitlap.wire import credentials, tls
-from splitlap.wire.invite import read_invite
+from splitlap.wire.invite import encode_invite, read_invite
 from splitlap.wire.sockets import split_address
 
 JOB, CLUSTER = Job(Model("m")), Path("cluster")
@@ -70,6 +71,24 @@ def test_servers_and_the_operator_outlast_the_only_etcd_member_that_they_were_gi
             etcd.wait_until_ready()
             assert running.registry.get("job") and start_server("s0").job == JOB
         assert control.current_job(CLUSTER) == JOB
+
+
+@pytest.mark.xfail(
+    strict=True, raises=RegistryUnavailable, reason="etcd's later members were on the lost disk"
+)
+def test_a_server_that_lost_its_disk_finds_etcd_after_its_members_have_changed(tmp_path):
+    with LocalEtcd(tmp_path / "etcd", list(loopback_hosts("a").values())) as etcd:
+        new_cluster(etcd.settings)
+        gone = replace(etcd.settings, endpoints=(f"https://{reserved_address()}",))
+        invite = replace(read_invite(Path("s1")), registry=msgspec.to_builtins(gone))
+        Path("s1").write_bytes(encode_invite(invite))
+
+        async def beside_a_running_server():
+            with ExitStack() as cleanup:
+                await open_doors(cleanup, [start_server("s0").server], pytest.fail)
+                return await asyncio.to_thread(start_server, "s1")
+
+        assert asyncio.run(beside_a_running_server()).job == JOB
 
 
 def openssl(words):

@@ -351,6 +351,15 @@ def test_a_backup_beside_a_servers_folder_drops_no_kept_checkpoint(cluster, monk
     lose(cluster)
     assert recovered(BACKUP, S0) == kept
     assert read_commit(cluster.shared)[0].final == ENDED
+    next_job(cluster, 2)
+    look(S0)
+    back_up(monkeypatch, S0)
+    for folders in [S0, BACKUP], [BACKUP]:
+        lose(cluster)
+        recovered(*folders)
+        listed = control.list_jobs(Path("cluster"))[0].commit.checkpoints
+        assert listed == (kept if S0 in folders else kept[-1:])
+    assert {*look(S0).record.strays} == {each.reference for each in kept[:-1]}
 
 
 @pytest.mark.parametrize("moved_on", [False, True])

@@ -200,6 +200,26 @@ def test_a_full_disk_does_not_keep_its_turn(story):
         assert tier.copies() == [{"a", "b", "z"}] * 6
 
 
+def test_copies_that_are_not_kept_make_room_even_after_the_end(story, monkeypatch):
+    @story
+    async def _(tier):
+        tier.save(1, "ax")
+        await tier.start("a", "x")
+        store, tier.kept = tier.nodes["x"].copies.store, [tier.write(9, "a")]
+        tier.commit(final=ENDED)
+
+        def write(*copy, real=store.write):
+            if store.names():
+                raise OSError("No space left on device")
+            real(*copy)
+
+        monkeypatch.setattr(store, "write", write)
+        monkeypatch.setattr(upkeep, "LEAST_ROUND_SECONDS", 0)
+        await tier.round()
+        await tier.round()
+        assert tier.copies() == [{"a", "x"}]
+
+
 def test_a_damaged_copy_of_any_kept_checkpoint_is_replaced(story):
     @story
     async def _(tier):
@@ -266,6 +286,8 @@ def test_the_last_copy_is_given_up_only_with_now(story, capsys, down):
         await tier.start("a", "x")
         tier.save(1, ["a"])
         tier.stop(down)
+        tier.commit(checkpoints=(replace(tier.kept[0], holders=()),))  # as after a recovery
+        tier.cluster.shared.delete("seen/a")
         assert await tier.run("revoke cluster a") == 2
         assert "only good copy of checkpoint 1" in capsys.readouterr().err
         assert "a" in tier.cluster.roster.servers()

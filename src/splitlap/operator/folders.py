@@ -72,21 +72,15 @@ class Folders:
                     final=commit.final if commit.final and newest == commit.newest else stopped,
                 )
                 known.append(KeptJob(ended, job))
-        return {x.commit.job: x for x in sorted(known, key=attrgetter("commit.recency"))}
+        latest = {x.commit.job: x for x in sorted(known, key=attrgetter("commit.recency"))}
+        return {
+            name: replace(each, commit=replace(each.commit, checkpoints=self._listed(each.commit)))
+            for name, each in latest.items()
+        }
 
     def safe(self, commit: Commit, told: Iterable[Kept] = ()) -> list[Kept]:
         """Oldest first. Those that `commit` lists or servers have `told` of need not be here."""
         found, saved = self._found[commit.job], {each.reference: each for each in told}
-        # An older record may list more, and a backup's lists only what it holds.
-        records = [*self._commits, *(x.commit for copy in self.copies.values() for x in copy.jobs)]
-        older = {
-            kept.reference.number: kept
-            for each in sorted(records, key=attrgetter("recency"))
-            for kept in each.checkpoints
-            if kept.reference in found
-            and commit.newest
-            and kept.reference.number < commit.newest.number
-        } | {kept.reference.number: kept for kept in commit.checkpoints}
         later = [
             each
             for each in found | saved.keys()
@@ -98,7 +92,19 @@ class Folders:
             is_before = not chain or each.number < chain[0].reference.number
             if is_before and (each in saved or self.files(each)):
                 chain.insert(0, saved.get(each) or Kept(each, ()))
-        return [*(older[number] for number in sorted(older)), *chain]
+        return [*self._listed(commit), *chain]
+
+    def _listed(self, commit: Commit) -> tuple[Kept, ...]:
+        """With the earlier ones here that another record lists. A backup's lists only its own."""
+        records = [*self._commits, *(x.commit for copy in self.copies.values() for x in copy.jobs)]
+        newest = commit.newest.number if commit.newest else 0
+        by_number = {
+            kept.reference.number: kept
+            for each in sorted(records, key=attrgetter("recency"))
+            for kept in each.checkpoints
+            if kept.reference in self._found[commit.job] and kept.reference.number < newest
+        } | {kept.reference.number: kept for kept in commit.checkpoints}
+        return tuple(by_number[number] for number in sorted(by_number))
 
     def files(self, reference: Reference) -> dict[str, bytes] | None:
         for store in self._stores:

@@ -65,9 +65,7 @@ def before_replacing(cluster: Cluster, name: str) -> list[str]:
 
 def hand_over(cluster: Cluster, name: str, count: int) -> list[str]:
     """Has `count` other servers keep each checkpoint. Returns those that only `name` may have."""
-    servers, kept = cluster.roster.servers(), _kept(commits := cluster.commits())
-    holders = {x for commit in commits for each in commit.checkpoints for x in each.holders}
-    has_run = name in holders or cluster.in_use([name])
+    servers, kept = cluster.roster.servers(), _kept(cluster.commits())
 
     async def spread(reference: Reference, census: dict[str, frozenset[str]]) -> int:
         having, copies = peers.having(census, reference), 0
@@ -82,9 +80,7 @@ def hand_over(cluster: Cluster, name: str, count: int) -> list[str]:
     async def left_behind() -> list[Reference]:
         census = await peers.census(servers, cluster.credentials) if kept else {}
         left = [each for each in kept if not await spread(each, census)]
-        if name in census:
-            return [each for each in left if name in peers.having(census, each)]
-        return left if has_run else []
+        return [x for x in left if name not in census or name in peers.having(census, x)]
 
     left = asyncio.run(left_behind())
     still_kept = _kept(cluster.commits())

@@ -60,7 +60,7 @@ def back_up(folder: Path, out: Path) -> Commit:
                 for each in others
             ),
         )
-        copy = replace(copy, strays=strays(out, earlier, copy))
+        copy = replace(copy, strays=earlier.strays if earlier else strays(out, None, copy))
         write_copy(out, copy)
         for job in copy.jobs:
             listed_here = [each.reference for each in job.commit.checkpoints]
@@ -188,7 +188,7 @@ def _require_no_strangers(cluster: Cluster, folders: Folders) -> None:
 def _restore_other_jobs(shared: Registry, folders: Folders, current: str) -> None:
     for name, kept in folders.jobs().items():
         ended = JobRegistry(shared, name, current=False)
-        if name != current and read_commit(ended)[0].recency <= kept.commit.recency:
+        if name != current and read_commit(ended)[0].recency < kept.commit.recency:
             ended.put(keys.JOB_KEY, msgspec.json.encode(kept.job))
             keep_ended(shared, kept.commit)
 

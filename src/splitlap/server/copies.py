@@ -12,7 +12,7 @@ import asyncio
 import hashlib
 import time
 from collections import deque
-from collections.abc import Callable, Coroutine, Mapping
+from collections.abc import Callable, Coroutine, Iterable, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -33,6 +33,7 @@ from splitlap.storage.checkpoints import (
     copy_name,
     verify,
 )
+from splitlap.storage.commit import Commit
 from splitlap.storage.contents import Contents
 from splitlap.storage.registry_copy import RegistryCopy
 from splitlap.wire.channel import Channel, ChannelClosed
@@ -171,6 +172,12 @@ class Copies:
 
         if commit.final is None:
             await asyncio.wrap_future(self._writer.submit(remove, bool(self._remembered)))
+
+    async def make_room(self, commit: Commit, strays: Iterable[Reference]) -> None:
+        """Prunes even after an ending. The newest checkpoint must be safe elsewhere."""
+        kept = [each.reference for each in commit.checkpoints]
+        pruning = self._writer.submit(self.store.prune, kept, commit.generation, strays)
+        await asyncio.wrap_future(pruning)
 
     def _remember(self, reference: Reference, build: Callable[[], Mapping[str, bytes]]) -> None:
         older = [each for each in self._remembered.items() if each[0].number < reference.number]

@@ -5,7 +5,7 @@ It goes by what the roster's servers have now, and not by who stored a checkpoin
 - While a job runs, a checkpoint is on three servers that answer. Those that lack a short one take
   turns, so that one with a full disk holds nobody up.
 - Once it has ended or is stopped, every server has them all, so any one may be the last left up.
-  Nothing is pruned then, so a folder can be copied.
+  Nothing is pruned then, so a folder can be copied, unless a kept checkpoint finds no room.
 """
 
 import asyncio
@@ -87,6 +87,7 @@ class Upkeep:
                 or copies.is_damaged(reference)
                 or self._has_turn(reference, census.keys() - having, len(having))
             ) and not await self._secure(reference, {name: others[name] for name in having}):
+                await self._make_room(census)
                 # A full disk would download it again and again.
                 gap = min(2 * gap, LONGEST_RETRY_SECONDS)
                 self._retries[reference] = time.monotonic() + gap, gap
@@ -115,6 +116,13 @@ class Upkeep:
     async def _keep_scrubbing(self) -> NoReturn:
         while True:
             await asyncio.gather(self.scrub(), asyncio.sleep(LEAST_SCRUB_GAP_SECONDS))
+
+    async def _make_room(self, census: Mapping[str, frozenset[str]]) -> None:
+        """A server that was away at a job's end still has the copies of its own time."""
+        if record := self._watch.record:
+            for commit in (job.commit for job in record.jobs):
+                if commit.newest and peers.having(census, commit.newest):
+                    await self._copies[commit.job].make_room(commit, record.strays)
 
     def _has_turn(self, reference: Reference, others_lacking: set[str], count: int) -> bool:
         def lot(server: str) -> bytes:

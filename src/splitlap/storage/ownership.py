@@ -4,6 +4,7 @@
 such a folder is adopted: what the registry does not list stays there, as strays.
 """
 
+from math import inf
 from pathlib import Path
 
 from splitlap.errors import UserError
@@ -39,14 +40,21 @@ def require_known(folder: Path, commit: Commit) -> None:
 
 def strays(folder: Path, old: RegistryCopy | None, new: RegistryCopy) -> tuple[Reference, ...]:
     """Those of `new`, which takes the place of `old` in this folder."""
-    if old and old.commit.recovered_at == new.commit.recovered_at:
-        return old.strays
     listed = {kept.reference for job in new.jobs for kept in job.commit.checkpoints}
+    if old is None:
+        return tuple(each for each in _found(folder) if each not in listed)
+    # Only a new checkpoint pushes out an old one. A recovery from a backup lists fewer without.
+    after = {job.commit.job: job.commit.next_checkpoint for job in new.jobs}
+    unmoved = [x.commit for x in old.jobs if after.get(x.commit.job) == x.commit.next_checkpoint]
+    dropped = {kept.reference for commit in unmoved for kept in commit.checkpoints} - listed
+    went_back = old.commit.recovered_at != new.commit.recovered_at
+    if not (dropped or went_back):
+        return old.strays
+    given_up = new.commit.recovered_from if went_back else inf
     return tuple(
         each
         for each in _found(folder)
-        if each not in listed
-        and (old is None or each in old.strays or each.number > new.commit.recovered_from)
+        if each not in listed and (each in dropped or each in old.strays or each.number > given_up)
     )
 
 
