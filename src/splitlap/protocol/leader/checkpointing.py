@@ -61,6 +61,11 @@ class Cadence:
     closed_at: float  # of the last version
     began_at: float
     took_seconds: float = 0  # from the last cut to its commit
+    _usual_seconds: float = 0
+
+    def note_commit(self, seconds: float) -> None:
+        """One slow checkpoint may be chance, and must not put off the next tenfold."""
+        self._usual_seconds, self.took_seconds = min(self.took_seconds, seconds), seconds
 
     def is_due(self, version: int, has_work: bool, now: float, for_a_score: bool) -> bool:
         versions = self.settings.every_versions
@@ -89,8 +94,8 @@ class Cadence:
         if self.settings.keep < MOST_KEPT or self.settings.every_seconds:
             return inf
         step = CURVE_STEP * (self.cut_at - self.began_at)
-        return max(SHORTEST_CURVE_SECONDS, step, 10 * self.took_seconds)
+        return max(SHORTEST_CURVE_SECONDS, step, 10 * self._usual_seconds)
 
     @property
     def _interval(self) -> float:
-        return interval(self.settings, self.took_seconds)
+        return interval(self.settings, self._usual_seconds)

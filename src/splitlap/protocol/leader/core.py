@@ -191,7 +191,7 @@ class Leader(Core):
                 by_server[server][client] = record.accounts[client]
         for server, theirs in by_server.items():
             self.emit(ToShard(server, t.Committed(record.number, theirs)))
-        self.cadence.took_seconds = now - checkpoint.cut_at
+        self.cadence.note_commit(now - checkpoint.cut_at)
         self.measures.count_work()
         self._move_clients()
         self.evaluator.overtaken = True

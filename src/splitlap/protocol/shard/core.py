@@ -33,7 +33,7 @@ from splitlap.protocol.shard.effects import (
 from splitlap.protocol.shard.feed import Feed
 from splitlap.protocol.shard.pipeline import Outcome, Pass, Pipeline
 from splitlap.protocol.shard.scoring import Scoring
-from splitlap.protocol.shard.session import Session
+from splitlap.protocol.shard.session import SHORT_PATIENCE_SECONDS, Session
 from splitlap.protocol.shard.tallying import Tallying
 from splitlap.protocol.shard.trips import Trips
 from splitlap.protocol.status import ServerLoad
@@ -78,6 +78,7 @@ class Shard(Core):
         self._free_slots = 0
         self._has_just_scored = False
         self._swept_at = 0.0
+        self._trained = 0, 0.0  # the results so far, and when the last was seen
 
     # Events from clients.
 
@@ -315,12 +316,16 @@ class Shard(Core):
     def _sweep(self) -> None:
         now = self._swept_at = self.now
         bulk = 2 * self.costs.contribution_bytes + self.costs.trip_bytes
-        patience = self.job.clients.patience_seconds + bulk / SLOW_LINK_BYTES_A_SECOND
+        allowed, on_link = self.job.clients.patience_seconds, bulk / SLOW_LINK_BYTES_A_SECOND
+        if self.trips.results != self._trained[0]:
+            self._trained = self.trips.results, now
+        is_shared = len(self.sessions) > 1 or not self.pipeline.bound
+        all_wait = is_shared and now - self._trained[1] > SHORT_PATIENCE_SECONDS / 2
         # Or an office could send idle messages for ever, and keep its credit.
-        longest = (
-            patience + (bulk + 2 * len(self.feed.newest.payload)) / SLOWEST_LINK_BYTES_A_SECOND
-        )
+        longest = allowed + on_link
+        longest += (bulk + 2 * len(self.feed.newest.payload)) / SLOWEST_LINK_BYTES_A_SECOND
         for session in list(self.sessions.values()):
+            patience = on_link + (session.short_patience(allowed) if all_wait else allowed)
             is_silent = session.silence(now) > patience or now - session.heard_at > longest
             if is_silent and (session.owes or self._should_want_more(session)):
                 self.expel(session.link, "it made no progress on the work that it had begun")

@@ -15,6 +15,7 @@ from splitlap.protocol.tier_messages import Plan
 
 LEAST_STALL_SECONDS = 1.5
 LEAST_HOLD_SECONDS = 0.75
+SHORT_PATIENCE_SECONDS = 10.0
 PLAN_LEAD = 0.1  # of its work left: a small office that pauses can catch up, and the largest cannot
 PLAN_SLACK = 2  # micro-batches beyond its window by which a client may lead the data plan
 LARGE_SHARE = 0.5  # of the largest client's work: from here a client has that whole lead
@@ -138,6 +139,13 @@ class Session:
     @property
     def stall_seconds(self) -> float:
         return LEAST_STALL_SECONDS + 3 * self.turnaround
+
+    def short_patience(self, allowed: float) -> float:
+        """While all others may be waiting for it. Before its first result, it may be slow."""
+        if self.used <= len(self.trips):
+            return allowed
+        usual = self.stall_seconds + self.window * self.load.compute_seconds
+        return min(allowed, max(SHORT_PATIENCE_SECONDS, allowed / 3, 2 * usual))
 
     def grant(self, base: Base) -> None:
         self.granted += 1
