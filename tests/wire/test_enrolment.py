@@ -1,8 +1,10 @@
 """Invites, enrolment, renewal and revocation, with two real servers and one registry."""
 
 import asyncio
+import errno
 import json
 import shutil
+import tempfile
 from collections import Counter
 from contextlib import asynccontextmanager
 
@@ -21,6 +23,7 @@ from splitlap.learning.builtin import write_builtin_model
 from splitlap.operator.cluster import Cluster, init_cluster
 from splitlap.server.enrol import open_server, serve
 from splitlap.storage.registry import RegistrySettings, RegistryUnavailable
+from splitlap.storage.sightings import read_sightings
 from splitlap.wire.channel import ChannelClosed
 from splitlap.wire.connect import dial
 from splitlap.wire.credentials import Credentials
@@ -208,6 +211,33 @@ async def test_a_certificate_renews_when_due_and_not_before(cluster, tmp_path, m
         assert not credentials.due and credentials.identity == identity
         assert await greeting(server, credentials) == OFFICE
     assert (await enrol(tmp_path / "invite", tmp_path / "node"))[0].chain == credentials.chain
+
+
+@on_uvloop
+async def test_a_renewal_on_a_full_disk_does_not_lock_the_office_out(
+    cluster, tmp_path, monkeypatch
+):
+    def full(*_, **__):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    async with running(tmp_path) as (server, _):
+        shift_clock(monkeypatch, -100)
+        first, _ = await enrol(tmp_path / "invite", tmp_path / "node")
+        shift_clock(monkeypatch, 0)
+        monkeypatch.setattr(client_module, "write_file", full)
+        monkeypatch.setattr(tempfile, "tempdir", str(tmp_path / "no room here either"))
+        renewed, _ = await enrol(tmp_path / "invite", tmp_path / "node")
+        assert renewed.chain != first.chain and await greeting(server, renewed) == OFFICE
+
+
+@on_uvloop
+async def test_an_invite_that_is_only_used_to_ask_shows_as_used(cluster, tmp_path):
+    async with running(tmp_path) as servers:
+        await open_dialler(OfficeOptions(tmp_path / "invite", tmp_path / "node"))  # as `fetch` does
+    for server in servers:
+        server.sightings.write()
+    assert cluster.in_use([OFFICE]) == [OFFICE]
+    assert read_sightings(cluster.shared)[OFFICE].enrolled_from == HOST
 
 
 @on_uvloop

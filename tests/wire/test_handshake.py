@@ -28,7 +28,7 @@ from splitlap.wire import connect as connect_module
 from splitlap.wire.channel import ChannelClosed
 from splitlap.wire.connect import PROTOCOL_VERSION, dial, listen
 from splitlap.wire.credentials import Authority, Identity, SelfIssuedCredentials
-from splitlap.wire.sockets import split_address
+from splitlap.wire.sockets import ENVIRONMENT_PROXY, split_address
 
 
 async def failure(client, server=SERVER, **options):
@@ -170,6 +170,16 @@ async def test_a_proxy_gets_its_password_and_nothing_readable():
         await near.receive(NOTE)
         assert b"Proxy-Authorization: Basic YW5uOnB3" in proxy.requests[0]
         assert not any(word in proxy.carried for word in (b"canary", b"office", b"Splitlap"))
+
+
+@on_uvloop
+async def test_no_proxy_may_name_a_port(monkeypatch):
+    async with Proxy() as proxy, listening() as (address, _):
+        monkeypatch.setenv("https_proxy", proxy.url)
+        for exempt, asked in (address, 0), (HOST, 0), (f"{HOST}:1", 1):
+            monkeypatch.setenv("no_proxy", exempt)
+            (await dial(address, CLIENT, silence=60, proxy=ENVIRONMENT_PROXY)).close()
+            assert len(proxy.requests) == asked
 
 
 @pytest.mark.parametrize("alert", [42, 45, 48])  # bad certificate, expired, unknown authority

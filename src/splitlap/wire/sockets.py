@@ -77,7 +77,8 @@ def tune(sock: socket.socket) -> None:
 async def open_socket(target: WebSocketURI, proxy_url: str | None) -> socket.socket:
     """A connected socket whose next byte goes to `target`."""
     if proxy_url == ENVIRONMENT_PROXY:
-        proxy_url = None if proxy_bypass(target.host) else getproxies().get("https")
+        is_direct = proxy_bypass(f"{target.host}:{target.port}")
+        proxy_url = None if is_direct else getproxies().get("https")
     if proxy_url is None:
         return await _connect(target.host, target.port)
     proxy = check_proxy(proxy_url)
