@@ -48,7 +48,6 @@ have kept that one. Each machine now has a single certificate of its own, for bo
 This breaks a script that revokes a server on etcd with TLS: it now exits 2. `--erased` is for a machine
 that was wiped.
 
-## Left open
+## Offices
 
-Offices do not read the roster. One that dials a revoked server's address before it has met another server
-still trusts it. Closing that needs a list signed by the root key and passed on to offices.
+They learn of a revoked server from the others: see [that bug's entry](bug-S1-revoked-server.md).

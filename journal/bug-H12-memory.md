@@ -1,0 +1,11 @@
+# H12: a server's memory grew
+
+**Found by** earlier runs with 2 MiB tensors: 21 to 25% in 35 minutes. **Cause:** glibc's caches kept the holes between tensors from joining.
+
+**Fix.** 0.2.0 turns those off (`test_a_command_starts_again_once_with_its_arguments_and_the_operators_settings`). [memory.md](memory.md) has the runs.
+
+**Still open,** and not tried again for lack of an idle machine.
+
+- In the one run of an hour, a server grew by 3.5% after minute 20, in one step, against an aim of 3%. No quick test can show that. Left to try: a run of several hours with busy servers, and tcmalloc.
+- `server.memory_mib` leaves out the checkpoints that a server holds (`test_a_servers_budget_covers_the_checkpoint_that_it_holds`). Their size is known when a job begins, so it could be
+  taken off the budget. That would change what a job that has begun means by the key.
