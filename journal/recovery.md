@@ -32,7 +32,7 @@ forgotten folder, and the servers would begin to prune within seconds. `--checkp
 ## The servers notice
 
 Every server keeps the commit, the job and the roster in `registry.json`, 48 KiB for 416 members, written
-on a thread of its own. A commit's position (time of the last recovery, generation, next checkpoint) never
+on a thread of its own. A commit's position (time of the last step back, turn, next checkpoint, generation) never
 goes down. A server that reads a lower one treats the registry as silent, which all its code already
 handles, and takes a lease that says so. `status` and `recover` read those leases, so an old backup cannot
 overrule a server that is up.
@@ -40,7 +40,7 @@ overrule a server that is up.
 Servers could write their own commit back, with no operator. That was not built: one that had been down for
 a day would write back a day-old commit, and the others could not tell it from a recovery.
 
-A recovery's time comes first in the position so that a deliberate step back is not taken for a loss. The
+The time of a `recover --checkpoint` comes first in the position so that a deliberate step back is not taken for a loss. The
 copies that it leaves behind are listed as strays, or a second recovery would choose them again.
 
 ## A backup is a server's folder
@@ -69,5 +69,5 @@ Three recoveries of 416 members and a 432 MiB checkpoint into an empty three-mem
 
 ## Left open
 
-A server that has not yet run this release has no `registry.json`, so it cannot notice. An office that
-enrolled after the last copy of the roster needs a new invite.
+See [L11](bug-L11-outdated-registry.md), [L15](bug-L15-restore-locks-out-office.md) and
+[the later finds](bug-recovery-gives-up-saved-work.md).
