@@ -1,0 +1,17 @@
+# W14 and S2: a server that was cut from the registry answered from its old record
+
+- **Found by** the independent tests of the tier and of offices.
+- **Showed as** `fetch` giving an old model as the finished one, or refusing a finished one, and an office told "complete"
+  at a third of its work. A cut-off follower also went on training a revoked office, and never pruned.
+- **Cause.** Answers came from the last look, however old. Only a leader left when the registry fell silent.
+- **Fix.** The model, an ending and an account are given only after a read of the commit record made for that request.
+  Otherwise the server hangs up, and the office asks another. A greeting from a server that is out of touch lists no
+  servers, and `fetch` passes over it. A follower leaves its generation after 12 s, as a leader does. A server also notices
+  that the cluster went to another job and back.
+- **Tests.** `tests/server/test_upkeep.py::test_a_server_that_is_cut_off_…` (two), and
+  `tests/protocol/test_failover.py::test_a_follower_that_loses_the_registry_leaves_until_it_is_back`.
+- **Afterwards.** All five scripts hold. Their set-up had to change: `http://` etcd is reached through a relay on each machine's loopback,
+  etcd must not advertise a way round the cut, and an edited `cluster.json` must lose its checksum.
+- **Cost.** `fetch` needs the registry, so etcd's quorum must stay up with the last server. A server cannot tell "the others
+  were shut down" from "the others went on without me". With three servers, nothing is saved while one is cut from etcd.
+  For up to 12 s, a follower that has just been cut off can still train an office that has just been revoked.
