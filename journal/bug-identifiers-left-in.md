@@ -14,3 +14,5 @@
 **Tests.** `test_identifiers_go_and_the_words_around_them_stay`, `test_a_listed_name_goes_whatever_it_resembles_or_stands_beside` and `test_a_date_that_answers_a_question_about_a_birth_goes`.
 
 **Cost.** An eponym outside its phrase, or a statute's name that a line break parts, may be replaced. The detection benchmark gave the same figures before and after.
+
+**Retest.** The first fix took a deadline on the line after "born" for a birth date, and any date that answered a question with that word. Now only the label itself or a wrapped sentence crosses a line, and the question must ask for the date. A cell with two paragraphs ended a column, and a listed name in capitals stayed. The same tests have those cases.

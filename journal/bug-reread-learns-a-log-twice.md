@@ -9,3 +9,7 @@
 **Tests.** `test_a_log_with_no_full_stops_gains_and_loses_single_lines`, `test_a_paragraph_is_a_repeat_after_any_greeting`.
 
 **Cost.** One word changed in a hard-wrapped paragraph adds that line without the rest of its sentence.
+
+**Retest.** The rule for a greeting also cut the last line off a wrapped sentence, so the lines before must now be short (`test_a_wrapped_sentence_keeps_a_last_line_that_another_has_too`). Lines under 40 characters are known by their file's name, so an edit after a rename added them again. A file now keeps its first name.
+
+**Open.** A file that is renamed and edited between two rereads still has its short lines added again (`test_short_lines_are_not_learnt_again_after_a_rename_and_an_edit[False]`). Matching files by shared lines was rejected by argument, and not built: a new form would match a deleted one and lose its labels. Matching by long lines is left to try, but does not help a log that has none.

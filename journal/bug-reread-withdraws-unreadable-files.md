@@ -9,3 +9,5 @@
 **Test.** `test_text_that_cannot_be_read_today_is_kept_until_it_is_deleted`.
 
 **Cost.** About 14 more bytes a line in the snapshot's manifest.
+
+**Retest.** The first fix also kept the text of a file that was wholly struck out, marked as deleted or labelled as bad. Those reasons now count as a reading (`test_a_file_whose_text_is_all_struck_out_loses_it`).

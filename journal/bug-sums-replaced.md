@@ -7,3 +7,5 @@
 **Fix.** More currencies, on either side, and the words of money. A bare number cannot be told from an account's, and still goes.
 
 **Test.** `test_authorities_dates_and_sums_stay`. **Cost.** None.
+
+**Retest.** The first fix let `account 44172231 in arrears` and `CAD 48213` through. The new forms now hold for six digits at most, and an account's label comes first.

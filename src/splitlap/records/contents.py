@@ -14,12 +14,17 @@ import msgspec
 from msgspec import field
 
 from splitlap.records.folder import NO_TEXT, ONLY_QUOTES, list_files
+from splitlap.records.formats.found import CONCEALED
+from splitlap.records.formats.mail import DELETED
 from splitlap.records.formats.readers import reader
+from splitlap.records.layouts import BAD_ANSWER, NO_ANSWER
 from splitlap.records.repeats import Piece
 from splitlap.records.report import PLACES_NAMED, Report
 from splitlap.text import counted
 
 UNMOUNTED = "is empty, where a disk or share was mounted; mount it again, or remove the folder"
+# A file that gives nothing for one of these reasons was read, and its author took the text out.
+TAKEN_OUT = {NO_TEXT, ONLY_QUOTES, CONCEALED, DELETED, BAD_ANSWER, NO_ANSWER}
 
 
 class Stamp(NamedTuple):
@@ -43,6 +48,17 @@ class Contents(msgspec.Struct):
     held: dict[str, set[bytes]] = field(default_factory=dict)  # each file's documents and pieces
     mounts: set[str] = field(default_factory=set)  # folders of those files
     columns: tuple[str, ...] = ()
+    first_names: dict[str, str] = field(default_factory=dict)  # of files that were renamed
+
+    def first_name(self, file: str) -> str:
+        """Short lines are known by it."""
+        return self.first_names.get(file, file)
+
+    def follow_renames(self, files: dict[str, Stamp]) -> None:
+        now = {(name, stamp.digest) for name, stamp in files.items()}
+        then = {(name, stamp.digest) for name, stamp in self.files.items()}
+        gone = {digest: self.first_name(name) for name, digest in sorted(then - now)}
+        self.first_names |= {name: gone[digest] for name, digest in now - then if digest in gone}
 
     def take_reading(
         self,
@@ -56,9 +72,7 @@ class Contents(msgspec.Struct):
         away = {name for name in self.mounts if _is_empty(data / name) and not _mounted(data, name)}
         for name in sorted(away):
             report.skip(name, UNMOUNTED)
-        unread = {
-            name for name, why in report.skipped.items() if why.keys() - {NO_TEXT, ONLY_QUOTES}
-        }
+        unread = {name for name, why in report.skipped.items() if TAKEN_OUT.isdisjoint(why)}
         for name, old in self.held.items():
             is_same = name in files and files[name].digest == self.files[name].digest
             if name not in held and not unread.isdisjoint([name, *_folders(name)]):

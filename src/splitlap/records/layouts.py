@@ -54,6 +54,8 @@ ROLES = {
 }
 FIELDS = "`text`, `messages`, or `prompt` and `completion`"
 NOT_TEXT = "has a picture, a recording or another part that is not text; remove it"
+BAD_ANSWER = "is labelled as a bad answer, which is not learnt"
+NO_ANSWER = "has no answer; add a message whose role is `assistant`"
 NO_PROMPT = "has an answer but no prompt; add the question"
 
 
@@ -227,7 +229,7 @@ def _chat(turns: list[Any], fields: dict[str, Any]) -> Chat:
         raise Unusable(NOT_TEXT)
     label, tag = (field_name(str(fields.get(name))) for name in ("label", "kto_tag"))
     if label == "false" or tag in ("false", "0"):  # a `label` of 0 is most often a class's number
-        raise Unusable("is labelled as a bad answer, which is not learnt")
+        raise Unusable(BAD_ANSWER)
     messages = [_message(_by_name(turn)) for turn in turns]
     messages = [message for message in messages if message.content or message.role != "system"]
     system = _text(_first(fields, SYSTEMS), "system")
@@ -236,7 +238,7 @@ def _chat(turns: list[Any], fields: dict[str, Any]) -> Chat:
     while messages and not messages[-1].learnt:
         messages.pop()  # nothing after the last answer has a loss or bears on one
     if not messages:
-        raise Unusable("has no answer; add a message whose role is `assistant`")
+        raise Unusable(NO_ANSWER)
     if any(m.role == "assistant" and not (m.content or m.tool_calls) for m in messages):
         raise Unusable("has an empty answer; fill it in or remove it")
     if any(m.role == "user" and not m.content for m in messages) or len(messages) == 1:

@@ -102,8 +102,9 @@ def _passages(text: str, file: str) -> Iterator[tuple[Piece, list[Piece]]]:
             yield whole, [whole]
             continue
         *first, last = (_piece(line, file)._replace(passage=whole.digest) for line in lines)
-        # After a heading or a greeting, a last line with a capital is a paragraph of its own.
-        last = last._replace(may_recur=last.may_recur or not lines[-1][0].isupper())
+        # After a heading or a greeting, which is too short to be wrapped, a paragraph begins.
+        is_paragraph = lines[-1][0].isupper() and all(piece.may_recur for piece in first)
+        last = last._replace(may_recur=last.may_recur or not is_paragraph)
         yield whole, [*(piece._replace(may_recur=True) for piece in first), last]
 
 

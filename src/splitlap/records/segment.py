@@ -63,6 +63,7 @@ class Segment:
     ) -> None:
         """Keeps what `screen` makes of each document, and skips those for which it raises."""
         self._scratch, self._report, self._privacy = scratch, report, privacy
+        self._first_name = earlier.first_name
         self.replaced: Counter[tuple[str, str]] = Counter()  # by kind and original
         self.held: dict[str, set[bytes]] = {}  # by file: the digests of its documents and pieces
         digests, usable = set(), []
@@ -77,7 +78,8 @@ class Segment:
                 report.repeats += digest in digests
                 usable += [self._write(entry, document)] if digest not in digests else []
             digests.add(digest)
-            self.held.setdefault(file, set()).update({digest}, digests_of(document, file))
+            pieces = digests_of(document, self._first_name(file))
+            self.held.setdefault(file, set()).update({digest}, pieces)
         self._whole = hashlib.sha256(b"".join(sorted(digests))).digest()
         known = {source.digest for source in earlier.sources}
         # What may recur is a repeat only in a new version of its own document.
@@ -151,9 +153,8 @@ class Segment:
                     raise Unusable(NOT_ENGLISH)
                 self._report.skip(entry.file, NOT_ENGLISH, f"sentences of {entry.place or 'it'}")
             if repeats:
-                new, pieces = new_stretches(
-                    lines, list(repeats.new_lines(document.text, entry.file))
-                )
+                found = repeats.new_lines(document.text, self._first_name(entry.file))
+                new, pieces = new_stretches(lines, list(found))
                 entry = entry._replace(new=new)
             size = len(msgspec.json.encode(_new_part(entry, whole))) if pieces else 0
         entry = entry._replace(size=size, pieces=pieces)

@@ -257,3 +257,11 @@ def test_a_paragraph_is_a_repeat_after_any_greeting(office):
     body = "This letter is confidential, and is meant for its addressee alone."
     snapshot = office.prepare([f"Dear client {n},\n{body}" for n in range(9)], KEEP_NAMES)
     assert "".join(office.texts(snapshot)).count(body) == 1
+
+
+def test_a_wrapped_sentence_keeps_a_last_line_that_another_has_too(office):
+    end = "Landlord and Tenant Act 1985, and we will say so in the defence."
+    notes = [
+        f"The roof of house {n} leaks, in breach of section 11 of the\n{end}" for n in range(3)
+    ]
+    assert sorted(office.texts(office.prepare(notes, KEEP_NAMES))) == notes

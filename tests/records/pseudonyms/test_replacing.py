@@ -49,6 +49,8 @@ def replace(tagged, tmp_path):
         "The [Orla Venkatrell] Employment Tribunal claim is under the Housing Act.",
         "Lives at [12] [The] Green, [8] [The] Crescent, [45] [May] Street or [27] [County] Road.",
         "Dr [Daubert] and Mr [Bivens] filed a Jencks motion.",
+        "DOB\t[3 May 1950]\nChild\tDOB\tNotes\nx\t[12/03/2010]\till\nand late\ny\t[14/07/2012]\t-",
+        "Her account [44172] in arrears, loan [90817263] in arrears, CHF [77120395], CAD [48213].",
         "Filed [Quillfeather]_lease.pdf under [QUILLFEATHER], for [quillfeather]'s son.",
     ],
 )
@@ -72,6 +74,7 @@ def test_identifiers_go_and_the_words_around_them_stay(replace, marked):
         "It cost 12 500 000 in 2019\u20132020: see id. at 1234\u201336 and §§ 1001\u20131005.",
         "We won 45250 GBP and CHF 48750, after an offer of 27500 and 12500 in damages.",
         "Executive Order 13769 and the order of 4 May apply. The case: 12/03/2021, claim: 12,500.",
+        "She was born in hospital.\nHearing: 4 May 2021\nDOB: unknown\nDeadline: 17 June 2022",
         "On 17 April 2021, at 10:30, she paid $12,500.00 and £25000 for 2019-2020; due 04/17/2022.",
     ],
 )
@@ -81,7 +84,8 @@ def test_authorities_dates_and_sums_stay(replace, text):
 
 def test_a_date_that_answers_a_question_about_a_birth_goes(replace):
     assert "1936" not in replace("What is her date of birth?", "It is 12/03/1936.")
-    assert "1936" in replace("When was the deed signed?", "It was 12/03/1936.")
+    for question in "When was the deed signed?", "He was born here. When is the appeal due?":
+        assert "1936" in replace(question, "It was 12/03/1936.")
 
 
 def test_a_case_without_a_report_is_the_offices_own(replace):
@@ -133,7 +137,7 @@ def test_the_list_adds_what_nothing_else_finds(replace):
     assert re.fullmatch(pattern, result)
 
 
-@pytest.mark.parametrize("name", ["Ada Okwu", "An Do", "Mark Justice"])
+@pytest.mark.parametrize("name", ["Ada Okwu", "An Do", "Mark Justice", "AN DO"])
 @pytest.mark.parametrize("text", ["Name: {}\nSort Code: none", "The {} Employment Tribunal claim"])
 def test_a_listed_name_goes_whatever_it_resembles_or_stands_beside(replace, name, text):
     assert set(name.split()).isdisjoint(replace(text.format(name), listed=[name]).split())

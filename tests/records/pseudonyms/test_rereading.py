@@ -209,6 +209,32 @@ def test_text_that_cannot_be_read_today_is_kept_until_it_is_deleted(folder, faul
     assert folder.marks(folder.open(reread="changes")) == Counter("#*" * EPOCHS)
 
 
+def test_a_file_whose_text_is_all_struck_out_loses_it(folder):
+    folder.write(a="#$")
+    (folder.data / "b.md").write_text(f"Struck {passage('%')}")
+    assert folder.marks(folder.open())["%"]
+    (folder.data / "b.md").write_text(f"~~Struck {passage('%').strip()}~~")
+    assert folder.marks(folder.open(reread="changes")) == Counter("#$" * EPOCHS)
+
+
+AT_ONCE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="taken for another file")
+
+
+@pytest.mark.parametrize("rereads_between", [True, pytest.param(False, marks=AT_ONCE)])
+def test_short_lines_are_not_learnt_again_after_a_rename_and_an_edit(office, rereads_between):
+    folder = Folder(office, KEEP_NAMES, 1)
+    log = folder.data / "log.txt"
+    log.write_text("1 May: rang about #.\n2 May: wrote about $.\n")
+    old = folder.open()
+    log = log.rename(folder.data / "moved.txt")
+    if rereads_between:
+        folder.open(reread="changes")
+    log.write_text(log.read_text() + "3 May: closed %.\n")
+    new = folder.open(reread="changes")
+    added = new.account(EPOCHS).due(EPOCHS) - old.account(EPOCHS).due(EPOCHS)
+    assert folder.marks(new, added) == Counter("%" * EPOCHS)
+
+
 def test_a_reread_follows_the_choice_of_columns(folder):
     folder.write(a="#$")
     (folder.data / "log.csv").write_text(

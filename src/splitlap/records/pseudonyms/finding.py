@@ -174,7 +174,7 @@ def _mark_listed(string: list[Word], known: Known) -> None:
                 for word in string[at : at + length]:
                     surname = word.key in words.ONLY_SURNAMES and word is not string[at]
                     title = word.key in words.TITLES and word is string[at]
-                    named = kind is Kind.PERSON and word.text.istitle() and not title
+                    named = kind is Kind.PERSON and word.capital and not title
                     if word.state != TAKEN and (surname or named or is_distinctive(word.key, kind)):
                         word.kind = kind
 

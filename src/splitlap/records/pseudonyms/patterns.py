@@ -68,7 +68,8 @@ CERTAIN = [
             (?P<WEB>[^\s<>"')\]]*[\w/])""",
         r"(?<![\w@.-])(?P<WEB>[\w-]{2,63}\.(?:com|net|org|co\.uk|org\.uk))\b",
         r"(?<![\w@])@(?P<WEB>[a-z_]\w{2,30})",
-        rf"""(?<![a-z])(?:{BORN}|b(?=\.\ ?\d))(?![a-z])\D{{0,40}}?
+        rf"""(?<![a-z])(?:{BORN}|b(?=\.\ ?\d))(?![a-z])
+            (?:[^\d\n]{{0,40}}?|(?:\ (?:is|was))?[ :]*\n\s{{0,20}}|(?<=born)[^\d.:]{{0,40}}?)
             (?P<BIRTH>{DATE})""",
         rf"""(?<![a-z])(?:{BORN})\W{{1,4}}(?:(?:on|in|is)\s)?
             (?P<BIRTH>{PART_OF_DATE})""",
@@ -101,10 +102,13 @@ CERTAIN = [
 # Its label makes it an identifier, though it looks like a sum or a range.
 LABELLED = [
     _compile(rf"""(?<![a-z])(?:(?:{NUMBERED})\.?[ _](?:number|num|no|id)\.?[\s:\#]{{1,4}}
-        |(?:account|acct|policy|ref|reference)\.?\ ?[:\#]\s?)
+        |(?:account|acct|a/c|policy|ref|reference)\.?(?:\ ?[:\#]\s?|\ (?=\d{{5}})))
         (?!{DATE}|{YEAR}\b(?![-/]))(?=(?:[a-z/:.-]{{0,9}}\d){{3}})(?P<NUMBER>{CODE})(?!,?\d)""")
 ]
 BIRTH_WORD, ANY_DATE = _compile(rf"(?<![a-z])(?:{BORN})(?![a-z])"), _compile(DATE)
+ASKS_BIRTH = _compile(r"""
+    \b(?:(?:date\ of\ birth|birth\s?(?:date|day)|d[./]?o[./]?b)\b[^.?!\d]{0,40}
+    |when\ (?:was|were)\b[^.?!\d]{0,60}\bborn)\W*\Z""")
 CELL = re.compile(r"(?:^|(?<=[\t|]))[^\t|\n]*")
 # Numbers that name nobody: dates, times, sums of money, measures, and parts of laws.
 INNOCENT = _compile(rf"""
@@ -113,9 +117,10 @@ INNOCENT = _compile(rf"""
         |\d\d?[:.]\d\d(?::\d\d)?(?:[ap]m)?(?:-\d\d?[:.]\d\d(?:[ap]m)?)?
         |\d{{1,3}}(?:,\d{{3}})+(?:\.\d+)?|\d+\.\d\d?|\d{{1,3}}-\d{{1,3}}|\d{{1,4}}000)(?![/:.-]?\w)
     |\b{DAY}\ (?:of\ )?{MONTH}|\b{MONTH}\ (?:{YEAR}|{DAY})\b
-    |(?:[$£€]|\b(?:{CURRENCY}))\ ?\d[\d,.]*(?:-[\d,.]+)?
-    |\b(?:{MONEY})s?\ of\ \d{{1,7}}\b(?![/:-]\w)
-    |(?<![\w/:-])\d{{1,9}}(?:\ ?[£€](?!\ ?\d)|\ ?(?:{CURRENCY})\b|\ in\ (?:{MONEY})s?\b)
+    |(?:[$£€]|\b(?:usd|gbp|eur))\ ?\d[\d,.]*(?:-[\d,.]+)?
+    |\b(?!cad)(?:{CURRENCY})\ ?\d{{1,6}}\b  # CAD also numbers the police's calls
+    |\b(?:{MONEY})s?\ of\ \d{{1,6}}\b(?![/:-]\w)
+    |(?<![\w/:-])\d{{1,6}}(?:\ ?[£€](?!\ ?\d)|\ ?(?:{CURRENCY})\b|\ in\ (?:{MONEY})s?\b)
     |\bat\ \d{{4}}-\d{{2,4}}\b(?!-)
     |\b\d{{1,9}}\ (?:dollars|pounds|euros|miles|acres|shares|words)\b
     |(?:§|\b(?:sections?|articles?|rules?|regulations?|directive|forms?|law|act|decree|protocol
@@ -147,18 +152,22 @@ def matches(patterns: list[re.Pattern[str]], text: str) -> Iterator[Span]:
 
 def birth_answer(question: str, text: str) -> Iterator[Span]:
     """The first date of a message, if the one before asks when someone was born."""
-    asks = BIRTH_WORD.search(question) and not ANY_DATE.search(question)
-    if asks and (date := ANY_DATE.search(text)):
+    if ASKS_BIRTH.search(question[-200:]) and (date := ANY_DATE.search(text)):
         yield Span(*date.span(), Kind.BIRTH)
 
 
 def birth_columns(text: str) -> Iterator[Span]:
-    """In a table, the dates below a heading such as Date of birth."""
+    """In a table, the dates below a heading such as Date of birth.
+
+    A line with one cell may be a cell's second paragraph, so only a blank one ends the table.
+    """
     columns: list[int] = []
-    for line in re.finditer(r".+", text):
+    for line in re.finditer(r"(?m)^.*", text):
         cells = list(CELL.finditer(line[0]))
-        for cell in (cells[at] for at in columns if at < len(cells)):
+        for cell in (cells[at] for at in columns if at < len(cells) > 1):
             if date := ANY_DATE.search(line[0], *cell.span()):
                 yield Span(line.start() + date.start(), line.start() + date.end(), Kind.BIRTH)
-        headed = [at for at, cell in enumerate(cells) if BIRTH_WORD.search(cell[0])]
-        columns = (columns or headed) if len(cells) > 1 else []
+        if not line[0].strip():
+            columns = []
+        elif len(cells) > 1 and not ANY_DATE.search(line[0]):
+            columns = [at for at, cell in enumerate(cells) if BIRTH_WORD.search(cell[0])] or columns
