@@ -2,12 +2,17 @@
 
 import time
 
+import pytest
+import torch
 from altered_nodes import folder_of
+from torch.nn.functional import cross_entropy
+from transformers import AutoModelForCausalLM
 
 from splitlap.cli.main import main
 from splitlap.lab import run
 from splitlap.operator.control import last_commit, load_checkpoint
 from splitlap.protocol.evaluation import FINAL_NATS, History, Sums
+from splitlap.records.snapshot import Snapshot
 from splitlap.server.shared_block import SharedBlock
 from splitlap.wire.quantiser import LARGEST
 
@@ -106,3 +111,15 @@ def test_a_job_that_never_beats_its_base_keeps_its_checkpoints_and_resumes_from_
         0
     }
     assert (lab.out / "model").exists()
+
+
+@pytest.mark.parametrize("adapter", ["lora", "full"])
+def test_the_reported_loss_is_the_exports_in_stock_transformers(lab, adapter):
+    lab.write_notes(offices=1, notes=8)
+    settings = ["train.learning_rate=2e-3", "train.held_out_batches=1", f"model.adapter={adapter}"]
+    summary = lab.complete(lab.job(*settings))
+    model = AutoModelForCausalLM.from_pretrained(lab.out / "model", dtype=torch.float32).eval()
+    (office,) = lab.out.glob("nodes/client-*")
+    ids, labels = map(torch.tensor, Snapshot.load(office).held_out_batch(0))
+    loss = cross_entropy(model(ids).logits[0], labels[0]).item()
+    assert loss == pytest.approx(summary.loss_after, rel=0.01) and loss < summary.loss_before - 0.3
