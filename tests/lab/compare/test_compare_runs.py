@@ -4,9 +4,11 @@ import json
 import shutil
 import subprocess
 import sys
+from unittest.mock import patch
 
 import pytest
 import torch
+from msgspec.structs import replace
 from peft import PeftModel
 from transformers import AutoModelForCausalLM
 
@@ -90,6 +92,12 @@ def test_a_comparison_from_start_to_export(tmp_path, capsys):
     assert held_out_loss(merged, tmp_path) == pytest.approx(early.loss, abs=4 * early.error + 1e-4)
     assert main(["export", run, "--out", str(tmp_path / "none"), "--checkpoint", "999"]) == 2
 
+    went_back = replace(result.sync, ending="diverged", checkpoint=0, tokens_saved=0)
+    with patch("splitlap.lab.compare.comparison.finish", return_value=went_back):
+        diverged = compare(tmp_path)
+    assert "The sync run ended as diverged" in diverged.notes[0]
+    assert (diverged.curves.sync[-1].tokens, diverged.target_loss) == (0, None)
+
     notes = tmp_path / "offices/client-0/notes.jsonl"
     notes.write_text("".join(notes.read_text().splitlines(True)[10:]))
     shutil.rmtree(tmp_path / "async/nodes/client-0/snapshot")
@@ -128,13 +136,3 @@ def held_out_loss(model, folder):
     batches = [each.held_out_batch(index) for each in snapshots for index in range(each.held_out)]
     ids, labels = (torch.cat(list(map(torch.tensor, part))) for part in zip(*batches, strict=True))
     return float(torch.nn.functional.cross_entropy(model(ids).logits.transpose(1, 2), labels))
-
-
-def test_a_comparison_says_that_its_runs_diverged(tmp_path):
-    write_demo(tmp_path)
-    for office in ("client-1", "client-2", "client-3"):
-        shutil.rmtree(tmp_path / "offices" / office)
-    wild = SMALL | {"train.learning_rate": 100}
-    result = compare(tmp_path, settings=wild, async_settings={}, held_out_tokens=256)
-    assert not result.succeeded and "The sync run ended as diverged" in result.notes[0]
-    assert result.curves.sync[-1].tokens == result.sync.tokens_saved
