@@ -19,9 +19,10 @@ from splitlap.protocol.status import LossPoint
 from splitlap.protocol.tier_messages import Claim, Confirm
 
 
-def scored(history, checkpoint, voters, tokens=300, full=False, **losses):
+def scored(history, checkpoint, voters, tokens=300, full=False, among=0, **losses):
     scores = {name: Sums(tokens * loss, tokens) for name, loss in losses.items()}
-    return history.with_scores(Candidate(checkpoint), scores if full else {}, scores, voters)
+    candidate = Candidate(checkpoint, among=among)
+    return history.with_scores(candidate, scores if full else {}, scores, voters)
 
 
 def test_the_first_office_to_join_is_not_the_whole_median():
@@ -31,6 +32,46 @@ def test_the_first_office_to_join_is_not_the_whole_median():
     assert not history.diverged
     assert scored(history, 2, 7, early=9, **dict.fromkeys("abcdef", 2)).best_checkpoint == 2
     assert scored(history, 2, 7, early=9, **dict.fromkeys("abcdef", 4)).diverged
+
+
+def at(loss, names):
+    return dict.fromkeys(names, loss)
+
+
+def test_offices_that_were_not_sampled_do_not_take_the_base_for_the_best():
+    history = scored(History(), 0, 12, full=True, **at(3, "abcdefghijkl"))
+    history = scored(history, 1, 12, among=12, **at(1.2, "abcd"))
+    history = scored(history, 2, 12, full=True, **at(1.5, "abcdefghijkl"))
+    assert history.best_checkpoint == 1 and history.ends_badly(2)
+
+
+@pytest.mark.parametrize("early", [{"a": 1.3}, {"a": 2.5}, {}])
+def test_a_ruin_goes_back_to_what_the_late_offices_had_scored(early):
+    history = scored(scored(History(), 0, 4, full=True, a=3), 1, 4, a=1.9)
+    history = scored(history, 2, 4, **early, **at(1.3, "bcd"))
+    history = scored(history, 3, 4, **at(4, "abcd"))
+    assert (history.diverged, history.best_checkpoint) == (True, 2)
+
+
+def test_offices_that_take_turns_each_keep_a_best():
+    day, night = [f"day{n}" for n in range(20)], [f"night{n}" for n in range(20)]
+    history = scored(scored(History(), 0, 40, **at(3, day)), 1, 40, **at(2, day))
+    for number, loss in ((2, 9), (3, 8), (4, 7)):
+        history = scored(history, number, 40, **at(loss, night))
+    assert history.to_keep == {1, 4}
+    history = scored(history, 5, 40, **at(7, day))
+    assert (history.diverged, history.best_checkpoint) == (True, 1)
+
+
+def test_four_offices_of_nine_neither_end_the_job_nor_cost_it_its_best():
+    history = scored(scored(History(), 0, 9, **at(3, "abcdewxyz")), 1, 9, **at(2, "abcdewxyz"))
+    assert not scored(history, 2, 9, **at(4, "wxyz")).diverged
+    assert scored(scored(history, 2, 9, **at(1, "wxyz")), 3, 9, **at(0.5, "wxyz")).to_keep == {1, 3}
+
+
+def test_a_rise_still_counts_if_nobody_is_there_to_score_the_last_checkpoint():
+    history = scored(scored(scored(History(), 0, 1, a=3), 1, 1, a=2), 2, 1, a=2.3)
+    assert scored(history, 3, 1).better_than(3) == 1
 
 
 def test_one_false_score_of_two_decides_nothing():
@@ -146,6 +187,13 @@ def test_a_complete_job_says_if_its_last_checkpoint_is_not_its_best(loss_by_step
     loss_by_steps(loss)
     status = simulate(Scenario(make_job(train(epochs=3)), offices(20, 20, 20), 1)).status
     assert status.ending == "complete" and notice in status.notice
+
+
+def test_invited_offices_that_never_come_do_not_hide_a_ruin_at_the_end(loss_by_steps):
+    loss_by_steps(lambda steps: 4 if steps else 2)
+    never = tuple(Fault("join_late", 190, target=number) for number in (2, 3))
+    job = make_job(train(max_tokens=50 * TOKENS))
+    assert simulate(Scenario(job, offices(*[200] * 4), 1, never)).status.ending == "diverged"
 
 
 def test_a_rise_that_too_few_offices_saw_is_named_at_the_end():

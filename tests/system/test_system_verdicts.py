@@ -99,6 +99,7 @@ def test_a_job_that_never_beats_its_base_keeps_its_checkpoints_and_resumes_from_
     job = lab.job("checkpoint.every_versions=5")
     summary = lab.run(job, entry=f"{__name__}:with_scores_that_only_rise")
     assert (summary.ending, summary.checkpoint, summary.saved) == ("diverged", 0, 0)
+    assert summary.tokens_per_second > 0
     export = ["export", str(lab.out), "--out", str(lab.folder / "asked")]
     assert not (lab.out / "model").exists() and main(export) == 2
     assert main([*export, "--checkpoint", "last"]) == 0

@@ -138,6 +138,9 @@ def summarise(status: Status, nodes: Path, starts: Sequence[float], ended: float
     whole = all(map(is_complete, folders))
     if not whole:  # the first updates may have been rotated away
         training = status.seconds
+    rate = status.tokens_saved / training if training else 0
+    if status.ending == "diverged":  # its tokens are only the best checkpoint's
+        rate = status.tokens_per_second
     first = tally.first_update.get(len(starts) - 1)
     return Summary(
         mode=status.mode,
@@ -148,7 +151,7 @@ def summarise(status: Status, nodes: Path, starts: Sequence[float], ended: float
         seconds=sum(end - start for start, end in zip(starts, ends, strict=True)),
         start_up_seconds=first - starts[-1] if first and whole else None,
         tokens_saved=status.tokens_saved,
-        tokens_per_second=status.tokens_saved / training if training else 0,
+        tokens_per_second=rate,
         loss_before=status.loss_before,
         loss_after=status.loss_after,
         micro_batches=status.micro_batches,

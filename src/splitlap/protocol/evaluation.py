@@ -3,12 +3,19 @@
 A job's first and last evaluations are full. Those between are brief: a few offices each score the
 first few of their held-out micro-batches. Texts differ more than checkpoints do, so an office's
 score is only ever compared with its own earlier one on the same text, and the curve moves by their
-mean change. A checkpoint is better or worse only if enough offices can tell, and most say so.
+mean change.
+
+1. A checkpoint is compared with the best only by offices that scored both.
+2. It becomes the best if most of the best's scorers are there, and most of them find it no worse.
+3. It counts as worse only if both evaluations spoke for the job, and most of those who tell agree.
+4. Offices come and go, so the best of those that cannot compare is kept too, as the rival. The two
+   change places when the offices that are there can judge by the rival.
 """
 
 from collections.abc import Iterable
 from math import sqrt
 from statistics import median_high, median_low
+from typing import NamedTuple
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -20,8 +27,8 @@ FINAL_NATS = 0.15  # the same at the end, when all offices score and no later st
 CLEAR_NATS = 0.03  # the least by which an earlier checkpoint is clearly better than the last
 CHANCE_NATS = 2  # over the root of the tokens scored: what neighbouring checkpoints differ by
 ABSURD_NATS = 1000  # no loss, but an office's word that its numbers overflowed
-FEWEST_OFFICES = 4  # that can tell, unless fewer are most of the job's
-MANY_OFFICES = 16  # these are enough, however many others have no earlier score
+FEWEST_AGREEING = 3  # offices, unless fewer are most of the job's
+MANY_OFFICES = 16  # these speak for the job, however many others are away
 MOST_POINTS = 500
 
 
@@ -43,7 +50,28 @@ class Candidate(Struct, frozen=True):
     number: int
     tokens: int = 0
     seconds: float = 0
+    saved: int = 0
     steps: dict[str, int] = {}
+    briefs: Scores = {}
+    among: int = 0  # offices, if those that scored it were a sample of them
+
+    @property
+    def voices(self) -> int:
+        return max(self.among, len(self.briefs))
+
+    def speaks_for(self, voters: int) -> bool:
+        return self.voices >= min(voters // 2 + 1, MANY_OFFICES)
+
+    def joined_by(self, again: "Candidate") -> "Candidate":
+        return replace(self, briefs=self.briefs | again.briefs, among=max(self.among, again.among))
+
+    def without(self, clients: set[str]) -> "Candidate":
+        return replace(self, briefs=_but(self.briefs, clients))
+
+
+class Rise(NamedTuple):
+    nats: float  # at least this much, at most of the offices that can tell
+    chance: float  # what so few tokens could show for no reason
 
 
 class Gathered(Struct, frozen=True):
@@ -57,17 +85,20 @@ class Gathered(Struct, frozen=True):
 class History(Struct, frozen=True):
     first: Scores = {}  # full
     latest: Scores = {}
-    best_briefs: Scores = {}  # or an office's first, if it came after the best
+    best_briefs: Scores = {}
     best: Scores = {}  # full; only release 0.1.0 wrote these, in place of those
     latest_was_brief: bool = False
-    rise: float = 0  # of the latest over the best
-    doubt: float = 0  # the same, if too few offices could tell
-    chance: float = 0  # the rise that so few tokens could show for no reason
+    judged: int = -1  # the last checkpoint that enough offices could compare with the best
+    rise: float = 0
+    chance: float = 0
+    doubt: float = 0  # the latest one's rise, if too few could
     offsets: dict[str, float] = {}  # each office's brief loss less the curve, when it last scored
     best_checkpoint: int = 0
     best_saved: int = 0  # its micro-batches and tokens
     best_tokens: int = 0
     best_steps: dict[str, int] = {}
+    best_among: int = 0
+    rival: Candidate | None = None
     latest_checkpoint: int = -1
     points: tuple[LossPoint, ...] = ()
     gathered: Gathered = Gathered()
@@ -76,10 +107,23 @@ class History(Struct, frozen=True):
         return replace(
             self,
             best_checkpoint=best.number,
-            best_saved=sum(best.steps.values()),
+            best_saved=best.saved,
             best_tokens=best.tokens,
             best_steps=best.steps,
+            best_briefs=best.briefs,
+            best_among=best.among,
+            best={},
         )
+
+    @property
+    def _best(self) -> Candidate:
+        among = max(self.best_among, len(self.best))
+        figures = self.best_tokens, 0, self.best_saved, self.best_steps
+        return Candidate(self.best_checkpoint, *figures, self.best_briefs, among)
+
+    @property
+    def to_keep(self) -> set[int]:
+        return {self.best_checkpoint, *([self.rival.number] if self.rival else [])}
 
     def without(self, client: str) -> "History":
         """Its held-out text may have changed, so no later score can be set against these."""
@@ -89,7 +133,8 @@ class History(Struct, frozen=True):
             table.pop(client, None)
         full = _but(self.gathered.full, {client})
         gathered = replace(self.gathered, full=full, briefs=_but(self.gathered.briefs, {client}))
-        return replace(self, **tables, gathered=gathered)
+        rival = self.rival and self.rival.without({client})
+        return replace(self, **tables, gathered=gathered, rival=rival)
 
     def gathered_for(self, checkpoint: int) -> Gathered:
         return self.gathered if self.gathered.checkpoint == checkpoint else Gathered(checkpoint)
@@ -110,14 +155,13 @@ class History(Struct, frozen=True):
             latest={},
             latest_checkpoint=scored.number,
             latest_was_brief=bool(briefs and not full),
-            rise=0,
             doubt=0,
             gathered=Gathered(),
         )
         if not briefs:
             return history
         history = history._with_briefs_of_best(full, briefs)._on_same_text(full, briefs)
-        history = history._judged(scored, full, briefs, voters)
+        history = history._judged(replace(scored, briefs=briefs), full, voters)
         full, briefs = _reported(full), _reported(briefs)
         points, loss = self.points, history._on_curve(full, briefs)
         if loss is not None:
@@ -140,9 +184,9 @@ class History(Struct, frozen=True):
         points = tuple(each for each in self.points if each.checkpoint <= self.best_checkpoint)
         level = points[-1].loss if points else 0
         offsets = {name: sums.mean - level for name, sums in self.best_briefs.items()}
-        return replace(
-            self, latest={}, rise=0, latest_checkpoint=-1, points=points, offsets=offsets
-        )
+        rival = self.rival if self.rival and self.rival.number < self.best_checkpoint else None
+        history = replace(self, latest={}, latest_checkpoint=-1, rise=0, rival=rival)
+        return replace(history, points=points, offsets=offsets)
 
     def _with_briefs_of_best(self, full: Scores, briefs: Scores) -> "History":
         """Each has moved since then by as much as its office's full score."""
@@ -151,37 +195,55 @@ class History(Struct, frozen=True):
         moved = {
             n: Sums(s.loss - s.tokens * rises[n], s.tokens) for n, s in briefs.items() if n in both
         }
-        return replace(self, best_briefs=self.best_briefs | moved, best=_but(self.best, both))
+        history = replace(self, best_briefs=self.best_briefs | moved, best=_but(self.best, both))
+        return replace(history, best_among=self._best.among)
 
     def _on_same_text(self, full: Scores, briefs: Scores) -> "History":
         """Another number of tokens is other text, as after a change of `held_out_batches`."""
-        gone = _differing(self.best_briefs, briefs)
+        rival = self.rival
+        gone = _differing((rival.briefs if rival else {}) | self.best_briefs, briefs)
         return replace(
             self,
             first=_but(self.first, _differing(self.first, full)),
             best_briefs=_but(self.best_briefs, gone),
+            rival=rival and rival.without(gone),
             offsets={name: each for name, each in self.offsets.items() if name not in gone},
         )
 
-    def _judged(self, scored: Candidate, full: Scores, briefs: Scores, voters: int) -> "History":
-        # Offices that have yet to come can keep a job from being ended, but not from having a best.
-        known = min(voters, len(self.best_briefs.keys() | briefs.keys()))
-        rises = self._rises(full, briefs, known)
-        begins = not (self.best_briefs or self.best_checkpoint or rises)
-        if begins or scored.number == self.best_checkpoint or (rises and median_high(rises) <= 0):
-            best = self.best_briefs | _sane(briefs)  # or these few would be all of the next median
-            return replace(self, best_briefs=best, best={}).with_best(scored)
-        if rises := self._rises(full, briefs, voters):
-            tokens = sum(each.tokens for each in briefs.values())
-            return replace(self, rise=median_low(rises), chance=CHANCE_NATS / sqrt(tokens or 1))
-        doubt = median_low(_rises(self.best_briefs, briefs, 0) or [0])
-        return replace(self, best_briefs=_sane(briefs) | self.best_briefs, doubt=doubt)
+    def _judged(self, scored: Candidate, full: Scores, voters: int) -> "History":
+        best, rival, new = self._best, self.rival, replace(scored, briefs=_sane(scored.briefs))
+        if not (best.number or best.briefs) or scored.number == best.number:
+            history = self.with_best(new if scored.number != best.number else best.joined_by(new))
+            return replace(history, best=self.best, rise=0)
 
-    def _rises(self, full: Scores, briefs: Scores, voters: int) -> list[float]:
-        """Offices that came after the best can still tell if this is worse than no training."""
-        over_base = _rises(self.first, full, voters) if self.began_untrained else []
-        tells = over_base and (median_low(over_base) > 0 or not self.best_checkpoint)
-        return _rises(self.best_briefs, briefs, voters) or (over_base if tells else [])
+        history, rise = self, _rise(best, scored, voters)
+        over_rival = _rise(rival, scored, voters) if rival and rival.number < new.number else None
+        if rival and over_rival and (rise is None or over_rival > rise):
+            history, best, rival = self.with_best(rival), rival, best
+            rise, over_rival = over_rival, rise
+        if rise is None and self.began_untrained:
+            # Offices that came after the best can still compare with no training at all.
+            base = _rise(Candidate(0, briefs=self.first), replace(scored, briefs=full), voters)
+            if base and base.nats <= 0 and not (best.number and best.speaks_for(voters)):
+                return replace(history.with_best(new), rival=best, judged=new.number, rise=0)
+            rise = base if base and base.nats > 0 else None
+
+        rises = _rises(best.briefs, scored.briefs)
+        is_no_worse = len(rises) >= _most_of(len(best.briefs)) and median_high(rises) <= 0
+        if is_no_worse and (rise is None or rise.nats <= 0):
+            if not new.speaks_for(voters):
+                rival = best if best.speaks_for(voters) else rival
+            elif rival and (over_rival or not rival.speaks_for(voters)):
+                rival = None
+            return replace(history.with_best(new), rival=rival, judged=new.number, rise=0)
+        if rise is not None:
+            history = replace(history, rival=rival, judged=new.number)
+            return replace(history, rise=rise.nats, chance=rise.chance)
+        if rival and rival.number == new.number:
+            rival = rival.joined_by(new)
+        elif rival is None or not rival.briefs or new.voices > rival.voices:
+            rival = new
+        return replace(history, rival=rival, doubt=median_low(rises or [0]))
 
     def _on_curve(self, full: Scores, briefs: Scores) -> float | None:
         if not self.points:
@@ -198,13 +260,13 @@ class History(Struct, frozen=True):
 
     def ends_badly(self, checkpoint: int) -> bool:
         """A falling rate can hide most of a blow-up, and still leave a model far from the best."""
-        is_scored = self.latest_checkpoint == checkpoint and not self.latest_was_brief
+        is_scored = self.judged == checkpoint and not self.latest_was_brief
         return is_scored and self.rise > max(FINAL_NATS, self.chance)
 
     def better_than(self, checkpoint: int) -> int | None:
         """The best checkpoint, if it is clearly better. 0 is the base model."""
-        is_worse = self.latest_checkpoint == checkpoint and self.rise > max(CLEAR_NATS, self.chance)
-        return self.best_checkpoint if is_worse else None
+        least = CLEAR_NATS if self.judged == checkpoint else FINAL_NATS  # later steps mend a little
+        return self.best_checkpoint if self.rise > max(least, self.chance) else None
 
     def loss_of(self, checkpoint: int) -> float | None:
         return next((each.loss for each in self.points if each.checkpoint == checkpoint), None)
@@ -265,8 +327,19 @@ def _thinned(points: list[LossPoint], best: int) -> tuple[LossPoint, ...]:
     return tuple(points)
 
 
-def _rises(before: Scores, after: Scores, voters: int) -> list[float]:
-    """Empty if too few offices can tell."""
-    rises = [after[name].mean - before[name].mean for name in before.keys() & after.keys()]
-    needed = max(min(voters // 2 + 1, FEWEST_OFFICES), min(len(after) / 2, MANY_OFFICES))
-    return rises if len(rises) >= needed else []
+def _most_of(offices: int) -> int:
+    return min(offices // 2 + 1, FEWEST_AGREEING)
+
+
+def _rises(before: Scores, after: Scores) -> list[float]:
+    return [after[name].mean - before[name].mean for name in before.keys() & after.keys()]
+
+
+def _rise(before: Candidate, after: Candidate, voters: int) -> Rise | None:
+    """None if too few offices can tell."""
+    rises = sorted(_rises(before.briefs, after.briefs), reverse=True)
+    agreeing = max(len(rises) // 2 + 1, _most_of(voters))
+    if len(rises) < agreeing or not (before.speaks_for(voters) and after.speaks_for(voters)):
+        return None
+    tokens = sum(each.tokens for name, each in after.briefs.items() if name in before.briefs)
+    return Rise(rises[agreeing - 1], CHANCE_NATS / sqrt(tokens))

@@ -225,7 +225,9 @@ class Committer:
             await prune_everywhere(self.watch, self.copies)
             final = self.status()
             final.ending, final.seconds_left, final.bottleneck = effect.ending, None, None
-            final.tokens_per_second = final.tokens_saved / (final.seconds or 1)
+            final.tokens_per_second = self.leader.measures.record.tokens_saved / (
+                final.seconds or 1
+            )
             if effect.ending in ("complete", "limit"):
                 final.progress = 1
             await self.watch.end(self.job, commit, final)

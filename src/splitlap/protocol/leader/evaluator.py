@@ -6,7 +6,7 @@ from math import log
 
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Core
-from splitlap.protocol.evaluation import FEWEST_OFFICES, Candidate
+from splitlap.protocol.evaluation import Candidate
 from splitlap.protocol.leader.directory import Directory
 from splitlap.protocol.leader.effects import KeepScores, ToShard
 from splitlap.protocol.leader.measures import Measures
@@ -14,6 +14,7 @@ from splitlap.protocol.ledger import Record
 
 LEAST_EVALUATION_GAP_SECONDS = 45
 POINTS_A_JOB = 15  # at the least, if checkpoints come often enough
+FEWEST_OFFICES = 4
 TRIPS_FOR_EACH_OFFICE_SCORED = 10
 GAP_FOR_EACH_SECOND_TAKEN = 30
 ENOUGH_OFFICES = 32  # for a median that a few false scores cannot move
@@ -44,7 +45,7 @@ class Evaluator:
     @property
     def fallbacks(self) -> set[int]:
         """The checkpoints that a job which diverges may go back to."""
-        return {self.history.best_checkpoint, *([self.scoring.number] if self.scoring else [])}
+        return {*self.history.to_keep, *([self.scoring.number] if self.scoring else [])}
 
     def seconds_to_spare(self, now: float) -> float:
         """Until the next evaluation."""
@@ -110,8 +111,11 @@ class Evaluator:
         return next(enough, offices)
 
     def _voters(self) -> int:
-        no_text = self.directory.answered - self.directory.scorers
-        return len(self.measures.remaining(self.directory.answered) - no_text)
+        """Those that have never come have a say only while the job may yet hear it."""
+        directory, measures, is_last = self.directory, self.measures, self._asked is not None
+        came = directory.accounts.keys()
+        offices = measures.roster & came if is_last else measures.remaining(came)
+        return len(offices - (directory.answered - directory.scorers))
 
     def _begin(self, record: Record, order: t.StartEvaluation, now: float) -> None:
         self.scoring, self._began_at, self._parts = record, now, {}
@@ -139,9 +143,18 @@ class Evaluator:
         if self._brief:
             full = {}
             briefs = {c: x for p in parts for c, x in p.briefs.items() if c not in self._outdated}
-        scored = Candidate(record.number, record.tokens_saved, record.seconds, record.steps)
-        history = self.history.with_scores(scored, full, briefs, self._voters())
         few = self.overtaken or any(part.sampled for part in parts)
+        among = len(self._present()) if few else 0
+        scored = Candidate(
+            record.number,
+            record.tokens_saved,
+            record.seconds,
+            record.saved,
+            record.steps,
+            {},
+            among,
+        )
+        history = self.history.with_scores(scored, full, briefs, self._voters())
         self.in_doubt = few and history.diverged
         if self.in_doubt:
             return

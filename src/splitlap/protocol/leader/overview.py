@@ -143,8 +143,8 @@ def _shortfall(leader: Leader) -> str:
     history, last = leader.history, leader.measures.record.number
     if best := history.better_than(last):
         return (
-            f"Checkpoint {best} has a lower held-out loss than the last, by {history.rise:.2f}, "
-            "so it is the one that is handed over."
+            f"Checkpoint {best} has a lower held-out loss than checkpoint {history.judged}, by "
+            f"{history.rise:.2f}, so it is the one that is handed over."
         )
     if history.doubt > FINAL_NATS and history.best_checkpoint:
         return (
