@@ -11,5 +11,6 @@
 **Cost.** One word changed in a hard-wrapped paragraph adds that line without the rest of its sentence.
 
 **Retest.** The rule for a greeting also cut the last line off a wrapped sentence, so the lines before must now be short (`test_a_wrapped_sentence_keeps_a_last_line_that_another_has_too`). Lines under 40 characters are known by their file's name, so an edit after a rename added them again. A file now keeps its first name.
+ A new "No" in a transcript was dropped as seen, so lines that may recur are now numbered (`test_a_new_line_is_added_though_its_file_has_one_like_it`). A log that was saved under two names was learnt twice, so four lines or more with no lower-case start are paragraphs (`test_a_log_that_was_saved_twice_is_learnt_once`).
 
 **Open.** A file that is renamed and edited between two rereads still has its short lines added again (`test_short_lines_are_not_learnt_again_after_a_rename_and_an_edit[False]`). Matching files by shared lines was rejected by argument, and not built: a new form would match a deleted one and lose its labels. Matching by long lines is left to try, but does not help a log that has none.

@@ -6,6 +6,7 @@ such as a log, is one long passage that changes with each entry.
 
 import hashlib
 import re
+from collections import Counter
 from collections.abc import Collection, Iterator
 from typing import NamedTuple
 
@@ -18,6 +19,7 @@ from splitlap.records.documents import Chat, Document, Text
 PASSAGE = re.compile(r".+?(?:[.?!:][\"'\u201d)]?\n|\n(?=[> ]*\n)|\Z)(?:[> ]*\n)*", re.DOTALL)
 LINE = re.compile(r".+?(?:\n|\Z)(?:[> ]*\n)*", re.DOTALL)
 FEWEST_CHARACTERS = 40  # shorter ones, such as headings, give a document its shape
+FEWEST_ENTRIES = 4  # fewer wrapped lines may all begin with a capital by chance
 WORD = re.compile(r"\w+")
 DIGEST_BYTES = 12
 
@@ -96,24 +98,32 @@ def digests_of(document: Document, file: str) -> set[bytes]:
 
 
 def _passages(text: str, file: str) -> Iterator[tuple[Piece, list[Piece]]]:
+    earlier: Counter[bytes] = Counter()
+
+    def piece(part: str, is_wrapped: bool = False) -> Piece:
+        """Case, wrapping, punctuation and the marks of a quotation make no difference."""
+        plain = " ".join(WORD.findall(part.casefold()))
+        is_short = len(plain) < FEWEST_CHARACTERS  # and so the same only within one file
+        key = f"{file * is_short}\n{plain}".encode()
+        if may_recur := is_short or is_wrapped:
+            earlier[key] += 1
+            key += b"\n%d" % earlier[key] * (earlier[key] > 1)  # a second "No" is a new line
+        return Piece(hashlib.sha256(key).digest()[:DIGEST_BYTES], part.count("\n"), may_recur)
+
     for passage in PASSAGE.findall(text):
-        whole, lines = _piece(passage, file), LINE.findall(passage)
+        whole, lines = piece(passage), LINE.findall(passage)
         if len(lines) == 1:
             yield whole, [whole]
-            continue
-        *first, last = (_piece(line, file)._replace(passage=whole.digest) for line in lines)
-        # After a heading or a greeting, which is too short to be wrapped, a paragraph begins.
-        is_paragraph = lines[-1][0].isupper() and all(piece.may_recur for piece in first)
-        last = last._replace(may_recur=last.may_recur or not is_paragraph)
-        yield whole, [*(piece._replace(may_recur=True) for piece in first), last]
+        else:
+            is_wrapped = _is_wrapped(lines)
+            yield whole, [piece(line, is_wrapped)._replace(passage=whole.digest) for line in lines]
 
 
-def _piece(text: str, file: str) -> Piece:
-    """Case, wrapping, punctuation and the marks of a quotation make no difference."""
-    plain = " ".join(WORD.findall(text.casefold()))
-    is_short = len(plain) < FEWEST_CHARACTERS  # and so the same only within one file
-    digest = hashlib.sha256(f"{file * is_short}\n{plain}".encode()).digest()[:DIGEST_BYTES]
-    return Piece(digest, text.count("\n"), is_short)
+def _is_wrapped(lines: list[str]) -> bool:
+    """Otherwise each line is a paragraph, as in a log, or after a greeting or a heading."""
+    if any(line.lstrip("> ")[:1].islower() for line in lines):
+        return True
+    return len(lines) < FEWEST_ENTRIES and max(map(len, lines[:-1])) >= FEWEST_CHARACTERS
 
 
 def _answers(chat: Chat) -> Iterator[tuple[int, Piece]]:

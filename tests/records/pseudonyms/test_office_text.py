@@ -265,3 +265,9 @@ def test_a_wrapped_sentence_keeps_a_last_line_that_another_has_too(office):
         f"The roof of house {n} leaks, in breach of section 11 of the\n{end}" for n in range(3)
     ]
     assert sorted(office.texts(office.prepare(notes, KEEP_NAMES))) == notes
+
+
+def test_a_log_that_was_saved_twice_is_learnt_once(office):
+    log = [f"Entry {n}: rang the other side about the repair of the roof" for n in range(9)]
+    snapshot = office.prepare(["\n".join(log[:8]), "\n".join(log)], KEEP_NAMES)
+    assert sorted("\n".join(office.texts(snapshot)).split("\n")) == log

@@ -280,3 +280,15 @@ def test_a_new_paragraph_is_searched_for_names_with_the_rest_of_its_note(office,
     node, model = office.folder / "node", office.model
     texts = "".join(office.texts(open_snapshot(data, node, model, office.job, 1, reread="changes")))
     assert "is in hospital" in texts and "Winter" not in texts and texts.count("Our client") == 1
+
+
+@pytest.mark.parametrize("stop", ["", "."])
+def test_a_new_line_is_added_though_its_file_has_one_like_it(office, stop):
+    folder, lines = (
+        Folder(office, KEEP_NAMES, 1),
+        ["Did you sign the new lease", "No #", "Did you pay", "No #"],
+    )
+    for count in 2, 4, 2:
+        (folder.data / "log.txt").write_text("".join(f"{x}{stop}\n" for x in lines[:count]))
+        (folder.data / "a.txt").write_text(passage("$"))
+        assert folder.marks(folder.open(reread="changes"))["#"] == EPOCHS * count // 2
