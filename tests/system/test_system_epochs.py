@@ -27,7 +27,8 @@ def test_a_job_saves_every_micro_batch_and_learns(lab, kind):
     lab.write_notes(offices=3, notes=6)
     job = lab.job(*SHAPED, "train.learning_rate=2e-3", *JOBS[kind])
     summary = lab.complete(job)
-    assert 0 < summary.max_age_applied <= job.train.bound
+    bound = job.train.max_staleness or summary.chosen["train.max_staleness"]  # from timings
+    assert 0 < summary.max_age_applied <= bound
     assert summary.loss_after < summary.loss_before - 0.3
     assert summary.rollbacks == 0
     assert any((lab.out / "model").glob("*.safetensors"))
