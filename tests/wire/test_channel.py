@@ -178,7 +178,7 @@ async def test_a_link_that_goes_mute_is_closed_at_both_ends():
         proxy.mute = True
         for end in ends:
             with pytest.raises(ChannelClosed, match="nothing was heard"):
-                await end.receive(NOTE)
+                await asyncio.wait_for(end.receive(NOTE), 60)
 
 
 @on_uvloop
