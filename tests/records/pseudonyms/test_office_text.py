@@ -257,3 +257,17 @@ def test_a_paragraph_is_a_repeat_after_any_greeting(office):
     body = "This letter is confidential, and is meant for its addressee alone."
     snapshot = office.prepare([f"Dear client {n},\n{body}" for n in range(9)], KEEP_NAMES)
     assert "".join(office.texts(snapshot)).count(body) == 1
+
+
+def test_a_wrapped_sentence_keeps_a_last_line_that_another_has_too(office):
+    end = "Landlord and Tenant Act 1985, and we will say so in the defence."
+    notes = [
+        f"The roof of house {n} leaks, in breach of section 11 of the\n{end}" for n in range(3)
+    ]
+    assert sorted(office.texts(office.prepare(notes, KEEP_NAMES))) == notes
+
+
+def test_a_log_that_was_saved_twice_is_learnt_once(office):
+    log = [f"Entry {n}: rang the other side about the repair of the roof" for n in range(9)]
+    snapshot = office.prepare(["\n".join(log[:8]), "\n".join(log)], KEEP_NAMES)
+    assert sorted("\n".join(office.texts(snapshot)).split("\n")) == log
