@@ -11,7 +11,8 @@
   answer with it, those that lack it take turns by lot. Each round lets more go, so a full disk blocks nobody.
 - `revoke` has another server verify or fetch each kept checkpoint, revokes, and then brings each to three. If it cannot
   get one copy off the server, it exits 2. `--now` is for a stolen server. Revocations from one folder take a lock.
-  A server that does not answer may have any copy: going by whether it had ever started failed after a `recover`.
+  Whatever no other server has may be on this one. Going by whether it had ever started failed after a `recover`,
+  and going by its own word fails with an unreadable disk. So once a kept checkpoint is lost, `revoke` needs `--now`.
   `invite --replace` moves a server's copies too, but never refuses.
 - The leader reads the roster just before a commit, and a revoked server's copy does not count. Otherwise three quick
   revocations could be overtaken by a checkpoint stored on just those three.

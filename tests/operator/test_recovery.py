@@ -376,6 +376,17 @@ def test_a_server_that_was_down_does_not_follow_a_recovery_that_knew_less(cluste
     assert recovered(S0)[-1] == look(S0).commit.checkpoints[-1] == newest
 
 
+def test_a_submit_to_an_outdated_registry_hides_no_work_of_the_last_job(cluster):
+    commit(cluster, newest := write(S0, 9), final=ENDED)
+    look(S0)
+    commit(cluster, write(S1, 1), final=ENDED)
+    next_job(cluster, 2)
+    with pytest.raises(RegistryUnavailable, match="earlier job"):
+        look(S0)
+    recovered(S0)
+    assert look(S0).other_jobs[0].commit.checkpoints == (newest,)
+
+
 def test_a_server_as_old_as_the_registry_leads_nobody_past_saved_work(cluster):
     commit(cluster, first := write(S1, 1))
     look(S1)

@@ -29,6 +29,7 @@ from splitlap.storage.checkpoints import RECORD_FILE, seal
 from splitlap.storage.commit import ALIVE_LEASES, HEAD_KEY, Commit, Kept, read_commit
 from splitlap.storage.contents import WEIGHTS_FILE
 from splitlap.storage.events import BackgroundLog
+from splitlap.storage.files import locked
 from splitlap.storage.jobs import add_job, move_on
 from splitlap.storage.ownership import store_of
 from splitlap.storage.registry import RegistrySettings, RegistryUnavailable
@@ -232,6 +233,37 @@ def test_a_damaged_copy_of_any_kept_checkpoint_is_replaced(story):
             assert "checkpoint 3 needs 3" in await tier.notice()
             await tier.round()
         assert tier.copies() == [{*OLD}] * 8
+
+
+def test_a_server_finds_and_replaces_a_damaged_copy_by_itself(story):
+    @story
+    async def _(tier):
+        await tier.start("a", "b")
+        tier.save(1, "ab")
+        await tier.look()
+        tier.damage("a", tier.kept[0])
+        running = asyncio.create_task(tier.nodes["a"].upkeep.run())
+        while tier.copies() != [{"a", "b"}]:
+            assert not running.done()
+            await asyncio.sleep(0.05)
+        running.cancel()
+
+
+def test_now_does_not_wait_for_another_revocation(story):
+    @story
+    async def _(tier):
+        await tier.start("a")
+        with locked(CLUSTER / "cluster.json"):
+            assert await tier.run("revoke cluster a --now") == 0
+
+
+def test_a_disk_that_cannot_be_read_may_still_have_the_only_copy(story):
+    @story
+    async def _(tier):
+        await tier.start("a", "x")
+        tier.save(1, "a")
+        Path("a/checkpoints").rename("unmounted")
+        assert await tier.run("revoke cluster a") == 2
 
 
 def test_any_server_that_is_left_up_serves_the_model(story):

@@ -42,11 +42,12 @@ def shortage(cluster: Cluster, servers: Mapping[str, str], alive: set[str]) -> s
 
 def revoke(cluster: Cluster, name: str, at_once: bool = False) -> None:
     """Unless `at_once`, a server goes only when another has each kept checkpoint."""
-    # Two that are revoked together must not count on each other.
-    with reaching_registry(), locked(cluster.folder / CLUSTER_FILE):
+    with reaching_registry():
         if at_once or name not in cluster.refresh().servers:
             cluster.revoke(name)
             return
+    # Two that are revoked together must not count on each other.
+    with reaching_registry(), locked(cluster.folder / CLUSTER_FILE):
         if stranded := hand_over(cluster, name, 1):
             raise UserError(
                 f"{name!r} may have the only good copy of {stranded[0]}, so it is not revoked. "
@@ -79,8 +80,8 @@ def hand_over(cluster: Cluster, name: str, count: int) -> list[str]:
 
     async def left_behind() -> list[Reference]:
         census = await peers.census(servers, cluster.credentials) if kept else {}
-        left = [each for each in kept if not await spread(each, census)]
-        return [x for x in left if name not in census or name in peers.having(census, x)]
+        # Its own word is not taken: its disk may only be unreadable for now.
+        return [each for each in kept if not await spread(each, census)]
 
     left = asyncio.run(left_behind())
     still_kept = _kept(cluster.commits())

@@ -101,6 +101,11 @@ class Witness:
         self.registry, self._turn = JobRegistry(server.registry, commit.job), commit.turn
         with _unless_lost():
             self.other_jobs = other_jobs(server.registry, self.registry.job)
+        # A `submit` to an outdated registry moves on from less than was saved.
+        ended = {each.commit.job: each.commit.position for each in self.other_jobs}
+        for seen in (each.commit for each in copy.jobs) if copy else ():
+            if seen.position > ended.get(seen.job, seen.position):
+                raise RegistryUnavailable(f"it lacks the last work of an earlier job. {RECOVER}")
 
     def learn_endpoints(self) -> None:
         if time.monotonic() > self._learnt_at + LEARN_SECONDS:
