@@ -7,7 +7,7 @@ from test_protocol_scenarios import events, hello, offices, train
 from splitlap.job import Clients
 from splitlap.lab.simulator.office import Learner
 from splitlap.lab.simulator.referee import Referee
-from splitlap.lab.simulator.scenario import TOKENS, Fault, Scenario, make_job
+from splitlap.lab.simulator.scenario import TOKENS, Fault, OfficeSpec, Scenario, make_job
 from splitlap.lab.simulator.world import World, simulate
 from splitlap.protocol.evaluation import Candidate, History, Sums
 from splitlap.protocol.leader.core import Leader
@@ -194,6 +194,17 @@ def test_invited_offices_that_never_come_do_not_hide_a_ruin_at_the_end(loss_by_s
     never = tuple(Fault("join_late", 190, target=number) for number in (2, 3))
     job = make_job(train(max_tokens=50 * TOKENS))
     assert simulate(Scenario(job, offices(*[200] * 4), 1, never)).status.ending == "diverged"
+
+
+@pytest.mark.parametrize("first_has_text", [True, False])
+def test_the_base_is_scored_even_if_no_office_could_at_the_start(first_has_text):
+    """The first office comes after checkpoints that only count absences, or holds nothing out."""
+    late = (Fault("join_late", 100 * first_has_text, target=0), Fault("join_late", 150, target=1))
+    specs = OfficeSpec("client-0", 40, int(first_has_text)), OfficeSpec("client-1", 40)
+    result = simulate(Scenario(make_job(train()), specs, 1, late))
+    assert (result.status.losses[0].checkpoint, result.status.losses[0].loss) == (0, 1 / TOKENS)
+    assert result.status.clients[1].loss_before == 1 / TOKENS
+    assert first_has_text == (events(result, "evaluate")[0]["time"] < 110)
 
 
 def test_a_rise_that_too_few_offices_saw_is_named_at_the_end():

@@ -146,6 +146,15 @@ class History(Struct, frozen=True):
     def with_first(self, scores: Scores) -> "History":
         return replace(self, first=self.first | _sane(scores))
 
+    def with_base(self, scores: Scores) -> "History":
+        """For a job whose weights before training nobody had scored."""
+        if not (scores := _sane(scores)):
+            return self
+        loss = _pooled(scores)
+        if both := (self.first.keys() & scores.keys()) - _differing(self.first, scores):
+            loss = self.points[0].loss + _pooled(scores, both) - _pooled(self.first, both)
+        return replace(self, first=scores, points=(LossPoint(0, 0, 0, loss), *self.points))
+
     def with_scores(
         self, scored: Candidate, full: Scores, briefs: Scores, voters: int
     ) -> "History":

@@ -95,6 +95,11 @@ class Record(Struct, frozen=True, kw_only=True):
         return not all(account.rebuildable for account in self.accounts.values())
 
     @property
+    def trained(self) -> int:
+        """Its number, or 0 if it only counts absences and has the weights before training."""
+        return self.number * any(each.server_set.edges for each in self.accounts.values())
+
+    @property
     def steps(self) -> dict[str, int]:
         return {client: len(account.saved) for client, account in self.accounts.items()}
 

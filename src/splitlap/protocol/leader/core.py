@@ -294,7 +294,7 @@ class Leader(Core):
         if self._start_unscored and started and ending in (None, "regroup", "diverged"):
             self._score_start(has_work, hurry=diverged)
         # The base model's score must be in the first checkpoint, or a rollback would lose it.
-        waits = diverged or self.evaluator.in_doubt or ending or not self.measures.record.number
+        waits = diverged or self.evaluator.in_doubt or ending or not self.measures.record.trained
         can_cut = self.open is None and not (self.evaluator.scoring and waits)
         if diverged and can_cut:
             self._finish("diverged")
@@ -356,7 +356,7 @@ class Leader(Core):
         patience = self._gather_seconds if is_void else self._patience
         returning = self.now - self._began_at < patience
         away = self.measures.roster - self.directory.owners.keys() - self.directory.suspects.keys()
-        scored = self.history.gathered_for(self.measures.record.number).full
+        scored = self.history.gathered_for(self.measures.record.trained).full
         return returning and bool(away - scored.keys())
 
     def _send_plan(self, admitting: bool, collecting: bool) -> None:
@@ -444,7 +444,7 @@ class Leader(Core):
                 number, self.version, self.merges, self.now, accounts, self.measures.tokens_before
             )
             self._next_checkpoint += 1
-            self._start_unscored = False
+            self._start_unscored &= self.measures.started_at is None
             self._work_at_cut = 0
             self.evaluator.note_cut(self.now)
             self.cadence.cut_at, self.cadence.cut_version = self.now, self.version

@@ -73,15 +73,18 @@ class Evaluator:
         if self.scoring is None:
             unscored = self._present().keys() - self.history.befores.keys() - self._caught_up
             self._caught_up |= unscored
-            self._latecomers = tuple(sorted(unscored)) if self.history.began_untrained else ()
+            has_use = newest.trained or self.history.began_untrained
+            self._latecomers = tuple(sorted(unscored)) if has_use else ()
             if self._latecomers:
-                self._begin(newest, t.StartEvaluation(last=True, latecomers=self._latecomers), now)
+                done = frozenset(self.history.gathered_for(0).full)
+                order = t.StartEvaluation(last=True, latecomers=self._latecomers, done=done)
+                self._begin(newest, order, now)
         return bool(self._latecomers) or self.score(newest, now, last=True)
 
     def score(self, newest: Record, now: float, last: bool = False) -> bool:
         """Returns whether that checkpoint's score is still to come."""
         history = self.history
-        if history.latest_checkpoint >= newest.number and not (last and history.latest_was_brief):
+        if history.latest_checkpoint >= newest.trained and not (last and history.latest_was_brief):
             return False
         if self.scoring is None:
             self.overtaken = False
@@ -94,7 +97,7 @@ class Evaluator:
             self._asked = {*(self._asked or ()), *self._present()} if last else None
             enough = None if last or self.in_doubt else self._at_each_server(offices)
             befores = history.befores if last else {}
-            done = frozenset(() if self._brief else history.gathered_for(newest.number).full)
+            done = frozenset(() if self._brief else history.gathered_for(newest.trained).full)
             self._begin(
                 newest, t.StartEvaluation(enough, self._brief, last, befores, done=done), now
             )
@@ -135,8 +138,10 @@ class Evaluator:
         record, self.scoring = self.scoring, None
         if self._latecomers:
             self._latecomers = ()
+            if not self.history.began_untrained:
+                self.history = self.history.with_base(self.history.gathered_for(0).full)
             return
-        parts, gathered = self._parts.values(), self.history.gathered_for(record.number)
+        parts, gathered = self._parts.values(), self.history.gathered_for(record.trained)
         full, briefs = gathered.full, gathered.briefs
         if self._asked is not None and self._present().keys() - self._asked - full.keys():
             return  # some came back meanwhile, and `score_last` asks them next
@@ -146,7 +151,7 @@ class Evaluator:
         few = self.overtaken or any(part.sampled for part in parts)
         among = len(self._present()) if few else 0
         scored = Candidate(
-            record.number,
+            record.trained,
             record.tokens_saved,
             record.seconds,
             record.saved,
@@ -159,7 +164,7 @@ class Evaluator:
         if self.in_doubt:
             return
         self.history, self.loss_rose = history, history.diverged
-        if briefs and (loss := history.loss_of(record.number)) is not None:
+        if briefs and (loss := history.loss_of(scored.number)) is not None:
             self.core.log("evaluate", checkpoint=record.number, loss=loss)
         elif record is self._start and not history.points:
             # Nothing speaks against the checkpoint that we began from, so never go back beyond it.
@@ -170,10 +175,11 @@ class Evaluator:
     def _gather(self, record: Record, part: t.Scored, now: float) -> None:
         if not self._outdated.isdisjoint(part.scores):
             return
-        if self._latecomers:
+        if self._latecomers and self.history.began_untrained:
             self.history = self.history.with_first(part.scores)
         else:
-            self.history = self.history.with_gathered(record.number, part.scores, part.briefs)
+            number = 0 if self._latecomers else record.trained
+            self.history = self.history.with_gathered(number, part.scores, part.briefs)
         if now - self._kept_at >= KEEP_SECONDS:
             self._kept_at = now
             self.core.emit(KeepScores())
