@@ -102,6 +102,13 @@ def test_scores_of_other_text_are_not_compared():
     assert scored(longer, 3, 1, 300, True, a=5).diverged
 
 
+@pytest.mark.parametrize(("batches", "befores"), [(8, {"a": 3}), (2, {})])
+def test_an_office_is_not_told_its_first_loss_on_other_text(batches, befores):
+    record = Record(history=scored(History().with_batches(8), 0, 1, full=True, a=3))
+    job = make_job(train(held_out_batches=batches))
+    assert Leader(job, 2, record, 1, ["server"], "model", 0).history.befores == befores
+
+
 def test_late_offices_can_tell_that_the_model_is_worse_than_its_base():
     history = scored(scored(History(), 0, 1, full=True, early=3), 1, 1, early=2)
     history = history.with_first(dict.fromkeys("abc", Sums(900, 300)))

@@ -83,6 +83,7 @@ class Gathered(Struct, frozen=True):
 
 
 class History(Struct, frozen=True):
+    batches: int | None = None  # in each office's full score
     first: Scores = {}  # full
     latest: Scores = {}
     best_briefs: Scores = {}
@@ -142,6 +143,11 @@ class History(Struct, frozen=True):
     def with_gathered(self, checkpoint: int, full: Scores, briefs: Scores) -> "History":
         had = self.gathered_for(checkpoint)
         return replace(self, gathered=Gathered(checkpoint, had.full | full, had.briefs | briefs))
+
+    def with_batches(self, batches: int) -> "History":
+        """With another number, the offices score the weights before training again."""
+        first = self.first if self.batches in (None, batches) else {}
+        return replace(self, batches=batches, first=first)
 
     def with_first(self, scores: Scores) -> "History":
         return replace(self, first=self.first | _sane(scores))

@@ -28,7 +28,7 @@ class Evaluator:
     ) -> None:
         self.core, self.servers, self.directory, self.measures = core, servers, directory, measures
         self._start = start = measures.record
-        self.history = start.history
+        self.history = start.history.with_batches(measures.job.train.scored_batches)
         self.loss_rose = self.history.diverged
         self.scoring: Record | None = None
         self.overtaken = False  # by a commit, so perhaps only a few offices score
