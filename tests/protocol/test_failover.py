@@ -310,6 +310,13 @@ def test_few_sit_out_and_no_broken_link_remains(unreached, out):
     assert left_out(unreached) == out
 
 
+def test_a_server_that_waits_at_a_silent_door_is_not_said_to_be_fetching():
+    lineup = Lineup()
+    lineup.expect_knocks(["a"], 0)
+    assert not lineup.notices(f.SILENCE_SECONDS + 1)
+    assert lineup.notices(9) == ["a is fetching a checkpoint."]
+
+
 def test_a_newcomer_sits_out_rather_than_a_member():
     assert left_out({"a": ["b"], "b": ["a"]}, members=["b"]) == {"a": ["b"]}
 

@@ -22,6 +22,7 @@ SILENCE_REMEMBERED_SECONDS = 180.0
 MOST_DOUBLINGS = 5
 QUICK_FETCH_SECONDS, QUICK_FETCH_SAVES = 5.0, 3  # whichever is longer
 FETCH_TERM_SECONDS = 30.0
+LONGEST_KNOCK_SECONDS = SILENCE_SECONDS + 2
 FETCHING = "it is still fetching a checkpoint"
 TOO_SLOW = "it is so slow that every step waited for it"
 
@@ -62,7 +63,7 @@ class Lineup:
     def notices(self, now: float) -> list[str]:
         cut = {name: f"it is cut off from {', '.join(x)}" for name, x in self._cut_off.items()}
         reasons = sorted((self.excluded(now) | cut).items())
-        late = self._awaited if now - self._knocked_at > QUICK_FETCH_SECONDS else []
+        late = self._awaited if now - self._knocked_at > LONGEST_KNOCK_SECONDS else []
         return [f"{name} sits out: {why}." for name, why in reasons if name in self.linked] + [
             f"{name} is fetching a checkpoint." for name in late
         ]
