@@ -18,6 +18,6 @@
 
 Shifting the other offices' old scores by the sample's change was rejected on paper: offices gain unequally from the base, by more than the limits.
 
-**Tests.** `tests/protocol/test_verdicts.py` has each case. In the first cases, the first office no longer ends the job, the best stays exportable, and a new `held_out_batches` costs nothing. Their set-up needs `--keep-names`, and a lone office now stops at half of its text. The case of the new office no longer makes the model worse, since the rate is cut to its share. The upgraded job keeps its best and goes back to it, and its curve is right.
+**Tests.** `tests/protocol/test_verdicts.py` has each case. In the first cases, the first office no longer ends the job, the best stays exportable, and a new `held_out_batches` costs nothing. Their set-up needs `--keep-names`, and a lone office now stops at half of its text. The case of the new office no longer makes the model worse, since the rate is cut to its share. The upgraded job keeps its best and goes back to it, and its curve is right. The retest's five cases each gave the right ending and export in one run. In the first, the export's loss in stock `transformers` went from 1.67 to 1.21.
 
 **Cost and limits.** Room for one more checkpoint. While most offices are away, no rise ends a job of under 32, and if it ends so, the notice says what the few found. A reported loss is that of the offices that scored the last checkpoint, however few.

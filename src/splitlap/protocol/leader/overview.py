@@ -133,8 +133,8 @@ def _notice(leader: Leader) -> str:
         f"Paused as faulty: {_some(sorted(paused))}." if paused else "",
         f"Micro-batches retired: {_some(sorted(retired))}." if retired else "",
         f"Micro-batches withdrawn: {_some(sorted(withdrawn))}." if withdrawn else "",
-        _absences(leader),
         _shortfall(leader) if leader.finished else "",
+        _absences(leader),
     ]
     return " ".join(filter(None, parts))
 
@@ -153,7 +153,8 @@ def _shortfall(leader: Leader) -> str:
         )
     before, after = history.before_and_after(last)
     is_worse = last and history.began_untrained and before and after and after > before
-    return "The model's held-out loss is higher than before training." if is_worse else ""
+    scorers = f"{len(history.latest)} of {len(leader.measures.roster)} offices scored it"
+    return f"The held-out loss is higher than before training ({scorers})." if is_worse else ""
 
 
 def _some(names: list[str]) -> str:
