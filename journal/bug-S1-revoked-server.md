@@ -19,7 +19,7 @@ A signed list of the good servers was rejected: an old copy of the operator's fo
 cluster has one server, so it still fails. Nothing that reaches the office differs from a cluster with no revocation, so the only cure is a signature of the root's that expires. That needs the operator's
 key online, and stops all training when it is not. Two revoked servers that answer first can also delay the news, a minute at a time.
 
-**The cases' set-up.** `cluster.json` now has a checksum, which must be removed before the file is edited.
+**The cases.** With a second, good server added to the first, the revoked one got 2,718 micro-batches before the fix and none after. The case of the list holds. `cluster.json` now has a checksum, which must be removed before the file is edited.
 
 **Cost.** Two handshakes an office a minute. A start waits about 3 s more if every other server is silent, and `check` and `fetch` up to 10 s. A server that 0.1.0 replaced has no revocation,
 since its serial is lost, and its address stays on offices' lists.

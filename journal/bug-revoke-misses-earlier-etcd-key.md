@@ -6,6 +6,6 @@
 
 **Fix.** It keeps them all, and `revoke` tries each. A server that 0.1.0 invited counts as having had the operator's.
 
-**Test.** The end of `test_revoking_a_server_fails_until_etcd_refuses_it`.
+**Test.** The end of `test_revoking_a_server_fails_until_etcd_refuses_it`. The first case holds.
 
 **Cost.** Revoking such a server needs new certificates for etcd, or `--erased`.
