@@ -73,20 +73,27 @@ def test_servers_and_the_operator_outlast_the_only_etcd_member_that_they_were_gi
         assert control.current_job(CLUSTER) == JOB
 
 
-@pytest.mark.xfail(
-    strict=True, raises=RegistryUnavailable, reason="etcd's later members were on the lost disk"
+KNOWS_NOBODY = pytest.mark.xfail(
+    strict=True, raises=RegistryUnavailable, reason="the first server's invite lists no other"
 )
-def test_a_server_that_lost_its_disk_finds_etcd_after_its_members_have_changed(tmp_path):
+
+
+@pytest.mark.parametrize(
+    ("lost", "running"), [("s1", "s0"), pytest.param("s0", "s1", marks=KNOWS_NOBODY)]
+)
+def test_a_server_that_lost_its_disk_finds_etcd_after_its_members_have_changed(
+    tmp_path, lost, running
+):
     with LocalEtcd(tmp_path / "etcd", list(loopback_hosts("a").values())) as etcd:
         new_cluster(etcd.settings)
         gone = replace(etcd.settings, endpoints=(f"https://{reserved_address()}",))
-        invite = replace(read_invite(Path("s1")), registry=msgspec.to_builtins(gone))
-        Path("s1").write_bytes(encode_invite(invite))
+        invite = replace(read_invite(Path(lost)), registry=msgspec.to_builtins(gone))
+        Path(lost).write_bytes(encode_invite(invite))
 
         async def beside_a_running_server():
             with ExitStack() as cleanup:
-                await open_doors(cleanup, [start_server("s0").server], pytest.fail)
-                return await asyncio.to_thread(start_server, "s1")
+                await open_doors(cleanup, [start_server(running).server], pytest.fail)
+                return await asyncio.to_thread(start_server, lost)
 
         assert asyncio.run(beside_a_running_server()).job == JOB
 

@@ -2,8 +2,9 @@
 
 import asyncio
 import shutil
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
@@ -14,16 +15,20 @@ from ports import reserved_address
 from splitlap.cli.main import main
 from splitlap.client import requests
 from splitlap.client.dialler import FROM_SERVER, OfficeOptions
+from splitlap.client.node import Office, _lasting
 from splitlap.errors import UserError
 from splitlap.job import Job, Model
 from splitlap.operator.cluster import init_cluster
 from splitlap.operator.monitoring.fleet import with_fleet
+from splitlap.operator.recovery import recover
 from splitlap.protocol import messages as m
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.status import Status
 from splitlap.server import node as node_module
 from splitlap.server import peers, upkeep, watch
+from splitlap.server.committer import open_generation
 from splitlap.server.enrol import open_server, serve
+from splitlap.server.poller import first_of
 from splitlap.server.supplies import Supplies
 from splitlap.storage.checkpoints import RECORD_FILE, seal
 from splitlap.storage.commit import ALIVE_LEASES, HEAD_KEY, Commit, Kept, read_commit
@@ -492,3 +497,162 @@ def test_a_server_that_is_cut_off_says_nothing_of_the_end_or_the_roster(story, m
         assert (settings.is_current, settings.servers) == (False, [])
         with pytest.raises(UserError, match="cannot reach its registry"):
             await requests.ask_settings(options)
+
+
+async def lead(tier, name, count, holders):
+    """One generation, which saves `count` checkpoints and keeps only the newest."""
+    leader = tier.nodes[name].watch
+    commit = await leader.take_commit()
+    await leader.swap(replace(commit, generation=commit.generation + 1, model="m"))
+    for _ in range(count):
+        commit = leader.own_commit
+        number = commit.next_checkpoint
+        reference, files = seal(number, commit.generation, {WEIGHTS_FILE: name.encode()})
+        for holder in holders:
+            store_of(Path(holder), "1").write(reference, files)
+        kept = (Kept(reference, holders),)
+        await leader.swap(replace(commit, checkpoints=kept, next_checkpoint=number + 1))
+    await tier.look()
+    return reference
+
+
+@pytest.mark.parametrize("outdated", [True, False])
+@pytest.mark.parametrize("generations", [1, 2])
+def test_work_that_unaware_servers_saved_past_is_kept_and_reported(story, outdated, generations):
+    @story
+    async def _(tier):
+        await tier.start("a", "x")
+        await lead(tier, "a", 1, ("a", "x"))
+        snapshot = tier.cluster.shared.get(HEAD_KEY).value
+        tier.stop("x")
+        work = await lead(tier, "a", 2, ("a",))
+        tier.stop("a")
+        if outdated:
+            tier.cluster.shared.put(HEAD_KEY, snapshot)
+        await tier.start("x")
+        for _ in range(generations):
+            await lead(tier, "x", 3, ("x",))
+        for _ in "first start", "second start":
+            await tier.start("a")
+            await lead(tier, "x", 1, ("a", "x"))
+            await upkeep.prune(tier.nodes["a"].watch, copies := tier.nodes["a"].copies)
+            assert copies.store.has(work) == outdated
+            assert ("up to number 3, are on a." in await tier.notice()) == outdated
+            tier.stop("a")
+        await tier.start("a")
+        shutil.rmtree("a/checkpoints")
+        assert "does not list" not in await tier.notice()
+
+
+class Training:
+    """Stands in for a server's part in a generation."""
+
+    job = JOB
+
+    async def serve(self, channel, hello):
+        channel.send(m.Redirect("taken on"))
+        await channel.receive(FROM_SERVER)
+
+
+HELLO = m.Hello(0, (1, 5), (), "0" * 64, 1, 0, "0" * 64)
+NOBODY_KNOWS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no server can read the revocation"
+)
+
+
+@pytest.mark.parametrize("cut", ["a", pytest.param("ab", marks=NOBODY_KNOWS)])
+def test_a_server_that_is_cut_off_hears_of_a_revocation_from_the_others(story, monkeypatch, cut):
+    @story
+    async def _(tier):
+        await tier.start("a")
+        dialler = await requests.open_dialler(tier.office())
+        await tier.start("b")
+        node, asked = tier.nodes["a"], asyncio.Event()
+        node.gathering.over.set()
+        node.tier.member = Training()
+        channel, _ = await dialler.greet(dialler.home)
+        channel.send(HELLO)
+        await channel.receive(FROM_SERVER)
+        for name in cut:
+            tier.cut_off(name, monkeypatch)
+        tier.cluster.revoke("office")
+        if "b" not in cut:
+            await tier.nodes["b"].watch.look()
+
+        def doubt(members, real=node.watch.server.roster.doubt):
+            asked.set()
+            return real(members)
+
+        monkeypatch.setattr(node.watch.server.roster, "doubt", doubt)
+        with closing(channel):
+            await first_of(node.keep_looking(), asked.wait())
+            assert all(each.closed for each in node._channels)
+        with pytest.raises(ChannelClosed):
+            await dialler.greet(dialler.home)
+
+
+@pytest.mark.parametrize("recovers", [True, False])
+def test_an_office_that_was_greeted_before_a_recovery_is_greeted_again(story, recovers):
+    """The recovery may use its block's id again, and only a greeting makes it forget that block."""
+
+    @story
+    async def _(tier):
+        await tier.start("a")
+        dialler = await requests.open_dialler(tier.office())
+        tier.nodes["a"].gathering.over.set()
+        channel, before = await dialler.greet(dialler.home)
+        if recovers:
+            recover(tier.cluster, [Path("a")])
+        await tier.look()
+        tier.nodes["a"].tier.member = Training()
+        channel.send(HELLO)
+        with closing(channel), pytest.raises(ChannelClosed) if recovers else ExitStack():
+            await channel.receive(FROM_SERVER)
+        channel, after = await dialler.greet(dialler.home)
+        channel.close()
+        assert (_lasting(after) != _lasting(before)) == recovers
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing that is left records it")
+@pytest.mark.parametrize("lost", ["enrolment", "revocation"])
+def test_an_invite_stays_ended_when_every_copy_of_the_roster_is_older(story, lost):
+    @story
+    async def _(tier):
+        await tier.start("a")
+        options = tier.office()
+        backup = tier.cluster.shared.scan("roster/")
+        if lost == "enrolment":
+            await requests.open_dialler(options)
+        else:
+            tier.cluster.revoke("office")
+        tier.stop("a")
+        shutil.rmtree("a")
+        for key, entry in backup.items():
+            tier.cluster.shared.put(key, entry.value)
+        await tier.start("a")
+        with suppress(UserError):
+            await requests.ask_settings(OfficeOptions(options.invite, Path("another")))
+            raise AssertionError("the invite worked")
+
+
+@pytest.mark.parametrize("outdated", [True, False])
+def test_an_office_starts_afresh_if_a_generations_number_is_used_again(story, outdated):
+    @story
+    async def _(tier):
+        office = Mock(_mark=(), is_astray=False, core=Mock(generation=1))
+        office.learner.snapshot.manifest.is_overtaken.return_value = False
+        snapshot = tier.cluster.shared.get(HEAD_KEY).value
+        for name in "ax":
+            await tier.start(name)
+            leader, engine = tier.nodes[name].watch, Mock(fingerprint="m")
+            engine.shape.width = engine.shape.client.size = 1
+            await leader.take_commit()
+            begin = await open_generation(JOB, Mock(job=JOB), [name], leader, engine)
+            welcome = m.Welcome(begin.generation, 1, 0, None, None, begin.marks)
+            channel = Mock(receive=AsyncMock(side_effect=[welcome, ChannelClosed("")]))
+            with suppress(ChannelClosed):
+                await Office._listen(office, channel)
+            tier.stop(name)
+            if outdated:
+                tier.cluster.shared.put(HEAD_KEY, snapshot)
+        assert (begin.generation, office.is_astray) == ((1, True) if outdated else (2, False))

@@ -136,3 +136,29 @@ def test_a_keeper_that_outlives_its_node_changes_no_file(tmp_path):
     keeper._socket.close()
     keeper.process.wait()
     assert {path: path.read_bytes() for path in tmp_path.iterdir()} == before
+
+
+UNWAKEABLE = pytest.mark.xfail(
+    strict=True, raises=RegistryUnavailable, reason="no signal wakes a paused container"
+)
+
+
+@pytest.mark.parametrize("wakes", [True, pytest.param(False, marks=UNWAKEABLE)])
+def test_a_keeper_that_is_frozen_with_the_lock_is_woken(registry, path, monkeypatch, wakes):
+    registry.put("key", b"old")
+    frozen = open_registry(RegistrySettings(path=str(path)))._entries
+    frozen.run("BEGIN IMMEDIATE", tuple)
+    keeper = psutil.Process(frozen._keeper.process.pid)
+    keeper.suspend()
+    os.waitpid(keeper.pid, os.WUNTRACED)
+    frozen._keeper._socket.sendall(b'["COMMIT", {}]\n')  # the rest of its statement
+    if not wakes:
+        monkeypatch.setattr(psutil.Process, "resume", lambda _: None)
+    try:
+        with contextlib.suppress(RegistryUnavailable):
+            registry.put("key", b"new")
+        if keeper.status() != psutil.STATUS_STOPPED:
+            frozen._keeper._socket.recv(99)
+        registry.put("key", b"new")
+    finally:
+        frozen._keeper.stop()

@@ -171,7 +171,7 @@ async def _train(dialler: Dialler, compute: Executor, log: EventLog) -> Ending:
                 if resolved is None:
                     continue
                 settings = resolved
-            if office is None or office.settings != _lasting(settings):
+            if office is None or office.is_astray or office.settings != _lasting(settings):
                 office = None  # its memory is needed for the new one
                 office = await _set_up(dialler, settings, compute, log)
         except OutOfHours:
@@ -253,6 +253,8 @@ async def _set_up(
 
 class Office:
     _evaluation: m.Evaluate  # the last that the compute thread began
+    _mark: tuple[int, ...] = ()  # of the last generation that it trained in
+    is_astray = False  # the servers know nothing of that one, so its blocks' ids may name others
 
     def __init__(
         self,
@@ -366,6 +368,10 @@ class Office:
                 case m.Welcome(generation):
                     if generation < self.core.generation:
                         raise ChannelClosed("it is behind the other servers")
+                    if self._mark and self._mark[0] not in message.marks:
+                        self.is_astray = True
+                        return None
+                    self._mark = message.marks[-1:]
                     if not self.core.generation:
                         self.learner.snapshot.note_accepted(self.dialler.options.job_folder)
                         end_early_reading(self.dialler.options)

@@ -16,15 +16,29 @@ MOVE_SECONDS = 1800.0  # for one server to get one checkpoint
 
 
 def shortage(cluster: Cluster, servers: Mapping[str, str], alive: set[str]) -> str:
-    """A notice, if a kept checkpoint has too few copies or a server could not serve the model."""
+    """A notice, if copies are short, or a server has checkpoints that the job has left behind."""
     commits = cluster.commits()
-    if not (kept := _kept(commits)):
+    if not _kept(commits):
         return ""
     up = {name: address for name, address in servers.items() if name in alive}
-    census = asyncio.run(peers.census(up, cluster.credentials))
-    if up and not census:  # this machine cannot reach them, which says nothing of their disks
+    told = asyncio.run(peers.holdings(up, cluster.credentials))
+    if up and not told:  # this machine cannot reach them, which says nothing of their disks
         return ""
-    needed = min(COPIES, len(servers)) or 1
+    census = {name: each.names for name, each in told.items()}
+    notice = _too_few(cluster, commits, census, min(COPIES, len(servers)) or 1)
+    if keepers := sorted(name for name, each in told.items() if each.strays):
+        newest = max(stray.number for each in told.values() for stray in each.strays)
+        notice += (
+            f" Checkpoints that the registry does not list, up to number {newest}, are on "
+            f"{', '.join(keepers)}. They may hold saved work, and stay until you remove them."
+        )
+    return notice.strip()
+
+
+def _too_few(
+    cluster: Cluster, commits: Sequence[Commit], census: Mapping[str, frozenset[str]], needed: int
+) -> str:
+    kept = _kept(commits)
     having = {reference: peers.having(census, reference) for reference in kept}
     still_kept = _kept(cluster.commits())  # one may have been pruned meanwhile
     if short := [each for each in kept if len(having[each]) < needed and each in still_kept]:

@@ -153,7 +153,7 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
             running=not ended,
             final=known.final if ended else None,
             resumed_at=time.time(),
-        )
+        ).after(known)
         if number is not None:
             at = max(time.time(), known.recovered_at + 1)
             commit = replace(commit, recovered_at=at, recovered_from=number)

@@ -173,6 +173,7 @@ class Welcome(Message, frozen=True):
     checkpoint: int
     block: BlockId | None  # which of those in the Hello to go on from
     account: Account  # with work that is not saved yet
+    marks: tuple[int, ...] = ()  # of the generations that led to this one, and last its own
 
 
 class Credit(Message, frozen=True):

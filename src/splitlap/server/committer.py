@@ -1,6 +1,7 @@
 """Carries out what the leader's rules decide, and makes every change to the commit record."""
 
 import asyncio
+import secrets
 import time
 from collections import deque
 from collections.abc import Callable, Mapping
@@ -31,6 +32,7 @@ from splitlap.storage.commit import Commit, Kept, Verdict
 from splitlap.storage.contents import Contents
 
 RATE_SECONDS = 20
+MARKS_KEPT = 16
 
 
 def waiting_status(job: Job, commit: Commit, notice: str) -> Status:
@@ -87,10 +89,12 @@ async def open_generation(
     if not servers.keys() >= set(members):
         raise GenerationOver("a server has been revoked")
     unbroken = not commit.running and job == start.job
+    marks = (*commit.marks, secrets.randbits(48))[-MARKS_KEPT:]
     await watch.swap(
         replace(
             commit,
             generation=commit.generation + 1,
+            marks=marks,
             leader=members[0],
             model=engine.fingerprint,
             shape=(engine.shape.width, engine.shape.client.size),
@@ -101,7 +105,7 @@ async def open_generation(
         )
     )
     addresses = {name: servers[name] for name in members}
-    return Begin(commit.generation + 1, job, addresses, commit.start, commit.running)
+    return Begin(commit.generation + 1, job, addresses, commit.start, commit.running, marks)
 
 
 class Committer:

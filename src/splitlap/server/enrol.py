@@ -12,7 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from splitlap.errors import UserError
-from splitlap.server.peers import KNOCK_PATH, answer_knock
+from splitlap.server import peers
 from splitlap.storage.registry import Registry, RegistrySettings, RegistryUnavailable, open_registry
 from splitlap.storage.roster import Roster
 from splitlap.storage.sightings import Sightings
@@ -45,7 +45,22 @@ class ServerIdentity:
     registry: Registry
     roster: Roster
     sightings: Sightings
+    first_peers: tuple[str, ...] = ()  # the addresses in its invite
     _logged: dict[str, float] = field(default_factory=dict)
+
+    async def ask_peer(self, address: str, endpoints: bool = False) -> peers.TellKnown:
+        """It is empty if that server does not answer."""
+        request, seconds = peers.AskKnown(endpoints), peers.CENSUS_SECONDS
+        told = await peers.ask(address, self.credentials, request, seconds, peers.KNOWN_PATH)
+        return told if isinstance(told, peers.TellKnown) else peers.TellKnown([], ())
+
+    async def ask_endpoints(self) -> list[str]:
+        """etcd's members, by the word of the servers in its invite that none shows as revoked."""
+        answers = await asyncio.gather(*(self.ask_peer(at, True) for at in self.first_peers))
+        claims = {x for told in answers for member in told.members for x in member.revocations}
+        revoked = {each.address for each in claims if each.is_signed_by(self.credentials.root)}
+        by_address = zip(self.first_peers, answers, strict=True)
+        return [each for at, told in by_address if at not in revoked for each in told.endpoints]
 
     def note_start(self) -> None:
         self.sightings.own = {
@@ -92,7 +107,9 @@ def open_server(invite_path: Path) -> ServerIdentity:
         if objection := roster.ending(identity):
             raise UserError(objection)
     sightings = Sightings(registry, invite.name)
-    return ServerIdentity(invite.name, invite.address, credentials, registry, roster, sightings)
+    return ServerIdentity(
+        invite.name, invite.address, credentials, registry, roster, sightings, (*invite.servers,)
+    )
 
 
 async def serve(
@@ -115,8 +132,10 @@ async def serve(
         if channel.path == SERVERS_PATH:
             roster = server.roster.last_read()
             channel.send(Servers(list(roster.servers.values()), roster.revocations))
-        elif channel.path == KNOCK_PATH and channel.peer.role == "server":
-            await answer_knock(channel)
+        elif channel.path == peers.KNOCK_PATH and channel.peer.role == "server":
+            await peers.answer_knock(channel)
+        elif channel.path == peers.KNOWN_PATH and channel.peer.role == "server":
+            await _tell_known(channel, server)
         elif channel.peer.role == "invite" or channel.path == ENROL_PATH:
             await _serve_enrolment(channel, server)
         else:
@@ -128,6 +147,13 @@ async def serve(
     return await listen(
         host, port, server.credentials, dispatch, patience, admit, server.note_caller
     )
+
+
+async def _tell_known(channel: Channel, server: ServerIdentity) -> None:
+    endpoints: tuple[str, ...] = ()
+    if await channel.receive(peers.DECODER) == peers.AskKnown(endpoints=True):
+        endpoints = await asyncio.to_thread(server.registry.learn_endpoints)
+    channel.send(peers.TellKnown(list(server.roster.last_read().members.values()), endpoints))
 
 
 async def _objection(roster: Roster, identity: Identity, issuer: str = "") -> str | None:

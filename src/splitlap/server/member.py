@@ -68,7 +68,7 @@ class Member:
         to_leader: Callable[[m.Message], None],
         untrained: Callable[[], Awaitable[Contents]],
     ) -> None:
-        self.generation, self.job = begin.generation, begin.job
+        self.generation, self.job, self._marks = begin.generation, begin.job, begin.marks
         self.sizes, self.replica, self.lanes = sizes, replica, lanes
         self._learnt = Learnt(start.layouts[0], begin.job)
         self._learnt_size, self._cut_of = self._learnt.layout.size, cache(begin.job.cut_of)
@@ -281,6 +281,8 @@ class Member:
                 payload = first_layers(order.payload, self._layers_at(link), self.job.model.cut)
                 self._channels[link].send(replace(order, payload=payload))
             case s.ToClient(link, message, report_flush) if link in self._channels:
+                if isinstance(message, m.Welcome):
+                    message = replace(message, marks=self._marks)
                 if isinstance(message, m.Collect):
                     self._set_limit(link)
                 flushed = partial(self._flushed, link) if report_flush else None

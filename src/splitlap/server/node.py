@@ -3,6 +3,7 @@
 import asyncio
 import gc
 import logging
+import random
 import time
 from contextlib import closing, suppress
 from dataclasses import dataclass
@@ -52,6 +53,7 @@ CLIENT_SILENCE_SECONDS = 10.0
 HELLO_WAITS_SECONDS = 8.0  # for a generation; then the office tries another server
 CUT_OFF_WAITS_SECONDS = 0.5
 CUT_OFF_SECONDS = 3.0  # since the registry last answered
+LATE_LOOK_SECONDS, PEERS_ASKED = 2.0, 3
 MOST_CONNECTIONS_A_PEER = 4
 LOAD_EVENT_SECONDS = 5.0
 UNPREPARED = "it was not ready to train, and its own log says why"
@@ -249,7 +251,7 @@ class Node:
                     await self.gathering.introduce(channel.peer.name, profile)
                     await self._serve_office(channel)
             case m.Hello() as hello if resolved:
-                await self._take_on(channel, hello, job)
+                await self._take_on(channel, hello, job, commit.resumed_at)
             case m.Fetch(commit.job):
                 with suppress(RegistryUnavailable):
                     await self._send_weights(channel, job, await self.watch.confirmed_commit())
@@ -266,7 +268,7 @@ class Node:
                     self._channels.pop(channel, None)  # so that the answer is not cut off
                     channel.send(m.Refused("this office has left the job."))
 
-    async def _take_on(self, channel: Channel, hello: m.Hello, job: Job) -> None:
+    async def _take_on(self, channel: Channel, hello: m.Hello, job: Job, resumed_at: float) -> None:
         """With no answer, the office tries another server."""
         came_early = self.tier.member is None
         # Without the registry no generation can begin here, and another server may have one.
@@ -284,6 +286,8 @@ class Node:
             if self.watch.commit.final is not None:
                 with suppress(RegistryUnavailable):
                     await self._tell_ending(channel, hello, job)
+        elif self.watch.commit.resumed_at != resumed_at:
+            return  # after a recovery, the ids of the blocks that it has may name others
         elif came_early and hello.home in self.tier.other_addresses:
             # After an outage, the offices wait at whichever servers were first to listen.
             channel.send(m.Redirect(hello.home))
@@ -367,8 +371,30 @@ class Node:
             whole = m.Weights(reference.number, files[WEIGHTS_FILE], steps, record.older_split)
             await send_in_pieces(channel, whole)
 
-    async def keep_looking(self) -> NoReturn:
+    async def keep_looking(self) -> None:
         """Follows the registry, and ends the connections of anyone who has been revoked."""
+        await first_of(self._follow_registry(), self._follow_peers())
+
+    async def _follow_peers(self) -> NoReturn:
+        """A server that has just lost the registry goes on training for some seconds."""
+        server = self.watch.server
+
+        async def ask(address: str) -> None:
+            ended = server.roster.doubt((await server.ask_peer(address)).members)
+            for channel in self._channels:
+                if channel.peer.name in ended and not channel.closed:
+                    channel.close("no longer a member")
+
+        async with asyncio.TaskGroup() as asking:
+            while True:
+                await asyncio.sleep(1)
+                is_late = time.monotonic() > self.watch.seen_at + LATE_LOOK_SECONDS
+                if self.tier.member and (is_late or self.watch.obstacle):
+                    others = [*{*self.watch.roster.servers.values()} - {server.address}]
+                    for address in random.sample(others, min(PEERS_ASKED, len(others))):
+                        asking.create_task(ask(address))
+
+    async def _follow_registry(self) -> NoReturn:
         while True:
             await asyncio.sleep(1)
             began = time.monotonic()

@@ -21,6 +21,7 @@ from splitlap.protocol.messages import Message
 from splitlap.protocol.status import Ending, Status
 from splitlap.protocol.tier_messages import ToLeaderMessage, ToShardMessage
 from splitlap.storage.checkpoints import Reference, copy_name
+from splitlap.storage.roster import Member
 from splitlap.wire.channel import PIECE_BYTES, Channel, ChannelClosed
 from splitlap.wire.connect import dial
 from splitlap.wire.credentials import Credentials
@@ -28,7 +29,7 @@ from splitlap.wire.sockets import split_address
 
 LARGEST_MESSAGE = 2**40  # from a peer that the operator vouches for
 CENSUS_SECONDS = 5.0
-KNOCK_PATH = "/knock"
+KNOCK_PATH, KNOWN_PATH = "/knock", "/known"
 PADDING = bytes(2**15)  # fills packets of any size, which a link with a wrong MTU loses
 KNOCK_SECONDS = 1.5  # time for TCP to send a lost SYN once more
 
@@ -39,6 +40,7 @@ class Begin(Message, frozen=True):
     members: dict[str, str]  # name: address, in rank order, the leader first
     start: Reference | None
     rollback: bool
+    marks: tuple[int, ...] = ()
 
 
 class Sealed(Message, frozen=True):
@@ -98,6 +100,18 @@ class AskCopies(Message, frozen=True):
 
 class TellCopies(Message, frozen=True):
     names: frozenset[str]
+    strays: tuple[Reference, ...] = ()
+
+
+class AskKnown(Message, frozen=True):
+    """From a server that cannot reach the registry."""
+
+    endpoints: bool
+
+
+class TellKnown(Message, frozen=True):
+    members: list[Member]
+    endpoints: tuple[str, ...]  # etcd's members, if they were asked for
 
 
 class AskStatus(Message, frozen=True):
@@ -111,7 +125,7 @@ class TellStatus(Message, frozen=True):
 DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
     ToLeaderMessage | ToShardMessage | Join | Knock | f.Knocked | f.TooSlow | f.Stored
     | Begin | Sealed | Stranded | Store | Over | Get | Piece | Answer | AskStatus | TellStatus
-    | AskCopies | TellCopies
+    | AskCopies | TellCopies | AskKnown | TellKnown
 )  # fmt: skip
 
 
@@ -154,27 +168,41 @@ async def download(
     return answer
 
 
-async def ask_copies(
-    address: str, credentials: Credentials, request: AskCopies, seconds: float
-) -> frozenset[str] | None:
+async def ask(
+    address: str, credentials: Credentials, request: Message, seconds: float, path: str = "/"
+) -> Message | None:
     """None if it does not answer in time."""
     with suppress(ChannelClosed, TimeoutError):
         async with asyncio.timeout(seconds):
-            with closing(await dial(address, credentials, silence=SILENCE_SECONDS)) as channel:
+            call = dial(address, credentials, silence=SILENCE_SECONDS, path=path)
+            with closing(await call) as channel:
                 channel.send(request)
-                answer = await Reader(channel).receive()
-                return answer.names if isinstance(answer, TellCopies) else None
+                return await Reader(channel).receive()
     return None
+
+
+async def ask_copies(
+    address: str, credentials: Credentials, request: AskCopies, seconds: float
+) -> frozenset[str] | None:
+    answer = await ask(address, credentials, request, seconds)
+    return answer.names if isinstance(answer, TellCopies) else None
+
+
+async def holdings(
+    servers: Mapping[str, str], credentials: Credentials, prune: bool = False
+) -> dict[str, TellCopies]:
+    """Of each server that answers."""
+    request = AskCopies(prune=prune)
+    asking = (ask(at, credentials, request, CENSUS_SECONDS) for at in servers.values())
+    answers = zip(servers, await asyncio.gather(*asking), strict=True)
+    return {server: told for server, told in answers if isinstance(told, TellCopies)}
 
 
 async def census(
     servers: Mapping[str, str], credentials: Credentials, prune: bool = False
 ) -> dict[str, frozenset[str]]:
     """The copies of each server that answers."""
-    request = AskCopies(prune=prune)
-    asking = (ask_copies(at, credentials, request, CENSUS_SECONDS) for at in servers.values())
-    answers = zip(servers, await asyncio.gather(*asking), strict=True)
-    return {server: names for server, names in answers if names is not None}
+    return {x: told.names for x, told in (await holdings(servers, credentials, prune)).items()}
 
 
 def having(census: Mapping[str, frozenset[str]], reference: Reference) -> list[str]:

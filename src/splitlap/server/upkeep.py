@@ -61,7 +61,7 @@ class Upkeep:
         async with asyncio.timeout(peers.CENSUS_SECONDS):
             if request.prune:
                 await prune(self._watch, self._current)
-            return peers.TellCopies(await self._held())
+            return peers.TellCopies(await self._held(), await self._watch.strays())
 
     async def repair(self) -> None:
         """One round."""

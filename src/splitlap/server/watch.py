@@ -21,6 +21,7 @@ from splitlap.protocol.generation import LEASE_SECONDS
 from splitlap.protocol.status import Sighting, Status
 from splitlap.server.enrol import ServerIdentity
 from splitlap.storage import commit as keys
+from splitlap.storage.checkpoints import Reference
 from splitlap.storage.commit import (
     AHEAD_LEASES,
     RECOVER,
@@ -35,7 +36,7 @@ from splitlap.storage.commit import (
 )
 from splitlap.storage.files import encode_sealed, write_file
 from splitlap.storage.jobs import JobRegistry, job_folder, other_jobs
-from splitlap.storage.ownership import require_known, require_unused, strays
+from splitlap.storage.ownership import require_known, require_unused, strays, strays_left
 from splitlap.storage.registry import RegistryUnavailable
 from splitlap.storage.registry_copy import (
     REGISTRY_FILE,
@@ -51,8 +52,8 @@ from splitlap.text import printable
 AHEAD_SECONDS = 6.0
 LEARN_SECONDS = 3.0
 STRAYS = (
-    "The registry does not list checkpoints %s in %s, which may be another cluster's or given up "
-    "in a recovery. They stay until you remove them."
+    "The registry does not list checkpoints %s in %s, which may be another cluster's, or saved "
+    "work that a recovery or an outdated registry left behind. They stay until you remove them."
 )
 
 _log = logging.getLogger(__name__)
@@ -95,6 +96,12 @@ class Witness:
         self._learnt_at = -LEARN_SECONDS
         self._noting = threading.Lock()
         self.learn_endpoints()
+        if copy is None:
+            try:
+                server.registry.get(keys.OWNER_KEY)
+            except RegistryUnavailable:  # every member in its invite may have been replaced
+                told = asyncio.run(server.ask_endpoints())
+                self._endpoints = server.registry.learn_endpoints(told)
         commit = self._read_any_commit()[0]
         if copy is None:
             require_known(folder, commit)
@@ -158,6 +165,11 @@ class Witness:
             invite=self._invite,
         )
         self._disk.submit(self._write)
+
+    def strays_left(self) -> list[Reference]:
+        with suppress(OSError):
+            return strays_left(self._folder, self.record)
+        return []
 
     def _write(self) -> None:
         old, new = self.record or self._written, self._latest
@@ -241,6 +253,11 @@ class Watch:
         """The record of the last look."""
         return await asyncio.wrap_future(self._disk.submit(lambda: self.record))
 
+    async def strays(self) -> tuple[Reference, ...]:
+        if not (self.record and self.record.strays):
+            return ()
+        return tuple(await asyncio.wrap_future(self._disk.submit(self._witness.strays_left)))
+
     async def campaign(self) -> str:
         """Takes or renews the leader's lease if it is to be had, and returns who has it."""
         self._hold = self._threads.submit(
@@ -275,6 +292,7 @@ class Watch:
 
     async def swap(self, commit: Commit, unless: Callable[[], bool] = lambda: False) -> None:
         """The commit. It fails if anyone else has changed the record since this server last did."""
+        commit = commit.after(self.own_commit)
         try:
             while True:
                 try:

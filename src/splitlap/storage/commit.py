@@ -36,6 +36,7 @@ HEAD_FILE = "head.json"  # a copy, for when the registry is not running
 STATUS_FILE = "status.json"
 
 Position = tuple[float, int, int, int]
+LINEAGE_KEPT = 200
 
 
 class RegistryLost(UserError):
@@ -80,6 +81,9 @@ class Commit(Struct, frozen=True, kw_only=True):
     gathers: bool = False  # nothing has been saved since a resume
     renews_grace: bool = False  # the absences in `start` count no more
     recovered_from: int = 0  # that checkpoint
+    # The number and digest of each generation's first checkpoint, since numbers alone can repeat.
+    lineage: tuple[tuple[int, str], ...] = ()
+    marks: tuple[int, ...] = ()  # a random one for each of the last generations, saved or not
 
     @property
     def newest(self) -> Reference | None:
@@ -116,6 +120,22 @@ class Commit(Struct, frozen=True, kw_only=True):
             return self
         renews = self.renews_grace or self.is_incomplete
         return replace(self, final=None, resumed_at=now, gathers=True, renews_grace=renews)
+
+    def after(self, base: "Commit") -> "Commit":
+        """With the lineage of the checkpoints that it adds to `base`."""
+        lineage, last = base.lineage, base.newest
+        for each in (kept.reference for kept in self.checkpoints):
+            if each.number >= base.next_checkpoint:
+                if not (last and last.generation == each.generation):
+                    lineage = (*lineage, (each.number, each.digest[:16]))
+                last = each
+        return replace(self, lineage=lineage[-LINEAGE_KEPT:])
+
+    def descends_from(self, earlier: "Commit") -> bool:
+        """Whether it is known to have come by way of the newest checkpoint of `earlier`."""
+        number = earlier.newest.number if earlier.newest else 0
+        ours, theirs = ([x for x in each.lineage if x[0] <= number] for each in (self, earlier))
+        return number < self.next_checkpoint and ours[-1:] == theirs[-1:]
 
     @property
     def _verdict(self) -> Verdict | None:

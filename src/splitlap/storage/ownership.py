@@ -47,6 +47,13 @@ def strays(folder: Path, old: RegistryCopy | None, new: RegistryCopy) -> tuple[R
     after = {job.commit.job: job.commit.next_checkpoint for job in new.jobs}
     unmoved = [x.commit for x in old.jobs if after.get(x.commit.job) == x.commit.next_checkpoint]
     dropped = {kept.reference for commit in unmoved for kept in commit.checkpoints} - listed
+    # Servers that knew no better may have saved past this work, on an outdated registry.
+    commits = {job.commit.job: job.commit for job in new.jobs}
+    for seen in (job.commit for job in old.jobs):
+        if not commits.get(seen.job, Commit()).descends_from(seen):
+            found = store_of(folder, seen.job).references()
+            dropped |= {each for each in found if each.number <= seen.next_checkpoint}
+            dropped |= {kept.reference for kept in seen.checkpoints}
     went_back = old.commit.recovered_at != new.commit.recovered_at
     if not (dropped or went_back):
         return old.strays
@@ -56,6 +63,11 @@ def strays(folder: Path, old: RegistryCopy | None, new: RegistryCopy) -> tuple[R
         for each in _found(folder)
         if each not in listed and (each in dropped or each in old.strays or each.number > given_up)
     )
+
+
+def strays_left(folder: Path, copy: RegistryCopy | None) -> list[Reference]:
+    """Those that the operator has not removed."""
+    return [each for each in _found(folder) if each in copy.strays] if copy and copy.strays else []
 
 
 def _found(folder: Path) -> list[Reference]:

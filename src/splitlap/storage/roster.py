@@ -118,11 +118,15 @@ class RosterView:
 
 
 class Roster:
-    """Every call but `vouches_for` and `last_read` blocks, and may raise `RegistryUnavailable`."""
+    """Calls block, and may raise `RegistryUnavailable`.
+
+    `vouches_for`, `last_read` and `doubt` do neither.
+    """
 
     def __init__(self, registry: Registry) -> None:
         self._registry = registry
         self._known: dict[str, Member] = {}
+        self._doubted: set[str] = set()
         self._learning = threading.Lock()
         self._scanned: tuple[Entry | None, float, RosterView] = (
             None,
@@ -141,7 +145,22 @@ class Roster:
                     list(writers.map(self._write_back, forgotten))
                 self._mark_change()
             self._scanned = (marker, time.monotonic(), view)
+        self._doubted = set()
         return view
+
+    def doubt(self, told: Iterable[Member]) -> set[str]:
+        """Whose invites another server says have ended. Nothing vouches for them until a `read`.
+
+        Its word is not kept: that server may itself have been revoked.
+        """
+        known, ended = self.last_read().members, set()
+        for each in told:
+            if (ours := known.get(each.name)) and ours.state == "active":
+                merged = _merged(ours, each) or ours
+                if (merged.serial, merged.state) != (ours.serial, "active"):
+                    ended.add(each.name)
+        self._doubted |= ended
+        return ended
 
     def remember(self, members: Iterable[Member]) -> dict[str, Member]:
         """Merges in another copy of this roster, which the next `read` passes on."""
@@ -162,7 +181,8 @@ class Roster:
 
     def vouches_for(self, identity: Identity) -> bool:
         """Whether the last `read` is enough to admit this peer. If not, ask for `objection`."""
-        return _full_objection(self._scanned[2].members.get(identity.name), identity) is None
+        member = self._scanned[2].members.get(identity.name)
+        return identity.name not in self._doubted and _full_objection(member, identity) is None
 
     def objection(self, identity: Identity) -> str | None:
         """Why the registry, as it is now, does not admit this peer."""

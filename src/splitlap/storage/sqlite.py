@@ -7,10 +7,12 @@ import sys
 import threading
 import weakref
 from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, TypeVar
 
 import msgspec
+import psutil
 
 from splitlap.storage.files import make_folder
 from splitlap.storage.registry import Entry, RegistryUnavailable
@@ -18,6 +20,8 @@ from splitlap.storage.registry import Entry, RegistryUnavailable
 Row = TypeVar("Row")
 
 ANSWER_SECONDS = 10  # reached only if the disk hangs: a keeper gives up on a lock sooner
+
+KEEPER = Path(__file__).with_name("sqlite_keeper.py")
 
 ENTRIES = """
 PRAGMA journal_mode = WAL;
@@ -111,6 +115,8 @@ class _Database:
             rows: list[Row] | str = msgspec.json.decode(answer, type=list[row] | str)  # type: ignore[valid-type]
             if isinstance(rows, str):
                 keeper.stop()  # the cause may be its own, such as a limit that it inherited
+                if "locked" in rows:
+                    _wake_keepers(self._path)
                 raise RegistryUnavailable(f"{self._path}: {rows}")
             self._keeper = keeper
         return rows
@@ -122,11 +128,10 @@ class _Keeper:
     def __init__(self, path: Path, setup: str) -> None:
         make_folder(path.parent)
         os.close(os.open(path, os.O_CREAT | os.O_RDONLY, 0o600))
-        script = Path(__file__).with_name("sqlite_keeper.py")
         self._socket, far_end = socket.socketpair()
         with far_end:
             self.process = subprocess.Popen(
-                [sys.executable, "-I", "-S", script, path, setup],
+                [sys.executable, "-I", "-S", KEEPER, path, setup],
                 stdin=far_end.fileno(),
                 stdout=far_end.fileno(),
                 stderr=subprocess.DEVNULL,
@@ -146,6 +151,16 @@ class _Keeper:
             self.stop()  # so that the statement cannot land after later ones
             raise
         return answer
+
+
+def _wake_keepers(path: Path) -> None:
+    """One that was stopped inside a statement has the lock until it has finished that."""
+    for process in psutil.process_iter():
+        with suppress(psutil.Error, OSError, ValueError):
+            if process.status() == psutil.STATUS_STOPPED:
+                script, file, _ = process.cmdline()[3:]
+                if Path(script).name == KEEPER.name and path.samefile(file):
+                    process.resume()
 
 
 def _stop(process: subprocess.Popen[bytes], near_end: socket.socket) -> None:
