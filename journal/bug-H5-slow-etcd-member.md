@@ -10,8 +10,12 @@
 - **Afterwards.** The script holds. On an overloaded machine, the next checkpoint came 19 s after the leader was killed.
 - **Cost.** While one member hangs and the one in use is slow, a call may lose 2 s on the hung one, once in 30 s.
 
-**Still open.** The learnt members are kept on the server's disk. If that is lost after every member in its invite has been
-replaced, the server waits for ever, until it is invited again. An independent test of this fix found that, and
-`test_a_server_that_lost_its_disk_finds_etcd_after_its_members_have_changed` is expected to fail. Not tried, for lack of
-time: ask the servers in the invite for etcd's members. The first server's invite lists none, so it would have to listen
-before it has a registry, and be told.
+## A lost disk
+
+The learnt members are kept on the server's disk. If that was lost after every member in its invite had been replaced, the
+server waited for ever. An independent test of this fix found that. Now a server with no `registry.json` that reaches no member
+asks the servers in its invite for etcd's members. It passes over an address that a signed revocation names, and etcd must
+still show a certificate of its authority. The test is `test_a_server_that_lost_its_disk_finds_etcd_after_its_members_have_changed`.
+
+**Still open,** if none of those servers is left either. The first server's invite lists none, and that case of the test is
+expected to fail. Left to try: it could listen before it has a registry, and be told by the others.

@@ -14,3 +14,10 @@
 - **Limits.** When every copy of the roster is from before an enrolment or a revocation, nothing on the servers' side knows
   of it. So the spent invite works until its office next connects, and a revocation must be repeated. An office whose
   certificate is from a server that is no longer in the roster needs a new invite.
+
+**Still open.** `test_an_invite_stays_ended_when_every_copy_of_the_roster_is_older` is expected to fail for both. After such a
+restore, the registry and every folder are byte for byte those of a cluster in which nothing happened, so no rule on the
+servers' side can tell the two apart. [Signed revocations](bug-S1-revoked-server.md) do not help: they are in the roster too,
+and offices keep only those of servers. Weighed and not built: `recover` could end every invite, which locks out all good
+offices and misses a restore of whole machines. Left to try: offices could hand signed revocations back to the servers, which
+would bring back a server's revocation, though not an office's.

@@ -14,4 +14,14 @@
   etcd must not advertise a way round the cut, and an edited `cluster.json` must lose its checksum.
 - **Cost.** `fetch` needs the registry, so etcd's quorum must stay up with the last server. A server cannot tell "the others
   were shut down" from "the others went on without me". With three servers, nothing is saved while one is cut from etcd.
-  For up to 12 s, a follower that has just been cut off can still train an office that has just been revoked.
+
+## The 12 s before it leaves
+
+A server that had just been cut off still trained an office that had just been revoked. Now a member whose look has failed,
+or is 2 s late, asks three other servers for their rosters each second. It hangs up on anyone whose invite has ended there,
+and admits them again only on the registry's word. It does not merge those rosters, since a revoked server could then
+write to etcd through it. The test is `test_a_server_that_is_cut_off_hears_of_a_revocation_from_the_others`.
+
+**Still open.** If no server that it reaches can read the registry, none knows, and the office trains for up to 12 s. The test's
+second case is expected to fail. Left to try: `revoke` could tell the servers itself, or wait out the 12 s. Leaving at once
+would undo unsaved work at every election in etcd.

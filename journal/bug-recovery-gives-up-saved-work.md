@@ -22,5 +22,4 @@ Afterwards each finder's script held. The first had to accept that the servers w
 Each look at the registry, once a second on each server, has two more reads. A forgotten server that returns with later
 work stops the job until the operator decides, or stops that server.
 
-A commit record has no ancestry. So if three servers that know nothing better save past the lost work while all who know
-are down, those then follow, and prune it.
+Servers that know nothing better can still [save past the lost work](bug-saved-past-lost-work.md), which is then kept.

@@ -9,5 +9,4 @@
 - **Afterwards.** The script held, and the loop lost nothing in 150 rounds.
 - **Cost.** None.
 
-A related lead was only read: a keeper that is frozen inside a statement blocks all writers. Its server kills it after 10 s.
-If both are frozen, as with a paused container, nothing is saved until they thaw. That takes etcd to avoid.
+A related lead was [a frozen keeper](bug-frozen-sqlite-keeper.md).

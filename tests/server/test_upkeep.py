@@ -23,11 +23,13 @@ from splitlap.operator.monitoring.fleet import with_fleet
 from splitlap.operator.recovery import recover
 from splitlap.protocol import messages as m
 from splitlap.protocol.ledger import Record
+from splitlap.protocol.shard.effects import ToClient
 from splitlap.protocol.status import Status
 from splitlap.server import node as node_module
 from splitlap.server import peers, upkeep, watch
 from splitlap.server.committer import open_generation
 from splitlap.server.enrol import open_server, serve
+from splitlap.server.member import Member
 from splitlap.server.poller import first_of
 from splitlap.server.supplies import Supplies
 from splitlap.storage.checkpoints import RECORD_FILE, seal
@@ -648,7 +650,9 @@ def test_an_office_starts_afresh_if_a_generations_number_is_used_again(story, ou
             engine.shape.width = engine.shape.client.size = 1
             await leader.take_commit()
             begin = await open_generation(JOB, Mock(job=JOB), [name], leader, engine)
-            welcome = m.Welcome(begin.generation, 1, 0, None, None, begin.marks)
+            member = Mock(_channels={0: Mock()}, _marks=begin.marks)
+            Member._carry_out(member, ToClient(0, m.Welcome(begin.generation, 1, 0, None, None)))
+            welcome = member._channels[0].send.call_args.args[0]
             channel = Mock(receive=AsyncMock(side_effect=[welcome, ChannelClosed("")]))
             with suppress(ChannelClosed):
                 await Office._listen(office, channel)
