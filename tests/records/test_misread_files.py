@@ -5,6 +5,7 @@ import csv
 import io
 import json
 import os
+import signal
 import zlib
 from email.message import EmailMessage
 
@@ -17,7 +18,6 @@ from making_files import pdf, read_back, saved, words
 from splitlap.records import workers
 from splitlap.records.documents import Text
 from splitlap.records.folder import read_documents
-from splitlap.records.formats import guard
 from splitlap.records.report import Report
 
 NOTES = [f"She will pay the rent on day {n} at the latest." for n in range(6)]
@@ -206,12 +206,16 @@ def test_a_page_that_ends_its_reader_costs_only_itself(tmp_path, monkeypatch, fa
         from splitlap.records.formats import pdf as reader
 
         def page(document, index, problems, real=reader._page):
-            while index == 1:
-                if fault == "crashes":
-                    os._exit(1)
+            if index == 1 and fault == "crashes":
+                os._exit(1)
+            # Only this page's time is cut short, and only if the guard has set a limit on it.
+            if index == 1 and 0 < signal.getitimer(signal.ITIMER_VIRTUAL)[0] < 21:
+                signal.setitimer(signal.ITIMER_VIRTUAL, 0.01)
+                while True:
+                    pass
             return real(document, index, problems)
 
-        reader._page, guard.PART_SECONDS = page, 1
+        reader._page = page
         return workers._read(*arguments)
 
     monkeypatch.setattr(workers, "_read", faulty)
@@ -221,8 +225,6 @@ def test_a_page_that_ends_its_reader_costs_only_itself(tmp_path, monkeypatch, fa
 
 def test_a_small_file_gets_little_time(tmp_path, monkeypatch):
     def allowed(*arguments):
-        import signal
-
         workers._read(*arguments)
         return [(None, Text(str(signal.getitimer(signal.ITIMER_PROF)[0])))]
 
