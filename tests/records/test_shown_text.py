@@ -37,6 +37,8 @@ def in_a_cell(value, number_format):
         ("SECRET", '0;0;0;"withheld"', "withheld"),
         (14, 'General" days"', "14 days"),
         (12, "@", "12"),
+        (0, r'_-"£"* #,##0.00_-;\-"£"* #,##0.00_-;_-"£"* "-"??_-;_-@_-', "£-"),
+        (0, "£#,##0.00", "£0.00"),
         (1.5, "# ?/?", "1.5"),
         (1200, "0.0E+00", "1200"),
     ],
@@ -101,6 +103,13 @@ def test_dim_ink_under_a_black_marker_or_its_own_colour_is_concealed(kind, ink, 
     assert (text, bool(problems)) == (("Pay SECRET", False) if is_bright else ("Pay", True))
 
 
+@pytest.mark.parametrize("marker", [b"highlight", b"chcbpat"])
+def test_blue_on_blue_as_libreoffice_writes_it(marker):
+    start = rb"{\rtf1{\colortbl;\red0\green0\blue0;\red0\green0\blue255;}Pay "
+    content = start + rb"{\loch\cf2\%b2\loch" % marker + b"\nSECRET}}"
+    assert read_back("a.rtf", content) == ("Pay", [(None, CONCEALED)])
+
+
 def test_the_older_format_knows_each_highlight():
     blue = {doc.INK: b"\0\0\xff\0"}
     assert doc._is_concealed(blue | {doc.HIGHLIGHT: b"\2"}, {}, None)
@@ -115,6 +124,10 @@ def test_the_older_format_knows_each_highlight():
         "On 3 May the judge wrote:\nIt is well founded.",
         "On 3 May at 10:30 we served notice. She replied at once, and wrote:\nI will not go.",
         "On 3 May we served notice",
+        "On 3 May at 10:30 the landlord changed the locks and his agent then wrote:\nGet out.",
+        "On 3 May at 10:30, Judge Venn wrote:\nIt is well founded.",
+        "On 3 May we were evicted, and agent@example.com wrote:\nGet out.",
+        "Note this.\n-- Original lease is lost --\nWe have a copy.",
     ],
 )
 def test_a_writers_own_words_are_not_taken_for_an_attribution(own, reply):
@@ -146,7 +159,13 @@ def test_a_sum_at_the_top_of_each_page_is_no_running_header():
     assert all(due in text for due in ("1215", "1530", "1845")) and "Ashby" not in text
 
 
-@pytest.mark.parametrize("note", ["[//]: # (SECRET)", '[comment]: <> "SECRET"', "[SECRET]: #"])
+@pytest.mark.parametrize(
+    "note",
+    [
+        *("[//]: # (SECRET)", '[comment]: <> "SECRET"', "[SECRET]: #"),
+        *("[//]: # (A\nSECRET)", '[//]: #\n  "A\nSECRET"', "[A\nSECRET]: <>"),
+    ],
+)
 def test_a_comment_written_as_a_link_is_left_out(note):
     text, problems = read_back("a.md", f"Pay.\n\n{note}\n[act]: #part-2\n".encode())
     assert (text.split(), problems) == (["Pay.", "[act]:", "#part-2"], [(None, CONCEALED)])

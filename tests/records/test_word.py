@@ -20,7 +20,7 @@ from PIL import Image as Picture
 
 from splitlap.records.documents import Unusable
 from splitlap.records.formats import readers
-from splitlap.records.formats.colours import COVERED
+from splitlap.records.formats.colours import COVERED, LINED
 from splitlap.records.formats.found import CHOICES, CONCEALED, SYMBOLS
 from splitlap.records.formats.html import LINKED
 from splitlap.records.formats.xlsx import CONDITIONAL, UNCOMPUTED
@@ -238,7 +238,6 @@ def test_a_cell_under_a_picture_is_left_out():
         ("<div style='margin-top:-2em;height:2em;background-color:white'></div>", True),
         ("<img src=a.png style='position:relative;top:-30px'>", True),
         ("<style>@media screen {p::after {position:absolute;background:red}}</style>", True),
-        ("<div style='position:absolute;height:1px;background:#000'></div>", False),
         ("<div style='position:fixed;background:#000;display:none'></div>", False),
         ("<div style='position:relative;background:#000'></div>", False),
     ],
@@ -246,6 +245,19 @@ def test_a_cell_under_a_picture_is_left_out():
 def test_a_page_with_a_box_that_may_lie_over_its_text_is_not_trusted(box, covers):
     expected = ("", [(None, COVERED)]) if covers else ("Pay it.", [])
     assert read_back("a.html", f"<p>Pay it.</p>{box}".encode()) == expected
+
+
+@pytest.mark.parametrize("ink", ["height:1px;background:#000", "border-top:1px solid red"])
+def test_a_page_with_a_line_that_may_cross_its_text_is_read_and_named(ink):
+    page = f"<p>Pay it.</p><div style='position:absolute;{ink}'></div>"
+    assert read_back("a.html", page.encode()) == ("Pay it.", [(None, LINED)])
+
+
+@pytest.mark.parametrize("ending", ["docx", "doc", "odt", "rtf"])
+def test_so_is_a_word_processors_file(ending):
+    content = (SAMPLES / f"lined.{ending}").read_bytes()
+    assert read_back("a.doc", content) == ("The old offer stands.", [(None, LINED)])
+    assert (None, LINED) not in read_back("a.doc", (SAMPLES / f"lease.{ending}").read_bytes())[1]
 
 
 def test_a_style_sheet_that_is_not_read_is_named():

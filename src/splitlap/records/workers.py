@@ -4,6 +4,7 @@ The formats that are read whole go to other processes, even on one core. Their p
 code, so there a file that crashes one, or takes too much time or memory, costs only itself.
 """
 
+import ctypes
 import io
 import os
 import resource
@@ -26,7 +27,8 @@ LEAST_SECONDS, MOST_SECONDS = 60, 1800  # of processor time, for one file
 BYTES_A_SECOND = 1000  # between those; a page of a PDF has more, and takes a tenth as long
 MOST_FATAL_PARTS = 3
 AHEAD = 8  # files for each core
-IDLE_SECONDS = 20  # so that a worker does not outlive an office that was killed
+IDLE_SECONDS = 20  # after which a worker gives its memory back
+PR_SET_PDEATHSIG = 1
 
 Source = Path | Attachment
 
@@ -134,11 +136,14 @@ def _new_pool(size: int) -> Any:
 
     one_thread = {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"}
     return loky.ProcessPoolExecutor(
-        size, timeout=IDLE_SECONDS, initializer=_confine, env=one_thread
+        size, timeout=IDLE_SECONDS, initializer=_confine, initargs=(os.getpid(),), env=one_thread
     )
 
 
-def _confine() -> None:
+def _confine(office: int) -> None:
+    ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
+    if os.getppid() != office:  # it ended while this worker started
+        os._exit(1)
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # the office stops its workers
     os.dup2(os.open(os.devnull, os.O_WRONLY), 1)  # openpyxl prints, which spoilt `preview --json`
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))  # a dump would hold the file's text

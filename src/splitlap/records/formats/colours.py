@@ -14,6 +14,10 @@ COVERED = (
     "has a box or a picture that may lie over its text; save it as PDF, where only what is under "
     "it is left out"
 )
+LINED = (
+    "has a drawn line, and any text that it crosses out is learnt; save it as PDF, where that is "
+    "left out"
+)
 # Word's highlights, in the order of their numbers in a DOC file.
 HIGHLIGHTS: dict[str, Colour] = {
     "black": BLACK,
@@ -49,13 +53,17 @@ def is_tiny(size: float | None) -> bool:
     return size is not None and size < SMALLEST_TYPE
 
 
+def is_thin(width: float, height: float) -> bool:
+    return min(width, height) < THINNEST_COVER
+
+
 def refuse_cover(width: float, height: float, fill: Colour | None, behind: bool) -> None:
     """For anything that is not clear, and that the text does not flow around.
 
     Only laying out the page would tell which words are under it, so none can be trusted.
     Behind the text, only a black shape conceals it.
     """
-    if min(width, height) >= THINNEST_COVER and (not behind or blends(BLACK, None, fill)):
+    if not is_thin(width, height) and (not behind or blends(BLACK, None, fill)):
         raise Unusable(COVERED)
 
 

@@ -17,9 +17,11 @@ from splitlap.records.documents import Unusable
 from splitlap.records.formats.colours import (
     BLACK,
     HIGHLIGHTS,
+    LINED,
     WHITE,
     Colour,
     blends,
+    is_thin,
     is_tiny,
     refuse_cover,
 )
@@ -52,7 +54,7 @@ SIZE, RAISED, ROW_END, CELL_SHADING = 0x4A43, 0x2A48, 0x2417, (0xD612, 0xD670)
 CELLS, FILL, FILLED = 0xD608, 0x0181, 0x01BF
 SHAPE = re.compile(rb"(..)\x0a\xf0\x08\0\0\0(....)....(?:(..)\x0b\xf0....)?", re.DOTALL)
 INLINE = b"\x3f\x05\x01\0\x01\0"  # the setting of a shape that stands in its line
-PICTURE, LINES = 75, (20, *range(32, 41))  # types of shape, also in RTF
+PICTURE, TEXT_BOX, LINES = 75, 202, (20, *range(32, 41))  # types of shape, also in RTF
 OLD_COLOURS = dict(enumerate(HIGHLIGHTS.values(), 1))
 OPERAND = (1, 1, 2, 4, 2, 2, None, 3)  # bytes, by the top three bits of a property's code
 DEEPEST_STYLE = 32
@@ -74,8 +76,8 @@ def clean(content: bytes) -> Cleaned:
         tables = [stream[start : start + size] for start, size in spans]
         pieces = list(_pieces(tables[PIECES]))
         *before, boxes = unpack_from("<7I", word, 76)  # the length of each story
-        _refuse_covers(tables[ANCHORS], tables[DRAWINGS])
-        problems = _overwrite(word, tables, pieces)
+        is_lined = _refuse_covers(tables[ANCHORS], tables[DRAWINGS])
+        problems = _overwrite(word, tables, pieces) | ({LINED} if is_lined else set())
         ole.write_stream("WordDocument", bytes(word))
         cleaned.content = buffer.getvalue()
     text = "".join(
@@ -149,9 +151,10 @@ def _cell_shades(
     return found
 
 
-def _refuse_covers(anchors: bytes, drawings: bytes) -> None:
+def _refuse_covers(anchors: bytes, drawings: bytes) -> bool:
+    """Says whether a line, an outline or a thin shape floats over the text."""
     fills: dict[int, Colour | None] = {}
-    harmless = set()
+    harmless, lines, is_lined = set(), set(), False
     for shape, following in pairwise([*SHAPE.finditer(drawings), None]):
         assert shape
         inline = INLINE in drawings[shape.end() : following.start() if following else None]
@@ -161,13 +164,18 @@ def _refuse_covers(anchors: bytes, drawings: bytes) -> None:
         unfilled = _number(said.get(FILLED, b"")) & 0x100010 == 0x100000
         if inline or kind in LINES or (unfilled and kind != PICTURE):
             harmless.add(name)
+            if not inline and kind != TEXT_BOX:
+                lines.add(name)
         fills[name] = _colour(said.get(FILL, b""))
     count = max(len(anchors) - 4, 0) // 30
     for at in range(4 * count + 4, 30 * count + 4, 26):
         name, left, top, right, bottom, flags = unpack_from("<I4iH", anchors, at)
-        if flags >> 5 & 15 == 3 and name not in harmless:  # the text does not flow around it
+        if flags >> 5 & 15 == 3:  # the text does not flow around it
             sides = (right - left) / 20, (bottom - top) / 20
-            refuse_cover(*sides, fills.get(name), behind=bool(flags & 0x4000))
+            if name not in harmless:
+                refuse_cover(*sides, fills.get(name), behind=bool(flags & 0x4000))
+            is_lined |= name in lines or (name not in harmless and is_thin(*sides))
+    return is_lined
 
 
 def _is_concealed(own: Properties, inherited: Properties, cell: Colour | None) -> bool:

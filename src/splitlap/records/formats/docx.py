@@ -11,6 +11,7 @@ from splitlap.records.formats import html, plain, shapes
 from splitlap.records.formats.colours import (
     BLACK,
     HIGHLIGHTS,
+    LINED,
     WHITE,
     Colour,
     blends,
@@ -49,6 +50,7 @@ def clean(content: bytes) -> Cleaned:
         if name.endswith(".xml") and STORY.search(part[:1024].replace(b"\0", b"")):
             story = xml(part)
             shapes.refuse_covers(story, colours)
+            cleaned.problems += [LINED] * shapes.has_line(story)
             _drop_concealed(story, styles, colours, cleaned)
             _spell_out(story)
             for chunk in list(story.iter("{*}altChunk")):

@@ -21,10 +21,12 @@ from splitlap.records.documents import Unusable
 from splitlap.records.formats import plain
 from splitlap.records.formats.colours import (
     BLACK,
+    LINED,
     THINNEST_COVER,
     WHITE,
     Colour,
     blends,
+    is_thin,
     is_tiny,
     points,
     refuse_cover,
@@ -54,9 +56,12 @@ RELEVANT = re.compile(
     "display|visibility|opacity|mso-hide|text-decoration(-line)?|color|background(-color|-image)?"
     "|font-size|(max-)?height|width|overflow|text-indent|white-space|filter|clip(-path)?"
     "|position|left|top|right|bottom|margin(-left|-top|-right|-bottom)?|transform|z-index"
+    "|border(-top|-bottom)?(-style)?"
 )
 PICTURES = {"img", "svg", "canvas", "video", "iframe", "object", "embed"}
 LINKED = "links to a style sheet, which may conceal some of its text; save it as PDF"
+UNFETCHED = "links to a style sheet that it does not hold, so it is read as it shows without one"
+SHEET = "//link[contains(translate(@rel, 'STYLEH', 'styleh'), 'stylesheet')]"
 
 
 class Look(NamedTuple):
@@ -71,7 +76,7 @@ class Look(NamedTuple):
 
 def read(file: IO[bytes]) -> Iterator[Found]:
     page = Page(decoded(whole(file)))
-    if page.is_linked:  # mail is read all the same, since mail programs fetch no style sheets
+    if UNFETCHED in page.problems:  # a browser would fetch it, unlike a mail program
         raise Unusable(LINKED)
     yield from ((None, Unusable(why)) for why in page.problems)
     yield from prose(page.text)
@@ -99,7 +104,7 @@ class Page:
     def __init__(self, source: str, quote_mark: str = "") -> None:
         """`quote_mark` starts each line of an earlier message."""
         require_small(len(source), LARGEST_MARKUP)
-        self._concealed = self.is_linked = False
+        self._concealed = self._lined = False
         self.problems: list[str] = []
         self._quote_mark = quote_mark
         self._lines: list[str] = []
@@ -114,9 +119,11 @@ class Page:
             self._styles = _styles(root)
             self._visit(root, Look())
             self._end_line(Look())
-            self.is_linked = root.xpath("//link[contains(@rel, 'stylesheet')] and //@class")
+            imports = any("@import" in (each.text or "").lower() for each in root.iter("style"))
+            linked = imports or root.xpath(SHEET) or "<?xml-stylesheet" in source
             drawn = root.xpath("boolean(//svg//text[normalize-space()])")
             self.problems = [CONCEALED] * self._concealed + [DRAWN] * drawn
+            self.problems += [UNFETCHED] * bool(linked) + [LINED] * self._lined
         self.text = "\n".join(self._lines)
 
     def _visit(self, element: Any, around: Look) -> None:
@@ -127,9 +134,9 @@ class Page:
         if tag in STRUCK or "hidden" in element.attrib or _hides(style):
             self._concealed = self._concealed or bool(element.text_content().strip())
             return
-        _refuse_cover(style, tag in PICTURES)
+        self._lined |= _refuse_cover(style, tag in PICTURES, is_rule=tag == "hr")
         for added in ("before", "after"):
-            _refuse_cover(self._styles.get((element, added), {}), is_picture=False)
+            self._lined |= _refuse_cover(self._styles.get((element, added), {}), is_picture=False)
         if tag in NOT_PROSE:
             return
         look, block = _look(element, style, around), BLOCKS.fullmatch(tag)
@@ -198,8 +205,8 @@ def _hides(style: dict[str, str]) -> bool:
     )
 
 
-def _refuse_cover(style: dict[str, str], is_picture: bool) -> None:
-    """Only a box that leaves its place in the flow can lie over text."""
+def _refuse_cover(style: dict[str, str], is_picture: bool, is_rule: bool = False) -> bool:
+    """Only a box that leaves its place in the flow can lie over text. Says if it draws a line."""
     position = style.get("position")
     offsets = [style.get(side, "0") for side in ("left", "top", "right", "bottom")]
     margins = " ".join(value for name, value in style.items() if name.startswith("margin"))
@@ -209,11 +216,15 @@ def _refuse_cover(style: dict[str, str], is_picture: bool) -> None:
         or any(map(_is_far, re.findall(r"-[\d.]+\w+", margins)))
         or "translate" in style.get("transform", "")
     )
-    if moved and not _hides(style):
-        pictured, fill = _background(style, "")
-        if is_picture or pictured or fill:
-            width, height = (points(style.get(side)) or math.inf for side in ("width", "height"))
-            refuse_cover(width, height, fill, behind=style.get("z-index", "").startswith("-"))
+    if not moved or _hides(style):
+        return False
+    pictured, fill = _background(style, "")
+    if is_picture or pictured or fill:
+        width, height = (points(style.get(side)) or math.inf for side in ("width", "height"))
+        refuse_cover(width, height, fill, behind=style.get("z-index", "").startswith("-"))
+        is_rule |= is_thin(width, height)
+    borders = " ".join(value for name, value in style.items() if name.startswith("border"))
+    return is_rule or bool(re.search("solid|double|dashed|dotted", borders))
 
 
 def _is_far(offset: str) -> bool:
@@ -279,9 +290,10 @@ def _on_screen(rules: list[Any]) -> Iterator[Any]:
     for rule in rules:
         if rule.type == "qualified-rule":
             yield rule
-        elif rule.type == "at-rule" and rule.lower_at_keyword == "media" and rule.content:
-            media = tinycss2.serialize(rule.prelude).lower().split(",")
-            if {"screen", "only screen", "all"} & set(map(str.strip, media)):
+        elif rule.type == "at-rule" and rule.content:
+            media = set(map(str.strip, tinycss2.serialize(rule.prelude).lower().split(",")))
+            always = rule.lower_at_keyword in ("layer", "supports")
+            if always or {"screen", "only screen", "all"} & media:
                 yield from _on_screen(tinycss2.parse_rule_list(rule.content))
 
 

@@ -16,6 +16,7 @@ from splitlap.records.formats.found import LARGEST_FILE, Found, damage, require_
 INVALID = "is not valid JSON; write one whole object on each line, or one array of them"
 NOT_OBJECT = "is not a JSON object; write one whole object on each line, or one array of them"
 NOT_UNICODE = "is not UTF-8 or UTF-16, as JSON must be; save it again as UTF-8"
+TWICE = "has a key twice, with different text; rename or remove one"
 BETWEEN = re.compile(r"[\s,\ufeff]*")
 
 
@@ -42,7 +43,7 @@ def _objects(file: IO[bytes]) -> Iterator[rows.Placed]:
 
 def _values(text: str) -> Iterator[rows.Placed]:
     """One value, or several after one another, as `jq` prints them."""
-    decoder, at, line = json.JSONDecoder(), 0, 1
+    decoder, at, line = json.JSONDecoder(object_pairs_hook=_object), 0, 1
     while (start := BETWEEN.match(text, at).end()) < len(text):  # type: ignore[union-attr]
         line += text.count("\n", at, start)
         try:
@@ -50,11 +51,11 @@ def _values(text: str) -> Iterator[rows.Placed]:
         except json.JSONDecodeError as error:
             yield f"line {error.lineno} (nothing from line {line} on is read)", Unusable(INVALID)
             return
-        yield from _rows(f"line {line}", value, checked=False)
+        yield from _rows(f"line {line}", value, is_line=False)
         line += text.count("\n", start, at)
 
 
-def _rows(place: str, value: Any, checked: bool = True) -> Iterator[rows.Placed]:
+def _rows(place: str, value: Any, is_line: bool = True) -> Iterator[rows.Placed]:
     if isinstance(value, dict) and not layouts.names_a_document(value):
         # An export often wraps its rows, as in {"version": 1, "data": [...]}.
         lists = [item for item in value.values() if isinstance(item, list) and item]
@@ -67,34 +68,47 @@ def _rows(place: str, value: Any, checked: bool = True) -> Iterator[rows.Placed]
             value = lists[0]
     if isinstance(value, list) and value and all(_is_message(item) for item in value):
         value = {"messages": value}
-    if isinstance(value, list) and not checked:
+    if isinstance(value, list) and not is_line:
         for number, item in enumerate(value, 1):
             item = {"messages": item} if isinstance(item, list) else item
-            yield f"item {number}", _row(item, checked)
+            yield f"item {number}", _row(item)
     elif isinstance(value, list) and value and all(isinstance(item, dict) for item in value):
-        yield from ((place, item) for item in value)
+        yield from ((place, _row(item)) for item in value)
     else:
-        yield place, _row(value, checked)
+        yield place, _row(value)
 
 
 def _is_message(item: Any) -> bool:
     return isinstance(item, dict) and ("role" in item or {"from", "value"} <= item.keys())
 
 
-def _row(value: Any, checked: bool) -> layouts.Row | Unusable:
-    if not isinstance(value, dict | Unusable):
-        return Unusable(NOT_OBJECT)
-    if not checked:
-        try:
-            msgspec.json.encode(value)
-        except UnicodeError:
-            return Unusable(NOT_UNICODE)
+def _object(pairs: list[tuple[str, Any]]) -> dict[str, Any]:
+    """A key that would lose text gets a value that is not JSON, which costs only its own row."""
+    found = dict(pairs)
+    for key, value in pairs if len(found) < len(pairs) else []:
+        if value and isinstance(value, str | list | dict) and value != found[key]:
+            found[key] = Unusable(TWICE)
+    return found
+
+
+def _row(value: Any) -> layouts.Row | Unusable:
+    if not isinstance(value, dict):
+        return value if isinstance(value, Unusable) else Unusable(NOT_OBJECT)
+    try:
+        msgspec.json.encode(value)
+    except UnicodeError:
+        return Unusable(NOT_UNICODE)
+    except TypeError:
+        return Unusable(TWICE)
+    except RecursionError as error:
+        return damage(error)
     return value
 
 
 def _decoded(line: str) -> Any:
     try:
-        return msgspec.json.decode(line)
+        msgspec.json.decode(line)  # which is stricter, but cannot tell of a repeated key
+        return json.loads(line, object_pairs_hook=_object)
     except UnicodeError:
         return Unusable(NOT_UNICODE)
     except RecursionError as error:

@@ -10,8 +10,10 @@ from typing import IO, Any
 
 from splitlap.records.documents import Unusable
 from splitlap.records.formats import html, plain, threads
+from splitlap.records.formats.colours import COVERED
 from splitlap.records.formats.found import (
     ATTACHED,
+    CONCEALED,
     MIB,
     Attachment,
     Found,
@@ -86,12 +88,13 @@ def _message(message: Any, forwarded: bool) -> Iterator[Found]:
         yield "subject", Unusable("is not in its declared character set; save it again")
         subject = ""
     bodies: list[str] = []
-    others = list(_parts(message, bodies))
+    has_sheet = any(part.get_content_type() == "text/css" for part in message.walk())
+    others = list(_parts(message, bodies, has_sheet))
     yield from threads.mail(subject.translate(C1), "\n".join(bodies), forwarded)
     yield from others
 
 
-def _parts(part: Any, bodies: list[str]) -> Iterator[Found]:
+def _parts(part: Any, bodies: list[str], has_sheet: bool) -> Iterator[Found]:
     """Adds each inline text to `bodies`, since a picture in the middle splits a body in two."""
     kind, name = part.get_content_type(), part.get_filename()
     if _has(part, errors.CloseBoundaryNotFoundDefect):
@@ -107,10 +110,11 @@ def _parts(part: Any, bodies: list[str]) -> Iterator[Found]:
     elif kind == "multipart/alternative" and part.is_multipart():
         # HTML says what is struck out or hidden, and its plain twin does not.
         for choice in sorted(part.iter_parts(), key=_plainness):
-            found = list(_parts(choice, texts := list[str]()))
+            found = list(_parts(choice, texts := list[str](), has_sheet))
             yield from found
             bodies += texts
-            if any(map(str.strip, texts)):
+            conceals = any(str(why) in (CONCEALED, COVERED, html.LINKED) for _, why in found)
+            if conceals or any(map(str.strip, texts)):
                 break
     elif kind == "message/rfc822" and part.get("content-transfer-encoding") != "base64":
         yield from _message(part.get_payload(0), forwarded=True)
@@ -119,12 +123,14 @@ def _parts(part: Any, bodies: list[str]) -> Iterator[Found]:
         yield None, Attachment("forwarded.eml", base64.b64decode(inner))
     elif part.is_multipart():
         for child in part.get_payload():
-            yield from _parts(child, bodies)
+            yield from _parts(child, bodies, has_sheet)
     elif kind in ("text/plain", "text/html"):
         try:
             text = _text(part)
             if kind == "text/html":
                 page = html.Page(text, threads.QUOTE_MARK)
+                if has_sheet and html.UNFETCHED in page.problems:
+                    raise Unusable(html.LINKED)
                 text = page.text
                 yield from ((None, Unusable(why)) for why in page.problems)
             bodies.append(text.strip("\r\n"))

@@ -9,10 +9,14 @@ from splitlap.records.documents import Unusable, cut_text
 from splitlap.records.formats import plain
 from splitlap.records.formats.found import CONCEALED, LARGEST_MARKUP, Found, require_small
 
+UNBROKEN = r"(?!\n *\n)"
+TITLE = "|".join(rf"[{a}](?:\\.|{UNBROKEN}[^{a}{b}\\])*+[{b}]" for a, b in ("()", '""', "''"))
 # Code comes first, since its marks are only text. What is never closed runs to the end.
 MARKED = re.compile(
     r"(?P<code>^ {0,3}(?P<fence>```|~~~).*?(?:^ {0,3}(?P=fence)|\Z)|`[^`\n]*`|\\~|~{3,})"
-    r"|^ {0,3}\[[^]\n]+\]: *(?:#|<>)(?: [^\n]*)?$"  # a link to nowhere, used as a comment
+    # A link to nowhere, used as a comment. Its label and its title may have several lines.
+    rf"|^ {{0,3}}\[(?:[^]\n]+|(?:{UNBROKEN}[^][])+)\]: *(?:#|<>)"
+    rf"(?: *+\n? *+(?:{TITLE}) *| [^\n]*)?$"
     r"|<!--.*?(?:-->|\Z)"
     r"|<(?P<tag>s|del|strike)(?: [^<>]*)?>.*?(?:</(?P=tag)>|\Z)"
     r"|~~(?=\S)(?:(?!~~|\n\n).)+~~",

@@ -7,7 +7,15 @@ from typing import Any
 from lxml import etree
 
 from splitlap.records.documents import Unusable
-from splitlap.records.formats.colours import blends, from_hex, is_tiny, points, refuse_cover
+from splitlap.records.formats.colours import (
+    LINED,
+    blends,
+    from_hex,
+    is_thin,
+    is_tiny,
+    points,
+    refuse_cover,
+)
 from splitlap.records.formats.found import (
     CHOICES,
     COMMENTS,
@@ -24,7 +32,8 @@ from splitlap.records.formats.numerals import SUPERSCRIPT
 DEEPEST_STYLE = 32
 FAMILIES = {"p": "paragraph", "h": "paragraph", "span": "text", "a": "text"}
 SHAPES = ("frame", "custom-shape", "rect", "ellipse", "circle", "polygon", "path", "g")
-FAMILIES |= {"table-cell": "table-cell", **dict.fromkeys(SHAPES, "graphic")}
+LINES = ("line", "polyline", "connector")
+FAMILIES |= {"table-cell": "table-cell", **dict.fromkeys(SHAPES + LINES, "graphic")}
 
 Properties = dict[str, str]
 
@@ -56,8 +65,10 @@ def _visit(element: Any, around: Properties, styles: dict[Any, Any], cleaned: Cl
     tag, attributes = etree.QName(element).localname, _attributes(element)
     look = {"paper": "clear"} if tag in SHAPES else dict(around)
     look |= _style(styles, FAMILIES.get(tag), attributes.get("style-name"))
-    if tag in SHAPES and attributes.get("anchor-type", "as-char") != "as-char":
+    floats = tag in SHAPES + LINES and attributes.get("anchor-type", "as-char") != "as-char"
+    if floats and look.get("wrap", "run-through") == "run-through":
         _refuse_cover(element, look, styles)
+        cleaned.problems += [LINED] * any(_is_line(each, styles) for each in element.iter("{*}*"))
     switches = [child for child in element if str(child.tag).endswith("}hidden-paragraph")]
     if (
         (tag == "section" and attributes.get("display", "true") != "true")
@@ -83,8 +94,6 @@ def _visit(element: Any, around: Properties, styles: dict[Any, Any], cleaned: Cl
 
 
 def _refuse_cover(drawing: Any, placing: Properties, styles: dict[Any, Any]) -> None:
-    if placing.get("wrap", "run-through") != "run-through":
-        return
     for shape in drawing.iter(*(f"{{*}}{name}" for name in SHAPES if name != "g")):
         own = _attributes(shape)
         # A frame is clear unless it is filled, and other shapes the other way round.
@@ -93,6 +102,15 @@ def _refuse_cover(drawing: Any, placing: Properties, styles: dict[Any, Any]) -> 
         if paper != "clear" or shape.find("{*}image") is not None:
             width, height = (points(own.get(side)) or math.inf for side in ("width", "height"))
             refuse_cover(width, height, from_hex(paper), placing.get("run-through") == "background")
+
+
+def _is_line(shape: Any, styles: dict[Any, Any]) -> bool:
+    tag, own = etree.QName(shape).localname, _attributes(shape)
+    if tag not in SHAPES:
+        return tag in LINES
+    is_clear = _style(styles, "graphic", own.get("style-name")).get("paper") == "clear"
+    is_bare = is_clear and tag not in ("frame", "g") and not "".join(shape.itertext()).strip()
+    return is_bare or is_thin(*(points(own.get(side)) or math.inf for side in ("width", "height")))
 
 
 def _is_concealed(look: Properties) -> bool:

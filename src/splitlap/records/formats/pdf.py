@@ -16,6 +16,7 @@ import zlib
 from collections import Counter
 from collections.abc import Iterator
 from contextlib import suppress
+from functools import cached_property
 from itertools import groupby, pairwise
 from statistics import fmean, median
 from typing import IO, Any, NamedTuple
@@ -46,8 +47,10 @@ LONGEST_TEXT = 2**24  # characters
 MOST_PAGES = 10_000
 PIXELS = 1400  # along the longer side of a drawn page
 STAMP_WORDS = 30  # a scan may bear this many words, besides those in its margins
+SPACE_INK = 0.45  # the most that a scan has between its words, as a share of what it has on them
 WIDEST_SPACING = 3  # between the words of a spaced heading, in letters' sizes
 UNMAPPED = "has text in fonts that do not map to letters; run text recognition (OCR) on it"
+PENNED = "has a scanned page, and any words that a pen crosses out there are learnt; check it"
 TURNED = "has text at an angle to the rest of its page, which is left out"
 EMPTY = "has a page with nothing on it; if that is not meant to be blank, the file is damaged"
 TORN = "has a damaged part, so some of its text may be missing or wrong; find a whole copy"
@@ -92,7 +95,9 @@ def read(file: IO[bytes]) -> Iterator[Found]:
             yield from ((f"page {index + 1}", Unusable(why)) for why in dict.fromkeys(problems))
             if length > LONGEST_TEXT:
                 raise Unusable(f"has over {LONGEST_TEXT:,} characters; split it")
-        yield from prose(pdf_layout.text(pages))
+        text = pdf_layout.text(pages, dropped := list[str]())
+        yield from ((None, Unusable(why)) for why in dict.fromkeys(dropped))
+        yield from prose(text)
         for attached in map(document.get_attachment, range(document.count_attachments())):
             yield attached.get_name(), Unusable(ATTACHED)
 
@@ -124,6 +129,14 @@ def _page(document: Any, index: int, problems: list[str]) -> Page:
     angles = Counter(letter.run.angle for group in groups for letter in group)
     angle = max(angles, key=angles.__getitem__, default=0)
     words = [_field(text, _turn_box(box, angle)) for text, box in fields]
+    under = [
+        group for group in groups if group[0].run.order < marks.lid and not group[0].run.unseen
+    ]
+    if under and not _is_scan_of(under, drawn):
+        problems.append(CONCEALED)
+        groups = [
+            group for group in groups if group[0].run.order > marks.lid or group[0].run.unseen
+        ]
     turned = 0
     for group in groups:
         if abs((group[0].run.angle - angle + 180) % 360 - 180) > 5:
@@ -150,6 +163,8 @@ def _page(document: Any, index: int, problems: list[str]) -> Page:
         marks.pictured > 0.1 or marks.outlines > 200 or (marks.pictured and not words)
     ):
         raise Unusable(SCANNED)
+    if recognised:
+        problems.append(PENNED)
     if turned > STAMP_WORDS:
         problems.append(TURNED)
     lines = [_with_bullet(row) for row in pdf_columns.rows(words)]
@@ -180,6 +195,15 @@ class _Drawn:
     def is_inked_out(self, box: Box) -> bool:
         """A scanned black box is speckled."""
         return self.is_blank(box) or bool((self._area(box).max(0) < 100).mean() > 0.9)
+
+    def ink(self, box: Box) -> float:
+        """How far it is from the colour of the paper, on average."""
+        area = self._area(box)
+        return float(np.abs(area - self._paper).mean()) if area.size else 0
+
+    @cached_property
+    def _paper(self) -> Any:
+        return np.median(self._pixels[:, ::7, ::7], axis=(1, 2), keepdims=True)
 
     def _area(self, box: Box) -> Any:
         left, top = self._frame[0], self._frame[3]
@@ -213,6 +237,19 @@ def _shown(group: list[Letter], marks: Marks, drawn: _Drawn) -> list[Letter]:
         if not gone or len(letters) == 1:
             kept += letters
     return kept
+
+
+def _is_scan_of(groups: list[list[Letter]], drawn: _Drawn) -> bool:
+    """Whether a picture shows the words under it: it has ink on them, and less just before each."""
+    on = before = 0.0
+    for group in groups:
+        size, angle = group[0].run.size, group[0].run.angle
+        left, _, right, _ = _turn_box(pdf_marks.union([letter.box for letter in group]), angle)
+        y = _turn(*group[0].origin, angle)[1]
+        on += drawn.ink(_turn_box((left, y, right, y + size / 2), -angle))
+        space = left - size / 5, y, left - size / 8, y + size / 2
+        before += drawn.ink(_turn_box(space, -angle))
+    return before < SPACE_INK * on
 
 
 def _mostly_blank(group: list[Letter], drawn: _Drawn) -> bool:

@@ -26,6 +26,7 @@ from splitlap.records.formats.pdf_columns import (
     rows,
 )
 from splitlap.records.formats.pdf_ligatures import mended
+from splitlap.records.pseudonyms.patterns import DATE, PART_OF_DATE
 
 MARGIN = 0.125  # of a page's height, at the top and at the bottom
 PAGES_A_SHEET = (1, 2, 4)
@@ -37,6 +38,9 @@ PAGE_NUMBER = re.compile(
 STAMP = re.compile(r"Case:? .*\b(Filed|Entered)\b.*\bPage:? \d+|[A-Z]{2,12}[-_ ]?0\d{4,}$")
 ITEM = re.compile(r"(\(\w{1,4}\)|\w[.)]|\d{1,3}\.|\d+(\.\d+)+\.?|[•●▪◦*☐☒-])\s")
 LETTERS = r"[^\W\d_]+"
+DATED = re.compile(rf"\b(?:{DATE}|{PART_OF_DATE})", re.I | re.X)
+NUMBERED = "has a column of numbers that seem to count its lines, which are left out"
+RUNNING = "has lines that seem to be headers, footers or stamps, which are left out"
 
 
 class Page(NamedTuple):
@@ -60,13 +64,16 @@ class Line(NamedTuple):
     tabular: bool
 
 
-def text(pages: list[Page]) -> str:
-    pages = _without_line_numbers(pages)
+def text(whole: list[Page], problems: list[str]) -> str:
+    """Places alone are never proof, so all that they drop is reported, but a page's own number."""
+    pages = _without_line_numbers(whole)
+    problems += [NUMBERED] * (pages != whole)
     sizes = Counter(round(word.size) for page in pages for word in page.words)
     usual = max(sizes, key=sizes.__getitem__, default=0)
     body: list[Line] = []
     notes: list[Line] = []
-    laid = list(zip(_without_running_lines(pages), (page.rules for page in pages), strict=True))
+    bodies = _without_running_lines(pages, problems)
+    laid = list(zip(bodies, (page.rules for page in pages), strict=True))
     mend_split_rows(laid)
     for page in laid:
         for column in columns(*page):
@@ -166,17 +173,18 @@ def _numbers_at_edge(words: list[Word]) -> Iterator[list[Word]]:
 
 
 def _number_clauses(run: list[Word], words: list[Word]) -> bool:
-    """Whether nearly each of these numbers starts a whole sentence, which no one speaks."""
+    """Whether nearly each of these numbers starts a sentence or an item, which no one speaks."""
     others, starts = [word for word in words if word not in run], 0
+    speaker = "[QA]" if any(re.fullmatch("Q[.:]?", word.text) for word in others) else "Q"
     for row in rows(others):
         number = next((each for each in run if abs(each.y - row[0].y) < 2), None)
         said = " ".join(word.text for word in row if number and word.left > number.left)
-        is_spoken = re.match(r"[QA][.:]? |[A-Z. ]+:", said)
-        starts += bool(said[:1].isupper() and said[-1] in ".;:" and not is_spoken)
+        is_spoken = re.match(rf"{speaker}[.:]? |[A-Z. ]+:", said)
+        starts += bool(said.lstrip("\"'\u201c\u2018(")[:1].isupper() and not is_spoken)
     return starts > 0.8 * len(run)
 
 
-def _without_running_lines(pages: list[Page]) -> list[list[Row]]:
+def _without_running_lines(pages: list[Page], problems: list[str]) -> list[list[Row]]:
     """Drops page numbers, and margin lines that recur at that height, but for a count of pages."""
     laid = [rows(page.words) for page in pages]
     heights, in_body = defaultdict(list), set()
@@ -225,7 +233,13 @@ def _without_running_lines(pages: list[Page]) -> list[list[Row]]:
         lines[margin(place, lines) : len(lines) - margin(place, lines[::-1])]
         for place, lines in enumerate(laid)
     ]
-    return bodies if any(bodies) else laid
+    if not any(bodies):
+        return laid
+    for number, (lines, body) in enumerate(zip(laid, bodies, strict=True), 1):
+        for row in (row for row in lines[:6] + lines[-6:] if row not in body):
+            if not (PAGE_NUMBER.fullmatch(_said(row)) and _numbers(row)[:1] == [number]):
+                problems.append(RUNNING)
+    return bodies
 
 
 def _numbers(row: Row) -> list[int]:
@@ -233,7 +247,8 @@ def _numbers(row: Row) -> list[int]:
 
 
 def _pattern(row: Row) -> str:
-    return re.sub(r"\d+|\b[ivx]+\b", "#", _said(row))
+    """Dates stay, since days and years also go up by one."""
+    return re.sub(r"\d+|\b[ivx]+\b", "#", said := _said(row)) + "".join(DATED.findall(said))
 
 
 def _said(row: Row) -> str:

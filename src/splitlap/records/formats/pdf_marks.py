@@ -47,6 +47,7 @@ class Marks:
         self.order: dict[int, float] = {}  # of each text object, by its address
         self.pictured = 0.0
         self.scan = -1  # the order of the last picture that fills the page
+        self.lid = -1  # and of the last such that is opaque, and lies on text
         self.outlines = 0  # shapes with many corners, as letters have
         self._marks: list[Mark] = []
         self._area = math.prod(page.get_size())
@@ -80,6 +81,8 @@ class Marks:
         self.pictured += share
         if share > 0.8:  # a scan may be laid over its own recognised text
             self.scan = order
+            if self.order and _is_opaque(page, item):
+                self.lid = order
         elif self.order and _is_opaque(page, item):
             self._marks.append(Mark(_clipped(item, box, matrix), order, "picture"))
 

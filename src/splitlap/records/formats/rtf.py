@@ -3,8 +3,16 @@
 import re
 from typing import Any
 
-from splitlap.records.formats.colours import WHITE, Colour, blends, is_tiny, refuse_cover
-from splitlap.records.formats.doc import LINES, PICTURE
+from splitlap.records.formats.colours import (
+    LINED,
+    WHITE,
+    Colour,
+    blends,
+    is_thin,
+    is_tiny,
+    refuse_cover,
+)
+from splitlap.records.formats.doc import LINES, PICTURE, TEXT_BOX
 from splitlap.records.formats.found import CHOICES, COMMENTS, CONCEALED, DRAWN, Cleaned
 from splitlap.records.formats.numerals import SUPERSCRIPT
 from splitlap.records.formats.symbols import symbol
@@ -80,7 +88,7 @@ def clean(content: bytes) -> Cleaned:
         elif word == b"nesttableprops":
             look[b"nested"] = True
         elif word == b"shpinst":
-            look[b"box"] = _shape(content[at : at + LONGEST_SHAPE], b"margin" in look)
+            look[b"box"] = _shape(content[at : at + LONGEST_SHAPE], b"margin" in look, cleaned)
         elif word in (b"footnote", b"shp"):  # these reset their look, but go with their anchor
             look[b"gone"] = _is_concealed(look, colours, shades[cell : cell + 1])
         elif word in (b"annotation", b"object"):
@@ -136,19 +144,24 @@ def wrapped_html(content: bytes) -> str:
     return kept.decode(encoding)
 
 
-def _shape(content: bytes, in_margin: bool) -> Colour | None:
+def _shape(content: bytes, in_margin: bool, cleaned: Cleaned) -> Colour | None:
     """The fill of the shape whose settings start here, or None if it is clear or unknown."""
     said = {name: int(n) for name, n in SETTING.findall(SHAPE_END.split(content)[0])}
     level, is_picture = said.get(b"fillColor", 0xFFFFFF), said.get(b"shapeType") == PICTURE
     clear = said.get(b"fFilled") == 0 or said.get(b"shapeType") in LINES
     known = not clear and not is_picture and 0 <= level <= 0xFFFFFF
     fill = tuple(level.to_bytes(3, "little")) if known else None
-    if said.get(b"wr") == 3 and not in_margin and (is_picture or not clear):
+    # LibreOffice does not say how the text flows around a drawn shape.
+    if said.get(b"wr", 3) == 3 and not in_margin and not said.get(b"fPseudoInline"):
         left, right, top, bottom = (
             said.get(side, 0) for side in (b"left", b"right", b"top", b"bottom")
         )
         behind = bool(said.get(b"fblwtxt") or said.get(b"fBehindDocument"))
-        refuse_cover((right - left) / 20, (bottom - top) / 20, fill, behind)
+        sides = (right - left) / 20, (bottom - top) / 20
+        if is_picture or not clear:
+            refuse_cover(*sides, fill, behind)
+        is_bare = clear and said.get(b"shapeType") not in (PICTURE, TEXT_BOX)
+        cleaned.problems += [LINED] * (is_bare or is_thin(*sides))
     return fill
 
 

@@ -1,5 +1,6 @@
 """The shapes and pictures in a DOCX or XLSX file, in DrawingML and in the older VML."""
 
+from collections.abc import Iterator
 from typing import Any
 
 from splitlap.records.formats.colours import (
@@ -8,6 +9,7 @@ from splitlap.records.formats.colours import (
     WHITE,
     Colour,
     from_hex,
+    is_thin,
     points,
     refuse_cover,
     tinted,
@@ -24,6 +26,7 @@ VML = tuple(
     f"{{urn:schemas-microsoft-com:vml}}{name}"
     for name in ("rect", "roundrect", "oval", "polyline", "shape", "image", "group")
 )
+VML_LINES = tuple(f"{{urn:schemas-microsoft-com:vml}}{name}" for name in ("line", "curve", "arc"))
 SHAPES = ("{*}wsp", "{*}sp", "{*}cxnSp")
 PICTURES = ("{*}pic", "{*}contentPart", "{*}chart", "{*}relIds")  # with a pen's ink, and diagrams
 
@@ -36,16 +39,39 @@ def refuse_covers(story: Any, theme: Theme) -> None:
                 sides = (int(size.get(side)) / EMU + _stroke(shape) for side in ("cx", "cy"))
                 is_behind = anchor.get("behindDoc") in ("1", "true")
                 refuse_cover(next(sides), next(sides), _fill(shape, theme), is_behind)
-    for outer in story.iter(*VML):
+    for outer, style in _floating(story, VML):
+        width, height = (points(style.get(side)) or 0 for side in ("width", "height"))
+        for shape in outer.iter(*VML[:-1]):
+            if _is_filled(shape) or shape.find("{*}imagedata") is not None:
+                refuse_cover(width, height, _fill(shape, theme), "-" in style.get("z-index", ""))
+
+
+def has_line(story: Any) -> bool:
+    """Whether a line, an outline or a thin shape floats where the text does not flow around it."""
+    for anchor in story.iterfind(".//{*}anchor[{*}wrapNone][{*}extent]"):
+        if is_thin(*(int(anchor.find("{*}extent").get(side)) / EMU for side in ("cx", "cy"))):
+            return True
+        for shape in anchor.iter(*SHAPES):
+            inks = shape.findall("{*}spPr/{*}ln/{*}solidFill") + shape.findall("{*}style/{*}lnRef")
+            is_open = shape.find("{*}spPr/{*}prstGeom[@prst='line']") is not None
+            if inks and shape.find("{*}txbx") is None and (is_open or not _is_filled(shape)):
+                return True
+    for shape, style in _floating(story, (*VML, *VML_LINES)):
+        sides = (points(style.get(side)) or 0 for side in ("width", "height"))
+        is_bare = not _is_filled(shape) and shape.find("{*}textbox") is None
+        if is_thin(*sides) or is_bare or next(shape.iter(*VML_LINES), None) is not None:
+            return True
+    return False
+
+
+def _floating(story: Any, tags: tuple[str, ...]) -> Iterator[tuple[Any, dict[str, str]]]:
+    """Each VML shape that the text does not flow around, with its style."""
+    for outer in story.iter(*tags):
         style = dict(pair.strip().partition(":")[::2] for pair in outer.get("style", "").split(";"))
         wrapped = any(wrap.get("type", "none") != "none" for wrap in outer.iter("{*}wrap"))
         stands_in = next(outer.iterancestors("{*}Fallback"), None) is not None  # for DrawingML
         if style.get("position") == "absolute" and not wrapped and not stands_in:
-            width, height = (points(style.get(side)) or 0 for side in ("width", "height"))
-            for shape in outer.iter(*VML[:-1]):
-                if _is_filled(shape) or shape.find("{*}imagedata") is not None:
-                    is_behind = "-" in style.get("z-index", "")
-                    refuse_cover(width, height, _fill(shape, theme), is_behind)
+            yield outer, style
 
 
 def opaque(drawing: Any) -> list[Any]:

@@ -24,7 +24,21 @@ ON = "(?:On|Am|Le|El|Op) "
 UNENDED = r"(?:(?![a-z]{5}[.!?]\s)[^\n]){0,200}?"  # with no end of a sentence, unlike "Sept. 2"
 WROTE = rf"{ON}[^\n\d]{{0,40}}\d{UNENDED}(?:(?<!\w\w[.!?])\n(?!{ON}){UNENDED})??\b(?:{VERB}):"
 LEADS_IN = "\0"  # put after a line that a quotation follows; `tidy` removes it
-BANNER = r"-{2,} ?(?:Original|Forwarded)[^\n]*--|Begin forwarded message:|_{10,}(?=\s+\*?From:)"
+ADDRESS = re.compile(r"<[^<>]*@[^<>]*>|\S+@\S+")
+# The words that mail programs leave in lower case: of dates, of surnames, and the verb.
+FORMULA = re.compile(
+    r"at|[ap]|m|[ap]m|[uo]m|à|las?|d[aeiu]|de[lnr]|v[ao]n|via|wrote|schrieb|écrit|escribió"
+    r"|lun(di|es)?|mar(di|tes|s|zo)?|mer(credi)?|jeu(di)?|ven(dredi)?|sam(edi)?|dim(anche)?"
+    r"|mié(rcoles)?|jue(ves)?|vie(rnes)?|sáb(ado)?|dom(ingo)?|janv(ier)?|févr(ier)?|avr(il)?|mai"
+    r"|juin|juil(let)?|août|(sept?|nov|d[éi]c)(i?embre)?|oct([ou]bre)?|ene(ro)?|feb(rero)?"
+    r"|abr(il)?|mayo?|ju[nl](io)?|ago(sto)?"
+)
+MOST_CAPITALS = 12  # words, for a date and a name
+BANNER = (
+    r"-{2,} ?(?:(?:Original|Forwarded) (?:message|(?:e-?)?mail|appointment)"
+    r"|Forwarded (?:by|message from) [^\n]{0,200}?) ?-{2,}"
+    r"|Begin forwarded message:|_{10,}(?=\s+\*?From:)"
+)
 FIELD = r"\*?(?:Sent|Date|To|Cc|Bcc|Subject|Importance|Attachments|Reply-To):[^\n]*"
 HEADERS = rf"\*?From:[^\n]*(?:\n+{FIELD}(?:\n[^\n@;]*[@;][^\n]*(?=\n{FIELD}))*){{2,}}"
 EARLIER = re.compile(rf"^[ \t]*(?:({WROTE})|{BANNER}|({HEADERS}))[ \t\0]*$", re.M | re.I)
@@ -65,13 +79,22 @@ def _messages(text: str, marked: bool) -> list[str]:
         # A memo opens with the same fields, but has no "Sent" or address, and nothing above it.
         if start[2] and len(messages) == 1 and not re.search("@|Sent:", start[2]):
             messages[-1] += start[2]
-        # "On 3 May the judge wrote:" has no time, no address and no marked quotation.
-        elif start[1] and not re.search(rf"\d:\d\d|@|{LEADS_IN}", start[0]):
+        elif start[1] and not _is_attribution(start[0]):
             messages[-1] += start[0]
         elif not (start[1] and marked):
             messages.append("")
     messages[-1] += text[at:]
     return [re.sub(r"\n{3,}", "\n\n", tidy(message)) for message in messages]
+
+
+def _is_attribution(line: str) -> bool:
+    """It says only when and who, with an address or above a marked quotation."""
+    words = re.findall(r"\b[^\W\d_][\w'\u2019-]*", ADDRESS.sub(" ", line))
+    others = [word for word in words if not FORMULA.fullmatch(word)]
+    # A sender may spell their own name in lower case.
+    allowed = 3 if re.search(r"\d:\d\d", line) and re.search(r"<[^<>]*@", line) else 0
+    bare = sum(word[0].islower() for word in others) <= allowed and len(others) <= MOST_CAPITALS
+    return bare and ("@" in line or LEADS_IN in line)
 
 
 class Threads:

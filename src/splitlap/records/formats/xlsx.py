@@ -45,18 +45,29 @@ def read(file: IO[bytes], columns: Sequence[str]) -> Iterator[Found]:
         book = openpyxl.load_workbook(io.BytesIO(content), data_only=True, rich_text=True)
     for number, sheet in enumerate(book.worksheets, 1):
         place = f"sheet {number}"
-        table, problems = _visible(sheet, Overlays(sheet, parts, names[sheet.title]), colours)
+        cells, problems = _visible(sheet, Overlays(sheet, parts, names[sheet.title]), colours)
         if _lacks_results(parts[names[sheet.title]]):
             problems.add(UNCOMPUTED)
         yield from ((place, Unusable(why)) for why in sorted(problems))
-        if not table:
+        if not cells:
             continue
+        table = [(at, list(row.values())) for at, row in cells.items()]
         try:
             above = rows.find_header([row for _, row in table[: rows.HEADER_WITHIN]], columns)
-            placed = ((f"{place} row {at}", row) for at, row in table[above + 1 :])
+            body = {at: cells[at] for at, _ in table[above + 1 :]}
+            _fill_merged(sheet, body)
+            placed = ((f"{place} row {at}", list(row.values())) for at, row in body.items())
             yield from rows.documents(rows.under(table[above][1], placed), columns)
         except Unusable as problem:
             yield place, problem
+
+
+def _fill_merged(sheet: Any, body: dict[int, dict[int, str]]) -> None:
+    """A cell that is merged down several rows belongs to each, though only the first stores it."""
+    for area in sheet.merged_cells.ranges:
+        if text := body.get(area.min_row, {}).get(area.min_col):
+            for at in filter(body.__contains__, range(area.min_row, area.max_row + 1)):
+                body[at][area.min_col] = text
 
 
 def _lacks_results(sheet: bytes) -> bool:
@@ -67,8 +78,8 @@ def _lacks_results(sheet: bytes) -> bool:
 
 def _visible(
     sheet: Any, overlays: Overlays, colours: Theme
-) -> tuple[list[tuple[int, list[str]]], set[str]]:
-    """Each row with its number, and why anything was left out."""
+) -> tuple[dict[int, dict[int, str]], set[str]]:
+    """The text by row and column, and why anything was left out."""
     columns = sheet.column_dimensions.values()
     spans = [(c.min, c.max) for c in columns if c.hidden or c.width < NARROWEST]
     flat = {at for at, row in sheet.row_dimensions.items() if row.hidden or is_tiny(row.height)}
@@ -82,7 +93,7 @@ def _visible(
         and not any(first <= cell.column <= last for first, last in spans)
         and not overlays.cover(cell)
     ]
-    used, table = sorted({cell.column for cell in shown}), []
+    used, table = sorted({cell.column for cell in shown}), {}
     problems = {CONCEALED} if len(shown) < len(cells) else set()
     for number, row in groupby(shown, lambda cell: cell.row):
         texts = dict.fromkeys(used, "")
@@ -95,7 +106,7 @@ def _visible(
                     problems.add(CONDITIONAL)
                 elif cell.data_type != "e":
                     texts[cell.column] += xlsx_formats.shown(piece, cell.number_format)
-        table.append((number, list(texts.values())))
+        table[number] = texts
     return table, problems
 
 

@@ -66,7 +66,7 @@ def _digits(size: Decimal, token: str) -> str:
     size = size.quantize(Decimal(1).scaleb(-len(places)), ROUND_HALF_UP, Context(MAX_PREC))
     before, _, after = (f"{size:,f}" if "," in whole else f"{size:f}").partition(".")
     after = after.rstrip("0").ljust(places.count("0"), "0")
-    return before.zfill(whole.count("0")) + f".{after}" * bool(after)
+    return before.lstrip("0").zfill(whole.count("0")) + f".{after}" * bool(after)
 
 
 def _frame(section: list[str]) -> str:

@@ -102,7 +102,8 @@ CERTAIN = [
 # Its label makes it an identifier, though it looks like a sum or a range.
 LABELLED = [
     _compile(rf"""(?<![a-z])(?:(?:{NUMBERED})\.?[ _](?:number|num|no|id)\.?[\s:\#]{{1,4}}
-        |(?:account|acct|a/c|policy|ref|reference)\.?(?:\ ?[:\#]\s?|\ (?=\d{{5}})))
+        |(?!(?:account|policy)[:\s]{{1,3}}\d{{1,3}}000(?![/:.-]?\w))  # a round sum
+        (?:account|acct|a/c|policy|ref|reference)\.?(?:\ ?[:\#]\s?|\ (?=\d{{5}})))
         (?!{DATE}|{YEAR}\b(?![-/]))(?=(?:[a-z/:.-]{{0,9}}\d){{3}})(?P<NUMBER>{CODE})(?!,?\d)""")
 ]
 BIRTH_WORD, ANY_DATE = _compile(rf"(?<![a-z])(?:{BORN})(?![a-z])"), _compile(DATE)
