@@ -83,6 +83,7 @@ class Gathered(Struct, frozen=True):
 
 
 class History(Struct, frozen=True):
+    batches: int | None = None  # in each office's full score
     first: Scores = {}  # full
     latest: Scores = {}
     best_briefs: Scores = {}
@@ -143,8 +144,22 @@ class History(Struct, frozen=True):
         had = self.gathered_for(checkpoint)
         return replace(self, gathered=Gathered(checkpoint, had.full | full, had.briefs | briefs))
 
+    def with_batches(self, batches: int) -> "History":
+        """With another number, the offices score the weights before training again."""
+        first = self.first if self.batches in (None, batches) else {}
+        return replace(self, batches=batches, first=first)
+
     def with_first(self, scores: Scores) -> "History":
         return replace(self, first=self.first | _sane(scores))
+
+    def with_base(self, scores: Scores) -> "History":
+        """For a job whose weights before training nobody had scored."""
+        if not (scores := _sane(scores)):
+            return self
+        loss = _pooled(scores)
+        if both := (self.first.keys() & scores.keys()) - _differing(self.first, scores):
+            loss = self.points[0].loss + _pooled(scores, both) - _pooled(self.first, both)
+        return replace(self, first=scores, points=(LossPoint(0, 0, 0, loss), *self.points))
 
     def with_scores(
         self, scored: Candidate, full: Scores, briefs: Scores, voters: int
