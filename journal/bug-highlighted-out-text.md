@@ -11,3 +11,7 @@
 **Cost.** Dim text on a dark page is left out, and named.
 
 The same tester saw Markdown's `[//]: #` comments and rows with a `kto_tag` of 0 learnt. Both are now left out and named. A `label` of 0 is still learnt: data sets for classification keep their class's number there, and 0.1.0 promised to ignore that field.
+
+**Blue on blue in RTF** was tried again with LibreOffice 7.4, saved from DOCX, DOC and ODT, with six pairs of colours. All were left out and named, with no change to the code. `test_blue_on_blue_as_libreoffice_writes_it` guards both of its spellings.
+
+The retest saw the second line of a Markdown comment learnt. A comment's label and title may now have several lines (`test_a_comment_written_as_a_link_is_left_out`).

@@ -9,3 +9,5 @@
 **Test.** `test_authorities_dates_and_sums_stay`. **Cost.** None.
 
 **Retest.** The first fix let `account 44172231 in arrears` and `CAD 48213` through. The new forms now hold for six digits at most, and an account's label comes first.
+
+That label then took the sum in "policy: 250000". Whole thousands of up to six digits now stay after a bare "policy" or "account", as they do with no label. After "no.", "number" or "#" they still go. So a real number of that shape, with only the bare label, is kept.
