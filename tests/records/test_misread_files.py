@@ -5,19 +5,20 @@ import csv
 import io
 import json
 import os
+import signal
 import zlib
 from email.message import EmailMessage
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pypdf
+import pypdfium2 as pdfium
 import pytest
 from making_files import pdf, read_back, saved, words
 
 from splitlap.records import workers
 from splitlap.records.documents import Text
 from splitlap.records.folder import read_documents
-from splitlap.records.formats import guard
 from splitlap.records.report import Report
 
 NOTES = [f"She will pay the rent on day {n} at the latest." for n in range(6)]
@@ -206,12 +207,16 @@ def test_a_page_that_ends_its_reader_costs_only_itself(tmp_path, monkeypatch, fa
         from splitlap.records.formats import pdf as reader
 
         def page(document, index, problems, real=reader._page):
-            while index == 1:
-                if fault == "crashes":
-                    os._exit(1)
+            if index == 1 and fault == "crashes":
+                os._exit(1)
+            # Only this page's time is cut short, and only if the guard has set a limit on it.
+            if index == 1 and 0 < signal.getitimer(signal.ITIMER_VIRTUAL)[0] < 21:
+                signal.setitimer(signal.ITIMER_VIRTUAL, 0.01)
+                while True:
+                    pass
             return real(document, index, problems)
 
-        reader._page, guard.PART_SECONDS = page, 1
+        reader._page = page
         return workers._read(*arguments)
 
     monkeypatch.setattr(workers, "_read", faulty)
@@ -221,8 +226,6 @@ def test_a_page_that_ends_its_reader_costs_only_itself(tmp_path, monkeypatch, fa
 
 def test_a_small_file_gets_little_time(tmp_path, monkeypatch):
     def allowed(*arguments):
-        import signal
-
         workers._read(*arguments)
         return [(None, Text(str(signal.getitimer(signal.ITIMER_PROF)[0])))]
 
@@ -242,8 +245,16 @@ STRIPES = b"q 612 0 0 792 0 0 cm BI /W 400 /H 1 /BPC 8 /CS /G ID " + b"\x10\xf0"
 LINE = b"<div style='position:absolute; top:17px; width:90px; height:1px; background:red'></div>"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="taken for a rule, or for a scan")
-@pytest.mark.parametrize("name", ["line.html", "picture.pdf"])
-def test_text_under_a_drawn_line_or_a_whole_pages_picture_is_left_out(name):
-    files = {"line.html": LINE + b"SECRET", "picture.pdf": pdf(words(b"SECRET") + STRIPES)}
+def test_text_under_a_whole_pages_picture_is_left_out():
+    text, problems = read_back("a.pdf", pdf(words(b"SECRET") + STRIPES))
+    assert problems and not text
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file is only named")
+@pytest.mark.parametrize("name", ["line.html", "pen.pdf"])
+def test_text_under_a_drawn_line_or_a_pens_stroke_is_left_out(name):
+    crossed = pdfium.PdfDocument(pdf(words(b"SECRET") + b"48 603 m 96 605 l S"))[0]
+    pixels = crossed.render(1, grayscale=True).to_numpy().tobytes()
+    scan = b"q 612 0 0 792 0 0 cm BI /W 612 /H 792 /BPC 8 /CS /G ID %b EI Q " % pixels
+    files = {"line.html": LINE + b"SECRET", "pen.pdf": pdf(scan + b"3 Tr " + words(b"SECRET"))}
     assert "SECRET" not in read_back(name, files[name])[0]
