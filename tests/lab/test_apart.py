@@ -6,6 +6,8 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+
 from splitlap.lab.network.base import loopback_hosts
 from splitlap.lab.notes import write_case_notes
 
@@ -18,6 +20,7 @@ def apart(*words):
     return subprocess.Popen([sys.executable, "-m", "benchmarks.apart", *map(str, words)], cwd=ROOT)
 
 
+@pytest.mark.timeout(900)  # some twenty processes import torch, which took 268 s on a busy machine
 def test_three_steps_give_a_scenarios_measures(tmp_path):
     write_case_notes(tmp_path / "notes", 1, 40, seed=1)
     texts = (file.read_text() for file in (tmp_path / "notes").rglob("*.*"))

@@ -16,6 +16,7 @@ import pytest
 from splitlap.errors import UserError
 from splitlap.job import Job, Local, Model
 from splitlap.lab.network import LinkSettings, Network, inside, open_network
+from splitlap.lab.network.base import loopback_hosts
 from splitlap.lab.network.packet import missing_support
 
 needs_root = pytest.mark.skipif(bool(missing_support()), reason=f"needs {missing_support()}")
@@ -252,3 +253,13 @@ with open_network(job, ["s0"], dict(office=LinkSettings(1, 1, 0))):
     with subprocess.Popen([sys.executable, "-c", script], **pipes) as run:
         assert run.stderr.read() == b""  # it ends only when every relay has exited
         assert run.wait() == -9
+
+
+def test_two_runs_that_draw_one_block_of_addresses_do_not_share_it(monkeypatch):
+    first = loopback_hosts(["server"])["server"]
+    draws, real = [*map(int, first.split(".")[1:3])], random.SystemRandom.randrange
+    monkeypatch.setattr(
+        random.SystemRandom, "randrange", lambda *given: draws.pop(0) if draws else real(*given)
+    )
+    assert loopback_hosts(["server"])["server"] != first
+    assert not draws

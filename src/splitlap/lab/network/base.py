@@ -1,6 +1,8 @@
 """What a run asks of its network, and the network that shapes nothing."""
 
+import errno
 import random
+import socket
 from collections.abc import Sequence
 from typing import Literal
 
@@ -8,6 +10,9 @@ from splitlap.errors import UserError
 
 Direction = Literal["both", "in", "out"]
 """As the node that is cut off sees it."""
+
+MOST_CLAIMS = 64  # of address blocks; a process's older runs have ended
+_claims: list[socket.socket] = []
 
 
 class Network:
@@ -51,5 +56,16 @@ class Network:
 
 def loopback_hosts(names: Sequence[str]) -> dict[str, str]:
     """An address for each name, in a block of this run's own so that runs share no port."""
-    second, third = (random.SystemRandom().randrange(1, 255) for _ in range(2))
-    return {name: f"127.{second}.{third}.{index}" for index, name in enumerate(names, 1)}
+    claim = socket.socket(socket.AF_UNIX)
+    while True:
+        block = "127.{}.{}".format(*(random.SystemRandom().randrange(1, 255) for _ in range(2)))
+        try:
+            claim.bind(f"\0splitlap-{block}")  # a name that ends with this process
+            break
+        except OSError as error:
+            if error.errno != errno.EADDRINUSE:
+                raise
+    _claims.append(claim)
+    if len(_claims) > MOST_CLAIMS:
+        _claims.pop(0).close()
+    return {name: f"{block}.{index}" for index, name in enumerate(names, 1)}
