@@ -239,7 +239,12 @@ class History(Struct, frozen=True):
         if rise is None and self.began_untrained:
             # Offices that came after the best can still compare with no training at all.
             base = _rise(Candidate(0, briefs=self.first), replace(scored, briefs=full), voters)
-            if base and base.nats <= 0 and not (best.number and best.speaks_for(voters)):
+            is_ruin = median_low(_rises(best.briefs, scored.briefs) or [0]) > DIVERGED_NATS
+            if (
+                base
+                and base.nats <= 0
+                and not (best.number and (is_ruin or best.speaks_for(voters)))
+            ):
                 return replace(history.with_best(new), rival=best, judged=new.number, rise=0)
             rise = base if base and base.nats > 0 else None
 

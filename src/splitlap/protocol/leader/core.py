@@ -224,6 +224,7 @@ class Leader(Core):
         self.now = self.measures.now = now
         while self.directory.reread:
             self.evaluator.forget(self.directory.reread.pop())
+            self._start_unscored |= self.evaluator.is_at_scored_start
             self.measures.count_work()  # or the job might end without the new text
         if now - self._swept_at >= 1:
             self._sweep()
@@ -295,6 +296,7 @@ class Leader(Core):
             self._score_start(has_work, hurry=diverged)
         # The base model's score must be in the first checkpoint, or a rollback would lose it.
         waits = diverged or self.evaluator.in_doubt or ending or not self.measures.record.trained
+        waits = waits or self.evaluator.is_at_scored_start  # or that model has no score to defend
         can_cut = self.open is None and not (self.evaluator.scoring and waits)
         if diverged and can_cut:
             self._finish("diverged")
@@ -345,9 +347,10 @@ class Leader(Core):
         """Once the offices are back, and in any case before a newer checkpoint replaces it."""
         due = self._is_cut_due(has_work)
         cut_is_near = has_work and (due or self.batching.is_idle(self.plan.admitting))
-        if hurry or cut_is_near or self._is_new or not self._awaits_offices():
+        is_time = hurry or cut_is_near or self._is_new or not self._awaits_offices()
+        if is_time and self.evaluator.scoring is None and self.open is None:
             self._start_unscored = False
-            self.evaluator.score(self.measures.record, self.now)
+            self.evaluator.score_start(self.measures.record, self.now)
 
     def _awaits_offices(self) -> bool:
         """After a restart, they need a moment to return and score the last checkpoint."""

@@ -30,6 +30,8 @@ class Evaluator:
         self._start = start = measures.record
         self.history = start.history.with_batches(measures.job.train.scored_batches)
         self.loss_rose = self.history.diverged
+        is_latest = start.history.latest_checkpoint == start.trained > 0
+        self._start_was_scored = is_latest and not start.history.latest_was_brief
         self.scoring: Record | None = None
         self.overtaken = False  # by a commit, so perhaps only a few offices score
         self.in_doubt = False  # a few saw a rise, and the next evaluation is to hear them all
@@ -46,6 +48,11 @@ class Evaluator:
     def fallbacks(self) -> set[int]:
         """The checkpoints that a job which diverges may go back to."""
         return {*self.history.to_keep, *([self.scoring.number] if self.scoring else [])}
+
+    @property
+    def is_at_scored_start(self) -> bool:
+        """No step has been saved since the ending that the job was resumed from."""
+        return self._start_was_scored and self.measures.record.saved == self._start.saved
 
     def seconds_to_spare(self, now: float) -> float:
         """Until the next evaluation."""
@@ -80,6 +87,16 @@ class Evaluator:
                 order = t.StartEvaluation(last=True, latecomers=self._latecomers, done=done)
                 self._begin(newest, order, now)
         return bool(self._latecomers) or self.score(newest, now, last=True)
+
+    def score_start(self, start: Record, now: float) -> None:
+        """Again, if many of the offices here are new or have reread, and so could not compare."""
+        history, present = self.history, self._present().keys()
+        known = present & {*history.best_briefs, *history.best}
+        if self.is_at_scored_start and present and 2 * len(known) <= len(present):
+            self.overtaken = self._brief = False
+            self._begin(start, t.StartEvaluation(self._at_each_server(ENOUGH_OFFICES)), now)
+        else:
+            self.score(start, now)
 
     def score(self, newest: Record, now: float, last: bool = False) -> bool:
         """Returns whether that checkpoint's score is still to come."""
