@@ -5,12 +5,15 @@ import json
 import shutil
 
 import pytest
+import torch
 from msgspec.structs import replace
 from tiny_models import job_for, moved_weights, write_model
-from transformers import AutoModelForCausalLM
+from transformers import AutoModelForCausalLM, AutoTokenizer
 
 from splitlap.errors import UserError
+from splitlap.lab import given
 from splitlap.learning import model_files
+from splitlap.learning.blocks import ClientBlock
 from splitlap.learning.export import export
 from splitlap.learning.model_files import ADAPTER_FILES, TEXT_FILES, fingerprint, has_digest
 from splitlap.server.model_check import check_job
@@ -72,3 +75,22 @@ def test_an_adapter_with_its_own_base_outlives_the_folder_that_it_came_from(base
     assert AutoModelForCausalLM.from_pretrained(out).active_adapters()
     export(out / "base-model", job, *weights, out, merged=True)
     assert has_digest(known, out / "base-model")
+
+
+def test_a_given_model_is_also_in_the_words_of_transformers_4(tmp_path):
+    rope = {"rope_type": "default", "rope_theta": 7.0}
+    base = write_model(tmp_path / "base", "llama", rope_parameters=rope)
+    held = AutoModelForCausalLM.from_pretrained(base), AutoTokenizer.from_pretrained(base)
+    copy = given.write_model(*held, tmp_path / "run")
+    assert json.loads((copy / "config.json").read_text())["rope_theta"] == 7
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the embedding stays mapped")
+def test_a_base_that_is_overwritten_in_place_does_not_reach_a_running_node(base):
+    job, ids = job_for(base), torch.arange(8)[None]
+    block, (weights, _) = ClientBlock(base, job), moved_weights(base, job)
+    before = block.run(weights, ids)
+    with (base / "model.safetensors").open("r+b") as file:
+        file.seek(start := 8 + int.from_bytes(file.read(8), "little"))
+        file.write(bytes((base / "model.safetensors").stat().st_size - start))
+    assert torch.equal(block.run(weights, ids), before)

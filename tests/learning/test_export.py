@@ -124,3 +124,12 @@ def test_a_whole_model_is_also_in_the_words_of_transformers_4(tmp_path):
     assert words["tokenizer_class"] == "PreTrainedTokenizerFast"
     assert "extra_special_tokens" not in words
     assert "a" in AutoTokenizer.from_pretrained(out).all_special_tokens
+
+
+@pytest.mark.parametrize("template", [None, CHATML])
+def test_a_job_of_the_first_release_gets_no_template_that_it_did_not_learn(tmp_path, template):
+    folder, out = base_model(tmp_path / "base", template, twins=(257, 258)), tmp_path / "out"
+    job = job_for(folder)
+    export(folder, job, *initial_weights(folder, job), out, older_split=True)
+    assert AutoTokenizer.from_pretrained(out).chat_template == template
+    assert "the prompt and a line break" in (out / "README.md").read_text()

@@ -1,5 +1,6 @@
 """Which kept checkpoint a job goes on from, and which it hands over."""
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -48,3 +49,10 @@ def test_a_backup_has_the_best_checkpoint_wherever_it_is_listed(tmp_path, monkey
 def test_a_verdict_does_not_outlive_a_recovery_to_another_checkpoint():
     commit = replace(judged(2, 2, 2), checkpoints=KEPT[:2])
     assert commit.start == commit.preferred == KEPT[1].reference
+
+
+def test_a_choice_is_never_taken_for_another():
+    assert picks(judged(5, 6, 6), np.int64(2)) == [2]
+    for choice in ("2", "Best", 2.0, np.int64(99)):
+        with pytest.raises(UserError, match="checkpoint"):
+            picks(judged(5, 6, 6), choice)

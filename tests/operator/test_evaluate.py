@@ -6,7 +6,7 @@ from html.parser import HTMLParser
 
 import pytest
 import torch
-from transformers import AutoModelForCausalLM
+from transformers import AutoModelForCausalLM, AutoTokenizer
 
 from splitlap.cli.main import main
 from splitlap.job import Job, Model, Train
@@ -124,3 +124,20 @@ def test_no_text_is_called_held_out_if_the_first_release_chose_it(site, tmp_path
     assert evaluate(tmp_path, tmp_path / "out", "--keep-names", model="model") == 0
     result = json.loads((tmp_path / "out/evaluation.json").read_text())
     assert (result["held_out_loss"] is None) == older_split
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no record says that it learnt pairs")
+def test_the_first_releases_pairs_are_asked_as_they_were_learnt(site, tmp_path, monkeypatch):
+    job, asked = Job(Model(str(site / "base")), train=Train(sequence_length=96)), []
+    weights = initial_weights(site / "base", job)
+    export(site / "base", job, *weights, tmp_path / "model", older_split=True)
+    (tmp_path / "prompts.txt").write_text("When is it due?")
+
+    def continuations(model, prompts, *_):
+        asked.extend(map(AutoTokenizer.from_pretrained(site / "base").decode, prompts))
+        return [[0]] * len(prompts)
+
+    monkeypatch.setattr(evaluation, "continuations", continuations)
+    more = "--prompts", tmp_path / "prompts.txt", "--keep-names"
+    evaluate(site, tmp_path / "out", *more, model=tmp_path / "model")
+    assert [each for each in asked if "due" in each][-1] == "When is it due?\n"

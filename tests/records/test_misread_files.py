@@ -201,6 +201,35 @@ def test_a_pdf_with_half_a_stream_lost_is_named(damaged):
     assert any("damaged" in why for _, why in problems) == damaged
 
 
+@pytest.mark.parametrize("damaged", [False, True])
+@pytest.mark.parametrize("cipher", ["RC4-128", "AES-128", "AES-256"])
+def test_an_encrypted_pdf_with_part_of_a_stream_lost_is_named(cipher, damaged):
+    lines = b"".join(words(b"Line %x." % (n * 7919), y=700 - 20 * n) for n in range(30))
+    writer = pypdf.PdfWriter(clone_from=io.BytesIO(pdf(lines)))
+    writer.pages[0].compress_content_streams()
+    writer.encrypt("", "owner", algorithm=cipher)
+    content = bytearray(saved(writer.write))
+    if damaged:
+        end = content.index(b"\nendstream")
+        content[end - 60 : end] = bytes(60)
+    _, problems = read_back("a.pdf", bytes(content))
+    assert any("has a damaged part" in why for _, why in problems) == damaged
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a first filter is checked")
+def test_a_damaged_stream_behind_another_filter_is_named():
+    lines = b"".join(words(b"Line %x." % (n * 7919), y=700 - 20 * n) for n in range(30))
+    torn = base64.a85encode(zlib.compress(lines)[:-60]) + b"~>"
+    writer = pypdf.PdfWriter(clone_from=io.BytesIO(pdf(torn)))
+    name = pypdf.generic.NameObject
+    filters = pypdf.generic.ArrayObject(map(name, ["/ASCII85Decode", "/FlateDecode"]))
+    writer.pages[0]["/Contents"][name("/Filter")] = filters
+    found, problems = read_back("a.pdf", saved(writer.write))
+    if "Line 0." not in str(found):
+        pytest.fail("the start of the page should be read")
+    assert any("damaged" in why for _, why in problems)
+
+
 @pytest.mark.parametrize("fault", ["crashes", "never ends"])
 def test_a_page_that_ends_its_reader_costs_only_itself(tmp_path, monkeypatch, fault):
     def faulty(*arguments):

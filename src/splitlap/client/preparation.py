@@ -20,7 +20,7 @@ from splitlap.client.trouble import blaming
 from splitlap.errors import RunError, UserError
 from splitlap.job import FIRST_JOB, Job
 from splitlap.learning.blocks import ClientBlock
-from splitlap.learning.model_files import has_digest, resolve_model
+from splitlap.learning.model_files import has_digest, require_unchanged, resolve_model
 from splitlap.protocol.ledger import Account
 from splitlap.protocol.messages import Settings
 from splitlap.records.early import EarlyReading
@@ -178,7 +178,10 @@ def outdated(options: OfficeOptions, snapshot: Snapshot) -> str:
 def prepare(options: OfficeOptions, settings: Settings, other: Account | None = None) -> Learner:
     folder, job = base_model(options, settings), settings.job
     snapshot = office_snapshot(options, folder, job, other=other)
-    return Learner(job, ClientBlock(folder, job), snapshot)
+    block = ClientBlock(folder, job)
+    with blaming("model"):
+        require_unchanged(settings.model, folder)
+    return Learner(job, block, snapshot)
 
 
 def _is_hub_name(name: str) -> bool:

@@ -77,8 +77,11 @@ def own_folders(job: Job, out: Path) -> dict[str, Path]:
     return {}
 
 
-def changes(job: Job, out: Path) -> dict[Path, str]:
-    """How each office's folder, or the corpus, differs from what the run in `out` has read."""
+def changes(job: Job, out: Path, moved: bool = False) -> dict[Path, str]:
+    """How each office's folder, or the corpus, differs from what the run in `out` has read.
+
+    Once they have `moved`, only digests can tell that files are the same.
+    """
     from splitlap.records.snapshot import SNAPSHOT, Snapshot
 
     found = {}
@@ -86,7 +89,11 @@ def changes(job: Job, out: Path) -> dict[Path, str]:
         node = out / "nodes" / name
         with suppress(UserError):  # a damaged one is made again
             if (node / SNAPSHOT).exists():
-                found[folder] = Snapshot.load(node).differences(folder, node)
+                snapshot = Snapshot.load(node)
+                if moved and not snapshot.manifest.contents:
+                    found[folder] = "release 0.1.0 kept no digests to check its files by"
+                else:
+                    found[folder] = snapshot.differences(folder, node)
     if job.local.data and not offices and (out / "dealt" / FILES).exists():
         data = Path(job.local.data)
         try:
@@ -99,8 +106,8 @@ def changes(job: Job, out: Path) -> dict[Path, str]:
 
 def require_same_text(job: Job, began: Job, out: Path) -> None:
     """Clients go on with what they have read, so `local.data` may only follow a move."""
-    changed = changes(job, out)
-    if job.local.data == began.local.data:
+    changed = changes(job, out, moved := job.local.data != began.local.data)
+    if not moved:
         for folder, how in changed.items():
             log.warning(
                 "%s has changed since this job read it: %s. The job keeps the text as it was.",

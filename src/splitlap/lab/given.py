@@ -5,6 +5,7 @@ data or weights is refused as any changed job is.
 """
 
 import hashlib
+import json
 import re
 import tempfile
 from collections.abc import Callable, Iterable, Mapping
@@ -14,6 +15,7 @@ from typing import Any
 import msgspec
 
 from splitlap.errors import UserError
+from splitlap.learning.older_readers import rotary_settings
 from splitlap.records.layouts import names_a_document
 from splitlap.storage.files import make_folder
 
@@ -48,6 +50,9 @@ def write_model(model: Any, tokenizer: Any, out: Path) -> Path:
     def write(folder: Path) -> None:
         model.save_pretrained(folder)
         tokenizer.save_pretrained(folder)
+        if (path := folder / "config.json").exists():  # an adapter names this copy as its base
+            config = json.loads(path.read_bytes())
+            path.write_text(json.dumps(config | rotary_settings(config), indent=2))
 
     return _by_content(out, Path(model.name_or_path).name or "model", write)
 

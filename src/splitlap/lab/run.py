@@ -44,15 +44,21 @@ CLIENT_EXIT_SECONDS = 1  # they exit by themselves once they hear that the job h
 
 
 def run_job(
-    job: Job, out: Path, *, faults: FaultPlan | None = None, progress: bool = True
+    job: Job,
+    out: Path,
+    *,
+    faults: FaultPlan | None = None,
+    progress: bool = True,
+    stop: StopRequest | None = None,
 ) -> Summary:
     """Starts the job in `out`, or resumes it, and returns however it ended.
 
     Raises `UserError` for a mistake, and `RunError` if a node cannot be kept alive. Nodes are
-    forked from a new interpreter, so the caller may have used threads and torch.
+    forked from a new interpreter, so the caller may have used threads and torch. `stop`
+    tells a caller with more to do of a signal that came too late to change the ending.
     """
     started = time.time()
-    with StopRequest() as stop, claim_folder(out.resolve()) as folder:
+    with stop or StopRequest() as stop, claim_folder(out.resolve()) as folder:
         job = keeping_length(folder.record.job, job) if folder.record else job
         if folder.record:
             require_same_text(job, folder.record.job, folder.path)
@@ -93,22 +99,27 @@ def _run(
     cluster = LocalCluster(cleanup, job, out, offices, cores, launcher)
     supervisor = cluster.supervisor
     injector = Injector(faults, supervisor.nodes, cluster.network, out / FAULTS)
-    cluster.invite_all()
+    if not (resuming := folder.record is not None):
+        cluster.invite_all()
     reminder = threading.Timer(SLOW_CHECK_SECONDS, display.say, ["Getting and checking the model."])
     cleanup.callback(reminder.cancel)
     reminder.start()
     model = checked_model()
     reminder.cancel()
-    if folder.record:
+    if resuming:
         _require_own_base(out, model)
     launcher.preload(model.modules)
     cluster.use_model(model.folder)
 
-    verb = "Resuming" if folder.record else "Starting"
+    verb = "Resuming" if resuming else "Starting"
     display.say(f"{verb} {job.train.mode}: servers {job.local.servers}, clients {len(offices)}.")
-    record = folder.begin(job, names, started, model.revision)
+    if not resuming:
+        record = folder.begin(job, names, started, model.revision)
     prepare_texts(launcher, job, model.folder, offices, out / "nodes")
     control.resume(out, at_revision(job, model.revision), asked_at=started)
+    if resuming:  # only now, so that a refusal above leaves the job as it was
+        record = folder.begin(job, names, started, model.revision)
+        cluster.invite_all()
     control.note_checked(out, model.fingerprint)
     cluster.start_servers()
     stop.put_off()

@@ -38,6 +38,13 @@ A step is one micro-batch.
 
 {settings}
 """
+OLDER_LAYOUT = """
+## Prompts
+
+Release 0.1.0 began this job, and laid out prompts and completions with no chat template. If the
+model learnt such pairs, give it the prompt and a line break, and do not use `apply_chat_template`.
+Chats had the base model's template or, if it has none, `User:` and `Assistant:` lines.
+"""
 
 
 class Provenance(msgspec.Struct, frozen=True):
@@ -70,7 +77,7 @@ def write_card(facts: Provenance, is_adapter: bool, card: Path) -> None:
         steps="\n".join(f"    {count:>12,}  {printable(name)}" for name, count in steps),
         settings="\n".join(f"    {k} = {json.dumps(v)}" for k, v in facts.settings.items()),
     )
-    card.write_text(text, "utf-8")
+    card.write_text(text + OLDER_LAYOUT * facts.older_split, "utf-8")
     card.with_name(PROVENANCE_FILE).write_bytes(msgspec.json.format(msgspec.json.encode(facts)))
 
 

@@ -67,7 +67,7 @@ def export(
             _generation_config(folder, tokenizer).to_json_file(
                 Path(scratch, "generation_config.json")
             )
-            tokenizer.save(scratch)
+            tokenizer.save(scratch, as_it_came=older_split)  # 0.1.0 taught no template of ours
             older_readers.rewrite_tokenizer_config(place.scratch)
             if with_base:
                 _copy_base(folder, place.scratch / BASE_FOLDER)

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from splitlap.errors import UserError
+from splitlap.errors import RunError, UserError
 from splitlap.job import Job
 from splitlap.learning import hub
 
@@ -132,6 +132,15 @@ def has_digest(digest: str, folder: Path) -> bool:
         return is_model(digest, folder)
     except (OSError, UserError):
         return False
+
+
+def require_unchanged(digest: str, folder: Path) -> None:
+    """For a node that has loaded the model, which may be long after it checked the folder."""
+    if not has_digest(digest, folder):
+        raise RunError(
+            f"the base model in {folder} has changed since this node checked it. Put the job's "
+            "model back, and start the node again."
+        )
 
 
 def is_model(digest: str, folder: Path) -> bool:

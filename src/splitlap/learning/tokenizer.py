@@ -120,9 +120,10 @@ class ModelTokenizer:
         text = self.render(self.opening(question, system), prompt=True)
         return list(self.stock.encode(text, add_special_tokens=False))
 
-    def save(self, folder: str) -> None:
+    def save(self, folder: str, as_it_came: bool = False) -> None:
         tokenizer = copy(self.stock)
-        tokenizer.chat_template = self.template
+        if not as_it_came:
+            tokenizer.chat_template = self.template
         tokenizer.save_pretrained(folder)
 
     def require_learnable(self) -> None:

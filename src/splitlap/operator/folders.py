@@ -10,6 +10,7 @@ import logging
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
+from numbers import Integral
 from operator import attrgetter
 from pathlib import Path
 from typing import Literal
@@ -142,7 +143,9 @@ def _unless_damaged(path: Path) -> Iterator[None]:
 
 
 def pick(commit: Commit, choice: Choice, where: Path | str) -> Reference:
-    number = choice if isinstance(choice, int) else None
+    number = int(choice) if isinstance(choice, Integral) else None
+    if number is None and choice not in (None, "best", "last"):
+        raise UserError(f'{choice!r} names no checkpoint. Give an integer, "best" or "last".')
     if choice is None:
         number = commit.preferred.number if commit.preferred else 0
     elif choice == "best":

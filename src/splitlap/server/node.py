@@ -16,6 +16,7 @@ from msgspec.structs import asdict, replace
 
 from splitlap.errors import UserError
 from splitlap.job import Job, Local, job_number
+from splitlap.learning.model_files import require_unchanged
 from splitlap.learning.threads import executor, use_cores
 from splitlap.protocol import messages as m
 from splitlap.protocol.ledger import Record, unsent
@@ -134,6 +135,7 @@ async def _serve_job(options: ServerOptions, watch: Watch, log: BackgroundLog) -
             Engine, folder, node.model, watch.job, options.device, options.lanes, supplies.start
         )
         await engine.load(watch.job)
+        await asyncio.to_thread(require_unchanged, node.model, folder)
         gc.freeze()  # a collection would otherwise stop the loop to walk all of torch
         await node.tier.run(engine)
 

@@ -70,7 +70,12 @@ def test_a_comparison_from_start_to_export(tmp_path, capsys):
     assert len(starts(tmp_path / "async-extended")) == 1
     assert 'id="timeline"' in (tmp_path / "report.html").read_text()
 
-    assert compare(tmp_path) == result
+    torch.set_default_dtype(torch.float64)
+    try:
+        assert compare(tmp_path) == result
+        assert torch.get_default_dtype() == torch.float64
+    finally:
+        torch.set_default_dtype(torch.float32)
     with pytest.raises(splitlap.UserError, match="other settings"):
         compare(tmp_path, async_settings={})
 
@@ -97,6 +102,13 @@ def test_a_comparison_from_start_to_export(tmp_path, capsys):
         diverged = compare(tmp_path)
     assert "The sync run ended as diverged" in diverged.notes[0]
     assert (diverged.curves.sync[-1].tokens, diverged.target_loss) == (0, None)
+
+    weights = tmp_path / "base-model/model.safetensors"
+    content = weights.read_bytes()
+    weights.write_bytes(content[:-4] + bytes(each ^ 1 for each in content[-4:]))
+    with pytest.raises(splitlap.UserError, match="must have the same model"):
+        compare(tmp_path)
+    weights.write_bytes(content)
 
     notes = tmp_path / "offices/client-0/notes.jsonl"
     notes.write_text("".join(notes.read_text().splitlines(True)[10:]))

@@ -1,6 +1,8 @@
 """Runs a job in both modes, scores every checkpoint afterwards, and writes the comparison."""
 
-from collections.abc import Iterable
+import sys
+from collections.abc import Iterable, Iterator
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import msgspec
@@ -24,6 +26,7 @@ from splitlap.lab.compare.runs import (
     offices,
     require_equal_snapshots,
     require_same_job,
+    require_same_model,
     require_unchanged_text,
 )
 from splitlap.lab.forked_steps import check_model
@@ -34,6 +37,17 @@ from splitlap.storage.files import write_file
 HELD_OUT_TOKENS = 32_768
 
 
+@contextmanager
+def _in_fp32() -> Iterator[None]:
+    """The caller may have set another default, and the kernels write fp32 into new tensors."""
+    with ExitStack() as restore:
+        if torch := sys.modules.get("torch"):
+            restore.callback(torch.set_default_dtype, torch.get_default_dtype())
+            torch.set_default_dtype(torch.float32)
+        yield
+
+
+@_in_fp32()
 def compare_modes(
     job: Job,
     out: Path,
@@ -71,6 +85,7 @@ def compare_modes(
     with torch.inference_mode(False), torch.enable_grad():  # whatever the caller has set
         model = Path(check_model(msgspec.json.encode(filled(jobs["async"], shared))).folder)
     summaries = {"sync": finish(filled(jobs["sync"], shared), runs["sync"], progress=progress)}
+    require_same_model(job, model, runs["sync"])
     shared = chosen_for_both(jobs.values(), chosen(runs["sync"]))
     tokens = summaries["sync"].tokens_saved
     sample = held_out_sample(job, runs["sync"], held_out_tokens)
@@ -79,6 +94,8 @@ def compare_modes(
     require_unchanged_text(job, runs["sync"], runs["async"])
     summaries["async"] = finish(jobs["async"], runs["async"], progress=progress)
     require_equal_snapshots(runs["sync"], runs["async"])
+    for run in runs.values():
+        require_same_model(job, model, run)
     jobs = {mode: with_choices(each, chosen(runs[mode])) for mode, each in jobs.items()}
 
     histories = {mode: read_history(runs[mode]) for mode in jobs}
@@ -100,6 +117,7 @@ def compare_modes(
         clear_unless_same_job(longer, run)
         finish(longer, run, progress=progress)
         require_equal_snapshots(runs["sync"], run)
+        require_same_model(job, model, run)
         # Earlier checkpoints have had their chance, and sync gets no second one.
         later = judge.points(run, read_history(run).commits, async_[-1].tokens, progress)
         curves.extension = _until_reached(later, target)

@@ -10,8 +10,10 @@ from splitlap.lab.deal import changes
 from splitlap.lab.outputs import RECORD
 from splitlap.lab.run import run_job
 from splitlap.lab.run_folder import Record, RunFolder
+from splitlap.lab.signals import StopRequest
 from splitlap.lab.summary import Summary
-from splitlap.operator.control import read_status
+from splitlap.learning.model_files import has_digest
+from splitlap.operator.control import last_commit, load_checkpoint, read_status
 from splitlap.records.snapshot import Snapshot
 
 
@@ -50,6 +52,20 @@ def require_unchanged_text(job: Job, kept: Path, new: Path) -> None:
             )
 
 
+def require_same_model(job: Job, base: Path, run: Path) -> None:
+    """A run's checkpoints are scored on the folders as they are now."""
+    commit = last_commit(run)
+    digests = {base: commit.model}
+    if job.model.start_from and commit.checkpoints:
+        digests[Path(job.model.start_from)] = load_checkpoint(run).job.model.start_digest or ""
+    for folder, digest in digests.items():
+        if digest and not has_digest(digest, folder):
+            raise UserError(
+                f"{folder} has changed since {run} trained on it. Both modes must have the same "
+                "model. Remove that run too, or give --out a new folder."
+            )
+
+
 def require_equal_snapshots(one: Path, other: Path) -> None:
     texts = [
         {name: Snapshot.load(run / "nodes" / name).digest for name in offices(run)}
@@ -63,10 +79,12 @@ def require_equal_snapshots(one: Path, other: Path) -> None:
 
 
 def finish(job: Job, run: Path, *, progress: bool) -> Summary:
-    summary = run_job(job, run, progress=progress)
+    summary = run_job(job, run, progress=progress, stop=(stop := StopRequest()))
     if summary.ending in ("stopped", "failed"):
         reason = summary.describe().splitlines()[0]
         raise UserError(f"{run} ended early. {reason} The same command resumes the comparison.")
+    if stop.received:
+        raise UserError(f"stopped as {run} ended. The same command resumes the comparison.")
     return summary
 
 

@@ -18,7 +18,9 @@ SOURCE = Path(__file__).with_name("wide.c")
 # These are as in wide.c.
 LANES, SIDE, BAND, DEEPEST, LONGEST = 16, 32, 8, 32, 46000
 DEEP, LARGEST = {torch.int16: 32, torch.int8: 64}, {torch.int16: 16383, torch.int8: 127}
-HADAMARD = torch.tensor([[(-1.0) ** (i & j).bit_count() for j in range(64)] for i in range(64)])
+HADAMARD = torch.tensor(
+    [[(-1.0) ** (i & j).bit_count() for j in range(64)] for i in range(64)], dtype=torch.float32
+)
 UNMIX = HADAMARD / len(HADAMARD)
 
 

@@ -9,6 +9,7 @@ A line with a letter that its font does not name is left out and reported, never
 """
 
 import ctypes
+import io
 import math
 import re
 import unicodedata
@@ -80,8 +81,9 @@ def read(file: IO[bytes]) -> Iterator[Found]:
             raise Unusable("is a dynamic (XFA) form; print it to a new PDF file")
         if document.get_formtype() == raw.FORMTYPE_ACRO_FORM:
             document.init_forms()
-        is_encrypted = raw.FPDF_GetSecurityHandlerRevision(document) != -1
-        if not (is_encrypted or _unpacks(content)):
+        if raw.FPDF_GetSecurityHandlerRevision(document) != -1:
+            content = _decrypted(content)
+        if not _unpacks(content):
             yield None, Unusable(TORN)
         pages, length = [], 0
         for index in range(len(document)):
@@ -100,6 +102,13 @@ def read(file: IO[bytes]) -> Iterator[Found]:
         yield from prose(text)
         for attached in map(document.get_attachment, range(document.count_attachments())):
             yield attached.get_name(), Unusable(ATTACHED)
+
+
+def _decrypted(content: bytes) -> bytes:
+    """PDFium saves the streams as they are packed. It gets a document that no page is read from."""
+    with pdfium.PdfDocument(content) as document:
+        document.save(copy := io.BytesIO(), flags=raw.FPDF_REMOVE_SECURITY)
+    return copy.getvalue()
 
 
 def _unpacks(content: bytes) -> bool:
