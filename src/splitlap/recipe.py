@@ -39,6 +39,7 @@ LARGEST_BATCH_TOKENS = 16384  # the largest that has been scored
 FEWEST_VERSIONS = 128
 USEFUL_EPOCHS = 4  # a job with more may be at its best by then, so its rank and versions suit that
 QUIET_TOKENS = 1024  # a smaller batch is too noisy for the whole rate
+NOISIEST_TOKENS = 128  # the smallest for which the rate was tuned
 RANK_FROM_TOKENS = {1500: 64, 400: 32, 0: 16}  # tokens for each unit of the model's width
 RATE, RATE_RANK, RATE_VERSIONS = 3e-3, 32, 128  # the best rate at that rank and those versions
 UNCORRECTED_AGE = (
@@ -148,8 +149,20 @@ def _rate_when_fresh(job: Job, facts: Facts) -> float:
         return job.rate
     longer = max(1, _versions(job, facts) / RATE_VERSIONS)
     higher = max(1, job.model.rank / RATE_RANK)
-    noisier = max(1, QUIET_TOKENS / (job.train.batch or 1) / _trip_tokens(job))
-    return float(RATE / longer ** (1 / 3) / sqrt(higher) / noisier**0.75)
+    noisier = _noise((job.train.batch or 1) * _trip_tokens(job))
+    return float(RATE / longer ** (1 / 3) / sqrt(higher) / noisier)
+
+
+def share_of_rate(tokens: float, fullest: float) -> float:
+    """For a batch with few tokens to learn, in a job whose fullest has had more.
+
+    SOAP would step as far for a few short answers as for pages of prose, and undo the prose.
+    """
+    return min(1, _noise(fullest) / _noise(max(tokens, NOISIEST_TOKENS)))
+
+
+def _noise(tokens: float) -> float:
+    return float(max(1, QUIET_TOKENS / tokens) ** 0.75)
 
 
 def _merge_every(job: Job, facts: Facts) -> int:

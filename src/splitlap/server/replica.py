@@ -22,10 +22,11 @@ from splitlap.learning.optimizer import (
     shared_step,
     squared_norm,
 )
+from splitlap.recipe import share_of_rate
 from splitlap.server.collective import Collective
 from splitlap.storage.contents import read_sealed, to_file
 
-WAITING = "waiting"
+WAITING, FULLEST = "waiting", "fullest"
 ROUNDED_FROM = 2**16  # weights. Every server sends at once, and such bursts lose packets
 SMALLEST_CHANGE = 1e-30  # processors differ in what they make of subnormal numbers
 
@@ -84,6 +85,7 @@ class Replica:
         own, device = owned[collective.rank], collective.device
         self._optimizer = BlockOptimizer(layout, job, shared_width is not None, own, device)
         self._waiting: Total | None = None
+        self._fullest = int((optimizer_state or {}).get(FULLEST, 0))  # tokens to learn in a batch
         if optimizer_state:
             self._optimizer.load(optimizer_state)
         if optimizer_state and WAITING in optimizer_state:
@@ -127,6 +129,9 @@ class Replica:
             # Or prose that a server ran would be divided by the few tokens of short answers.
             age, tokens = age_sum / count, max(tokens, count * served_tokens / max(1, served))
             step = shared_step(self._job, progress, tokens, count / batch, age, self._shared_width)
+        if self._job.train.optimizer == "soap":
+            self._fullest = max(self._fullest, math.ceil(tokens * batch / count))
+            share *= share_of_rate(tokens * batch / count, self._fullest)
         square = gradient.new_tensor([squared_norm(gradient)], dtype=torch.float64)
         squares = self._gather(square, [1] * len(self._sizes))
         norm = math.sqrt(math.fsum(squares.tolist()))
@@ -139,6 +144,8 @@ class Replica:
     def optimizer_state(self) -> dict[str, Tensor]:
         """The whole block's state, on every server. All of them must call it together."""
         state = self._optimizer.state()
+        if self._fullest:
+            state[FULLEST] = torch.tensor(self._fullest)
         if self._waiting:
             state[WAITING] = torch.tensor(self._waiting[1:])
             views = self._optimizer.layout.views(self._waiting.gradient.cpu())

@@ -1,0 +1,26 @@
+"""A job with both prose and one-word answers has batches of very different worth."""
+
+import pytest
+import torch
+
+from splitlap.job import Job, Model, Train
+from splitlap.learning.layout import Layout
+from splitlap.server.collective import Collective
+from splitlap.server.replica import Replica
+
+LAYOUT = Layout(("up",), ((24, 4),))
+GRADIENT = torch.randn(LAYOUT.size, generator=torch.Generator().manual_seed(0)) / 10
+JOB = Job(Model("unused"), train=Train(optimizer="soap", sequence_length=128))
+
+
+@pytest.mark.parametrize("width", [None, 128])
+def test_short_answers_take_a_shorter_step_only_beside_prose_even_across_a_restart(width):
+    def step(tokens, state):
+        start, alone = torch.zeros(LAYOUT.size), Collective.alone("cpu")
+        replica = Replica(LAYOUT, JOB, alone, start, state, shared_width=width)
+        replica.accumulate(GRADIENT * tokens, tokens, 8)
+        return float(replica.step(batch=8, progress=0).norm()), replica.optimizer_state()
+
+    after_prose, after_answers = step(1024, None)[1], step(16, None)[1]
+    short, whole = step(16, after_prose)[0], step(16, after_answers)[0]
+    assert short == pytest.approx(whole / 8**0.75, rel=0.01)
