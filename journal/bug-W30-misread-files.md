@@ -8,7 +8,9 @@ A web page that only links to its style sheet was learnt with a warning, conceal
 
 Text under a picture that fills a PDF page was taken for a scan's recognised text. A scan has ink on those words and little in the space before each, so a picture with 0.45 as much there, or more, now counts as a cover. On eight pages from LibreOffice, blurred and speckled to imitate scans, a page's own picture gave 0.02 to 0.35 with shifts of up to 1.1 points, and another page's gave 0.54 to 1.01. The limit was chosen on those pages, and no real scan was tried. A picture that changes only a few words of its page still passes, and text that is drawn with no ink is trusted as before. The test is `test_text_under_a_whole_pages_picture_is_read_only_if_the_picture_shows_it`.
 
-**Still open.** A damaged stream in an encrypted file, or behind another filter, is named only if its page comes out empty. Text is learnt under a thin drawn line or a pen's stroke (`test_text_under_a_drawn_line_or_a_pens_stroke_is_left_out`, expected to fail). Such files are now named, which is no fix.
+An encrypted file was not checked at first. PDFium now saves a copy in memory without the encryption, whose streams are still packed, and that is checked. `test_an_encrypted_pdf_with_part_of_a_stream_lost_is_named` shows it for RC4 and AES, on files from pypdf only. It costs one more copy of such a file.
+
+**Still open.** A damaged stream behind another filter is named only if its page comes out empty (`test_a_damaged_stream_behind_another_filter_is_named`, expected to fail). Decoding ASCII85 and ASCIIHex first is untried, for lack of time. Text is learnt under a thin drawn line or a pen's stroke (`test_text_under_a_drawn_line_or_a_pens_stroke_is_left_out`, expected to fail). Such files are now named, which is no fix.
 
 - Placing a line needs the page laid out. Skipping the file would lose every letter with a floating rule, to keep out words that any reader of it can see.
 - A word was taken for struck out by pen if ink ran unbroken along its middle. On imitated scans, the limit that cost no good word of 1,096 in sharp ones found 24 to 39 of 124 strokes. In blurred ones it cost 28 to 42 good words. That was not kept. A model that is trained on strokes is left to try.
