@@ -6,12 +6,12 @@ import shutil
 import signal
 import subprocess
 import sys
+import time
 from contextlib import suppress
 
 import msgspec
 import psutil
 import pytest
-from toy_node import until
 
 from splitlap.errors import UserError
 from splitlap.job import Job, Model, Train, load_job
@@ -56,6 +56,12 @@ def command(job, out, *more):
 def is_training(out, versions=0):
     status = read_status(out) if (out / "nodes").exists() else None
     return status is not None and status.version > versions
+
+
+def until(condition):
+    """With no limit but pytest's, since a busy machine may be slow to start a run."""
+    while not condition():
+        time.sleep(0.02)
 
 
 def test_a_job_is_stopped_moved_resumed_and_reported_again(job, tmp_path):

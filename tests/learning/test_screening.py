@@ -90,6 +90,8 @@ class Desk:
     def __init__(self, way, blocks=None, job=JOB):
         self.client, server, self.weights = blocks or pythia()[:3]
         self.worker = Worker(server, with_settings(job, WAYS[way]), "cpu")
+        self.worker.codec._seeds.seed(0)
+        torch.manual_seed(0)  # for the random labels
         self.spare = 2**30 * (way == "kept graphs")
         self.worker.pass_size = 1 if self.spare else 8
 

@@ -61,15 +61,23 @@ def test_a_rise_in_a_sample_is_put_to_all_offices(scores, monkeypatch):
     assert Counter(Counter(names).values()) == {3: 4, 1: 4}
 
 
-@pytest.mark.parametrize(("rise", "ending"), [(0.1, "complete"), (0.3, "diverged")])
-def test_a_job_does_not_end_far_above_its_best(rise, ending, monkeypatch):
+@pytest.mark.parametrize(
+    ("tokens", "rise", "ending"),
+    [
+        (256, 0.1, "complete"),
+        (256, 0.3, "diverged"),
+        (TOKENS, 0.1, "complete"),
+        (TOKENS, 0.45, "diverged"),  # more than chance, and too little to stop it before the end
+    ],
+)
+def test_a_job_does_not_end_far_above_its_best(tokens, rise, ending, monkeypatch):
     carry_out = Learner.carry_out
 
     def worse_once_trained(learner, work):
         answer = carry_out(learner, work)
         if isinstance(answer, Score):
             loss = 3 + rise * (learner._scoring.merges > 0)
-            return Score(loss * 256, 256, answer.number)
+            return Score(loss * tokens, tokens, answer.number)
         return answer
 
     monkeypatch.setattr(Learner, "carry_out", worse_once_trained)

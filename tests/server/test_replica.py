@@ -62,6 +62,21 @@ def test_the_whole_blocks_norm_clips_every_servers_part():
         torch.testing.assert_close(state, optimizer.state())
 
 
+def test_an_overflow_in_one_servers_part_stops_them_all_and_spoils_none():
+    job, spoilt = make_job(), GRADIENTS[0, 0].clone()
+    spoilt[0] = torch.inf
+
+    def work(collective):
+        replica = Replica(LAYOUT, job, collective, torch.ones(LAYOUT.size), None)
+        replica.accumulate(GRADIENTS[0, 1] if collective.rank else spoilt, 128, 1)
+        with pytest.raises(FloatingPointError):
+            replica.step(batch=3, progress=0)
+        return replica.weights, replica.optimizer_state()
+
+    for results in on_tier(3, work):
+        torch.testing.assert_close(results, train(1, job, [])[0], rtol=0, atol=0)
+
+
 @pytest.mark.parametrize("size", [2, 7])
 @pytest.mark.parametrize("scale", [1e-3, 1])  # unclipped and clipped
 def test_a_large_block_steps_in_16_bits_on_identical_replicas(size, scale, monkeypatch):

@@ -1,10 +1,10 @@
 """One server's disk hangs for longer than a silence may last."""
 
-import asyncio
 import os
 import signal
 import threading
 import time
+from contextvars import ContextVar
 
 from altered_nodes import folder_of
 
@@ -14,8 +14,24 @@ from splitlap.operator.audit.folder import audit_folder
 from splitlap.operator.control import request_stop
 from splitlap.protocol.failover_messages import SILENCE_SECONDS
 from splitlap.protocol.leader.core import Leader
+from splitlap.server.copies import Copies
 from splitlap.server.upkeep import Upkeep
 from splitlap.storage.events import OTHERS_NAME
+
+
+def mark_the_repairs_of_upkeep():
+    """It copies to all servers once the job has stopped. Any other is a save that downloads."""
+    in_upkeep = ContextVar("in_upkeep", default=False)
+
+    async def one_round(self, real=Upkeep.repair):
+        token = in_upkeep.set(True)
+        await real(self)
+        in_upkeep.reset(token)
+
+    def repair(self, reference, files, source, real=Copies._repair):
+        return real(self, reference, files, "upkeep" if in_upkeep.get() else source)
+
+    Upkeep.repair, Copies._repair = one_round, repair
 
 
 def with_a_leaders_disk_that_hangs(words):
@@ -44,8 +60,7 @@ def with_a_leaders_disk_that_hangs(words):
     working.set()
     os.write, os.fsync, os.replace = map(hanging, (os.write, os.fsync, os.replace))
     Leader.committed = committed
-    # It copies to all servers once the job has stopped. Any other repair is a save that downloads.
-    Upkeep.repair = lambda _: asyncio.sleep(0)
+    mark_the_repairs_of_upkeep()
     return main(words)
 
 
@@ -91,7 +106,7 @@ def test_a_disk_that_hangs_stops_neither_training_nor_saving(lab):
     summary = lab.run(job, entry="test_system_disks:with_a_leaders_disk_that_hangs")
     assert (summary.ending, summary.rollbacks) == ("stopped", 0)
     assert {line["generation"] for line in lab.events("server-*", "resume")} == {1}
-    assert not lab.events("server-*", "repair")
+    assert {line["source"] for line in lab.events("server-*", "repair")} <= {"upkeep"}
     assert audit_folder(lab.out).violations == []
     said = [log.read_text() for log in lab.out.glob(f"nodes/client-*/{LOG}")]
     assert said and not any("regrouping" in each for each in said)  # they are told of the end

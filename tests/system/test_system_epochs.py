@@ -16,6 +16,7 @@ JOBS = {
     "default": ["train.epochs=2"],
     "K = 1": ["train.max_staleness=1"],
     "K = 2": ["train.max_staleness=2"],
+    "K = 10": ["train.epochs=2", "train.max_staleness=10"],
     "precondition": ["train.correction=precondition"],
     "none": ["train.correction=none", "wire.codec=bf16"],
     "full": ["model.adapter=full"],
@@ -28,7 +29,7 @@ def test_a_job_saves_every_micro_batch_and_learns(lab, kind):
     job = lab.job(*SHAPED, "train.learning_rate=2e-3", *JOBS[kind])
     summary = lab.complete(job)
     bound = job.train.max_staleness or summary.chosen["train.max_staleness"]  # from timings
-    assert 0 < summary.max_age_applied <= bound
+    assert 0 < summary.max_age_applied <= bound <= 32
     assert summary.loss_after < summary.loss_before - 0.3
     assert summary.rollbacks == 0
     assert any((lab.out / "model").glob("*.safetensors"))

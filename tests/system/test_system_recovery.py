@@ -12,6 +12,7 @@ import msgspec
 import psutil
 import pytest
 import torch
+from whole_job import NODE_ENTRY
 
 from splitlap.errors import UserError
 from splitlap.operator.audit.folder import audit_folder
@@ -59,14 +60,45 @@ def signal_all(processes, number):
             process.send_signal(number)
 
 
+def start_run(lab, job, entry):
+    words = [sys.executable, "-c", RUN, msgspec.json.encode(job), lab.out, entry]
+    return subprocess.Popen(words, env=os.environ | {"PYTHONPATH": Path(__file__).parent})
+
+
+def is_alive(process):
+    with suppress(psutil.NoSuchProcess):
+        return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
+    return False
+
+
+def test_a_run_that_alone_is_killed_takes_its_nodes_with_it_and_loses_nothing(lab):
+    lab.write_notes(offices=1, notes=8)
+    settings = ["train.mode=sync", "checkpoint.every_versions=1", "local.servers=1"]
+    settings += ["train.held_out_batches=0"]
+    with start_run(lab, lab.job(*settings, "train.epochs=10000"), NODE_ENTRY) as run:
+        try:
+            while run.poll() is None and len(lab.events("server-0", "commit")) < 12:
+                time.sleep(0.02)
+            processes = psutil.Process(run.pid).children(recursive=True)
+        finally:
+            run.kill()
+    while any(map(is_alive, processes)):
+        time.sleep(0.02)
+    told = lab.events("server-0", "commit")[-1]["checkpoint"]
+    epochs = len(lab.events("server-0", "apply")) // 32 + 1  # each has over 50 micro-batches
+
+    resumed = lab.complete(lab.job(*settings, f"train.epochs={epochs}"))
+    (start,) = {line["checkpoint"] for line in lab.events("*", "resume") if line["generation"] == 2}
+    assert told <= start < resumed.checkpoint
+
+
 def test_a_run_that_is_killed_and_resumed_ends_with_the_tensors_of_one_that_was_not(lab):
     lab.write_notes(offices=1, notes=8)
     exact = ["train.mode=sync", "checkpoint.every_versions=1", "wire.codec=fp32"]
     exact += ["local.servers=1", "train.held_out_batches=0"]
     exact += ["train.merge_every=1"]  # merges that overlap trips depend on the link, by 4e-6
     slow = lab.job(*exact, "local.shaper=stream", "local.rtt_ms=50", "local.loss_percent=0")
-    words = [sys.executable, "-c", RUN, msgspec.json.encode(slow), lab.out, PATIENT]
-    with subprocess.Popen(words, env=os.environ | {"PYTHONPATH": Path(__file__).parent}) as run:
+    with start_run(lab, slow, PATIENT) as run:
         try:
             while run.poll() is None and len(lab.events("server-0", "commit")) < 12:
                 time.sleep(0.02)
@@ -126,7 +158,9 @@ def test_a_job_that_diverges_stops_at_its_best_checkpoint(lab, rate, optimizer):
     model = exported.read_bytes()
 
     wild = ["train.epochs=2", f"train.learning_rate={rate}", "checkpoint.every_versions=5"]
-    summary = lab.run(lab.job(*wild, "train.schedule=constant"))  # a falling rate mends most
+    if (optimizer, rate) == ("soap", 5):  # its falling rate mends most: test_system_verdicts.py
+        wild.append("train.schedule=constant")
+    summary = lab.run(lab.job(*wild))
     assert (summary.ending, summary.succeeded) == ("diverged", False)
     assert str(good.checkpoint) in summary.notice
     assert summary.checkpoint == good.checkpoint

@@ -10,6 +10,7 @@ from transformers import AutoModelForCausalLM
 
 from splitlap.cli.main import main
 from splitlap.lab import run
+from splitlap.operator.audit.folder import audit_folder
 from splitlap.operator.control import last_commit, load_checkpoint
 from splitlap.protocol.evaluation import FINAL_NATS, History, Sums
 from splitlap.records.snapshot import Snapshot
@@ -75,10 +76,20 @@ def test_offices_that_return_late_do_not_hide_a_ruin(lab):
 def test_a_blow_up_that_a_falling_rate_mends_in_part_is_not_what_is_handed_over(lab):
     lab.write_notes(offices=3, notes=6)
     good = lab.complete(lab.job("train.learning_rate=1e-2", "train.optimizer=soap"))
+    (exported,) = (lab.out / "model").glob("*.safetensors")
+    model = exported.read_bytes()
+
     wild = ["train.epochs=2", "train.learning_rate=5", "checkpoint.every_versions=5"]
     summary = lab.run(lab.job(*wild))
+    commit = last_commit(lab.out)
+    handed, history = commit.preferred.number, commit.verdict.history
     losses = {point.checkpoint: point.loss for point in summary.losses}
-    assert losses[last_commit(lab.out).preferred.number] < good.loss_after + FINAL_NATS
+    assert losses[handed] < good.loss_after + FINAL_NATS
+    # How much is mended depends on the order of the trips. Only a rise within chance may stay.
+    if handed != history.best_checkpoint:
+        assert summary.ending == "complete" and history.rise <= history.chance
+    assert (exported.read_bytes() == model) == (handed == good.checkpoint)
+    assert audit_folder(lab.out).violations == []
 
 
 def with_scores_that_only_rise(words):
