@@ -12,7 +12,7 @@ simulator. Edits that only follow a new signature or add a check are left out.
 | `test_a_job_does_not_end_far_above_its_best`, `test_a_score_is_not_set_against_one_on_text...` | A rise must now exceed 2 / sqrt(tokens), so their scores have 256 tokens. | The rule is weaker on purpose: 0.3 nats on 24 tokens no longer ends a job. The first has 8-token cases again, in which 0.45 does. |
 | `test_the_whole_blocks_norm_clips_every_servers_part`, `test_an_overflowed_gradient...` | They asserted that an overflow is skipped in silence. | Right, but no tier met an infinity any more. `test_an_overflow_in_one_servers_part...` was added. |
 | `test_a_running_office_follows_a_restored_job` | Its backup skips `.*.draft` files, which can vanish during the copy. | Same fault and assertions. A plain `cp -r` just after a stop may still report such a file. |
-| `test_recipe.py`: two removed, three rewritten | They asserted batches that grow for speed, and unscored bits and ranks. | As strict. The new ones pin exact batches in both modes. |
+| `test_recipe.py`: two removed, two rewritten | They asserted batches that grow for speed, and unscored bits and ranks. | As strict. The new ones pin exact batches in both modes. |
 | `test_only_a_coarse_output...`, `test_cut.py` | 4 bits now need cancelling, and the cut `auto` must be asked for. | As strict. Both sides of each rule are asserted. |
 | `test_a_holder_repairs_its_damaged_copy` | `tend` is gone. | As strict, with `test_a_server_finds_and_replaces_a_damaged_copy_by_itself`. |
 | `test_a_knock_finds_the_closed_door` | A bare socket no longer passes. | Stricter. |
