@@ -4,7 +4,7 @@
 
 **Cause.** The checkpoint that a job resumes from had been scored, so it was not scored again, though the offices now there had no score of it. Then anything that beat the base became the best.
 
-**Fix.** Until a further step is saved, it is scored again if half of those present have no score of it, and the next cut waits for that. A checkpoint that the offices in common find ruined never becomes the best by beating the base.
+**Fix.** Until a further step is saved, it is scored again if half of those present have no score of it or `held_out_batches` has changed, and the next cut waits for that. A checkpoint that the offices in common find ruined never becomes the best by beating the base.
 
 **Tried.** Scoring once at the start cured the new offices, but not the reread: each office's reread cuts a checkpoint at once, which overtook the scoring.
 

@@ -1,4 +1,4 @@
-"""A finished model is still the yardstick when the offices, or their held-out text, have changed."""
+"""A finished model is still the yardstick when the offices have changed."""
 
 from splitlap.lab.notes import write_case_notes
 

@@ -92,7 +92,9 @@ class Evaluator:
         """Again, if many of the offices here are new or have reread, and so could not compare."""
         history, present = self.history, self._present().keys()
         known = present & {*history.best_briefs, *history.best}
-        if self.is_at_scored_start and present and 2 * len(known) <= len(present):
+        is_same_text = self._start.history.batches in (None, history.batches)
+        can_compare = is_same_text and 2 * len(known) > len(present)
+        if self.is_at_scored_start and present and not can_compare:
             self.overtaken = self._brief = False
             self._begin(start, t.StartEvaluation(self._at_each_server(ENOUGH_OFFICES)), now)
         else:
