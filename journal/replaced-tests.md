@@ -18,7 +18,7 @@ simulator. Edits that only follow a new signature or add a check are left out.
 | `test_a_knock_finds_the_closed_door` | A bare socket no longer passes. | Stricter. |
 | `test_an_office_joins_every_server...`, `test_a_revoked_server_neither_joins_nor_answers` | They asserted that any server's list replaces the office's. | As strict, with `test_revoked_servers.py`. |
 | `test_another_clusters_folder...`, `test_the_largest_commit_record...` | The first asserted a takeover. The second had short names. | Stricter. |
-| `test_mail.py`, `test_pdf.py`, `test_word.py` | Attachments, empty pages and pages with an unread style sheet are named and not learnt. | As strict. |
+| `test_mail.py`, `test_pdf.py`, `test_word.py` | Attachments, empty pages and pages with an unread style sheet are named and not learnt. A page with a thin drawn line is read and named. | As strict. |
 | `test_system_faults.py` | Offices crawl at the end until every fault has begun, and the broken ledger's kill comes on an event. | As strict: the same faults, and none can be missed. |
 | The sync tests in `test_system_mathematics.py` and `test_system_epochs.py` | No office is given up for a busy machine's delay. | Accepted. They inject no fault. |
 | `wire_helpers.py` | The guard against hangs is 280 s, and a handshake has no deadline. | Accepted. The test of a mute link keeps its 60 s. |
