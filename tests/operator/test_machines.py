@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import shutil
 import subprocess
 import time
 from contextlib import ExitStack
@@ -29,6 +30,7 @@ from splitlap.protocol.status import ServerLoad, ServerStatus, Status
 from splitlap.server import peers
 from splitlap.server.enrol import open_server, serve
 from splitlap.server.watch import Watch
+from splitlap.storage.etcd import EtcdMember, EtcdRegistry
 from splitlap.storage.profiles import note_office
 from splitlap.storage.registry import RegistrySettings, RegistryUnavailable, open_registry
 from splitlap.wire import credentials, tls
@@ -131,6 +133,11 @@ def test_revoking_a_server_fails_until_etcd_refuses_it(tmp_path, monkeypatch, ca
         openssl(f"{CA} -revoke own.pem")
         openssl(f"{CA} -gencrl -out crl.pem")
         assert main(["revoke", "cluster", "s2"]) == 0
+        with monkeypatch.context() as patch:  # one that is down may lack the new list
+            down, listed = EtcdMember([f"https://{reserved_address()}"]), EtcdRegistry.members
+            patch.setattr(EtcdRegistry, "members", lambda self: [*listed(self), down])
+            assert main(["revoke", "cluster", "s2"]) == 2
+            assert f"{down.urls[0]} does not answer" in capsys.readouterr().err
         with pytest.raises(RegistryUnavailable):
             open_server(Path("s2.invite")).registry.get("job")
         assert start_server("s0").job == JOB
@@ -139,11 +146,39 @@ def test_revoking_a_server_fails_until_etcd_refuses_it(tmp_path, monkeypatch, ca
         assert "cannot be shut out alone" in capsys.readouterr().out
         assert main(["revoke", "cluster", "s1", "--erased"]) == 0
 
+        shutil.copytree("cluster", "older")
+        assert main([*invite.format("later", "later-key").split(), "--replace"]) == 0
+        assert main(["revoke", "older", "s2"]) == 2  # it knows only the key that etcd refuses
+        assert "no record of one of its invites" in capsys.readouterr().err
+
         again = invite.format("later", "later-key").replace("s2", "s3").replace(":1", ":3")
         assert main(again.split()) == 0
         openssl(f"{CA} -revoke later.pem")
         openssl(f"{CA} -gencrl -out crl.pem")
         assert main(["revoke", "cluster", "s3"]) == 2  # its first invite has the operator's key
+
+
+@pytest.mark.parametrize("name", ["office", "s1"])
+def test_a_revocation_ends_an_invite_that_a_restored_folder_has_forgotten(name):
+    def invite(cluster):
+        if name == "office":
+            cluster.invite_client(name, Path(name))
+        else:
+            cluster.invite_server(name, reserved_address(), Path(name))
+
+    cluster = new_cluster(RegistrySettings(path="cluster/registry.sqlite"))
+    invite(cluster)
+    shutil.copytree(CLUSTER, "restored")
+    invite(cluster)
+    forgotten, restored = cluster.refresh().members[name], Cluster.open(Path("restored"))
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(time, "time", lambda: forgotten.invited_at + 60)
+        restored.revoke(name)
+    restored.roster.remember([forgotten])
+    member = restored.refresh().members[name]
+    assert (member.serial, member.state) == (forgotten.serial, "revoked")
+    invite(restored)  # by a clock that is behind the revocation's
+    assert restored.refresh().members[name].state == "active"
 
 
 def test_a_cluster_moves_from_a_file_to_etcd(tmp_path):

@@ -303,7 +303,7 @@ def test_a_leader_that_hears_nobody_blames_nobody():
         ({"a": [], "b": []}, {}),
         ({"a": ["b"], "b": [], "c": []}, {"b": ["a"]}),
         ({"a": ["b", "c"], "b": ["a"], "c": ["a"]}, {"a": ["b", "c"]}),
-        ({"a": ["b"], "b": [], "c": [], "d": ["c"]}, {"d": ["c"], "b": ["a"]}),
+        ({"a": ["b"], "b": [], "c": [], "d": ["c"]}, {"c": ["d"], "b": ["a"]}),
     ],
 )
 def test_few_sit_out_and_no_broken_link_remains(unreached, out):
@@ -319,6 +319,19 @@ def test_a_server_that_waits_at_a_silent_door_is_not_said_to_be_fetching():
 
 def test_a_newcomer_sits_out_rather_than_a_member():
     assert left_out({"a": ["b"], "b": ["a"]}, members=["b"]) == {"a": ["b"]}
+
+
+@pytest.mark.parametrize(("unreached", "former"), [((), ""), ((), "ab"), (("b",), "b")])
+def test_a_regrouping_gives_no_healthy_servers_place_to_one_that_cannot_be_reached(
+    unreached, former
+):
+    lineup = Lineup()
+    for name in "ab":
+        lineup.add(name, f.Join("model", name in former), 0)
+    lineup.expect_knocks(["a", "b"], 0)
+    lineup.knocked("a", f.Knocked(unreached), False, 0)
+    lineup.knocked("b", f.Knocked(("a",)), False, 0)
+    assert lineup.able_to_meet(0) == ["b"]
 
 
 def test_a_leader_keeps_gathering_while_most_live_servers_are_missing():

@@ -3,6 +3,7 @@
 import asyncio
 import os
 import threading
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 import torch
@@ -54,6 +55,23 @@ def test_a_pass_that_hangs_ends_its_server(one_core, monkeypatch):
 
     with pytest.raises(lanes.PassHung, match="a forward pass has hung"):
         asyncio.run(serve())
+
+
+def test_a_pass_that_spanned_a_pause_excuses_no_later_hang(one_core, monkeypatch):
+    task, clock = Task("forward", [Item(b"")]), Mock(**{"monotonic.return_value": 0})
+    monkeypatch.setattr(lanes, "time", clock)
+
+    def take(seconds):
+        clock.monotonic.return_value += seconds
+        return Done([])
+
+    for seconds in [12, *[0.01] * 50]:
+        monkeypatch.setattr(Lane, "run", lambda *_, seconds=seconds: take(seconds))
+        one_core._run(task, torch.empty(0))
+    one_core._running_since[one_core._all[0]] = 0
+    monkeypatch.setattr(asyncio, "sleep", AsyncMock())
+    with pytest.raises(lanes.PassHung, match="has hung for 21 s"):
+        asyncio.run(one_core.watch_for_hangs())
 
 
 def test_what_was_due_is_sent_before_the_loop_is_held(one_core, monkeypatch):

@@ -33,6 +33,7 @@ class Lineup:
         self.slow: set[str] = set()
         self.save_seconds = 0.0  # of the last one, in which the members exchanged about as much
         self._terms: dict[str, tuple[float, str]] = {}  # until when, and why
+        self._former: set[str] = set()  # members of an earlier generation
         self._times: Counter[str] = Counter()
         self._silent_at: dict[str, float] = {}
         self._knocks: dict[str, Collection[str] | None] = {}  # whom each could not reach
@@ -41,6 +42,7 @@ class Lineup:
 
     def add(self, server: str, join: Join, now: float) -> None:
         self.linked.add(server)
+        self._former = self._former | {server} if join.was_member else self._former - {server}
         self.slow = self.slow | {server} if join.too_slow else self.slow - {server}
         if self._is_fetching(server):  # the answer was lost with its last link
             self._terms[server] = (now + FETCH_TERM_SECONDS, FETCHING)
@@ -97,7 +99,7 @@ class Lineup:
             self._terms[server] = (inf, FETCHING)
         asked = self._knocks.keys()
         unreached = {name: asked & (x or ()) for name, x in self._knocks.items()}
-        self._cut_off = left_out(unreached, members)
+        self._cut_off = left_out(unreached, members, self._former)
         return [server for server in asked if server not in self._cut_off]
 
     def note_silence(self, followers: Mapping[str, float], now: float) -> list[str]:
@@ -130,14 +132,20 @@ class Lineup:
 
 
 def left_out(
-    unreached: Mapping[str, Collection[str]], members: Collection[str] = ()
+    unreached: Mapping[str, Collection[str]],
+    members: Collection[str] = (),
+    former: Collection[str] = (),
 ) -> dict[str, list[str]]:
-    """Servers without which no link is broken, each with those that it is cut from."""
+    """Servers without which no link is broken, each with those that it is cut from.
+
+    On a tie a member stays, then one whose door others reach, then one that has taken part before.
+    """
+    closed = Counter(name for names in unreached.values() for name in names)
     broken = {frozenset((one, other)) for one in unreached for other in unreached[one]}
     out = {}
     while broken:
         counts = Counter(name for link in broken for name in link)
-        worst = max(counts, key=lambda name: (counts[name], name not in members, name))
+        worst = max(counts, key=lambda x: (counts[x], x not in members, closed[x], x not in former, x))
         out[worst] = sorted(name for link in broken if worst in link for name in link - {worst})
         broken = {link for link in broken if worst not in link}
     return out

@@ -48,7 +48,8 @@ TURNS_TO_SEND = 3  # of the loop: the last pass's results, and then the credit t
 SHARE_OF_TRIP = {"forward": 0.25, "backward": 0.75, "held out": 0.25}
 SHARE_WITH_GRAPH = 0.5  # of either pass
 WARM_UP_KIB = 2**18
-HUNG_FACTOR = 20  # times the longest that such a pass has taken
+HUNG_FACTOR = 20  # times the longest that such a pass has lately taken
+LONGEST_FADE = 0.9  # with each pass, or one that spanned a pause would excuse every later hang
 LEAST_HUNG_SECONDS, FIRST_HUNG_SECONDS = 20.0, 900.0
 LOOK_SECONDS = 1.0
 
@@ -295,7 +296,8 @@ class Lanes:
             with self._counting:
                 ran = time.monotonic() - self._running_since.pop(lane)
                 self._finished_seconds += ran / self.count
-                self._longest[task.kind] = max(self._longest.get(task.kind, 0), ran / size)
+                faded = LONGEST_FADE * self._longest.get(task.kind, 0)
+                self._longest[task.kind] = max(faded, ran / size)
             self._free.put(lane)
         # New memory faults in once, and can make a healthy server's first passes four times slower.
         if _peak_kib() - peak < WARM_UP_KIB:

@@ -137,9 +137,11 @@ class EtcdRegistry:
         if known:
             self._gateway.use(known)
         with contextlib.suppress(RegistryUnavailable):
-            members = self._gateway.call("cluster/member/list", {}, MemberList).members
-            self._gateway.use([url for member in members for url in member.urls])
+            self._gateway.use([url for member in self.members() for url in member.urls])
         return self._gateway.endpoints
+
+    def members(self) -> list[EtcdMember]:
+        return self._gateway.call("cluster/member/list", {}, MemberList).members
 
     def _read(self, name: bytes) -> Pair | None:
         return next(iter(self._call("kv/range", key=name).kvs), None)

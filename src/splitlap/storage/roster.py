@@ -37,6 +37,7 @@ class Member(msgspec.Struct, frozen=True, omit_defaults=True):
     key: str = ""  # an office's, once it has enrolled
     invited_at: float = 0  # orders one name's invites
     revocations: tuple[Revocation, ...] = ()  # of all this server's invites that have ended
+    revoked_at: float = 0  # ends each invite up to then, also one that the revoker had forgotten
 
     @property
     def is_signed_off(self) -> bool:
@@ -51,8 +52,10 @@ def _merged(known: Member | None, other: Member | None) -> Member | None:
     else:
         state = max(known.state, other.state, key=("active", "left", "revoked").index)
         merged = replace(known, state=state, key=known.key or other.key)
-    merged = replace(merged, revocations=_all_revocations(known, other))
-    return replace(merged, state="revoked") if merged.is_signed_off else merged
+    revoked_at = max(known.revoked_at, other.revoked_at)
+    merged = replace(merged, revocations=_all_revocations(known, other), revoked_at=revoked_at)
+    has_ended = merged.is_signed_off or revoked_at > merged.invited_at
+    return replace(merged, state="revoked") if has_ended else merged
 
 
 def _all_revocations(*members: Member) -> tuple[Revocation, ...]:
@@ -237,8 +240,9 @@ class Roster:
 
         def put(member: Member) -> None:
             earlier = self._get(member.role, member.name)[0] or member
-            at = max(time.time(), earlier.invited_at + 1)
+            at = max(time.time(), earlier.invited_at + 1, earlier.revoked_at)
             member = replace(member, invited_at=at, revocations=_all_revocations(earlier, member))
+            member = replace(member, revoked_at=earlier.revoked_at)
             self._registry.put(_FOLDERS[member.role] + member.name, msgspec.json.encode(member))
 
         with ThreadPoolExecutor(_WRITERS) as writers:
@@ -258,6 +262,8 @@ class Roster:
                 member, revision = self._get("server", name)
             if member is None:
                 raise UserError(f"nobody named {name!r} was invited. Check the spelling.")
+            if state == "revoked":
+                member = replace(member, revoked_at=max(time.time(), member.revoked_at))
             if self._swap(replace(member, state=state), revision):
                 self._mark_change()
                 return

@@ -5,6 +5,7 @@ import contextlib
 import functools
 import logging
 import resource
+import secrets
 import socket
 from asyncio.staggered import staggered_race
 from typing import Any, cast
@@ -22,6 +23,7 @@ UNSENT_BYTES = 128 * 1024
 TCP_NOTSENT_LOWAT = 25  # Linux's. A Python built on old headers, as conda's is, lacks the name
 MAX_PROXY_REPLY = 16 * 1024
 NEXT_ADDRESS_SECONDS = 0.25
+OWN_ADDRESS_SECONDS = 3.0
 ENVIRONMENT_PROXY = "environment"  # in place of a URL: as https_proxy and no_proxy say
 
 log = logging.getLogger(__name__)
@@ -72,6 +74,23 @@ def tune(sock: socket.socket) -> None:
     sock.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, UNSENT_BYTES)
     if bbr_available():
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
+
+
+async def leads_here(address: str, listen: str) -> bool:
+    """Whether a call to `address` reaches this process, if it listens at `listen`."""
+    token = secrets.token_bytes(16)
+
+    def answer(_: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        writer.write(token)
+        writer.close()
+
+    with contextlib.suppress(OSError, EOFError):
+        with contextlib.closing(await asyncio.start_server(answer, *split_address(listen))):
+            async with asyncio.timeout(OWN_ADDRESS_SECONDS):
+                reader, writer = await asyncio.open_connection(*split_address(address))
+                with contextlib.closing(writer):
+                    return await reader.readexactly(len(token)) == token
+    return False
 
 
 async def open_socket(target: WebSocketURI, proxy_url: str | None) -> socket.socket:

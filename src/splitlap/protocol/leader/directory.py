@@ -52,6 +52,7 @@ class Directory:
         self._newest_alive: dict[str, int] = {}
         self._leads: dict[str, float] = {}
         self._offences: Counter[str] = Counter()
+        self._merged_at_offence: dict[str, int] = {}
         self._barred: dict[str, tuple[float, str]] = {}
 
     def claim(self, server: str, claim: t.Claim, now: float) -> None:
@@ -113,6 +114,10 @@ class Directory:
         self._leads[client] = release.lead
         self.accounts[client] = release.account
         if release.offence:
+            merged = len(release.account.client_set)
+            if merged > self._merged_at_offence.get(client, 0):  # whether or not any was saved
+                self._offences[client] = 0
+            self._merged_at_offence[client] = merged
             self._offences[client] += 1
             self._barred[client] = (now + 2 ** self._offences[client], release.offence)
         if release.fault:
