@@ -145,7 +145,9 @@ def left_out(
     out = {}
     while broken:
         counts = Counter(name for link in broken for name in link)
-        worst = max(counts, key=lambda x: (counts[x], x not in members, closed[x], x not in former, x))
+        worst = max(
+            counts, key=lambda x: (counts[x], x not in members, closed[x], x not in former, x)
+        )
         out[worst] = sorted(name for link in broken if worst in link for name in link - {worst})
         broken = {link for link in broken if worst not in link}
     return out

@@ -35,9 +35,9 @@ from splitlap.server.poller import first_of
 from splitlap.server.supplies import Supplies
 from splitlap.server.tier import Tier
 from splitlap.server.upkeep import Upkeep
-from splitlap.server.watch import JobChanged, Watch
+from splitlap.server.watch import JobChanged, NameTaken, Watch
 from splitlap.storage.checkpoints import RECORD_FILE, CheckpointStore
-from splitlap.storage.commit import CHECKPOINTS_FOLDER, Commit, is_approved
+from splitlap.storage.commit import ALIVE_LEASES, CHECKPOINTS_FOLDER, Commit, is_approved
 from splitlap.storage.contents import WEIGHTS_FILE
 from splitlap.storage.events import LOG_NAME, BackgroundLog
 from splitlap.storage.folder import occupy
@@ -47,7 +47,7 @@ from splitlap.text import counted
 from splitlap.wire.channel import PIECE_BYTES, Channel, ChannelClosed
 from splitlap.wire.credentials import Identity
 from splitlap.wire.probe import after_probes
-from splitlap.wire.sockets import split_address
+from splitlap.wire.sockets import leads_here, split_address
 from splitlap.wire.transfer import FILES_PATH
 
 CLIENT_SILENCE_SECONDS = 10.0
@@ -57,6 +57,7 @@ CUT_OFF_SECONDS = 3.0  # since the registry last answered
 LATE_LOOK_SECONDS, PEERS_ASKED = 2.0, 3
 MOST_CONNECTIONS_A_PEER = 4
 LOAD_EVENT_SECONDS = 5.0
+GIVE_WAY_SECONDS = 300.0
 UNPREPARED = "it was not ready to train, and its own log says why"
 ADDED_TOO_LATE = (
     "the job ended before this office reread its files, and has not learnt {} of its text. Ask the "
@@ -91,7 +92,7 @@ async def run_server(options: ServerOptions) -> None:
     asyncio.get_running_loop().set_default_executor(executor("tasks", 1, threads=8))
     identity = open_server(options.invite)
     with occupy(options.folder):
-        watch = await _first_look(identity, options.folder)
+        watch = await _first_look(identity, options.folder, options.listen)
         identity.note_start()
         await _write_sightings(watch)
         try:
@@ -152,7 +153,7 @@ async def _serve_job(options: ServerOptions, watch: Watch, log: BackgroundLog) -
         node.log_load()
 
 
-async def _first_look(identity: ServerIdentity, folder: Path) -> Watch:
+async def _first_look(identity: ServerIdentity, folder: Path, listen: str | None = None) -> Watch:
     attempt = 0
     while True:
         try:
@@ -161,7 +162,26 @@ async def _first_look(identity: ServerIdentity, folder: Path) -> Watch:
             if attempt % 60 == 0:
                 _log.warning("Waiting for the registry: %s", error)
             attempt += 1
+            if isinstance(error.__cause__, NameTaken):
+                await _give_way(identity, listen or identity.address)
             await asyncio.sleep(1)
+
+
+async def _give_way(identity: ServerIdentity, listen: str) -> None:
+    """Until the name is free. If the address is the other's, that may only be paused or restarting.
+
+    Not for ever, since some routers let no machine call its own outer address.
+    """
+    key, held_at = ALIVE_LEASES + identity.name, time.monotonic()
+    while time.monotonic() < held_at + GIVE_WAY_SECONDS:
+        with suppress(RegistryUnavailable):
+            if await asyncio.to_thread(identity.roster.objection, identity.credentials.identity):
+                return  # and the next look says why
+            if key in await asyncio.to_thread(identity.registry.holders, key):
+                held_at = time.monotonic()
+            elif await leads_here(identity.address, listen):
+                return
+        await asyncio.sleep(1)
 
 
 def _silence(peer: Identity) -> float:

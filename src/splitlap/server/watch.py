@@ -365,6 +365,8 @@ class Watch:
         try:
             self._look()
         except NameTaken as error:  # a dead process's lease ends within seconds
+            if objection := self.server.roster.objection(self.server.credentials.identity):
+                raise UserError(objection) from error
             raise RegistryUnavailable(str(error)) from error
         identity = self.server.credentials.identity
         if not self.roster.allows(identity):
