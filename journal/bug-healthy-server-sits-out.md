@@ -6,6 +6,6 @@
 
 **Fix.** On a tie the server that could not be dialled sits out. If neither could, the one that has never been a member does.
 
-**Test.** `test_a_regrouping_gives_no_healthy_servers_place_to_one_that_cannot_be_reached`. One case of `test_few_sit_out_and_no_broken_link_remains` expected the dialler to sit out, and now expects the other end. @6
+**Test.** `test_a_regrouping_gives_no_healthy_servers_place_to_one_that_cannot_be_reached`. One case of `test_few_sit_out_and_no_broken_link_remains` expected the dialler to sit out, and now expects the other end. In the first case the firewalled server now sits out.
 
 **Cost.** None known.
