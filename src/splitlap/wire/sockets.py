@@ -85,7 +85,8 @@ async def leads_here(address: str, listen: str) -> bool:
         writer.close()
 
     with contextlib.suppress(OSError, EOFError):
-        with contextlib.closing(await asyncio.start_server(answer, *split_address(listen))):
+        door = await asyncio.start_server(answer, *split_address(listen))
+        with contextlib.closing(door):
             async with asyncio.timeout(OWN_ADDRESS_SECONDS):
                 reader, writer = await asyncio.open_connection(*split_address(address))
                 with contextlib.closing(writer):
