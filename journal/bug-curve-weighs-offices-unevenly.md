@@ -1,0 +1,9 @@
+# The loss curve was a nat off, and went below zero
+
+**Found by** the independent retest of the model's quality. With three offices of one-word answers and one of prose, the middle point said 2.46 where stock `transformers` gave 3.48, so the curve ended in a false rise. With short answers only, it fell to -0.34.
+
+**Cause.** Middle points weighed each office by the tokens of its brief score, and the ends by those of its full one. Also, the change in a brief score is applied to the level of the full one.
+
+**Open.**
+
+**Tests.** `test_an_office_weighs_the_same_at_every_point_of_the_curve` and `test_the_curve_stays_above_zero`, in `tests/protocol/test_sampled_scores.py`.
