@@ -9,8 +9,8 @@ The client block was a mean of offices' Adam steps, which 0.2.0 [replaced](share
 
 **Tests.** `test_the_batch_follows_the_tokens_and_not_the_offices_or_servers` and `test_a_short_job_of_many_offices_still_gets_many_versions`.
 
-**Afterwards.** SmolLM2-135M-Instruct, at the defaults, learnt 1,200 chats at 32 offices, most with one task or label. Of 180 unseen ones it answered 98.3% exactly: 96.7% of dates, 98.3% of citations and every outcome.
-That is one run, and within two points of whatever plain training would get.
+**Afterwards.** SmolLM2-135M-Instruct, at the defaults, learnt 1,200 chats at 32 offices, most with one task or label. Of 180 unseen ones it answered 97.2% exactly: 98.3% of dates, and 96.7% of citations and of outcomes.
+One earlier run, before [short answers got a shorter step](bug-W2-merge-multiplies.md), gave 98.3%. Plain training on these chats ran out of time, so the target of two points below it is not shown.
 
 **Open: the client block alone.** With the servers frozen it keeps 88% of the pooled gain at 100 offices, and half in a job of 20 steps at a constant rate. Only B learns there, to [hide words](bug-S5-merge-shows-words.md), and its step is damped for lateness.
 The number of offices is no longer the cause: in the first case 96 offices gained 0.112 nats, and one office with the same batch 0.071. That case still fails, since it wants 0.1 from the one.

@@ -20,6 +20,7 @@ and `test_the_batch_follows_the_tokens_and_not_the_offices_or_servers`.
 | | gain | against |
 |---|---|---|
 | 16 uneven offices and 960 pieces of opinions, by `run` with no shaper, scored in stock `transformers` | 0.243 | the release's 0.174 |
+| The same text at 100 offices | 0.234 | not run |
 | `benchmarks/studies/learning_rule.py`: 4M tokens, a batch of 16,384, rank 64, one layer, the codec, 1 to 6 versions late | 0.295 | 0.306 pooled at that batch: 96.5% |
 
 A job gets a batch of 16,384 only from 17 million tokens, where a batch costs less than in this one. No job that long has been scored, and the rate for tens of thousands of versions is still an extrapolation, to about the release's.
