@@ -6,4 +6,4 @@
 
 **Open.**
 
-**Tests.** `test_a_ruin_that_a_sample_saw_counts_if_nobody_answers_the_recount` and `test_only_the_recount_ends_the_job`, in `tests/protocol/test_sampled_scores.py`.
+**Tests.** `test_a_ruin_that_a_sample_saw_counts_if_too_few_answer_the_recount` and `test_only_the_recount_ends_the_job`, in `tests/protocol/test_sampled_scores.py`.

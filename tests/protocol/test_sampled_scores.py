@@ -27,8 +27,7 @@ def known(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-SAMPLED = known("a fixed sample of the offices speaks for the job")
-SIZES = [pytest.param(12, 3, marks=SAMPLED), pytest.param(70, 20, marks=SAMPLED)]
+SIZES = [(12, 3), pytest.param(70, 20, marks=known("the same 32 offices speak for a larger job"))]
 
 
 def run_with_a_minority_that_overfits(monkeypatch, count, minority):
@@ -91,11 +90,12 @@ def in_doubt():
     return leader
 
 
-@known("a sample's scores are dropped if they show a divergence")
-def test_a_ruin_that_a_sample_saw_counts_if_nobody_answers_the_recount(in_doubt):
-    evaluate(in_doubt, 3, False)
+@pytest.mark.parametrize("checkpoint", [2, 3])
+@pytest.mark.parametrize("there", ["", "e"])
+def test_a_ruin_that_a_sample_saw_counts_if_too_few_answer_the_recount(in_doubt, checkpoint, there):
+    evaluate(in_doubt, checkpoint, False, **at(9, there))
     assert not in_doubt.has_diverged
-    assert in_doubt.history.better_than(3) == 1
+    assert in_doubt.history.better_than(checkpoint) == 1
 
 
 @pytest.mark.parametrize("checkpoint", [2, 3])
@@ -107,7 +107,6 @@ def test_only_the_recount_ends_the_job(in_doubt, checkpoint, others, diverged):
     assert in_doubt.history.better_than(checkpoint) == (1 if diverged else None)
 
 
-@known("the curve weighs offices by their brief scores' tokens")
 def test_an_office_weighs_the_same_at_every_point_of_the_curve():
     labels = Sums(9 * 200, 200)
     full = {"prose": Sums(4 * 1000, 1000), "labels": labels}

@@ -1,6 +1,6 @@
 """Held-out loss from the offices' sums, and the rules for the best checkpoint and for divergence.
 
-A job's first and last evaluations are full. Those between are brief: a few offices each score the
+A job's first and last evaluations are full. Those between are brief: up to 32 offices score the
 first few of their held-out micro-batches. Texts differ more than checkpoints do, so an office's
 score is only ever compared with its own earlier one on the same text, and the curve moves by their
 mean change.
@@ -92,6 +92,7 @@ class History(Struct, frozen=True):
     judged: int = -1  # the last checkpoint that enough offices could compare with the best
     rise: float = 0
     chance: float = 0
+    by_sample: bool = False  # then that rise ends no job until all offices have been asked
     doubt: float = 0  # the latest one's rise, if too few could
     offsets: dict[str, float] = {}  # each office's brief loss less the curve, when it last scored
     best_checkpoint: int = 0
@@ -258,7 +259,7 @@ class History(Struct, frozen=True):
             return replace(history.with_best(new), rival=rival, judged=new.number, rise=0)
         if rise is not None:
             history = replace(history, rival=rival, judged=new.number)
-            return replace(history, rise=rise.nats, chance=rise.chance)
+            return replace(history, rise=rise.nats, chance=rise.chance, by_sample=bool(new.among))
         if rival and rival.number == new.number:
             rival = rival.joined_by(new)
         elif rival is None or not rival.briefs or new.voices > rival.voices:
@@ -270,13 +271,19 @@ class History(Struct, frozen=True):
             return _pooled(full or briefs)
         if both := self.first.keys() & full.keys():
             return self.points[0].loss + _pooled(full, both) - _pooled(self.first, both)
-        known = {name: sums for name, sums in briefs.items() if name in self.offsets}
-        level = {n: Sums(s.loss - s.tokens * self.offsets[n], s.tokens) for n, s in known.items()}
+        level: Scores = {}
+        for name in briefs.keys() & self.offsets.keys():
+            tokens = self.first.get(name, briefs[name]).tokens  # its weight at the curve's ends
+            level[name] = Sums(tokens * (briefs[name].mean - self.offsets[name]), tokens)
         return _pooled(level) if level else None
 
     @property
-    def diverged(self) -> bool:
+    def rose_far(self) -> bool:
         return self.rise > max(DIVERGED_NATS, 2 * self.chance)
+
+    @property
+    def diverged(self) -> bool:
+        return self.rose_far and not self.by_sample
 
     def ends_badly(self, checkpoint: int) -> bool:
         """A falling rate can hide most of a blow-up, and still leave a model far from the best."""

@@ -14,8 +14,6 @@ from splitlap.protocol.ledger import Record
 
 LEAST_EVALUATION_GAP_SECONDS = 45
 POINTS_A_JOB = 15  # at the least, if checkpoints come often enough
-FEWEST_OFFICES = 4
-TRIPS_FOR_EACH_OFFICE_SCORED = 10
 GAP_FOR_EACH_SECOND_TAKEN = 30
 ENOUGH_OFFICES = 32  # for a median that a few false scores cannot move
 KEEP_SECONDS = 3  # of a full evaluation, that a crash may cost
@@ -36,7 +34,7 @@ class Evaluator:
         self.overtaken = False  # by a commit, so perhaps only a few offices score
         self.in_doubt = False  # a few saw a rise, and the next evaluation is to hear them all
         self.due_at = self._began_at = self._kept_at = measures.now
-        self._brief, self._saved_at_last = False, start.saved
+        self._brief = False
         self._parts: dict[str, t.Scored] = {}
         self._latecomers: tuple[str, ...] = ()
         self._caught_up: set[str] = set()  # who has been asked to score the untrained weights
@@ -103,18 +101,14 @@ class Evaluator:
     def score(self, newest: Record, now: float, last: bool = False) -> bool:
         """Returns whether that checkpoint's score is still to come."""
         history = self.history
-        if history.latest_checkpoint >= newest.trained and not (last and history.latest_was_brief):
+        again = self.in_doubt or (last and history.latest_was_brief)
+        if history.latest_checkpoint >= newest.trained and not again:
             return False
         if self.scoring is None:
             self.overtaken = False
             self._brief = bool(history.offsets) and not last
-            offices = ENOUGH_OFFICES
-            if self._brief:  # training pays for each
-                affordable = (newest.saved - self._saved_at_last) // TRIPS_FOR_EACH_OFFICE_SCORED
-                offices = max(FEWEST_OFFICES, min(offices, affordable))
-            self._saved_at_last = newest.saved
             self._asked = {*(self._asked or ()), *self._present()} if last else None
-            enough = None if last or self.in_doubt else self._at_each_server(offices)
+            enough = None if last or self.in_doubt else self._at_each_server(ENOUGH_OFFICES)
             befores = history.befores if last else {}
             done = frozenset(() if self._brief else history.gathered_for(newest.trained).full)
             self._begin(
@@ -168,7 +162,7 @@ class Evaluator:
             full = {}
             briefs = {c: x for p in parts for c, x in p.briefs.items() if c not in self._outdated}
         few = self.overtaken or any(part.sampled for part in parts)
-        among = len(self._present()) if few else 0
+        among = max(len(self._present()), len(briefs)) if few else 0
         scored = Candidate(
             record.trained,
             record.tokens_saved,
@@ -179,9 +173,7 @@ class Evaluator:
             among,
         )
         history = self.history.with_scores(scored, full, briefs, self._voters())
-        self.in_doubt = few and history.diverged
-        if self.in_doubt:
-            return
+        self.in_doubt = few and history.judged == scored.number and history.rose_far
         self.history, self.loss_rose = history, history.diverged
         if briefs and (loss := history.loss_of(scored.number)) is not None:
             self.core.log("evaluate", checkpoint=record.number, loss=loss)
