@@ -150,6 +150,14 @@ def test_answers_that_are_lists_of_unlikely_tags_are_not_refused():
     assert [desk.refusal(text(0)), desk.refusal(tags)] == ["", ""]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="short answers go unchecked")
+def test_an_office_whose_short_answers_all_have_random_labels_is_noticed():
+    desk = Desk("drafts")
+    desk.run([one_word_answers(number) for number in range(4)])
+    refusals = (desk.refusal(one_word_answers(n), "random_labels") for n in range(4, 12))
+    assert any(refusals)
+
+
 def test_bf16_is_not_used_where_it_would_ruin_the_gradients():
     folder, weights = resolve_model(JOB.model.name), pythia()[2]
     job, (ids, labels) = with_settings(JOB, ["model.precision=bf16"]), text(0)

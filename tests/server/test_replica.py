@@ -147,8 +147,7 @@ def test_soap_learns_alike_on_any_tier_and_every_server_has_the_same_state(width
         torch.testing.assert_close(theirs, state, rtol=0, atol=0)
 
 
-@pytest.mark.parametrize("prose_is_served", [False, True])
-def test_no_micro_batch_counts_more_than_once_beside_an_office_of_short_answers(prose_is_served):
+def weight_beside_short_answers(prose_is_served):
     """Each token's gradient is 1, so a micro-batch is worth one rate. One server has each kind."""
     job, nothing = make_job(optimizer="sgd"), torch.zeros(LAYOUT.size)
     start = Contents(Record(), job, nothing, nothing, {}, (LAYOUT, LAYOUT))
@@ -162,8 +161,19 @@ def test_no_micro_batch_counts_more_than_once_beside_an_office_of_short_answers(
         block.merge(part, 0, Close(1, 0, True, None, 1))
         return block.replica.weights
 
-    for weights in on_tier(2, work):
-        assert 1 <= weights.mean() / -job.rate <= 21.001
+    first, second = on_tier(2, work)
+    assert torch.equal(first, second)
+    return float(first.mean() / -job.rate)
+
+
+def test_no_micro_batch_counts_more_than_once_beside_an_office_of_short_answers():
+    assert weight_beside_short_answers(prose_is_served=False) == pytest.approx(21, abs=1e-3)
+    assert 1 <= weight_beside_short_answers(prose_is_served=True) <= 21.001
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="served prose shrinks the merge")
+def test_no_micro_batch_counts_less_than_once_beside_prose_that_a_server_ran():
+    assert weight_beside_short_answers(prose_is_served=True) == pytest.approx(21, abs=1e-3)
 
 
 def test_a_merge_too_small_to_hide_its_words_waits_for_more_even_across_a_restart():
