@@ -6,6 +6,6 @@
 
 **Fix.** The count begins again if more of the office's work has been merged since its last offence.
 
-**Test.** `test_only_cuts_with_no_merged_work_between_them_end_an_office`.
+**Test.** `test_only_cuts_with_no_merged_work_between_them_end_an_office`. In the first case the office now goes on after six stalls.
 
 **Cost.** An office that works and stalls in turn is never refused for good, as was already so while saving worked.

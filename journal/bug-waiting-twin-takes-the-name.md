@@ -6,7 +6,7 @@
 
 **Fix.** A process that has found the name taken waits until it is free, and until a call to the invite's address reaches that very process. Without that it waits until the name has been free for five minutes, since some routers let no machine call its own outer address. A process whose invite has ended now exits 2, and does not wait.
 
-**Tests.** `tests/server/test_twin_servers.py`.
+**Tests.** `tests/server/test_twin_servers.py`. In the first case, with one server, the real one now keeps its name and goes on saving.
 
 **Cost.** Behind such a router, a server that starts while another process still has its name waits five minutes, or until it is started again.
 

@@ -84,8 +84,10 @@ KNOWS_NOBODY = pytest.mark.xfail(
     ("lost", "running"), [("s1", "s0"), pytest.param("s0", "s1", marks=KNOWS_NOBODY)]
 )
 def test_a_server_that_lost_its_disk_finds_etcd_after_its_members_have_changed(
-    tmp_path, lost, running
+    tmp_path, monkeypatch, lost, running
 ):
+    for deadline in "CENSUS_SECONDS", "SILENCE_SECONDS":
+        monkeypatch.setattr(peers, deadline, 60)
     with LocalEtcd(tmp_path / "etcd", list(loopback_hosts("a").values())) as etcd:
         new_cluster(etcd.settings)
         gone = replace(etcd.settings, endpoints=(f"https://{reserved_address()}",))
