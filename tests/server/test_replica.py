@@ -1,8 +1,9 @@
 import pytest
 import torch
+from msgspec.structs import replace
 from tier_helpers import on_tier
 
-from splitlap.job import Job, Model, Train, Wire
+from splitlap.job import Job, Model, OwnCut, Train, Wire
 from splitlap.learning.layout import Layout
 from splitlap.learning.optimizer import BlockOptimizer, server_step
 from splitlap.protocol.ledger import Record
@@ -147,33 +148,71 @@ def test_soap_learns_alike_on_any_tier_and_every_server_has_the_same_state(width
         torch.testing.assert_close(theirs, state, rtol=0, atol=0)
 
 
-def weight_beside_short_answers(prose_is_served):
-    """Each token's gradient is 1, so a micro-batch is worth one rate. One server has each kind."""
-    job, nothing = make_job(optimizer="sgd"), torch.zeros(LAYOUT.size)
-    start = Contents(Record(), job, nothing, nothing, {}, (LAYOUT, LAYOUT))
+def weights_of_merges(merges, **model):
+    """In each of three layers. Each token's gradient is 1, so a micro-batch is worth one rate.
+
+    A merge is a list of (server, whether it ran the layers past the cut, cut, tokens, trips).
+    """
+    job = make_job(optimizer="sgd")
+    job = replace(job, model=replace(job.model, client_layers=3, **model))
+    layout = Layout(("first", "second", "third"), ((4, 6),) * 3)
+    nothing = torch.zeros(layout.size)
 
     def work(collective):
-        block, part = SharedBlock(job, start, collective, 128), PartialMerge.empty(LAYOUT.size)
-        if collective.rank:
-            part.add(nothing + 20, tokens=20, count=20)
-        else:
-            (part.add_served if prose_is_served else part.add)(nothing + 512, tokens=512, count=1)
-        block.merge(part, 0, Close(1, 0, True, None, 1))
-        return block.replica.weights
+        weights, state = nothing, {}
+        for merge in merges:  # with a restart before each
+            start = Contents(Record(), job, weights, nothing, {}, (layout, layout), state)
+            block = SharedBlock(job, start, collective, 128)
+            part = PartialMerge.empty(layout.size, job)
+            for server, served, cut, tokens, trips in merge:
+                gradient = nothing + tokens * trips
+                if server == collective.rank and served:
+                    gradient[: 24 * cut] = 0
+                    part.add_served(gradient, [(cut, tokens)] * trips)
+                elif server == collective.rank:
+                    part.add(gradient[: 24 * cut], tokens * trips, trips)
+            block.merge(part, 0, Close(1, 0, True, None, 1))
+            weights, state = block.replica.weights, block.replica.optimizer_state()
+        return weights
 
     first, second = on_tier(2, work)
     assert torch.equal(first, second)
-    return float(first.mean() / -job.rate)
+    return (first.view(3, -1).mean(1) / -job.rate).tolist()
+
+
+OWN_CUTS = (OwnCut("prose", 1, 4), OwnCut("", 3, 4))
+ANSWERS = 1, False, 3, 1, 20
+SERVED_PROSE, SENT_PROSE = (0, True, 1, 512, 1), (0, False, 1, 512, 1)
 
 
 def test_no_micro_batch_counts_more_than_once_beside_an_office_of_short_answers():
-    assert weight_beside_short_answers(prose_is_served=False) == pytest.approx(21, abs=1e-3)
-    assert 1 <= weight_beside_short_answers(prose_is_served=True) <= 21.001
+    assert weights_of_merges([[ANSWERS, (0, False, 3, 512, 1)]]) == pytest.approx([21] * 3)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="served prose shrinks the merge")
-def test_no_micro_batch_counts_less_than_once_beside_prose_that_a_server_ran():
-    assert weight_beside_short_answers(prose_is_served=True) == pytest.approx(21, abs=1e-3)
+@pytest.mark.parametrize(
+    ("merges", "expected"),
+    [
+        ([[ANSWERS, SERVED_PROSE]], [20, 21, 21]),
+        ([[ANSWERS, SENT_PROSE]], [21, 20, 20]),
+        ([[ANSWERS, SERVED_PROSE, SENT_PROSE]], [21, 21, 21]),
+        ([[ANSWERS, SERVED_PROSE], [ANSWERS, SENT_PROSE]], [41, 41, 41]),
+        ([[SERVED_PROSE], [ANSWERS]], [20, 21, 21]),  # the first one waits
+        ([[SENT_PROSE] * 8], [8, 0, 0]),
+    ],
+)
+def test_with_own_cuts_each_layer_counts_each_of_its_micro_batches_once(merges, expected):
+    assert weights_of_merges(merges, cuts=OWN_CUTS) == pytest.approx(expected)
+
+
+def test_a_rehearsal_for_prose_is_not_divided_by_the_tokens_of_short_answers():
+    rehearsal = 0, True, 0, 512, 1
+    assert max(weights_of_merges([[ANSWERS, rehearsal]], rehearsal=0.5)) <= 21.001
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rehearsal shrinks the merge")
+def test_short_answers_count_in_full_while_a_server_that_rehearses_runs_prose():
+    prose = 0, True, 3, 512, 1  # its rehearsal adds nothing, as before the model has drifted
+    assert weights_of_merges([[ANSWERS, prose]], rehearsal=0.5) == pytest.approx([20] * 3)
 
 
 def test_a_merge_too_small_to_hide_its_words_waits_for_more_even_across_a_restart():

@@ -89,7 +89,7 @@ class Member:
         self._encoded: dict[tuple[BlockId | None, int], tuple[m.Block, msgspec.Raw]] = {}
         self._decoding = asyncio.Lock()
         self._gradient: Tensor | None = None
-        self._merge = PartialMerge.empty(self._learnt_size)
+        self._merge = PartialMerge.empty(self._learnt_size, begin.job)
         self._contribution: tuple[Tensor, int | None] | None = None  # and its epoch
         self._screen = ContributionScreen(sizes.codec_errors()[1])
         self._channels: dict[int, Channel] = {}
@@ -291,13 +291,13 @@ class Member:
                 self.to_leader(message)
             case Pass():
                 self._start(effect, self._task(effect), self._weights[effect.version])
-            case s.Accumulate(tokens, count):
+            case s.Accumulate(tokens, count, trips):
                 gradient, self._gradient = self._gradient, None
                 assert gradient is not None
                 lower, own = gradient.tensor_split([len(gradient) - len(self.replica.weights)])
                 self._run(self._tier, None, self.replica.accumulate, own, tokens, count)
                 if len(lower):
-                    self._run(self._merger, None, self._fold_own, self._merge, lower, tokens, count)
+                    self._run(self._merger, None, self._fold_own, self._merge, lower, trips)
             case s.Step(close, ages):
                 self._step(close, ages)
             case s.HeldOutPass(requests):
@@ -323,7 +323,7 @@ class Member:
         rates = close.batch, close.progress, close.share
         self._run(self._tier, None if waits else self._stepped, self.replica.step, *rates)
         if close.merge:
-            part, self._merge = self._merge, PartialMerge.empty(self._learnt_size)
+            part, self._merge = self._merge, PartialMerge.empty(self._learnt_size, self.job)
             folded = self._merger.submit(lambda: part)  # after the folds before it
             self._run(self._tier, self._merged, self._merge_shared, folded, ages, close)
         if waits:
@@ -415,9 +415,12 @@ class Member:
         merge.add(gradient if share == 1 else share * gradient, fold.tokens, len(seqs))
         return share < 1
 
-    def _fold_own(self, merge: PartialMerge, gradient: Tensor, tokens: int, count: int) -> None:
+    def _fold_own(
+        self, merge: PartialMerge, gradient: Tensor, trips: list[tuple[str, int]]
+    ) -> None:
         """For the layers of the shared block that this server ran."""
-        merge.add_served(self._learnt.evened(gradient), tokens, count)
+        cuts = [(self._cut_of(client).layers, tokens) for client, tokens in trips]
+        merge.add_served(self._learnt.evened(gradient), cuts)
 
     def _folded(self, client: str, shortened: bool) -> None:
         if shortened:

@@ -26,7 +26,7 @@ from splitlap.recipe import share_of_rate
 from splitlap.server.collective import Collective
 from splitlap.storage.contents import read_sealed, to_file
 
-WAITING, FULLEST = "waiting", "fullest"
+WAITING, WAITING_LAYERS, FULLEST = "waiting", "waiting_layers", "fullest"
 ROUNDED_FROM = 2**16  # weights. Every server sends at once, and such bursts lose packets
 SMALLEST_CHANGE = 1e-30  # processors differ in what they make of subnormal numbers
 
@@ -37,10 +37,16 @@ def exchanged_dtype(job: Job, layout: Layout, servers: int) -> torch.dtype:
     return torch.bfloat16 if rounds else torch.float32
 
 
+def no_layer_counts(job: Job) -> Tensor:
+    """Tokens and micro-batches for each layer of a merge. With one cut for all, one row does."""
+    return torch.zeros(job.model.cut if job.model.cuts else 1, 2)
+
+
 class Total(NamedTuple):
     """The tier's sums for one step, over one server's tensors."""
 
     gradient: Tensor
+    layers: Tensor
     tokens: float
     micro_batches: float
     age_sum: float
@@ -52,6 +58,7 @@ class Total(NamedTuple):
         waited = self.micro_batches * other.micro_batches / batch
         return Total(
             self.gradient + other.gradient,
+            self.layers + other.layers,
             self.tokens + other.tokens,
             self.micro_batches + other.micro_batches,
             self.age_sum + other.age_sum + waited,
@@ -91,10 +98,13 @@ class Replica:
         if optimizer_state and WAITING in optimizer_state:
             parts = [optimizer_state[f"{WAITING}/{layout.names[at]}"].flatten() for at in own]
             gradient = torch.cat([torch.empty(0), *parts]).to(device)
-            self._waiting = Total(gradient, *optimizer_state[WAITING].tolist())
+            counts = optimizer_state[WAITING]
+            layers = optimizer_state.get(WAITING_LAYERS, no_layer_counts(job) + counts[:2])
+            self._waiting = Total(gradient, layers, *counts.tolist())
         self.weights = weights.to(device)
         self._gradient = torch.zeros_like(self.weights)
-        self._counts = np.zeros(len(Total._fields) - 1)
+        self._counts = np.zeros(len(Total._fields) - 2)
+        self._layers = no_layer_counts(job)
 
     def accumulate(
         self,
@@ -104,6 +114,7 @@ class Replica:
         age_sum: float = 0,
         served_tokens: int = 0,
         served: int = 0,
+        layers: Tensor | None = None,
     ) -> None:
         """Adds the summed gradient of `count` micro-batches with `tokens` labelled tokens.
 
@@ -111,13 +122,14 @@ class Replica:
         """
         self._gradient += gradient_sum.to(self._gradient.device)
         self._counts += tokens, count, age_sum, served_tokens, served
+        self._layers += torch.tensor([tokens, count]) if layers is None else layers
 
     def step(self, batch: int, progress: float, share: float = 1) -> Tensor:
         """Steps on every server, by `share` of the rate. Returns the weights as a new tensor."""
         total = self._reduce()
         if self._waiting:
             total, self._waiting = self._waiting.joined_by(total, batch), None
-        gradient, tokens, count, age_sum, served_tokens, served = total
+        gradient, _, tokens, count, age_sum, *_ = total
         if self._shared_width is None:
             if not tokens:
                 return self.weights
@@ -126,8 +138,7 @@ class Replica:
             self._waiting = total
             return self.weights
         else:
-            # Or prose that a server ran would be divided by the few tokens of short answers.
-            age, tokens = age_sum / count, max(tokens, count * served_tokens / max(1, served))
+            age, (gradient, tokens) = age_sum / count, self._by_layer(total)
             step = shared_step(self._job, progress, tokens, count / batch, age, self._shared_width)
         if self._job.train.optimizer == "soap":
             self._fullest = max(self._fullest, math.ceil(tokens * batch / count))
@@ -147,7 +158,8 @@ class Replica:
         if self._fullest:
             state[FULLEST] = torch.tensor(self._fullest)
         if self._waiting:
-            state[WAITING] = torch.tensor(self._waiting[1:])
+            state[WAITING] = torch.tensor(self._waiting[2:])
+            state[WAITING_LAYERS] = self._waiting.layers
             views = self._optimizer.layout.views(self._waiting.gradient.cpu())
             state |= {f"{WAITING}/{name}": view for name, view in views.items()}
         if self._collective.size > 1:
@@ -157,8 +169,24 @@ class Replica:
                 state |= read_sealed(part.numpy().tobytes())
         return state
 
+    def _by_layer(self, total: Total) -> tuple[Tensor, float]:
+        """A merge's gradient and tokens, such that each layer is divided by its own mean.
+
+        With own cuts, each layer has other trips. The step is that for the noisiest layer.
+        """
+        job, count = self._job, total.micro_batches
+        # A rehearsal's gradient grows with the served trips' tokens, in every layer.
+        least = count * total.served_tokens / max(1, total.served) if job.model.rehearsal else 0
+        if not job.model.cuts:
+            return total.gradient, max(total.tokens, least)
+        each = [max(least, count * tokens / max(1, n)) for tokens, n in total.layers.tolist()]
+        fewest = min(filter(None, each))
+        scales = total.gradient.new_tensor([fewest / (tokens or fewest) for tokens in each])
+        scales = scales.repeat_interleave(len(self.weights) // len(each))
+        return total.gradient * scales.split(self._sizes)[self._collective.rank], fewest
+
     def _reduce(self) -> Total:
-        counts = self._note(*self._counts)
+        counts = self._note(*self._counts, *self._layers.flatten().tolist())
         pieces = self._gradient.to(self._dtype).split(self._sizes)
         sizes = [size + len(counts) for size in self._sizes]
         outgoing = torch.cat([part for piece in pieces for part in (piece, counts)]).split(sizes)
@@ -166,9 +194,12 @@ class Replica:
         parts = self._collective.exchange(outgoing, [length] * len(sizes)).view(-1, length)
         self._gradient.zero_()
         self._counts.fill(0)
+        self._layers.zero_()
         sums, notes = parts.tensor_split([-len(counts)], dim=1)
         totals = notes.flatten().clone().view(torch.float32).view(len(sizes), -1).sum(0).tolist()
-        return Total(sums.sum(0, dtype=torch.float32), *totals)
+        whole = len(self._counts)
+        layers = torch.tensor(totals[whole:]).view_as(self._layers)
+        return Total(sums.sum(0, dtype=torch.float32), layers, *totals[:whole])
 
     def _gather(self, own: Tensor, sizes: list[int]) -> Tensor:
         return self._collective.exchange([own] * len(sizes), sizes)

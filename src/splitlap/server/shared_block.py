@@ -9,7 +9,7 @@ from splitlap.job import Job
 from splitlap.learning.layout import Learnt
 from splitlap.protocol.tier_messages import Close
 from splitlap.server.collective import Collective
-from splitlap.server.replica import Replica
+from splitlap.server.replica import Replica, no_layer_counts
 from splitlap.storage.contents import Contents
 from splitlap.wire.codec import Codec, encode_news
 from splitlap.wire.quantiser import LARGEST
@@ -22,25 +22,33 @@ class PartialMerge:
     """The contributions that one server has taken for the open merge."""
 
     gradient: Tensor
+    layers: Tensor
     tokens: int = 0
     count: int = 0
     served_tokens: int = 0
     served: int = 0
 
     @classmethod
-    def empty(cls, size: int) -> "PartialMerge":
-        return cls(torch.zeros(size))
+    def empty(cls, size: int, job: Job) -> "PartialMerge":
+        return cls(torch.zeros(size), no_layer_counts(job))
 
     def add(self, gradient: Tensor, tokens: int, count: int) -> None:
         self.gradient[: len(gradient)] += gradient.cpu()
+        cut = len(self.layers) * len(gradient) // len(self.gradient)
+        self.layers[:cut] += torch.tensor([tokens, count])
         self.tokens += tokens
         self.count += count
 
-    def add_served(self, gradient: Tensor, tokens: int, count: int) -> None:
-        """For layers that the server ran. Those trips' contributions may join a later merge."""
+    def add_served(self, gradient: Tensor, trips: list[tuple[int, int]]) -> None:
+        """For layers that the server ran, with each trip's cut and tokens.
+
+        Those trips' contributions may join a later merge.
+        """
         self.add(gradient, 0, 0)
-        self.served_tokens += tokens
-        self.served += count
+        for cut, tokens in trips:
+            self.layers[cut:] += torch.tensor([tokens, 1])
+            self.served_tokens += tokens
+        self.served += len(trips)
 
 
 class SharedBlock:
@@ -59,7 +67,7 @@ class SharedBlock:
     def merge(self, part: PartialMerge, ages: int, close: Close) -> tuple[bytes, bytes]:
         """Steps it with the other servers. Returns it coded whole, and as news."""
         learnt, codec = self._learnt, self._codec
-        served = part.served_tokens, part.served
+        served = part.served_tokens, part.served, part.layers
         self.replica.accumulate(part.gradient, part.tokens, part.count, ages, *served)
         weights = self.replica.step(close.batch, close.progress, close.share).cpu()
         if not weights.abs().max() <= LARGEST_WEIGHT:

@@ -28,6 +28,7 @@ class Accumulate(Effect):
 
     tokens: int
     count: int
+    trips: list[tuple[str, int]]  # each one's office and tokens
 
 
 @dataclass(slots=True)

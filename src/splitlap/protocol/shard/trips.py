@@ -116,7 +116,8 @@ class Trips:
                 self.graphs.let_go(trip)
             return
         if trips and not task.trips[0].replay:
-            self.core.emit(Accumulate(sum(trip.tokens for trip in trips), len(trips)))
+            each = [(trip.session.client, trip.tokens) for trip in trips]
+            self.core.emit(Accumulate(sum(trip.tokens for trip in trips), len(trips), each))
             self.done += len(trips)
         for trip, outcome in trips.items():
             session = trip.session
