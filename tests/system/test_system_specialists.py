@@ -32,7 +32,9 @@ def test_the_export_goes_by_the_question_though_each_office_has_one_answer(lab):
         (lab.data / answer / "rows.jsonl").write_text("\n".join(map(json.dumps, rows)))
     # One chat a sequence, so that no answer can be copied from a neighbour.
     settings = "train.sequence_length=16", "train.batch=8", "train.held_out_batches=0"
-    lab.complete(lab.job(*settings, "local.servers=1", "checkpoint.every_seconds=30"))
+    # Neither a batch nor a merge follows the clock, so runs differ only in their rounding.
+    lockstep = "train.mode=sync", "train.merge_every=2", "checkpoint.every_versions=50"
+    lab.complete(lab.job(*settings, *lockstep, "local.servers=1"))
 
     model = AutoModelForCausalLM.from_pretrained(lab.out / "model", dtype=torch.float32)
     tokenizer, right = AutoTokenizer.from_pretrained(lab.out / "model"), 0
