@@ -1,0 +1,13 @@
+# A PDF's footers are learnt if the page number resembles part of a date
+
+**Found by** the independent test of the readers' last fixes, with `splitlap preview --json`, in both of two runs. Four pages with the footers "Trial bundle 1651" to "1654", and four with "Tenancy guide", "Page 1" and "March 2021" along one line, had all eight footers learnt among their sentences.
+
+**Promise.** `docs/formats.md`: footers that recur are dropped, if their numbers count the pages.
+
+**Cause.** `_pattern`, in `records/formats/pdf_layout.py:251`, keeps whatever resembles part of a date. That includes any number from 1600 to 2099, and a page number before a month.
+
+**Control.** With pages from 1551, and with no month, none was learnt. Commit 74d567d read the same files rightly.
+
+**Still open.** No fix was tried, for lack of time. Look for dates within one cell of the line, and take no bare year or number after "Page" for one.
+
+**Test.** `test_a_footer_whose_page_number_resembles_part_of_a_date_is_dropped` in `tests/records/test_learnt_by_mistake.py`, expected to fail.

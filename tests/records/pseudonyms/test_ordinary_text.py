@@ -1,0 +1,63 @@
+"""Ordinary text that the rules for identifiers and repeats mistake for something else."""
+
+import pytest
+
+from splitlap.records.pseudonyms import authorities
+
+pytestmark = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a rule takes more than it is meant to"
+)
+DEADLINE = "17 June 2022"
+
+
+def learnt(office, *documents):
+    return "\n".join(office.texts(office.prepare(documents)))
+
+
+@pytest.mark.parametrize(
+    "document",
+    [
+        "Child\tDate of birth\nEldest\t3 March 2012\nThe court has set this timetable.\n"
+        f"Step\tDeadline\nFile the defence\t{DEADLINE}",
+        f"Proof of identity\tBirth certificate\nNotice served\t{DEADLINE}",
+        {
+            "prompt": "Must I put my date of birth on the form?",
+            "completion": f"Yes, by {DEADLINE}.",
+        },
+    ],
+    ids=["next table", "certificate", "question"],
+)
+def test_a_deadline_after_a_mention_of_birth_stays(office, tagged, document):
+    assert DEADLINE in learnt(office, document)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "Paid on account: 1250.00",
+        "The client paid on account 12500 pounds.",
+        "Excess under the policy: 350 pounds.",
+    ],
+)
+def test_a_sum_after_account_or_policy_stays(office, tagged, text):
+    assert text in learnt(office, text)
+
+
+def test_a_wrapped_sentence_in_capitals_keeps_a_line_that_another_shares(office, tagged):
+    shared = "SHALL NOT BE LIABLE FOR ANY LOSS OR DAMAGE THAT IS"
+    clauses = [f"THE {who}\n{shared}\nCAUSED BY FROST OR\nBY FIRE." for who in ("SELLER", "BUYER")]
+    assert learnt(office, *clauses).count(shared) == 2
+
+
+def test_each_table_keeps_its_headings(office, tagged):
+    headings = "Item of disrepair\tAmount claimed\tAmount offered"
+    tables = [f"{headings}\nRoof\t{n}0\t5\nDoor\t{n}1\t6\nWall\t{n}2\t7" for n in (1, 2)]
+    assert learnt(office, *tables).count(headings) == 2
+
+
+@pytest.mark.parametrize(
+    "text", ["The expert was excluded under Daubert.", "It is in the Clerkenwell\nCounty Court."]
+)
+def test_a_term_of_art_and_a_wrapped_courts_name_stay(text):
+    kept = [*authorities.laws_and_terms(text), *authorities.institutions(text)]
+    assert any(text[start:end].startswith(("Daubert", "Clerkenwell")) for start, end in kept)

@@ -1,0 +1,43 @@
+"""Text that a reader should leave out, and does not."""
+
+import pypdfium2 as pdfium
+import pytest
+from making_files import pdf, read_back, words
+
+pytestmark = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the reader takes it for the file's own text"
+)
+
+
+@pytest.mark.parametrize(
+    ("footer", "first"), [(b"Bundle %d", 1651), (b"Bundle, page %d    March 2021", 1)]
+)
+def test_a_footer_whose_page_number_resembles_part_of_a_date_is_dropped(footer, first):
+    bodies = b"The rent is due.", b"We wrote twice.", b"Nothing came.", b"So we sued."
+    pages = (words(body) + words(footer % n, y=30) for n, body in enumerate(bodies, first))
+    assert "Bundle" not in read_back("a.pdf", pdf(*pages))[0]
+
+
+def test_line_numbers_beside_a_caption_are_dropped():
+    caption = b"SUPERIOR COURT|ORLA VENN,|Plaintiff,|v.|ACME HOLDINGS,|Defendant.|COMPLAINT"
+    caption = b"Ashby LLP|Attorneys at Law|Main Street|Fresno|For Plaintiff|" + caption
+    lines = enumerate(caption.split(b"|"), 1)
+    page = (words(b"%d" % n, 40, 700 - 24 * n) + words(x, 90, 700 - 24 * n) for n, x in lines)
+    assert not any(map(str.isdigit, read_back("a.pdf", pdf(b"".join(page)))[0]))
+
+
+@pytest.mark.parametrize("sender", ["orla venn", "Housing and Benefits Team"])
+def test_an_attribution_is_dropped_however_its_sender_is_spelt(sender):
+    body = f"Thanks.\n\nOn 03/05/2021 10:30, {sender} wrote:\n> The keys are here."
+    message = f"From: a@example.com\nSubject: Keys\n\n{body}"
+    assert read_back("a.eml", message.encode())[0] == "Keys\n\nThanks."
+
+
+def test_a_scans_recognised_text_is_left_out_under_another_pages_picture():
+    def picture(content):
+        pixels = pdfium.PdfDocument(pdf(content))[0].render(2, grayscale=True).to_numpy()
+        return b"q 612 0 0 792 0 0 cm BI /W 1224 /H 1584 /BPC 8 /CS /G ID %b EI Q " % bytes(pixels)
+
+    secret, other = words(b"The SECRET offer stands"), words(b"Nothing here is that offer", 30)
+    page = picture(secret) + b"3 Tr " + secret + picture(other)
+    assert "SECRET" not in read_back("a.pdf", pdf(page))[0]
