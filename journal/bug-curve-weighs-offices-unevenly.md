@@ -4,7 +4,7 @@
 
 **Cause.** Middle points weighed each office by the tokens of its brief score, and the ends by those of its full one. Also, the change in a brief score is applied to the level of the full one.
 
-**Fix, of the first cause.** An office weighs by the tokens of its first full score at every point. One that has none yet weighs by its brief score's.
+**Fix, of the first cause.** An office weighs by the tokens of its first full score at every point. One that has none yet weighs by its brief score's. The first case, with two epochs so that it has a middle point, then said 3.363 where the true loss was 3.332.
 
 **Still open:** the second cause, for lack of time. Left to try: full scores throughout where they are cheap, or a curve of brief scores alone. A floor at zero would only hide it.
 

@@ -4,7 +4,7 @@
 
 **Cause.** A brief evaluation asked one office for each ten micro-batches since the last, at least four, and always the same ones. A best that they chose had only their scores, so a recount of all offices could not overrule them.
 
-**Fix.** Every brief evaluation asks all offices that are there, up to 32. The first case then completed, and its export scored 1.71 on the nine's text and 1.37 on the three's. Mixed 9:3 that is 1.63, on fresh text, where the curve said 1.51.
+**Fix.** Every brief evaluation asks all offices that are there, up to 32. The first case then completed, 2 of 2 times. The first run's export scored 1.71 on the nine's text and 1.37 on the three's. Mixed 9:3 that is 1.63, on fresh text, where the curve said 1.51.
 
 **Cost.** Up to eight times as many brief scores, of about 256 tokens each, in jobs that train little between evaluations. In the simulator, 32 offices with two micro-batches each took 10.4 s for 12 epochs, up from 9.7 s. With 20 each for four epochs, and 100 for one, the time was the same. It was not timed on real machines.
 
