@@ -451,3 +451,61 @@ def test_a_running_servers_name_is_still_in_use_after_a_recovery(cluster):
     server.sightings.note("s0", event="came")
     server.sightings.write()
     assert cluster.in_use(["s0"]) == ["s0"]
+
+
+def still_open(reason, raises=AssertionError):
+    return pytest.mark.xfail(strict=True, raises=raises, reason=reason)
+
+
+@still_open("an empty registry lists no checkpoint to hand over")
+def test_revoke_does_not_go_by_a_registry_that_has_lost_its_data(cluster):
+    commit(cluster, write(S0, 1))
+    look(S0)
+    lose(cluster)
+    assert main(["revoke", "cluster", "s0"]) == 2
+
+
+@still_open("the checkpoint's job takes the place of the registry's")
+def test_going_back_to_a_backup_keeps_the_model_held_back(cluster, monkeypatch):
+    commit(cluster, write(S0, 2))
+    back_up(monkeypatch, S0)
+    control.resume(Path("cluster"), replace(JOB, clients=replace(JOB.clients, fetch="approved")))
+    commit(cluster, write(S0, 8))
+    recovered(BACKUP, number=2)
+    assert control.current_job(Path("cluster")).clients.fetch == "approved"
+
+
+@still_open("--checkpoint names only the current job's", UserError)
+def test_a_backup_can_be_restored_into_a_registry_that_has_moved_to_the_next_job(
+    cluster, monkeypatch
+):
+    commit(cluster, first := write(S0, 2))
+    back_up(monkeypatch, S0)
+    commit(cluster, write(S0, 8), final=ENDED)
+    job = next_job(cluster, 2)
+    commit(cluster, write(job_folder(S0, job), 1), job=job, turn=1)
+    recovered(BACKUP, number=2)
+    assert control.list_jobs(Path("cluster"))[0].commit.newest == first.reference
+
+
+@still_open("a server reads the earlier jobs only when the turn changes")
+def test_a_running_server_learns_what_a_recovery_gives_back_to_an_earlier_job(cluster):
+    commit(cluster, last := write(S1, 8), final=ENDED)
+    look(S1)
+    commit(cluster, write(S0, 2), final=ENDED)  # restored from an image
+    next_job(cluster, 2)
+    watch = Watch(open_server(S0.with_suffix(".invite")), S0)
+    recovered(S1)
+    with suppress(JobChanged):  # on which it starts afresh
+        asyncio.run(watch.look())
+        assert watch.other_jobs[0].commit.newest == last.reference
+
+
+@still_open("the dismissals of the newest copy of the job are added to the registry's")
+def test_a_recovery_brings_back_no_dismissal_that_a_resume_has_ended(cluster, monkeypatch):
+    control.dismiss(Path("cluster"), ["office"])
+    commit(cluster, write(S0, 2), final=replace(ENDED, ending="incomplete"))
+    back_up(monkeypatch, S0)
+    control.resume(Path("cluster"), JOB)
+    recovered(BACKUP, number=2)
+    assert not read_dismissed(cluster.registry)
