@@ -4,10 +4,12 @@
 
 **Promise.** `docs/formats.md`: each message gives its own words.
 
-**Cause.** `_is_attribution`, in `records/formats/threads.py:95`, allows no word in lower case without an address, and three with one.
+**Cause, before the fix.** `_is_attribution`, in `records/formats/threads.py`, allows no word in lower case without an address, and three with one.
 
 **Control.** With the sender "Orla Venn", none was learnt. Commit 74d567d read the same files rightly.
 
-**Still open.** No fix was tried, for lack of time. Allow "and", "of", "for" and "on behalf of" between capitals, and a short name after a time and a comma.
+**Fix.** After a full date and a time, a name may have "and", "of", "for" or "on behalf of" between capitals, or be up to three words in lower case with no article or pronoun. `test_only_a_date_and_a_name_make_an_attribution` has new lines of a writer's own that must stay. The first case now passes. No format changes, and speed was not measured.
 
-**Test.** `test_an_attribution_is_dropped_however_its_sender_is_spelt` in `tests/records/test_learnt_by_mistake.py`, expected to fail.
+**Still open.** A name such as "Housing benefits team", with no address, looks like "Venn refused and". Keeping it loses nothing. Left to try: compare it with the senders of the office's other mail.
+
+**Test.** `test_an_attribution_is_dropped_however_its_sender_is_spelt` in `tests/records/test_learnt_by_mistake.py`. Only its case for what is still open is expected to fail.

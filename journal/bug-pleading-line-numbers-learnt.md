@@ -4,10 +4,12 @@
 
 **Promise.** `docs/formats.md`: line numbers are dropped.
 
-**Cause.** `_number_clauses`, in `records/formats/pdf_layout.py:183`, takes the numbers for clauses' if four in five lines start with a capital.
+**Cause, before the fix.** `_number_clauses`, in `records/formats/pdf_layout.py`, takes the numbers for clauses' if four in five lines start with a capital.
 
 **Control.** With the lines in lower case, none was learnt. Commit 74d567d read the same files rightly.
 
-**Still open.** No fix was tried, for lack of time. Compare the column with those of the file's other pages, since line numbers start again on each.
+**Fix.** Numbers count lines if one of them stands beside a lone "v.", "vs.", "versus" or "-against-", which could be no item of a list. The first case now passes. No format changes, and speed was not measured.
 
-**Test.** `test_line_numbers_beside_a_caption_are_dropped` in `tests/records/test_learnt_by_mistake.py`, expected to fail.
+**Still open.** A page of capitals with no such line ("In re") looks like a numbered list. It keeps its numbers, unless another page has line numbers in the same places.
+
+**Test.** `test_line_numbers_beside_a_caption_are_dropped` in `tests/records/test_learnt_by_mistake.py`. Only its case for what is still open is expected to fail.

@@ -20,6 +20,9 @@ from splitlap.records.formats.pdf import PENNED
     [
         ("On 3 May 2021 the judge refused our application for costs and wrote:", True),
         ("On 3 May at 10:30 we were put out, and then Venn <v@example.com> wrote:", True),
+        ("On 03/05/2021 10:30, the judge wrote:", True),
+        ("On 03/05/2021 10:30, Venn refused and wrote:", True),
+        ("On 03/05/2021 10:30, bailiffs came and wrote:", True),
         ("On 03/05/2021 10:30, Orla van Venn wrote:", False),
         ("On Mon, May 3, 2021 at 10:30 a.m. orla venn <orla@example.com> wrote:", False),
         ("Le lun. 3 mai 2021 à 10:30, Orla Venn a écrit :", False),

@@ -39,6 +39,8 @@ STAMP = re.compile(r"Case:? .*\b(Filed|Entered)\b.*\bPage:? \d+|[A-Z]{2,12}[-_ ]
 ITEM = re.compile(r"(\(\w{1,4}\)|\w[.)]|\d{1,3}\.|\d+(\.\d+)+\.?|[•●▪◦*☐☒-])\s")
 LETTERS = r"[^\W\d_]+"
 DATED = re.compile(rf"\b(?:{DATE}|{PART_OF_DATE})", re.I | re.X)
+PAGED = re.compile(r"\b(?:page|pg?\.) ?\d+", re.I)
+VERSUS = re.compile(r"(v\.|vs\.?|versus|- ?against ?-)( [)|§:].*)?", re.I)
 NUMBERED = "has a column of numbers that seem to count its lines, which are left out"
 RUNNING = "has lines that seem to be headers, footers or stamps, which are left out"
 
@@ -179,6 +181,8 @@ def _number_clauses(run: list[Word], words: list[Word]) -> bool:
     for row in rows(others):
         number = next((each for each in run if abs(each.y - row[0].y) < 2), None)
         said = " ".join(word.text for word in row if number and word.left > number.left)
+        if VERSUS.fullmatch(said):
+            return False  # a caption's line, which could be no item
         is_spoken = re.match(rf"{speaker}[.:]? |[A-Z. ]+:", said)
         starts += bool(said.lstrip("\"'\u201c\u2018(")[:1].isupper() and not is_spoken)
     return starts > 0.8 * len(run)
@@ -248,7 +252,10 @@ def _numbers(row: Row) -> list[int]:
 
 def _pattern(row: Row) -> str:
     """Dates stay, since days and years also go up by one."""
-    return re.sub(r"\d+|\b[ivx]+\b", "#", said := _said(row)) + "".join(DATED.findall(said))
+    dates = DATED.findall(PAGED.sub("#", said := _said(row)))
+    # By itself, a number below 1900 is likelier a page of a long bundle than a year.
+    kept = (date for date in dates if not date.isdecimal() or int(date) >= 1900)
+    return re.sub(r"\d+|\b[ivx]+\b", "#", said) + "".join(kept)
 
 
 def _said(row: Row) -> str:

@@ -33,6 +33,10 @@ FORMULA = re.compile(
     r"|juin|juil(let)?|août|(sept?|nov|d[éi]c)(i?embre)?|oct([ou]bre)?|ene(ro)?|feb(rero)?"
     r"|abr(il)?|mayo?|ju[nl](io)?|ago(sto)?"
 )
+STAMPED = re.compile(r"(?:\d{4}|\d[/.]\d\d?[/.]\d\d)\D{1,8}\d\d?:\d\d(?::\d\d)?(?: ?[AaPp][Mm])?,?")
+JOINERS = re.compile(r"\b([A-Z]\S*)\s(?:and|of|for|on\sbehalf\sof)(?:\sthe)?(?=\s[A-Z])")
+LOWER_NAME = re.compile(r"(?:\s[a-z][a-z.'-]*){1,3}\swrote:\W*")
+PROSE = re.compile(r"\b(?:the|an?|my|y?our|his|her|their|we|you|s?he|they|and|then|also)\b")
 MOST_CAPITALS = 12  # words, for a date and a name
 BANNER = (
     r"-{2,} ?(?:(?:Original|Forwarded) (?:message|(?:e-?)?mail|appointment)"
@@ -89,6 +93,11 @@ def _messages(text: str, marked: bool) -> list[str]:
 
 def _is_attribution(line: str) -> bool:
     """It says only when and who, with an address or above a marked quotation."""
+    # After a full date and a time, as programs write them, a name may be spelt more freely.
+    if stamp := STAMPED.search(line):
+        when, who = line[: stamp.end()], line[stamp.end() :]
+        is_name = LOWER_NAME.fullmatch(who) and not PROSE.search(who)
+        line = when + (who.title() if is_name else JOINERS.sub(r"\1", who))
     words = re.findall(r"\b[^\W\d_][\w'\u2019-]*", ADDRESS.sub(" ", line))
     others = [word for word in words if not FORMULA.fullmatch(word)]
     # A sender may spell their own name in lower case.
