@@ -1,0 +1,61 @@
+# Landing version 0.2.0
+
+## Why CI refused it
+
+Twice, for one test each.
+
+| test | cause | cure |
+|---|---|---|
+| `test_the_weights_and_the_audit_both_show_a_broken_ledger` | The test. A polling injector's kill could land before the office had applied anything, or after the last checkpoint. | The office kills itself at its first result, and that very micro-batch must count twice. |
+| `test_a_job_that_diverges_stops_at_its_best_checkpoint` | The product: a resume lost the last score, and a finished leader kept its lease. | See the files of W6 and H15. |
+
+## Other tests that could fail now and then
+
+| cause | cure |
+|---|---|
+| Fixtures freed ports that another worker could take. | `tests/ports.py` keeps them bound. |
+| Two runs could draw one block of loopback addresses. This was the product. | [It is claimed](bug-runs-share-addresses.md). |
+| A job could end before its planned faults had all begun. | Its offices crawl through their last micro-batches until they have. |
+| Jobs whose exact result is checked gave up a late office. | They run with no deadlines, and so no longer show a deadline that fires wrongly. |
+| A killed run's server outlived its office, and committed half a step. | All are frozen first. |
+| `plan` compared two live timings, and a test assumed K = 10 where K is derived from timings. | A counting clock, and the derived K. |
+| A short silence was also the handshake's deadline. | Only the channel has it. |
+| A test read the user's cache of the detector. | It has its own. |
+| A copy of a server's folder met pruning after a stop. This was the product. | See L12's file. |
+| uvloop swallowed the timeout's signal, so a test that hung never ended. | Timeouts use a thread. |
+
+[Replaced tests](replaced-tests.md) has the independent check of these and of every other changed test.
+
+## What was kept, and what was taken back
+
+All of 0.2.0 was kept as the base, at commit 74d567d, and no commit was reverted. [Its new promises](promises-0.2.md) were listed independently.
+
+- Defaults that had not been scored, or kept under 95% of the gain, went back: one layer at the offices, four bits upwards, and a smaller rank and batch for large jobs. Most of the lead in speed on busy servers probably went with them. It has not been timed.
+- Attachments are named and not learnt, as the release promised.
+
+## Checks
+
+**The main job,** once, at 380f2a8: pythia-14m on 300 opinions, 16 uneven offices with their names kept, on links of 20-50 Mbit/s, 80-300 ms and up to 1% loss under the stream shaper, three servers and etcd, by `init`, `invite`, `server`, `client` and `export`.
+All 1,551 micro-batches were saved, and the audit held. In stock `transformers`, the loss on 61 other opinions went from 4.217 to 3.909.
+
+**What the fixes cost** on that job by `splitlap run`, with SQLite, on 32 idle cores, alternately and three times each:
+
+| commit | seconds | reported gain |
+|---|---|---|
+| 74d567d | 95.9, 90.8, 86.9 | 0.280, 0.281, 0.282 |
+| 591172e | 92.5, 93.9, 84.0 | 0.281, 0.281, 0.277 |
+
+That is no measurable cost. Both commits derive the same settings for this job, so it says nothing of the changed defaults, nor of etcd, many servers or lockstep.
+
+**The upgrade.** `tests/system/test_system_upgrade.py` has the release's own programs leave a run and a cluster half done. This code finishes, audits and exports both.
+
+**The tests, with 16 workers on 4 cores.** Five runs on the way. The first, before the cures, failed two tests and the second one, all in the table above. The third was void, since its source changed under it. The last two, at 591172e, each failed only one test whose stand-in lacked a new argument.
+
+## Running the first cases on this code
+
+The scripts that first showed the release's bugs often need their set-up mended, and each bug's file says what it gave. The usual causes:
+
+- Pseudonyms replace their marker words. Give `--keep-names`, or `local.pseudonymise = false`.
+- etcd over `http://` is refused beyond loopback, so rigs with network namespaces need certificates. `cluster.json` has a checksum.
+- An export of pairs must be asked through its chat template.
+- Inviting a name again needs `--replace`, and revoking a server may need `--erased` or `--now`.
