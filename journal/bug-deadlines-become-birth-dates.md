@@ -8,6 +8,6 @@
 
 **Control.** With other words in place of those about birth, all stayed. Commit 74d567d read the same files rightly.
 
-**Still open.** No fix was tried, for lack of time. End a table at a new row of headings, and require a heading or a question to ask for the date itself.
+**Fix.** A heading must end in the label, a row with no digits after prose begins a new table, and a question must ask for the date. It costs nothing, and has had no independent retest.
 
-**Test.** `test_a_deadline_after_a_mention_of_birth_stays` in `tests/records/pseudonyms/test_ordinary_text.py`, expected to fail.
+**Test.** `test_a_deadline_after_a_mention_of_birth_stays` in `tests/records/pseudonyms/test_ordinary_text.py`.

@@ -8,6 +8,6 @@
 
 **Control.** In sentence case, and with shorter headings, all was learnt. Commit 74d567d read the same files rightly.
 
-**Still open.** No fix was tried, for lack of time. Count a passage in capitals as wrapped, and let a table's first row recur. A log's copy must still be learnt once.
+**Fix.** A passage in capitals counts as wrapped, and a table's row may recur. It costs nothing, and has had no independent retest.
 
-**Test.** `test_a_wrapped_sentence_in_capitals_keeps_a_line_that_another_shares` and `test_each_table_keeps_its_headings` in `tests/records/pseudonyms/test_ordinary_text.py`, expected to fail.
+**Test.** `test_a_wrapped_sentence_in_capitals_keeps_a_line_that_another_shares` and `test_each_table_keeps_its_headings` in `tests/records/pseudonyms/test_ordinary_text.py`.

@@ -8,6 +8,6 @@
 
 **Control.** With "standard", "unreasonable" and "offer" after them, and on one line, all stayed. Commit 74d567d read the same files rightly.
 
-**Still open.** No fix was tried, for lack of time. Protect them as institutions are, which gives way to a person who is named elsewhere or listed.
+**Still open.** No fix was tried, for lack of time. The change stays, since the leak of names was worse. Protect them as institutions are, which gives way to a person who is named elsewhere or listed.
 
 **Test.** `test_a_term_of_art_and_a_wrapped_courts_name_stay` in `tests/records/pseudonyms/test_ordinary_text.py`, expected to fail.

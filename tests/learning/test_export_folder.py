@@ -118,7 +118,7 @@ def test_a_full_disk_is_a_message_and_spares_the_earlier_export(base, tmp_path, 
     write(base, tmp_path)
     before = contents(tmp_path)
 
-    def save(tokenizer, folder):
+    def save(tokenizer, folder, **_):
         tokenizer.stock.backend_tokenizer.save("/dev/full")
 
     monkeypatch.setattr("splitlap.learning.tokenizer.ModelTokenizer.save", save)

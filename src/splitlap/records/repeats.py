@@ -116,12 +116,13 @@ def _passages(text: str, file: str) -> Iterator[tuple[Piece, list[Piece]]]:
             yield whole, [whole]
         else:
             is_wrapped = _is_wrapped(lines)
-            yield whole, [piece(line, is_wrapped)._replace(passage=whole.digest) for line in lines]
+            pieces = (piece(line, is_wrapped or "\t" in line) for line in lines)  # or a table's row
+            yield whole, [each._replace(passage=whole.digest) for each in pieces]
 
 
 def _is_wrapped(lines: list[str]) -> bool:
     """Otherwise each line is a paragraph, as in a log, or after a greeting or a heading."""
-    if any(line.lstrip("> ")[:1].islower() for line in lines):
+    if any(line.lstrip("> ")[:1].islower() for line in lines) or sum(map(str.isupper, lines)) > 1:
         return True
     return len(lines) < FEWEST_ENTRIES and max(map(len, lines[:-1])) >= FEWEST_CHARACTERS
 

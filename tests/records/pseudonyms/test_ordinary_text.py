@@ -1,12 +1,9 @@
-"""Ordinary text that the rules for identifiers and repeats mistake for something else."""
+"""Ordinary text that the rules for identifiers and repeats could mistake for something else."""
 
 import pytest
 
 from splitlap.records.pseudonyms import authorities
 
-pytestmark = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a rule takes more than it is meant to"
-)
 DEADLINE = "17 June 2022"
 
 
@@ -55,6 +52,7 @@ def test_each_table_keeps_its_headings(office, tagged):
     assert learnt(office, *tables).count(headings) == 2
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each may be someone's name")
 @pytest.mark.parametrize(
     "text", ["The expert was excluded under Daubert.", "It is in the Clerkenwell\nCounty Court."]
 )

@@ -102,13 +102,16 @@ CERTAIN = [
 # Its label makes it an identifier, though it looks like a sum or a range.
 LABELLED = [
     _compile(rf"""(?<![a-z])(?:(?:{NUMBERED})\.?[ _](?:number|num|no|id)\.?[\s:\#]{{1,4}}
-        |(?!(?:account|policy)[:\s]{{1,3}}\d{{1,3}}000(?![/:.-]?\w))  # a round sum
+        |(?!(?:account|policy)[:\s]{{1,3}}  # before a sum
+            (?:\d{{1,3}}000|\d{{1,6}}(?:\.\d\d|\ (?:pounds|dollars|euros|{CURRENCY})))(?![/:.-]?\w))
         (?:account|acct|a/c|policy|ref|reference)\.?(?:\ ?[:\#]\s?|\ (?=\d{{5}})))
         (?!{DATE}|{YEAR}\b(?![-/]))(?=(?:[a-z/:.-]{{0,9}}\d){{3}})(?P<NUMBER>{CODE})(?!,?\d)""")
 ]
-BIRTH_WORD, ANY_DATE = _compile(rf"(?<![a-z])(?:{BORN})(?![a-z])"), _compile(DATE)
+ANY_DATE = _compile(DATE)
+BIRTH_HEADING = _compile(rf"(?<![a-z])(?:{BORN})(?:\ on)?\W{{0,9}}(?:[(/].{{0,30}})?\Z")
 ASKS_BIRTH = _compile(r"""
-    \b(?:(?:date\ of\ birth|birth\s?(?:date|day)|d[./]?o[./]?b)\b[^.?!\d]{0,40}
+    (?:(?:\b(?:what|give|state|confirm|enter|tell|provide|know)\b[^.?!\d]{0,60}|\A(?:\S+\s){0,2})
+    \b(?:date\ of\ birth|birth\s?(?:date|day)|d[./]?o[./]?b)\b[^.?!\d]{0,40}
     |when\ (?:was|were)\b[^.?!\d]{0,60}\bborn)\W*\Z""")
 CELL = re.compile(r"(?:^|(?<=[\t|]))[^\t|\n]*")
 # Numbers that name nobody: dates, times, sums of money, measures, and parts of laws.
@@ -160,9 +163,10 @@ def birth_answer(question: str, text: str) -> Iterator[Span]:
 def birth_columns(text: str) -> Iterator[Span]:
     """In a table, the dates below a heading such as Date of birth.
 
-    A line with one cell may be a cell's second paragraph, so only a blank one ends the table.
+    A line with one cell may be a cell's second paragraph, so it does not end the table.
     """
     columns: list[int] = []
+    follows_prose = False
     for line in re.finditer(r"(?m)^.*", text):
         cells = list(CELL.finditer(line[0]))
         for cell in (cells[at] for at in columns if at < len(cells) > 1):
@@ -171,4 +175,7 @@ def birth_columns(text: str) -> Iterator[Span]:
         if not line[0].strip():
             columns = []
         elif len(cells) > 1 and not ANY_DATE.search(line[0]):
-            columns = [at for at, cell in enumerate(cells) if BIRTH_WORD.search(cell[0])] or columns
+            headed = [at for at, cell in enumerate(cells) if BIRTH_HEADING.search(cell[0])]
+            is_new_table = follows_prose and not any(map(str.isdigit, line[0]))
+            columns = headed if headed or is_new_table else columns
+        follows_prose = len(cells) == 1
