@@ -12,3 +12,7 @@
 - **Left to try.** With `--checkpoint`, go back to the newest job that the folders hold.
 - **Test.** `test_a_backup_can_be_restored_into_a_registry_that_has_moved_to_the_next_job` in `tests/operator/test_recovery.py`,
   expected to fail.
+
+**Leads from the same test,** not reproduced. A recovery into a surviving registry goes on listing checkpoints that the backup lacks, so `revoke` may refuse.
+`backup` compares positions and not lineages, so after a restore it might prune the only copy of later work. A second `recover` with a
+long-absent server's folder might bring back work that `--checkpoint` gave up.

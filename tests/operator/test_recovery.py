@@ -457,7 +457,6 @@ def still_open(reason, raises=AssertionError):
     return pytest.mark.xfail(strict=True, raises=raises, reason=reason)
 
 
-@still_open("an empty registry lists no checkpoint to hand over")
 def test_revoke_does_not_go_by_a_registry_that_has_lost_its_data(cluster):
     commit(cluster, write(S0, 1))
     look(S0)
@@ -465,7 +464,6 @@ def test_revoke_does_not_go_by_a_registry_that_has_lost_its_data(cluster):
     assert main(["revoke", "cluster", "s0"]) == 2
 
 
-@still_open("the checkpoint's job takes the place of the registry's")
 def test_going_back_to_a_backup_keeps_the_model_held_back(cluster, monkeypatch):
     commit(cluster, write(S0, 2))
     back_up(monkeypatch, S0)
@@ -488,7 +486,6 @@ def test_a_backup_can_be_restored_into_a_registry_that_has_moved_to_the_next_job
     assert control.list_jobs(Path("cluster"))[0].commit.newest == first.reference
 
 
-@still_open("a server reads the earlier jobs only when the turn changes")
 def test_a_running_server_learns_what_a_recovery_gives_back_to_an_earlier_job(cluster):
     commit(cluster, last := write(S1, 8), final=ENDED)
     look(S1)
@@ -501,7 +498,6 @@ def test_a_running_server_learns_what_a_recovery_gives_back_to_an_earlier_job(cl
         assert watch.other_jobs[0].commit.newest == last.reference
 
 
-@still_open("the dismissals of the newest copy of the job are added to the registry's")
 def test_a_recovery_brings_back_no_dismissal_that_a_resume_has_ended(cluster, monkeypatch):
     control.dismiss(Path("cluster"), ["office"])
     commit(cluster, write(S0, 2), final=replace(ENDED, ending="incomplete"))

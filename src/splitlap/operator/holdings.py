@@ -6,6 +6,7 @@ from collections.abc import Mapping, Sequence
 from splitlap.errors import UserError
 from splitlap.job import job_number
 from splitlap.operator.cluster import CLUSTER_FILE, Cluster, reaching_registry
+from splitlap.operator.control import require_current
 from splitlap.protocol.replication import COPIES
 from splitlap.server import peers
 from splitlap.storage.checkpoints import Reference, copy_name
@@ -62,6 +63,10 @@ def revoke(cluster: Cluster, name: str, at_once: bool = False) -> None:
             return
     # Two that are revoked together must not count on each other.
     with reaching_registry(), locked(cluster.folder / CLUSTER_FILE):
+        try:
+            require_current(cluster)  # or it does not list all that the server has
+        except UserError as error:
+            raise UserError(f"{error} To shut {name!r} out at once, add --now.") from error
         if stranded := hand_over(cluster, name, 1):
             raise UserError(
                 f"{name!r} may have the only good copy of {stranded[0]}, so it is not revoked. "

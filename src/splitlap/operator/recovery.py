@@ -160,7 +160,9 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
         for copy in folders.copies.values():
             cluster.roster.remember(copy.members.values())
         for name, each_job in folders.jobs().items():
-            keys.add_dismissed(JobRegistry(shared, name), each_job.dismissed)
+            told_now = read_commit(JobRegistry(shared, name, current=name == current.job))[0]
+            if each_job.commit.recency >= told_now.recency:  # or a resume may have ended them
+                keys.add_dismissed(JobRegistry(shared, name), each_job.dismissed)
         _restore_other_jobs(shared, folders, known.job)
         cluster.refresh()
         # Servers wait until the job is there and the commit is new, so what is wrong comes last.
@@ -219,7 +221,7 @@ def _job(
     files: dict[str, bytes],
 ) -> Job:
     """As it was last set, which may be after the checkpoint."""
-    if start is None or start in known.checkpoints:
+    if start is None or (known.newest and _number(start) <= known.newest.number):
         if current.recency == known.recency and registry.get(keys.JOB_KEY):
             return read_job(registry)
         for copy in folders.copies.values():

@@ -106,6 +106,7 @@ class Witness:
         if copy is None:
             require_known(folder, commit)
         self.registry, self._turn = JobRegistry(server.registry, commit.job), commit.turn
+        self._resumed_at = commit.resumed_at
         with _unless_lost():
             self.other_jobs = other_jobs(server.registry, self.registry.job)
         # A `submit` to an outdated registry moves on from less than was saved.
@@ -128,6 +129,11 @@ class Witness:
         commit, revision = self._read_any_commit()
         if (commit.job, commit.turn) != (self.registry.job, self._turn):  # away and back counts too
             raise JobChanged
+        if commit.resumed_at != self._resumed_at:  # `recover` may have mended an earlier job too
+            now = other_jobs(self._server.registry, commit.job)
+            if [x.commit.position for x in now] != [x.commit.position for x in self.other_jobs]:
+                raise JobChanged
+            self._resumed_at = commit.resumed_at
         self.note_commit(commit)
         return commit, revision
 
