@@ -2,10 +2,12 @@
 
 import os
 import random
+import re
 import socket
 import subprocess
 import sys
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
@@ -227,13 +229,18 @@ def test_a_cut_server_loses_clients_and_peers_and_others_carry_on(cleanup):
 def test_the_caller_gets_its_own_network_back_unchanged():
     def view():
         routes = Path("/proc/thread-self/net/route").read_text()
-        return socket.if_nameindex(), routes, sorted(os.listdir("/proc/self/fd"))
+        return socket.if_nameindex(), routes
 
-    before = view()
+    def open_files():
+        return Counter(os.path.realpath(each) for each in Path("/proc/self/fd").iterdir())
+
+    before, files = view(), open_files()
     with ExitStack() as cleanup:
         Lab(cleanup, "packet")
-        assert view() != before
+        assert view() != before and open_files() - files
     assert view() == before
+    # What earlier tests left may close meanwhile. The listing's own descriptor is gone already.
+    assert not [name for name in open_files() - files if not re.search(r"/fd/\d+$", name)]
 
 
 @both_shapers
