@@ -15,6 +15,7 @@ import pypdf
 import pypdfium2 as pdfium
 import pytest
 from making_files import pdf, read_back, saved, words
+from pypdf._codecs._codecs import LzwCodec
 
 from splitlap.records import workers
 from splitlap.records.documents import Text
@@ -216,18 +217,39 @@ def test_an_encrypted_pdf_with_part_of_a_stream_lost_is_named(cipher, damaged):
     assert any("has a damaged part" in why for _, why in problems) == damaged
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a first filter is checked")
-def test_a_damaged_stream_behind_another_filter_is_named():
+ENCODERS = {
+    "ASCII85Decode": lambda data: base64.a85encode(data, wrapcol=72) + b"~>",
+    "ASCIIHexDecode": lambda data: data.hex("\n", 32).encode() + b">",
+    "FlateDecode": zlib.compress,
+    "LZWDecode": LzwCodec().encode,
+}
+
+
+@pytest.mark.parametrize("damage", [None, "cut short", "zeroed"])
+@pytest.mark.parametrize(
+    "filters", ["ASCII85 Flate", "ASCIIHex Flate", "ASCIIHex ASCII85 Flate", "ASCII85 LZW", "LZW"]
+)
+def test_a_damaged_stream_behind_another_filter_is_named(filters, damage):
     lines = b"".join(words(b"Line %x." % (n * 7919), y=700 - 20 * n) for n in range(30))
-    torn = base64.a85encode(zlib.compress(lines)[:-60]) + b"~>"
-    writer = pypdf.PdfWriter(clone_from=io.BytesIO(pdf(torn)))
+    names = [f"{each}Decode" for each in filters.split()]
+    stream = ENCODERS[names[-1]](lines)[: -60 if damage == "cut short" else None]
+    for each in reversed(names[:-1]):
+        stream = ENCODERS[each](stream)
+    if damage == "zeroed":
+        stream = stream[:-90] + bytes(60) + stream[-30:]
+    writer = pypdf.PdfWriter(clone_from=io.BytesIO(pdf(stream)))
     name = pypdf.generic.NameObject
-    filters = pypdf.generic.ArrayObject(map(name, ["/ASCII85Decode", "/FlateDecode"]))
-    writer.pages[0]["/Contents"][name("/Filter")] = filters
+    written = pypdf.generic.ArrayObject(name(f"/{each}") for each in names)
+    writer.pages[0]["/Contents"][name("/Filter")] = written
     found, problems = read_back("a.pdf", saved(writer.write))
-    if "Line 0." not in str(found):
-        pytest.fail("the start of the page should be read")
-    assert any("damaged" in why for _, why in problems)
+    assert "Line 0." in found
+    assert any("damaged" in why for _, why in problems) == bool(damage)
+
+
+def test_an_empty_stream_is_not_taken_for_a_damaged_one():
+    empty = b"8 0 obj <</Filter/FlateDecode/Length 0>>stream\nendstream endobj\n"
+    plain = b"9 0 obj <</Length 1>>stream\nq\nendstream endobj\n"
+    assert read_back("a.pdf", pdf(words(b"Whole.")) + empty + plain) == ("Whole.", [])
 
 
 @pytest.mark.parametrize("fault", ["crashes", "never ends"])

@@ -11,12 +11,9 @@ A line with a letter that its font does not name is left out and reported, never
 import ctypes
 import io
 import math
-import re
 import unicodedata
-import zlib
 from collections import Counter
 from collections.abc import Iterator
-from contextlib import suppress
 from functools import cached_property
 from itertools import groupby, pairwise
 from statistics import fmean, median
@@ -27,7 +24,7 @@ import pypdfium2 as pdfium
 from pypdfium2 import raw
 
 from splitlap.records.documents import Unusable
-from splitlap.records.formats import guard, pdf_columns, pdf_layout, pdf_marks
+from splitlap.records.formats import guard, pdf_columns, pdf_layout, pdf_marks, pdf_streams
 from splitlap.records.formats.colours import LEAST_CONTRAST, is_tiny
 from splitlap.records.formats.found import (
     ATTACHED,
@@ -55,7 +52,6 @@ PENNED = "has a scanned page, and any words that a pen crosses out there are lea
 TURNED = "has text at an angle to the rest of its page, which is left out"
 EMPTY = "has a page with nothing on it; if that is not meant to be blank, the file is damaged"
 TORN = "has a damaged part, so some of its text may be missing or wrong; find a whole copy"
-PACKED = re.compile(rb"/Filter\s*\[?\s*/FlateDecode[^\0]{0,1024}?>>\s*stream\r?\n(?!\s*endstream)")
 LIGATURES = {code: unicodedata.normalize("NFKC", chr(code)) for code in range(0xFB00, 0xFB07)}
 
 
@@ -83,7 +79,7 @@ def read(file: IO[bytes]) -> Iterator[Found]:
             document.init_forms()
         if raw.FPDF_GetSecurityHandlerRevision(document) != -1:
             content = _decrypted(content)
-        if not _unpacks(content):
+        if not pdf_streams.are_whole(content):
             yield None, Unusable(TORN)
         pages, length = [], 0
         for index in range(len(document)):
@@ -109,18 +105,6 @@ def _decrypted(content: bytes) -> bytes:
     with pdfium.PdfDocument(content) as document:
         document.save(copy := io.BytesIO(), flags=raw.FPDF_REMOVE_SECURITY)
     return copy.getvalue()
-
-
-def _unpacks(content: bytes) -> bool:
-    """PDFium takes what it can from a damaged stream, and does not say so."""
-    for start in PACKED.finditer(content):
-        stream, at = zlib.decompressobj(), start.end()
-        with suppress(zlib.error):
-            while not stream.eof and at < len(content):
-                stream.decompress(content[at : (at := at + 2**14)])
-        if not stream.eof:
-            return False
-    return True
 
 
 def _page(document: Any, index: int, problems: list[str]) -> Page:
