@@ -12,7 +12,7 @@ import ctypes
 import io
 import math
 import unicodedata
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from functools import cached_property
 from itertools import groupby, pairwise
@@ -122,14 +122,9 @@ def _page(document: Any, index: int, problems: list[str]) -> Page:
     angles = Counter(letter.run.angle for group in groups for letter in group)
     angle = max(angles, key=angles.__getitem__, default=0)
     words = [_field(text, _turn_box(box, angle)) for text, box in fields]
-    under = [
-        group for group in groups if group[0].run.order < marks.lid and not group[0].run.unseen
-    ]
-    if under and not _is_scan_of(under, drawn):
+    if len(uncovered := _uncovered(groups, marks, drawn)) < len(groups):
         problems.append(CONCEALED)
-        groups = [
-            group for group in groups if group[0].run.order > marks.lid or group[0].run.unseen
-        ]
+    groups = uncovered
     turned = 0
     for group in groups:
         if abs((group[0].run.angle - angle + 180) % 360 - 180) > 5:
@@ -230,6 +225,16 @@ def _shown(group: list[Letter], marks: Marks, drawn: _Drawn) -> list[Letter]:
         if not gone or len(letters) == 1:
             kept += letters
     return kept
+
+
+def _uncovered(groups: list[list[Letter]], marks: Marks, drawn: _Drawn) -> list[list[Letter]]:
+    """Without the words under each picture that does not show them."""
+    lids = [marks.lid(pdf_marks.union([x.cell for x in group]), group[0].run) for group in groups]
+    under = defaultdict(list)
+    for lid, group in zip(lids, groups, strict=True):
+        under[lid].append(group)
+    shown = {lid for lid in under if lid is None or _is_scan_of(under[lid], drawn)}
+    return [group for lid, group in zip(lids, groups, strict=True) if lid in shown]
 
 
 def _is_scan_of(groups: list[list[Letter]], drawn: _Drawn) -> bool:

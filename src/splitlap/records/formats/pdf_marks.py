@@ -40,6 +40,13 @@ class Mark(NamedTuple):
     kind: Literal["cover", "dark cover", "picture", "line"] = "cover"
 
 
+class Picture(NamedTuple):
+    box: Box
+    order: int
+    covers: bool  # it is opaque, and was drawn after some text
+    fills_page: bool
+
+
 class Marks:
     """The things that can conceal text, and how much of the page is a picture."""
 
@@ -47,7 +54,7 @@ class Marks:
         self.order: dict[int, float] = {}  # of each text object, by its address
         self.pictured = 0.0
         self.scan = -1  # the order of the last picture that fills the page
-        self.lid = -1  # and of the last such that is opaque, and lies on text
+        self._pictures: list[Picture] = []
         self.outlines = 0  # shapes with many corners, as letters have
         self._marks: list[Mark] = []
         self._area = math.prod(page.get_size())
@@ -75,16 +82,33 @@ class Marks:
         touching = (left <= box[2]) & (right >= box[0]) & (bottom <= box[3]) & (top >= box[1])
         return [self._marks[at] for at in np.flatnonzero(touching)]
 
+    def lid(self, box: Box, run: Run) -> int | None:
+        """The order of the picture over a word that may be its scan, or may be another's.
+
+        Invisible text is often placed too roughly to tell, so its only picture is trusted.
+        """
+        if not run.recognised:
+            return None
+        x, y = (box[0] + box[2]) / 2, (box[1] + box[3]) / 2
+        pile = [
+            p for p in self._pictures if p.box[0] <= x <= p.box[2] and p.box[1] <= y <= p.box[3]
+        ]
+        for at, picture in reversed(list(enumerate(pile))):
+            if picture.covers and (at or (picture.fills_page and not run.unseen)):
+                return picture.order if picture.order > run.order else None
+        return None
+
     def _add_picture(self, page: Any, item: Any, matrix: Any, order: int) -> None:
-        left, bottom, right, top = box = _bounds(item, matrix)
-        share = (right - left) * (top - bottom) / self._area
-        self.pictured += share
-        if share > 0.8:  # a scan may be laid over its own recognised text
+        box = _bounds(item, matrix)
+        self.pictured += (share := _area(box) / self._area)
+        clipped = _clipped(item, box, matrix)
+        shown = clipped if _area(clipped) else box
+        covers = bool(self.order) and _opacity(page, item) * _area(box) > 0.9 * _area(shown)
+        self._pictures.append(Picture(shown, order, covers, fills_page := share > 0.8))
+        if fills_page:  # a scan may be laid over its own recognised text
             self.scan = order
-            if self.order and _is_opaque(page, item):
-                self.lid = order
-        elif self.order and _is_opaque(page, item):
-            self._marks.append(Mark(_clipped(item, box, matrix), order, "picture"))
+        elif covers:
+            self._marks.append(Mark(clipped, order, "picture"))
 
     def _add_shape(self, item: Any, matrix: Any, order: int) -> None:
         filled, stroked = ctypes.c_int(), ctypes.c_int()
@@ -249,14 +273,18 @@ def _clipped(item: Any, box: Box, matrix: Any) -> Box:
     return box
 
 
-def _is_opaque(page: Any, picture: Any) -> bool:
-    """A signature or a watermark is mostly see-through, or is blended with the page."""
+def _area(box: Box) -> float:
+    return max(0, box[2] - box[0]) * max(0, box[3] - box[1])
+
+
+def _opacity(page: Any, picture: Any) -> float:
+    """The share of it that is neither see-through, as most of a signature is, nor cropped off."""
     if raw.FPDFPageObj_HasTransparency(picture):
-        return False
+        return 0
     if not (handle := raw.FPDFImageObj_GetRenderedBitmap(page.pdf, page, picture)):
-        return False
+        return 0
     bitmap = pdfium.PdfBitmap.from_raw(handle)
-    return bool((bitmap.to_numpy()[..., -1] > 230).mean() > 0.9)
+    return float((bitmap.to_numpy()[..., -1] > 230).mean())
 
 
 def _matrix(item: Any) -> Any:
