@@ -1,7 +1,9 @@
 """Every node trains on, and every export names, the very base model that the job began with."""
 
+import asyncio
 import hashlib
 import json
+import os
 import shutil
 
 import pytest
@@ -10,13 +12,16 @@ from msgspec.structs import replace
 from tiny_models import job_for, moved_weights, write_model
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
-from splitlap.errors import UserError
+from splitlap.errors import RunError, UserError
 from splitlap.lab import given
 from splitlap.learning import model_files
+from splitlap.learning.base import Base
 from splitlap.learning.blocks import ClientBlock
 from splitlap.learning.export import export
 from splitlap.learning.model_files import ADAPTER_FILES, TEXT_FILES, fingerprint, has_digest
+from splitlap.server.lanes import Lanes
 from splitlap.server.model_check import check_job
+from splitlap.server.worker import Item, Sizes, Task
 
 
 @pytest.fixture
@@ -94,3 +99,35 @@ def test_a_base_that_is_overwritten_in_place_does_not_reach_a_running_node(base)
         file.seek(start := 8 + int.from_bytes(file.read(8), "little"))
         file.write(bytes((base / "model.safetensors").stat().st_size - start))
     assert torch.equal(block.run(weights, ids), before)
+
+
+def overwrite(base):
+    with (base / "model.safetensors").open("r+b") as file:
+        file.seek(start := 8 + int.from_bytes(file.read(8), "little"))
+        file.write(bytes((base / "model.safetensors").stat().st_size - start))
+
+
+def replace_by_rename(base):
+    shutil.copyfile(base / "model.safetensors", base / "new")
+    (base / "new").replace(base / "model.safetensors")
+    overwrite(base)
+
+
+@pytest.mark.parametrize("change", [overwrite, replace_by_rename, shutil.rmtree])
+def test_no_pass_of_a_server_counts_once_its_base_is_written(base, change):
+    job, lanes = job_for(base), Lanes("cpu", 1)
+    os.utime(base / "model.safetensors", (0, 0))  # a write in the same tick would keep the time
+    sizes, weights = Sizes(job, Base(base, job).width, "cpu"), moved_weights(base, job)[1]
+    (payload,) = sizes.held_out_codec.encode(1, torch.randn(sizes.shape))
+
+    async def one_pass():
+        await lanes.load(base, job, sizes)
+        return (await lanes.run(Task("held out", [Item(payload)]), weights)).outcomes
+
+    asyncio.run(one_pass())
+    change(base)
+    if change is shutil.rmtree:  # what is mapped stays as it was
+        assert asyncio.run(one_pass())[0].payload
+    else:
+        with pytest.raises(RunError, match="was written while"):
+            asyncio.run(one_pass())

@@ -143,6 +143,31 @@ def require_unchanged(digest: str, folder: Path) -> None:
         )
 
 
+class Unwritten:
+    """Make it before loading a model. Its weights stay mapped, and some are read again later."""
+
+    def __init__(self, folder: Path) -> None:
+        files = [folder / "config.json", *weight_files(folder)]
+        self._stamps = {path: _stamp(path) for path in files}
+
+    def require(self) -> None:
+        """Call it after computing, and before the result counts. A mapping outlives a removal."""
+        for path, stamp in self._stamps.items():
+            if _stamp(path) not in (stamp, None):
+                raise RunError(
+                    f"{path} was written while this node was using it. Make sure that it is the "
+                    "job's base model, and start the node again."
+                )
+
+
+def _stamp(path: Path) -> tuple[int, int] | None:
+    try:
+        found = path.stat()
+    except OSError:
+        return None
+    return found.st_size, found.st_mtime_ns
+
+
 def is_model(digest: str, folder: Path) -> bool:
     """A job that release 0.1.0 began knows only a sample of its weights."""
     require_whole(folder)

@@ -29,7 +29,7 @@ from splitlap.errors import RunError
 from splitlap.job import Job, Model
 from splitlap.learning.blocks import ServerBlock
 from splitlap.learning.known_answer import KnownAnswer
-from splitlap.learning.model_files import weight_files
+from splitlap.learning.model_files import Unwritten, weight_files
 from splitlap.learning.threads import executor, keep_freed_memory, use_cores
 from splitlap.protocol.leader.placement import SLOW_FACTOR
 from splitlap.server.gpu import GpuWorker
@@ -189,6 +189,7 @@ class Lanes:
         self._all: list[Lane] = []
         self._free: LifoQueue[Lane] = LifoQueue()  # the lane that last ran has the newest weights
         self._job: Job | None = None
+        self._base: Unwritten | None = None
         self._loading, self._counting = threading.Lock(), threading.Lock()
         self._running_since: dict[Lane, float] = {}
         self._kinds: dict[Lane, tuple[str, int]] = {}  # of each lane's last pass, with its size
@@ -217,6 +218,7 @@ class Lanes:
     async def load(self, folder: Path, job: Job, sizes: Sizes) -> None:
         """Loads the model the first time, and takes up the job's settings each time."""
         if not self._all:
+            self._base = Unwritten(folder)
             self._choose(folder, sizes)
         if job != self._job:
             await asyncio.wrap_future(self._threads.submit(self._load, folder, job))
@@ -299,6 +301,8 @@ class Lanes:
                 faded = LONGEST_FADE * self._longest.get(task.kind, 0)
                 self._longest[task.kind] = max(faded, ran / size)
             self._free.put(lane)
+        if self._base:
+            self._base.require()
         # New memory faults in once, and can make a healthy server's first passes four times slower.
         if _peak_kib() - peak < WARM_UP_KIB:
             has_graph = task.items[0].graph or any(each.graph for each in done.outcomes)
