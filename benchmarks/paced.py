@@ -43,10 +43,10 @@ class NoiseBlock:
     def renew_known_answer(self) -> bytes:
         return b""
 
-    def forward(self, weights: Tensor, input_ids: Tensor) -> tuple[Tensor, None]:
+    def forward(self, weights: Tensor, input_ids: Tensor, opens: Tensor) -> tuple[Tensor, None]:
         return self._activation, None
 
-    def run(self, weights: Tensor, input_ids: Tensor) -> Tensor:
+    def run(self, weights: Tensor, input_ids: Tensor, opens: Tensor) -> Tensor:
         return self._activation
 
     def answer(self, output: Tensor, labels: Tensor, draft: bool) -> Tensor:

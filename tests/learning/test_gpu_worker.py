@@ -26,11 +26,11 @@ def run_with(model_folder, monkeypatch):
     def run(free_graphs, really_fitting):
         sizes = []
 
-        def bounded(weights, activations, cut):
+        def bounded(weights, activations, cut, **more):
             sizes.append(len(activations))
             if len(activations) > really_fitting:
                 raise torch.OutOfMemoryError
-            return trace(weights, activations, cut)
+            return trace(weights, activations, cut, **more)
 
         monkeypatch.setattr(block, "trace", bounded)
         monkeypatch.setattr(torch.cuda, "mem_get_info", lambda: (free_graphs * graph_bytes, 0))

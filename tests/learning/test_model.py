@@ -126,7 +126,7 @@ def test_the_fingerprint_follows_content_and_not_place(model_folder, copy, file)
 def scored_loss(folder, job, weights, input_ids, labels):
     scorer = Scorer(folder, job)
     scorer.use(*weights)
-    return float(scorer.sums(input_ids, labels).sum() / (labels >= 0).sum())
+    return float(scorer.sums(input_ids, labels, input_ids < 0).sum() / (labels >= 0).sum())
 
 
 @pytest.mark.parametrize("adapter", ["lora", "full"])

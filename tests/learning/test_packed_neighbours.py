@@ -1,36 +1,132 @@
 """A chat is asked alone once the job is over, so that is how it must be learnt and scored."""
 
-import numpy as np
+import json
+from itertools import pairwise
+
 import pytest
 import torch
+from msgspec.structs import replace
+from tiny_models import (
+    FAMILIES,
+    GROUPED,
+    RELATIVES,
+    Unsplit,
+    job_for,
+    moved_weights,
+    relative_error,
+    write_model,
+)
 
-from splitlap.job import Job, Model
-from splitlap.learning.blocks import NO_LOSS, ClientBlock, ServerBlock
-from splitlap.learning.model import initial_weights
-from splitlap.learning.model_files import resolve_model
-from splitlap.records import packing, tokenising
-from splitlap.records.layouts import from_fields
+from splitlap.client.learner import Learner
+from splitlap.job import OwnCut, with_settings
+from splitlap.learning.apart import MOST_PADDING, apart
+from splitlap.learning.blocks import ClientBlock, ServerBlock
+from splitlap.learning.layout import Learnt
+from splitlap.learning.score import Scorer
+from splitlap.learning.tokenizer import ModelTokenizer
+from splitlap.operator.evaluate import evaluation
+from splitlap.protocol import client as c
+from splitlap.protocol import messages as m
+from splitlap.records.pseudonyms.options import KEEP_NAMES
+from splitlap.records.snapshot import open_snapshot
+from splitlap.server.worker import Item, Task, Worker
 
-JOB = Job(model=Model(name="EleutherAI/pythia-14m"))
+LENGTH = 128
+PAIRS = [{"prompt": f"{n}" + "?" * (n % 7) ** 2, "completion": "tax"} for n in range(120)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="packed chats see each other")
-def test_an_answer_cannot_be_copied_from_the_chats_packed_before_it(tmp_path):
-    folder, length = resolve_model(JOB.model.name), JOB.train.sequence_length
-    client, server = ClientBlock(folder, JOB), ServerBlock(folder, JOB)
-    (lower, upper), tokeniser = initial_weights(folder, JOB), tokenising.Tokeniser(folder)
+class Office:
+    """With a server, and stock peft to compare with."""
 
-    def summed_loss(chats):
-        passages = (tokeniser.lay_out(chat, length) for chat in chats)
-        with (tmp_path / "spool").open("w+b") as file:
-            spool = packing.Spool(file, tokeniser.encode_all(passages, 1), 1)
-            rows = np.array([*packing.pack(spool, np.arange(len(chats)), length, tokeniser)])
-        tokens = torch.from_numpy(rows.astype(np.uint32).astype(np.int64))
-        ids = tokens % int(tokenising.NO_LOSS)
-        labels = ids.where(ids == tokens, NO_LOSS)
-        output, _ = server.forward(upper, client.run(lower, ids[:, :-1]))
-        return float(client.loss(output, labels[:, 1:])[0])
+    def __init__(self, tmp_path, family="llama", **sizes):
+        self.folder = folder = write_model(tmp_path / "model", family, **sizes)
+        settings = "wire.codec=fp32", "train.micro_batch=2", "train.held_out_batches=1"
+        self.job = job = with_settings(job_for(folder, LENGTH, client_layers=2), settings)
+        (data := tmp_path / "data").mkdir()
+        (data / "pairs.jsonl").write_text("\n".join(map(json.dumps, PAIRS)))
+        self.text = open_snapshot(data, tmp_path / "node", folder, job, 1, privacy=KEEP_NAMES)
+        self.learner = Learner(job, ClientBlock(folder, job), self.text)
+        self.worker = Worker(ServerBlock(folder, job), job, "cpu")
+        self.learner.shared, self.upper = moved_weights(folder, job)
 
-    chats = [from_fields({"prompt": f"Area of note {n}?", "completion": "tax"}) for n in range(8)]
-    alone = sum(summed_loss([chat]) for chat in chats)
-    assert summed_loss(chats) == pytest.approx(alone, rel=0.05)
+    def alone(self, batch, upper):
+        """The summed loss and gradients. Chats are found by their text, and not by their marks."""
+        unsplit, each = Unsplit(self.folder, self.job), []
+        opening = ModelTokenizer(self.folder).asking("?")[:5]
+        for ids, labels in zip(*map(torch.tensor, batch), strict=True):
+            firsts = [at for at in range(LENGTH) if ids[at : at + 5].tolist() == opening]
+            for first, end in pairwise([*firsts, LENGTH]):
+                chat = ids[None, first:end], labels[None, first:end]
+                each.append(unsplit.loss_and_gradients(self.learner.shared, upper, *chat))
+        assert len(each) > 2 * len(batch[0])
+        return [sum(part) for part in zip(*each, strict=True)]
+
+    def check_a_trip(self, keeps=False):
+        learner, worker = self.learner, self.worker
+        item = Item(learner.carry_out(c.Forward(5)).payload)
+        (output,) = worker.run(Task("forward", [item], keeps * 2**30), self.upper).outcomes
+        assert output.draft != keeps
+        answer = learner.carry_out(c.Loss(5, output.payload, output.draft))
+        item = Item(item.activation, output.payload, answer.payload, answer.mask, output.graph)
+        new = self.upper if keeps else self.upper + 0.02 * torch.randn_like(self.upper)
+        done = worker.run(Task("backward", [item], aged=not keeps, draft=output.draft), new)
+        learner.carry_out(c.Backward(5, done.outcomes[0].payload))
+
+        _, lower, upper = self.alone(self.text.batch(0, 5), new)
+        evened = Learnt(learner.block.layout, self.job).evened(lower)
+        assert relative_error(done.gradient, upper) < 1e-3
+        assert relative_error(learner._next_update.total, evened) < 1e-3
+
+
+@pytest.mark.parametrize("family", [*FAMILIES, *RELATIVES])
+def test_a_refreshed_trip_teaches_each_chat_as_if_it_were_alone(tmp_path, family):
+    sizes = GROUPED | RELATIVES[family] if family in RELATIVES else {}
+    Office(tmp_path, family, **sizes).check_a_trip()
+
+
+@pytest.mark.parametrize("keeps", [True, False])
+def test_so_does_a_kept_graph_and_one_in_pieces_through_the_native_kernels(tmp_path, keeps):
+    office = Office(tmp_path, hidden_size=64, intermediate_size=64)
+    office.worker.pass_size = office.worker._rows_a_piece = 1
+    office.check_a_trip(keeps)
+
+
+def test_so_do_the_layers_that_a_server_runs_for_an_office_with_a_lower_cut(tmp_path):
+    office = Office(tmp_path)
+    cuts = OwnCut("low", 1, 4), OwnCut("", 2, 4)
+    job = replace(office.job, model=replace(office.job.model, cuts=cuts))
+    low = ClientBlock(office.folder, with_settings(office.job, ["model.client_layers=1"]))
+    weights = torch.cat([office.learner.shared, office.upper])
+    (ids, labels), opens = office.text.batch(0, 5), torch.tensor(office.text.opens(0, 5))
+    activation = low.run(weights[: low.layout.size], ids, opens)
+    for keep in (False, True):
+        output, _ = ServerBlock(office.folder, job).forward(weights, activation, keep, 1, opens)
+        alone = office.alone((ids, labels), office.upper)[0]
+        assert low.loss(output, labels)[0] == pytest.approx(alone, rel=1e-5)
+
+
+def test_a_job_compare_and_evaluate_score_each_chat_as_if_it_were_alone(tmp_path):
+    office = Office(tmp_path, "gpt2")
+    learner, text, batch = office.learner, office.text, office.text.held_out_batch(0)
+    alone = pytest.approx(office.alone(batch, office.upper)[0], rel=1e-5)
+
+    sent = learner.carry_out(m.Evaluate((0, 0), learner.codec.encode_block(learner.shared)))
+    (output,) = office.worker.run(Task("held out", [Item(sent.payload)]), office.upper).outcomes
+    assert learner.carry_out(m.HeldOutOutput(output.payload)).loss == alone
+
+    scorer = Scorer(office.folder, office.job)
+    scorer.use(learner.shared, office.upper)
+    assert float(scorer.sums(*map(torch.tensor, (*batch, text.held_out_opens(0)))).sum()) == alone
+
+    job = with_settings(office.job, ["train.micro_batch=1"])
+    text = open_snapshot(tmp_path / "data", tmp_path / "n", office.folder, job, privacy=KEEP_NAMES)
+    asked = evaluation._sample(text, 2**20, ModelTokenizer(office.folder), True)
+    assert [each.text.count("tax") for each in asked] == [1] * len(PAIRS)
+
+
+@pytest.mark.parametrize("share", [0.01, 0.1, 0.5, 1])
+def test_any_marks_that_an_office_sends_cost_a_server_little_padding(share):
+    opens, sizes = torch.rand(4, 512, generator=torch.Generator().manual_seed(0)) < share, []
+    counted = apart(lambda x: sizes.append(x.numel()) or x.cumsum(1), torch.ones(4, 512), opens)
+    assert torch.equal(counted[:, 1:], 1 + counted[:, :-1] * ~opens[:, 1:])
+    assert sum(sizes) <= (1 + MOST_PADDING) * opens.numel()

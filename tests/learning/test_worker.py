@@ -117,6 +117,7 @@ def test_an_office_and_a_server_agree_on_a_drafts_head_and_bits(tmp_path):
     job = with_settings(job_for(tmp_path), ["wire.bits=[8,2,8,8]"])
     input_ids, labels = random_batch(0, 1)
     text = SimpleNamespace(per_epoch=1, batch=lambda *_: (input_ids.numpy(), labels.numpy()))
+    text.opens = lambda *_: np.zeros(input_ids.shape, bool)
     office = Learner(job, ClientBlock(tmp_path, job), text)
     worker = Worker(ServerBlock(tmp_path, job), job, "cpu")
     office.shared, weights = moved_weights(tmp_path, job)
@@ -136,6 +137,7 @@ def test_an_office_scores_a_ruined_block_as_the_worst_and_sends_no_tensor(tmp_pa
     write_model(tmp_path, "llama")
     job, batch = job_for(tmp_path), [each.numpy() for each in random_batch(0, 1)]
     text = SimpleNamespace(held_out=1, held_out_batch=lambda _: batch)
+    text.held_out_opens = lambda _: np.zeros(batch[0].shape, bool)
     office = Learner(job, ClientBlock(tmp_path, job), text)
     office.carry_out(
         Adopt(Block((0, 0), office.codec.encode_block(office.shared), True, True), ((0, 0),))
@@ -177,7 +179,7 @@ def test_a_large_micro_batch_goes_back_in_pieces_with_the_same_result(tmp_path, 
 
     monkeypatch.setitem(PASS_VALUES, "cpu", whole.values // 3)
     block, real_trace, rows = whole.block, whole.block.trace, []
-    block.trace = lambda weights, x, cut: rows.append(len(x)) or real_trace(weights, x, cut)
+    block.trace = lambda w, x, cut, **more: rows.append(len(x)) or real_trace(w, x, cut, **more)
     worker = Worker(block, job, "cpu")
     done = worker.run(task, new)
     assert rows == [2, 2, 1]

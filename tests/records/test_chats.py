@@ -70,7 +70,7 @@ def shown(tokeniser, tokens):
     """What has a loss is in «quotes»."""
     pieces = (
         f"«{tokeniser.decode([t])}»" if t < NO_LOSS else tokeniser.decode([t - int(NO_LOSS)])
-        for t in tokens.tolist()
+        for t in (tokens & ~packing.OPENS).tolist()
     )
     return "".join(pieces).replace("»«", "")
 

@@ -209,7 +209,7 @@ OFFENCES = {
     "absurd-contribution": (m.Contribution, filled(1e3)),
     "wrong-shape": (m.Activation, lambda sent: [replace(sent, payload=sent.payload[:-4])]),
     "oversized": (m.Activation, lambda sent: [replace(sent, payload=bytes(2**23))]),
-    "no-credit": (m.Want, lambda sent: [m.Activation(0, bytes(4 * 64 * 32))]),
+    "no-credit": (m.Want, lambda sent: [m.Activation(0, bytes(4 * 64 * 32 + 64 // 8))]),
     "never-sends": (m.Activation, lambda sent: []),
     "dials-as-a-server": (m.Hello, lambda sent: [peers.Join(sent.model, True)]),
 }

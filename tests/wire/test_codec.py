@@ -66,7 +66,7 @@ def test_any_shape_has_an_exact_size_and_payloads_stand_alone(kind, width, lengt
 
 def test_side_information_is_small():
     codec = make(bits=4, length=128)
-    assert [codec.size(kind) - 128 * 128 // 2 for kind in (1, 2, 3)] == [956, 408, 140]
+    assert [codec.size(kind) - 128 * 128 // 2 for kind in (1, 2, 3)] == [956 + 16, 408, 140]
 
 
 @pytest.mark.parametrize("kind", [1, 3])
@@ -111,7 +111,7 @@ def test_massive_rows_err_little_more_than_the_others(bits, count):
 def test_a_payload_that_names_no_row_is_refused():
     codec = make()
     payload = bytearray(codec.encode(1, torch.randn(1, 32, 128))[0])
-    payload[-32 - 128 - 4] = 32
+    payload[-32 - 128 - 4 - codec.mask_bytes] = 32
     assert not codec.check(1, bytes(payload))
 
 

@@ -2,6 +2,7 @@
 
 That enforces *private*: the only things coded here are the block's output, the gradient at the
 server's output, and the block's summed gradient. Token ids and labels stay in this object.
+Where chats begin and which places have a loss go with the first two.
 """
 
 import time
@@ -131,12 +132,14 @@ class Learner:
         return None
 
     def _forward(self, seq: int) -> m.Activation:
-        input_ids, labels = self.snapshot.batch(*place(self.snapshot.per_epoch, seq))
-        activation, tape = self.block.forward(self.weights, torch.from_numpy(input_ids))
+        at = place(self.snapshot.per_epoch, seq)
+        input_ids, labels = self.snapshot.batch(*at)
+        opens = torch.from_numpy(self.snapshot.opens(*at))
+        activation, tape = self.block.forward(self.weights, torch.from_numpy(input_ids), opens)
         mask = np.packbits(labels != NO_LOSS).tobytes()
         tokens = int.from_bytes(mask).bit_count()
         self._held[seq] = Held(tape, torch.from_numpy(labels), mask, tokens)
-        return m.Activation(seq, self.codec.encode(1, activation)[0])
+        return m.Activation(seq, self.codec.encode(1, activation, opens)[0])
 
     def _loss(self, seq: int, payload: bytes, draft: bool) -> m.Gradient:
         held, output = self._held[seq], self.codec.decode(output_kind(draft), [payload])
@@ -195,9 +198,10 @@ class Learner:
         if scoring.index < batches and not (order.brief and scoring.brief):
             batch = self.snapshot.held_out_batch(scoring.index)
             input_ids, scoring.labels = map(torch.tensor, batch)
+            opens = torch.from_numpy(self.snapshot.held_out_opens(scoring.index))
             scoring.index += 1
-            activation = self.block.run(scoring.shared, input_ids)
-            (payload,) = self._held_out_codec.encode(1, activation)
+            activation = self.block.run(scoring.shared, input_ids, opens)
+            (payload,) = self._held_out_codec.encode(1, activation, opens)
             if self._held_out_codec.check(1, payload):
                 return m.HeldOutActivation(payload, order.number)
             # The shared block is ruined. A server would expel us for this tensor, and hear nothing.

@@ -1,4 +1,7 @@
-"""The two sides of the split. Each is used from one thread at a time."""
+"""The two sides of the split. Each is used from one thread at a time.
+
+`opens` says of each place in a sequence whether a chat begins there. See `apart`.
+"""
 
 from pathlib import Path
 
@@ -53,13 +56,16 @@ class ClientBlock:
         self.known_answer = self._answerer.answer_afresh()
         return self.known_answer
 
-    def forward(self, weights: Tensor, input_ids: Tensor) -> tuple[Tensor, Graph]:
-        tape = self._stack.trace(weights, self._stem.embed(torch.as_tensor(input_ids)), kept=True)
+    def forward(
+        self, weights: Tensor, input_ids: Tensor, opens: Tensor | None = None
+    ) -> tuple[Tensor, Graph]:
+        inputs = self._stem.embed(torch.as_tensor(input_ids), opens)
+        tape = self._stack.trace(weights, inputs, kept=True, opens=opens)
         return tape.outputs.detach(), tape
 
-    def run(self, weights: Tensor, input_ids: Tensor) -> Tensor:
+    def run(self, weights: Tensor, input_ids: Tensor, opens: Tensor | None = None) -> Tensor:
         """Keeps no graph, for which a full window would leave no room."""
-        return self._stack.run(weights, self._stem.embed(torch.as_tensor(input_ids)))
+        return self._stack.run(weights, self._stem.embed(torch.as_tensor(input_ids), opens), opens)
 
     def backward(self, tape: Graph, gradient: Tensor) -> Tensor:
         """The flat gradient, through the weights of the tape's own forward pass."""
@@ -106,14 +112,19 @@ class ServerBlock:
         self._weights, self._pieces = torch.empty(0), (torch.empty(0),)
 
     def forward(
-        self, weights: Tensor, activations: Tensor, keep: bool = False, cut: int | None = None
+        self,
+        weights: Tensor,
+        activations: Tensor,
+        keep: bool = False,
+        cut: int | None = None,
+        opens: Tensor | None = None,
     ) -> tuple[Tensor, Graph | None]:
         if keep:
-            graph = self.trace(weights, activations, cut, kept=True)
+            graph = self.trace(weights, activations, cut, kept=True, opens=opens)
             return graph.outputs.detach(), graph
         hidden = activations.to(self._device)
         for stack, piece in self._above(cut, weights):
-            hidden = stack.run(piece, hidden)
+            hidden = stack.run(piece, hidden, opens)
         return hidden, None
 
     @torch.no_grad()
@@ -160,12 +171,17 @@ class ServerBlock:
         return gradients if whole else gradients * mask.unsqueeze(-1)
 
     def trace(
-        self, weights: Tensor, activations: Tensor, cut: int | None = None, kept: bool = False
+        self,
+        weights: Tensor,
+        activations: Tensor,
+        cut: int | None = None,
+        kept: bool = False,
+        opens: Tensor | None = None,
     ) -> Graph:
         inputs = activations.detach().to(self._device).requires_grad_()
         whole = Graph(inputs, inputs, [], 0)
         for stack, piece in self._above(cut, weights):
-            part = stack.trace(piece, whole.outputs, kept)
+            part = stack.trace(piece, whole.outputs, kept, opens)
             whole = Graph(
                 inputs, part.outputs, whole.leaves + part.leaves, whole.nbytes + part.nbytes
             )

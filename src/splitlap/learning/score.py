@@ -7,6 +7,7 @@ import torch
 from torch import Tensor
 
 from splitlap.job import Job
+from splitlap.learning.apart import apart
 from splitlap.learning.base import Base, backbone_of
 from splitlap.learning.blocks import NO_LOSS
 from splitlap.learning.projection import linear
@@ -30,10 +31,10 @@ class Scorer:
     def use(self, client_flat: Tensor, server_flat: Tensor) -> None:
         set_weights(self._base, self._model, client_flat, server_flat)
 
-    def sums(self, input_ids: Tensor, labels: Tensor) -> Tensor:
+    def sums(self, input_ids: Tensor, labels: Tensor, opens: Tensor) -> Tensor:
         """Each sequence's loss in nats, summed over its labelled tokens."""
         rows = math.ceil(TOKENS_A_PASS / input_ids.shape[1])
-        batches = input_ids.split(rows), labels.split(rows)
+        batches = input_ids.split(rows), labels.split(rows), opens.split(rows)
         cores = torch.get_num_threads()
         threads = min(cores, MOST_AT_ONCE, len(batches[0]))
         cores_a_pass = min(cores // threads, math.ceil(self._base.width / WIDTH_A_CORE))
@@ -43,14 +44,18 @@ class Scorer:
         return sums
 
     @torch.no_grad()
-    def _sums(self, input_ids: Tensor, labels: Tensor) -> Tensor:
+    def _sums(self, input_ids: Tensor, labels: Tensor, opens: Tensor) -> Tensor:
         labelled, losses = labels != NO_LOSS, torch.zeros(labels.shape, dtype=torch.float64)
-        hidden = self._backbone(input_ids=input_ids, use_cache=False).last_hidden_state[labelled]
+        hidden = apart(self._hidden, input_ids, opens)[labelled]
         hidden *= self._base.logit_scale
         weight, bias = self._head
         chosen = (hidden * weight[labels[labelled]]).sum(1) + bias[labels[labelled]]
         losses[labelled] = (_log_totals(hidden, weight, bias) - chosen).double()
         return losses.sum(1)
+
+    def _hidden(self, input_ids: Tensor) -> Tensor:
+        hidden: Tensor = self._backbone(input_ids=input_ids, use_cache=False).last_hidden_state
+        return hidden
 
 
 def _log_totals(hidden: Tensor, weight: Tensor, bias: Tensor) -> Tensor:

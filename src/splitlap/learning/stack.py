@@ -3,6 +3,7 @@
 from contextlib import nullcontext
 from copy import deepcopy
 from dataclasses import dataclass
+from functools import lru_cache
 from typing import Any
 
 import torch
@@ -12,6 +13,7 @@ from transformers.activations import FastGELUActivation, NewGELUActivation
 from transformers.pytorch_utils import Conv1D
 
 from splitlap.learning import attention
+from splitlap.learning.apart import apart
 from splitlap.learning.base import Base, projections
 from splitlap.learning.kernels import narrow
 from splitlap.learning.layout import Layout
@@ -20,6 +22,7 @@ from splitlap.learning.rounding import rounded
 
 Call = tuple[tuple[Any, ...], dict[str, Any]]
 LEAST_HALVED_BYTES = 2**20  # smaller tensors cost more time than they save memory
+LENGTHS_KEPT = 32  # with their masks and positions: chats have every length
 
 
 class Recorder(nn.Module):
@@ -50,17 +53,17 @@ class Stem:
         # Most models only look rows up here. Their masks and positions are the same every time.
         lookup, probe = self._backbone.get_input_embeddings(), torch.arange(2).view(1, -1)
         self._embed = lookup if torch.equal(lookup(probe), self._run(probe)) else self._run
+        self.calls = lru_cache(LENGTHS_KEPT)(self._calls)
 
-    def embed(self, input_ids: Tensor) -> Tensor:
-        hidden: Tensor = self._embed(input_ids)
-        return hidden
+    def embed(self, input_ids: Tensor, opens: Tensor | None = None) -> Tensor:
+        return apart(self._embed, input_ids, opens)
 
     @torch.no_grad()
     def _run(self, input_ids: Tensor) -> Tensor:
         hidden: Tensor = self._backbone(input_ids=input_ids, use_cache=False).last_hidden_state
         return hidden
 
-    def calls(self, length: int, device: torch.device) -> list[Call]:
+    def _calls(self, length: int, device: torch.device) -> list[Call]:
         """Each layer's masks and positions for one sequence; they broadcast over a batch."""
 
         def moved(value: Any) -> Any:
@@ -125,36 +128,34 @@ class Stack:
         self._scale = base.logit_scale if final_norm else 1
         self._bound: Tensor | None = None
         self._leaves: list[Tensor] = []
-        self._calls: dict[int, list[Call]] = {}
         self._graph_bytes: dict[torch.Size, int] = {}
 
     @torch.no_grad()
-    def run(self, weights: Tensor, inputs: Tensor) -> Tensor:
+    def run(self, weights: Tensor, inputs: Tensor, opens: Tensor | None = None) -> Tensor:
         self._bind(weights)
-        return self._forward(inputs)
+        return apart(self._forward, inputs, opens)
 
     @torch.enable_grad()
-    def trace(self, weights: Tensor, inputs: Tensor, kept: bool = False) -> Graph:
+    def trace(
+        self, weights: Tensor, inputs: Tensor, kept: bool = False, opens: Tensor | None = None
+    ) -> Graph:
         """A graph that is `kept` for a while holds integer layers' activations in bf16."""
         self._bind(weights)
         lean = kept and not self.dtype.is_floating_point
-        if not lean and inputs.shape in self._graph_bytes:
-            return Graph(
-                inputs, self._forward(inputs), self._leaves, self._graph_bytes[inputs.shape]
-            )
+        has_own_size = lean or (kept and opens is not None and bool(opens.any()))
+        if not has_own_size and inputs.shape in self._graph_bytes:
+            outputs = apart(self._forward, inputs, opens)
+            return Graph(inputs, outputs, self._leaves, self._graph_bytes[inputs.shape])
         saved = _Saved(self._resident | set(map(_address, [inputs, *self._leaves])), lean)
         with torch.autograd.graph.saved_tensors_hooks(saved.pack, _unpack):
-            outputs = self._forward(inputs)
+            outputs = apart(self._forward, inputs, opens)
         nbytes = sum(saved.sizes.values()) + inputs.nbytes + outputs.nbytes
-        if not lean:
+        if not has_own_size:
             self._graph_bytes[inputs.shape] = nbytes
         return Graph(inputs, outputs, self._leaves, nbytes)
 
     def _forward(self, hidden: Tensor) -> Tensor:
-        length = hidden.shape[1]
-        if length not in self._calls:
-            self._calls[length] = self._stem.calls(length, self._device)
-        calls = self._calls[length][self._span.start : self._span.stop]
+        calls = self._stem.calls(hidden.shape[1], self._device)[self._span.start : self._span.stop]
         # Only the matrix products are bf16: the residual stream and the norms stay fp32.
         mixed = hidden.is_cuda and self.dtype == torch.bfloat16
         with torch.autocast("cuda", torch.bfloat16) if mixed else nullcontext():

@@ -3,6 +3,7 @@
 - A sequence has `length` + 1 tokens: its inputs are [:-1] and its labels are [1:].
 - Prose runs on from one sequence to the next, and every token of it is predicted exactly once.
 - A chat's example is never cut, so an answer always has its whole question before it.
+- Each example's first token is marked, so that it is learnt and scored without its neighbours.
 - Every sequence opens as a user's prompt does, with the start token if the tokenizer has one.
 - Documents are ordered by a hash, so neither the names nor the order of the files matter.
 """
@@ -21,6 +22,7 @@ from splitlap.records.tokenising import NO_LOSS, Encoded, Tokeniser
 Indices = NDArray[np.int64]
 Owned = NDArray[np.uint64]  # tokens, each with the number of its document from bit OWNER on
 OWNER = np.uint64(32)
+OPENS = np.uint32(1 << 30)  # set in an example's first token, which never has a loss
 
 HELD_OUT_SHARE = 0.05
 HELD_OUT_CAP = 2**17  # tokens; more would not sharpen the measurement
@@ -114,10 +116,10 @@ def _fit_whole(examples: Iterable[Owned], width: int) -> Iterator[list[Owned]]:
     pooled = 0
     for example in chain(examples, [None]):
         if example is not None:
+            example[0] |= OPENS
             pool.append(example)
             pooled += len(example)
         while pool and (example is None or pooled > POOL_SEQUENCES * width):
-            # In their own order, so that no answer follows a part of its chat that quotes it.
             chosen = sorted(_fullest([len(each) for each in pool], width), reverse=True)
             pieces = [pool.pop(index) for index in chosen][::-1]
             pooled -= sum(map(len, pieces))

@@ -57,6 +57,7 @@ Reread = Literal["", "changes", "all"]  # "all": none of the folder was learnt u
 Batch = tuple[NDArray[np.int64], NDArray[np.int64]]
 
 IGNORED_LABEL = -100
+ID_BITS = ~(NO_LOSS | packing.OPENS)
 SNAPSHOT = Path("snapshot/tokens.bin")
 TAGS = SNAPSHOT.with_name("tags.sqlite")
 ACCEPTED = "accepted.json"
@@ -129,8 +130,14 @@ class Snapshot:
 
     def held_out_batch(self, index: int) -> Batch:
         """The order is shuffled, so the first few batches are a fair sample."""
-        size = self.recipe.micro_batch
-        return self._gather(self._held[index * size : (index + 1) * size])
+        return self._gather(self._held_rows(index))
+
+    def opens(self, epoch: int, index: int) -> NDArray[np.bool_]:
+        """For each input of that batch, whether a chat begins there. Release 0.1.0 marked none."""
+        return self._opens(self.manifest.rows_of(epoch, index))
+
+    def held_out_opens(self, index: int) -> NDArray[np.bool_]:
+        return self._opens(self._held_rows(index))
 
     def differences(self, data: Path, node_dir: Path) -> str:
         """How the folder has changed since it was last read. Empty if that changes nothing."""
@@ -214,11 +221,22 @@ class Snapshot:
     def _filled(self) -> packing.Indices:
         return np.delete(np.arange(len(self.rows)), self.manifest.empty or [])
 
-    def _gather(self, rows: packing.Indices) -> Batch:
+    def _held_rows(self, index: int) -> packing.Indices:
+        size = self.recipe.micro_batch
+        return self._held[index * size : (index + 1) * size]
+
+    def _tokens(self, rows: packing.Indices) -> Tokens:
         tokens = np.full((self.recipe.micro_batch, self.rows.shape[1]), NO_LOSS)
         tokens[: len(rows)] = self.rows[rows]
         self._content.madvise(mmap.MADV_DONTNEED)  # or resident memory grows to the file's size
-        ids = (tokens & ~NO_LOSS).astype(np.int64)
+        return tokens
+
+    def _opens(self, rows: packing.Indices) -> NDArray[np.bool_]:
+        return (self._tokens(rows)[:, :-1] & packing.OPENS).astype(bool)
+
+    def _gather(self, rows: packing.Indices) -> Batch:
+        tokens = self._tokens(rows)
+        ids = (tokens & ID_BITS).astype(np.int64)
         return ids[:, :-1].copy(), np.where(tokens[:, 1:] < NO_LOSS, ids[:, 1:], IGNORED_LABEL)
 
 
@@ -435,7 +453,7 @@ def _private_file(path: Path) -> IO[bytes]:
 
 
 def _decoded(tokens: Tokens, tokeniser: Tokeniser, held_out: bool) -> Decoded:
-    ids, has_loss = tokens & ~NO_LOSS, tokens < NO_LOSS
+    ids, has_loss = tokens & ID_BITS, tokens < NO_LOSS
     runs = np.split(np.arange(len(ids)), np.flatnonzero(np.diff(has_loss)) + 1)
     pieces = ((has_loss[run[0]], tokeniser.decode(ids[run].tolist())) for run in runs)
     marked = "".join(text if learnt else f"⟦{text}⟧" for learnt, text in pieces)

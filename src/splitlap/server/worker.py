@@ -4,7 +4,6 @@ import math
 import time
 from typing import Any, Literal
 
-import numpy as np
 import torch
 from msgspec import Struct
 from msgspec.structs import replace
@@ -77,7 +76,7 @@ class Sizes:
         self.codec, self.held_out_codec = Codec(job, width), held_out_codec(job, width)
         self.shape = (train.micro_batch, train.sequence_length, width)
         self.values = math.prod(self.shape)
-        self.mask_bytes = math.ceil(train.micro_batch * train.sequence_length / 8)
+        self.mask_bytes = self.codec.mask_bytes
         kind = torch.device(device).type
         self.pass_size = min(max(1, PASS_VALUES[kind] // self.values), LARGEST_PASS[kind])
         may_age = train.refreshes and train.bound > 0
@@ -162,7 +161,8 @@ class Worker(Sizes):
     def _evaluate(self, task: Task, weights: Tensor) -> list[Outcome]:
         codec, payloads = self.held_out_codec, [item.activation for item in task.items]
         activations = codec.decode(1, payloads, self.device)
-        outputs, _ = self.block.forward(weights, activations, False, task.items[0].cut)
+        cut, opens = task.items[0].cut, self._opens(task.items)
+        outputs, _ = self.block.forward(weights, activations, False, cut, opens)
         finite = outputs.nan_to_num(0, 0, 0).clamp_(-LARGEST_OUTPUT, LARGEST_OUTPUT)
         return [Outcome(each) for each in codec.encode(2, finite)]
 
@@ -171,13 +171,13 @@ class Worker(Sizes):
 
     def _forward(self, task: Task, weights: Tensor) -> list[Outcome]:
         activations = self.codec.decode(1, [item.activation for item in task.items], self.device)
-        rows = self.shape[0]
+        rows, cut, opens = self.shape[0], task.items[0].cut, self._opens(task.items)
         if not self._graph_bytes and rows > self._rows_a_piece:  # a whole one may have no room
-            one = self.block.trace(weights, activations[:1], task.items[0].cut)
+            one = self.block.trace(weights, activations[:1], cut)
             self._graph_bytes = rows * one.nbytes
         has_room = task.spare_bytes > self._graph_bytes
         outputs, graph = self.block.forward(
-            weights, activations, self.keeps_graphs and has_room, task.items[0].cut
+            weights, activations, self.keeps_graphs and has_room, cut, opens
         )
         draft = self.sends_drafts(has_room)
         kind = output_kind(draft)
@@ -214,10 +214,10 @@ class Worker(Sizes):
         refreshes = task.draft or (task.aged and self.refreshes) or self.codec.cancels_output_error
         expected = block.expected(self._output(task, items), task.draft) if refreshes else None
         # Before any check, since reading a number would make a GPU wait in the middle of its pass.
-        graph, gradient, pieces = items[0].graph, None, []
+        graph, gradient, pieces, opens = items[0].graph, None, [], self._opens(items)
         rows = len(mask) if graph or self.pass_size > 1 else self._rows_a_piece
         for at in (slice(first, first + rows) for first in range(0, len(mask), rows)):
-            traced = graph or block.trace(weights, activations[at], items[0].cut)
+            traced = graph or block.trace(weights, activations[at], items[0].cut, opens=opens[at])
             outputs = traced.outputs.detach()
             theirs = None if expected is None else expected[at]
             gradients = block.refresh(outputs, sent[at], mask[at], theirs)
@@ -289,7 +289,7 @@ class Worker(Sizes):
         """Tensors 3 and 2, had training not made the model sure of the common answers."""
         block, base = self.block, base_weights(self.block.folder, self.job, weights)
         activations = self.codec.decode(1, [item.activation for item in items], self.device)
-        outputs, _ = block.forward(base, activations, False, items[0].cut)
+        outputs, _ = block.forward(base, activations, False, items[0].cut, self._opens(items))
         expected = block.expected(self._output(task, items), task.draft)
         return block.refresh(outputs, sent, self._mask(items), expected), outputs
 
@@ -299,10 +299,10 @@ class Worker(Sizes):
         return self.codec.decode(output_kind(task.draft), payloads, self.device)
 
     def _mask(self, items: list[Item]) -> Tensor:
-        packed = np.frombuffer(b"".join(item.mask for item in items), np.uint8)
-        count = math.prod(self.shape[:2])
-        bits = np.unpackbits(packed.reshape(len(items), -1), axis=1, count=count)
-        return torch.from_numpy(bits).bool().view(-1, self.shape[1]).to(self.device)
+        return self.codec.decode_masks([item.mask for item in items]).to(self.device)
+
+    def _opens(self, items: list[Item]) -> Tensor:
+        return self.codec.opens([item.activation for item in items])
 
 
 def _joined(pieces: tuple[Tensor, ...]) -> Tensor:

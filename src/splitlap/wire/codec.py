@@ -3,6 +3,7 @@
 import math
 import random
 
+import numpy as np
 import torch
 from msgspec.structs import replace
 from torch import Tensor
@@ -29,7 +30,10 @@ class CodecError(Exception):
 
 
 class Codec:
-    """Codes the four tensors of a trip (kinds 1-4), and the client block in both directions."""
+    """Codes the four tensors of a trip (kinds 1-4), and the client block in both directions.
+
+    Tensor 1 ends with a bit for each position, which is set where a chat opens.
+    """
 
     def __init__(self, job: Job, width: int, seed: int | None = None) -> None:
         train = job.train
@@ -37,6 +41,7 @@ class Codec:
         self._compact = job.wire.codec == "compact"
         self._shape = (train.micro_batch, train.sequence_length, width)
         self._rows = train.micro_batch * train.sequence_length
+        self.mask_bytes = math.ceil(self._rows / 8)
         self._seeds = random.Random(seed)
         self._plain = torch.float32 if job.wire.codec == "fp32" else torch.bfloat16
         # Weights have no use for bf16's range, and a small update would vanish in its rounding.
@@ -55,20 +60,25 @@ class Codec:
         self.cancels_output_error = coarse and train.refreshes
 
     def size(self, kind: int) -> int:
-        if self._compact:
-            return self._quantisers[kind].size
-        return math.prod(self._shape) * self._plain.itemsize
+        plain = math.prod(self._shape) * self._plain.itemsize
+        return (self._quantisers[kind].size if self._compact else plain) + self._tail(kind)
 
-    def encode(self, kind: int, tensors: Tensor) -> list[bytes]:
+    def encode(self, kind: int, tensors: Tensor, opens: Tensor | None = None) -> list[bytes]:
         """One payload for each micro-batch of [N * B, T, D]."""
         matrices = tensors.detach().reshape(-1, self._rows, self._shape[2])
         if self._compact and len(matrices):
-            return self._quantisers[kind].encode(matrices.float(), self._seeds)
-        return [_to_bytes(matrix, self._plain) for matrix in matrices]
+            payloads = self._quantisers[kind].encode(matrices.float(), self._seeds)
+        else:
+            payloads = [_to_bytes(matrix, self._plain) for matrix in matrices]
+        if opens is None:
+            return [payload + bytes(self._tail(kind)) for payload in payloads]
+        bits = np.packbits(opens.numpy().reshape(-1, self._rows), axis=1)
+        return [payload + own.tobytes() for payload, own in zip(payloads, bits, strict=True)]
 
     def decode(self, kind: int, payloads: list[bytes], device: str = "cpu") -> Tensor:
         if not payloads:
             return torch.empty(0, *self._shape[1:], device=device)
+        payloads = [self._values(kind, payload) for payload in payloads]
         if self._compact:
             matrices = _dequantise(self._quantisers[kind], payloads, device)
         else:
@@ -76,8 +86,24 @@ class Codec:
             matrices = torch.stack([_from_bytes(p, self._plain, count) for p in payloads])
         return matrices.to(device).float().view(-1, *self._shape[1:])
 
+    def opens(self, activations: list[bytes]) -> Tensor:
+        return self.decode_masks([payload[-self.mask_bytes :] for payload in activations])
+
+    def decode_masks(self, masks: list[bytes]) -> Tensor:
+        """A bit for each position of each micro-batch, as [N * B, T]."""
+        packed = np.frombuffer(b"".join(masks), np.uint8).reshape(len(masks), -1)
+        bits = np.unpackbits(packed, axis=1, count=self._rows)
+        return torch.from_numpy(bits).bool().view(-1, self._shape[1])
+
+    def _tail(self, kind: int) -> int:
+        return self.mask_bytes if kind == 1 else 0
+
+    def _values(self, kind: int, payload: bytes) -> bytes:
+        return payload[: -self._tail(kind) or None]
+
     def check(self, kind: int, payload: bytes) -> bool:
         """Whether `decode` would take this payload."""
+        payload = self._values(kind, payload)
         if self._compact:
             return self._quantisers[kind].check(payload)
         try:

@@ -34,8 +34,8 @@ def fair_sample(sizes: Sequence[int], most: int) -> list[tuple[int, int]]:
     return [(office, index) for _, office, index in islice(merged, most)]
 
 
-def held_out_sample(job: Job, run: Path, most_tokens: int) -> tuple[Tensor, Tensor]:
-    """Token ids and labels from the snapshots of a run's offices, in a shuffled order."""
+def held_out_sample(job: Job, run: Path, most_tokens: int) -> tuple[Tensor, ...]:
+    """Token ids, labels and where chats open, from a run's offices, in a shuffled order."""
     snapshots = [Snapshot.load(run / "nodes" / name) for name in offices(run)]
     most = math.ceil(most_tokens / (job.train.sequence_length * job.train.micro_batch))
     picks = fair_sample([snapshot.held_out for snapshot in snapshots], most)
@@ -44,11 +44,14 @@ def held_out_sample(job: Job, run: Path, most_tokens: int) -> tuple[Tensor, Tens
             "no office has enough documents to hold one out, so nothing can be scored. "
             "Give the offices more documents, and compare in a new folder."
         )
-    batches = [snapshots[office].held_out_batch(index) for office, index in picks]
-    ids, labels = (torch.from_numpy(np.concatenate(part)) for part in zip(*batches, strict=True))
+    picked = [(snapshots[office], index) for office, index in picks]
+    batches = [(*text.held_out_batch(at), text.held_out_opens(at)) for text, at in picked]
+    ids, labels, opens = (
+        torch.from_numpy(np.concatenate(part)) for part in zip(*batches, strict=True)
+    )
     order = torch.randperm(len(ids), generator=torch.Generator().manual_seed(0))
     order = order[(labels[order] != NO_LOSS).any(1)]
-    return ids[order], labels[order]
+    return ids[order], labels[order], opens[order]
 
 
 class Judge:
@@ -62,13 +65,13 @@ class Judge:
         self,
         model: Path,
         job: Job,
-        sample: tuple[Tensor, Tensor],
+        sample: tuple[Tensor, ...],
         reference: Path,
         last: int | None = None,
     ) -> None:
         self._model, self._cut = model, job.model.cut
         self._scorer = Scorer(model, job)
-        self._ids, self._labels = sample
+        self._ids, self._labels, self._opens = sample
         self._counts = (self._labels != NO_LOSS).sum(1).numpy()
         self.tokens = int(self._counts.sum())
         start = Path(job.model.start_from) if job.model.start_from else None
@@ -105,7 +108,7 @@ class Judge:
         self._scorer.use(saved.client, saved.server)
 
     def _sums(self, part: slice) -> Sums:
-        return self._scorer.sums(self._ids[part], self._labels[part]).numpy()
+        return self._scorer.sums(self._ids[part], self._labels[part], self._opens[part]).numpy()
 
     def _mean(self, sums: Sums) -> float | None:
         return mean_loss(sums, self._counts)

@@ -280,9 +280,14 @@ def _sample(
 ) -> list[recall.Sequence]:
     """Both parts are shuffled, so their first sequences are a fair sample."""
     most = math.ceil(tokens / snapshot.recipe.sequence_length)
-    batches = [(snapshot.held_out_batch(at), True) for at in range(min(most, snapshot.held_out))]
-    batches += [(snapshot.batch(0, at), False) for at in range(min(most, snapshot.per_epoch))]
-    return [recall.Sequence(batch, held and knows_split, tokenizer) for batch, held in batches]
+    held, others = (range(min(most, count)) for count in (snapshot.held_out, snapshot.per_epoch))
+    batches = [(snapshot.held_out_batch(at), snapshot.held_out_opens(at), True) for at in held]
+    batches += [(snapshot.batch(0, at), snapshot.opens(0, at), False) for at in others]
+    return [
+        recall.Sequence(alone, is_held and knows_split, tokenizer)
+        for batch, opens, is_held in batches
+        for alone in recall.each_chat(batch, opens)
+    ]
 
 
 def _loss(both: Both[_Results], sequences: list[recall.Sequence], held_out: bool) -> Loss:

@@ -12,7 +12,9 @@ from itertools import accumulate, groupby
 from pathlib import Path
 from typing import Any, NamedTuple
 
+import numpy as np
 import torch
+from numpy.typing import NDArray
 from tokenizers.decoders import DecodeStream
 
 from splitlap.learning.tokenizer import QUESTION, ModelTokenizer
@@ -27,8 +29,14 @@ LEAST_CONTEXT = 4  # tokens
 SHOWN_CONTEXT = 80  # characters
 
 
+def each_chat(batch: Batch, opens: NDArray[np.bool_]) -> Iterator[Batch]:
+    """Of a batch with one sequence. Prose stays whole."""
+    cuts = 1 + np.flatnonzero(opens[0, 1:])
+    return zip(np.split(batch[0], cuts, axis=1), np.split(batch[1], cuts, axis=1), strict=True)
+
+
 class Sequence:
-    """One of the snapshot's, as ids and as text."""
+    """A sequence of prose or one chat, as ids and as text."""
 
     def __init__(self, batch: Batch, held_out: bool, tokenizer: ModelTokenizer) -> None:
         inputs, labels = (torch.from_numpy(each[0]) for each in batch)

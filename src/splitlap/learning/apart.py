@@ -1,0 +1,46 @@
+"""Runs each chat of a sequence as a sequence of its own, which is how a user will ask it.
+
+A mask would do for attention alone. This also restarts positions, and holds for any kind of layer.
+"""
+
+from collections.abc import Callable, Iterator
+
+import torch
+from torch import Tensor
+
+MOST_PADDING = 1 / 8  # of the tokens that are run together
+
+
+def apart(run: Callable[[Tensor], Tensor], rows: Tensor, opens: Tensor | None) -> Tensor:
+    """`run` of [sequences, length, ...], where no place sees past the last one that `opens`.
+
+    `run` must be causal, so that padding at a chat's end changes nothing before it.
+    """
+    if opens is None or not opens[:, 1:].any():
+        return run(rows)
+    firsts = opens.index_fill(1, torch.tensor(0), True).flatten().nonzero()[:, 0]
+    lengths = firsts.diff(append=torch.tensor([opens.numel()]))
+    lengths, order = lengths.sort(descending=True, stable=True)
+    flat, sizes = rows.flatten(0, 1), list(_group_sizes(lengths.tolist()))
+    outputs, sources, done = [], torch.empty(len(flat), dtype=torch.long), 0
+    for starts, own in zip(firsts[order].split(sizes), lengths.split(sizes), strict=True):
+        steps, last = torch.arange(int(own[0])), own[:, None] - 1
+        places, is_real = (starts[:, None] + steps.minimum(last)).flatten(), steps <= last
+        chats = flat.index_select(0, places.to(flat.device)).unflatten(0, is_real.shape)
+        outputs.append(run(chats).flatten(0, 1))
+        real = is_real.flatten().nonzero()[:, 0]
+        sources[places[real]] = done + real
+        done += len(places)
+    joined = torch.cat(outputs).index_select(0, sources.to(flat.device))
+    return joined.view(*opens.shape, *joined.shape[1:])
+
+
+def _group_sizes(falling: list[int]) -> Iterator[int]:
+    """Chats of about one length are run together, padded to the longest."""
+    longest, count, tokens = falling[0], 0, 0
+    for length in falling:
+        if longest * (count + 1) > (1 + MOST_PADDING) * (tokens + length):
+            yield count
+            longest, count, tokens = length, 0, 0
+        count, tokens = count + 1, tokens + length
+    yield count
