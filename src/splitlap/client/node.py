@@ -317,6 +317,7 @@ class Office:
                 home=self.dialler.home,
                 may_reread=bool(self.dialler.options.reread),
                 known_answer=self.learner.block.known_answer,
+                stops=self.learner.snapshot.manifest.stops,
             )
         )
         reporter = asyncio.create_task(self._keep_reporting(channel))

@@ -4,6 +4,7 @@ The mean row is taken off W. That changes no probability, loss or gradient, and 
 large offset that a model's logits share, which would otherwise use up most of 16 bits.
 """
 
+from collections.abc import Sequence
 from copy import copy
 
 import torch
@@ -86,6 +87,11 @@ class Head:
         ruler, cold = copy(self), SHARPNESS / self.mean_square
         ruler._bias = torch.cat([-cold / 2 * self._squares, self._bias[len(self._squares) :]])
         return ruler.expected(cold * points)[0]
+
+    def rows(self, tokens: Sequence[int]) -> Tensor:
+        """As a gradient has them. A token that is past the last row gets that one."""
+        indices = torch.tensor(tokens, device=self._weight.device).clamp_max(len(self._squares) - 1)
+        return self._counting.coarse_rows(self._weight, indices).float()
 
     def loss(self, hidden: Tensor, labels: Tensor) -> tuple[Tensor, Tensor]:
         """Each token's cross-entropy and its gradient."""

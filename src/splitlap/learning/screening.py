@@ -5,7 +5,8 @@
    shard asks, and whenever a gradient is long or one-sided enough to do harm on its own.
 2. Surprise. <g, h> is a token's loss less the model's entropy. It is large for labels that do not
    belong to the text, which fit as well as true ones. But so it is for a rare answer. So it counts
-   only deep in a run of learnt tokens, and only if the base model is surprised too.
+   only deep in a run of learnt tokens, and only if the base model is surprised too. An answer of
+   any length, however rare, ends in a stop token, and one with wrong labels does not.
 3. Growth. Tensor 4 is about as many times longer than tensor 3 for one trip as for another.
 4. A contribution is cut to a few times the offices' usual length, unless the server's own gradient
    for its text was as unusual, and may not repeat the last one. With too few offices to know what
@@ -18,7 +19,7 @@ here is stored, sent or logged: a check gives a fixed sentence, or none.
 
 import math
 from collections import defaultdict, deque
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from statistics import median, median_high
 
 import torch
@@ -38,6 +39,8 @@ ROUNDING, SHARED_ROUNDING = 5e-3, 1e-4  # between unlike machines: at each token
 FIT_TOKENS, FIT_DEVIATIONS = 256, 7
 SURPRISE_NATS, SURPRISE_SPREAD = 2, 12
 OPENING_TOKENS = 16  # of an answer, which may be a code, a list of tags or anything else
+PROMPT_TOKENS = 3  # at least. Prose has only a tokenizer's start tokens between its documents.
+END_NOISE, END_ROUNDING = 3, 0.1  # times the codec's noise, and in rows; another row is about 2 off
 GROWTH_FACTOR = 100
 RECENT_TRIPS = 64
 CONTRIBUTION_FACTOR, ABSURD_FACTOR = 4, 100
@@ -71,6 +74,12 @@ class TripScreen:
         noise = self._codec_error * sent.square().sum() + ROUNDING * row * tokens
         margin = 1 + FIT_DEVIATIONS * math.sqrt(2 / width)
         return bool(error <= margin * noise + SHARED_ROUNDING * row * tokens**2)
+
+    def ends_in(self, stops: Sequence[int], sent: Tensor, expected: Tensor) -> bool:
+        """Whether at least half of these tokens, given as for `fits`, have a stop as their label."""
+        errors = torch.cdist(expected - sent, self._head.rows(stops)).amin(1).square()
+        noise = END_NOISE * self._codec_error * sent.square().sum(1)
+        return bool((errors - noise).median() <= END_ROUNDING * self._head.mean_square)
 
     def surprised(self, gradients: Tensor, outputs: Tensor, mask: Tensor) -> bool:
         inner = torch.constant_pad_nd(mask, (OPENING_TOKENS, 0))
@@ -148,6 +157,15 @@ def tokens_to_fit(mask: Tensor) -> tuple[Tensor, ...]:
     """Indices of those with a loss, thinned evenly."""
     found = mask.nonzero()
     return found[:: max(1, math.ceil(len(found) / FIT_TOKENS))].unbind(1)
+
+
+def ends_of_answers(mask: Tensor) -> tuple[Tensor, ...]:
+    """Indices of the last token of each run with a loss that follows a prompt."""
+    before = torch.constant_pad_nd(mask, (PROMPT_TOKENS, 0), True)[:, :-1]
+    prompted = ~before.unfold(1, PROMPT_TOKENS, 1).any(2)
+    edges = torch.constant_pad_nd(mask, (1, 1)).diff()
+    firsts, lasts = mask & edges[:, :-1], mask & edges[:, 1:]
+    return lasts.nonzero()[prompted[firsts]].unbind(1)
 
 
 def _sketch(flat: Tensor) -> Tensor:

@@ -55,6 +55,8 @@ class Hello(Message, frozen=True):
     known_answer: Answer = b""
     rereads: Rereads = Rereads()
     may_reread: bool = False  # if its text is not what the ledger has, it wants that account
+    # The tokens that end its answers, if each has one.
+    stops: Annotated[tuple[Number, ...], Meta(max_length=256)] = ()
 
 
 class Want(Message, frozen=True):

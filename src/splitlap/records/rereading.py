@@ -82,6 +82,7 @@ class Earlier:
             copied,
             held_out=new.held_out if is_lost else copied.held_out,
             report=new.report,
+            stops=new.stops,
             privacy=new.privacy if is_lost or new.privacy == NAMES_KEPT else old.privacy,
             later=(*copied.later, new.training) if new.training.sequences else copied.later,
             rereads=(*old.rereads, new.digest[:16]) if changed else old.rereads,

@@ -66,6 +66,7 @@ class Manifest(msgspec.Struct, frozen=True):
     held_out: Part
     report: Report
     privacy: str = ""  # how names were treated; empty if made by a release that kept them all
+    stops: tuple[int, ...] = ()  # one ends each answer; release 0.1.0 left some without
     later: tuple[Part, ...] = ()
     rereads: tuple[str, ...] = ()
     empty: tuple[int, ...] = ()  # sequences whose text was all withdrawn

@@ -76,6 +76,12 @@ class Tokeniser:
             for future in running:
                 yield from future.result()
 
+    @property
+    def stops(self) -> tuple[int, ...]:
+        """Those that end every answer. An ordinary token might be joined to the word before it."""
+        model = self._model
+        return tuple(model.stops) if model.end_of_text in model.added.values() else ()
+
     def decode(self, ids: list[int]) -> str:
         return str(self._tokenizer.decode(ids, skip_special_tokens=False))
 

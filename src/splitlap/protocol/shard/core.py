@@ -219,6 +219,7 @@ class Shard(Core):
             Conduct.of(account.size(self.job.train.epochs), len(account.retired)),
             admit.lead,
             starting=bool(self.pipeline.bound),
+            stops=hello.stops,
             block=self.feed.best_of(hello),
         )
         session.kept.extend(hello.kept)

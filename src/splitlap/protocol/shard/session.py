@@ -49,6 +49,7 @@ class Session:
     conduct: Conduct
     lead: float = 0  # over the data plan's clock, as a share of it, when its last session ended
     starting: bool = False  # until its first Result: after a regrouping, each gets one trip first
+    stops: tuple[int, ...] = ()  # the tokens that end its answers
     confirmed: bool = False
     ended: bool = False
     wanted: int = 0
