@@ -76,7 +76,7 @@ class TripScreen:
         return bool(error <= margin * noise + SHARED_ROUNDING * row * tokens**2)
 
     def ends_in(self, stops: Sequence[int], sent: Tensor, expected: Tensor) -> bool:
-        """Whether at least half of these tokens, given as for `fits`, have a stop as their label."""
+        """Whether at least half of these tokens, given as for `fits`, are labelled as stops."""
         errors = torch.cdist(expected - sent, self._head.rows(stops)).amin(1).square()
         noise = END_NOISE * self._codec_error * sent.square().sum(1)
         return bool((errors - noise).median() <= END_ROUNDING * self._head.mean_square)
