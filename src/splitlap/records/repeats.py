@@ -22,6 +22,7 @@ FEWEST_CHARACTERS = 40  # shorter ones, such as headings, give a document its sh
 FEWEST_ENTRIES = 4  # fewer wrapped lines may all begin with a capital by chance
 WORD = re.compile(r"\w+")
 DIGEST_BYTES = 12
+NAME_BYTES = 8  # of the digest of its file's name, which ends a short piece's
 
 
 class Piece(NamedTuple):
@@ -97,18 +98,35 @@ def digests_of(document: Document, file: str) -> set[bytes]:
     return {digest for piece in pieces for digest in piece.digests}
 
 
+def in_any_file(digests: set[bytes]) -> set[bytes]:
+    """The pieces among them, without their file's name."""
+    return {each[:DIGEST_BYTES] for each in digests if len(each) <= DIGEST_BYTES + NAME_BYTES}
+
+
+def moved(digests: set[bytes], old: str, new: str) -> set[bytes]:
+    """As they would be in the file `new`."""
+    then, now = _name(old), _name(new)
+    return {x[:DIGEST_BYTES] + now if x[DIGEST_BYTES:] == then else x for x in digests}
+
+
+def _name(file: str) -> bytes:
+    return hashlib.sha256(file.encode()).digest()[:NAME_BYTES]
+
+
 def _passages(text: str, file: str) -> Iterator[tuple[Piece, list[Piece]]]:
     earlier: Counter[bytes] = Counter()
+    name = _name(file)
 
     def piece(part: str, is_wrapped: bool = False) -> Piece:
         """Case, wrapping, punctuation and the marks of a quotation make no difference."""
         plain = " ".join(WORD.findall(part.casefold()))
         is_short = len(plain) < FEWEST_CHARACTERS  # and so the same only within one file
-        key = f"{file * is_short}\n{plain}".encode()
+        key = f"\n{plain}".encode()
         if may_recur := is_short or is_wrapped:
             earlier[key] += 1
             key += b"\n%d" % earlier[key] * (earlier[key] > 1)  # a second "No" is a new line
-        return Piece(hashlib.sha256(key).digest()[:DIGEST_BYTES], part.count("\n"), may_recur)
+        digest = hashlib.sha256(key).digest()[:DIGEST_BYTES] + name * is_short
+        return Piece(digest, part.count("\n"), may_recur)
 
     for passage in PASSAGE.findall(text):
         whole, lines = piece(passage), LINE.findall(passage)

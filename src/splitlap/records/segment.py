@@ -80,6 +80,7 @@ class Segment:
             digests.add(digest)
             pieces = digests_of(document, self._first_name(file))
             self.held.setdefault(file, set()).update({digest}, pieces)
+        earlier.follow_edits(self.held)
         self._whole = hashlib.sha256(b"".join(sorted(digests))).digest()
         known = {source.digest for source in earlier.sources}
         # What may recur is a repeat only in a new version of its own document.

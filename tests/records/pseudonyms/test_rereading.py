@@ -217,10 +217,7 @@ def test_a_file_whose_text_is_all_struck_out_loses_it(folder):
     assert folder.marks(folder.open(reread="changes")) == Counter("#$" * EPOCHS)
 
 
-AT_ONCE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="taken for another file")
-
-
-@pytest.mark.parametrize("rereads_between", [True, pytest.param(False, marks=AT_ONCE)])
+@pytest.mark.parametrize("rereads_between", [True, False])
 def test_short_lines_are_not_learnt_again_after_a_rename_and_an_edit(office, rereads_between):
     folder = Folder(office, KEEP_NAMES, 1)
     log = folder.data / "log.txt"
@@ -233,6 +230,36 @@ def test_short_lines_are_not_learnt_again_after_a_rename_and_an_edit(office, rer
     new = folder.open(reread="changes")
     added = new.account(EPOCHS).due(EPOCHS) - old.account(EPOCHS).due(EPOCHS)
     assert folder.marks(new, added) == Counter("%" * EPOCHS)
+
+
+def entries(marks):
+    return "".join(f"Rang about {mark} {MARKS.index(mark)} times.\n" for mark in marks)
+
+
+@pytest.mark.parametrize(
+    ("versions", "added", "gone"),
+    [
+        ([{"a": "#$%&"}, {"b": "#$&*"}], "*", "%"),
+        ([{"a": "#$"}, {"b": "#$%"}, {"c": "#$%&"}, {"c": "#$%&*"}], "%&*", ""),
+        ([{"a": "#$"}, {"a": "&", "b": "#$%"}, {"a": "&*", "b": "#$%+"}], "%&*+", ""),
+        ([{"a": "#$", "b": "%&"}, {"b": "#$*", "a": "%&+"}], "*+", ""),
+        ([{"a": "#$%&"}, {"b": "#$*+"}], "#$*+", "#$%&"),
+        ([{"a": "#$%&", "b": "#$%*"}, {"b": "#$%*", "c": "#$%+"}], "#$%+", "#$%&"),
+    ],
+    ids=["corrected", "twice", "rotated", "swapped", "another form", "a form of many labels"],
+)
+def test_a_renamed_file_is_known_by_its_lines_and_a_new_form_is_not(office, versions, added, gone):
+    folder, snapshots = Folder(office, KEEP_NAMES, 1), []
+    for files in versions:
+        for path in folder.data.glob("?.txt"):
+            path.unlink()
+        for name, marks in files.items():
+            (folder.data / f"{name}.txt").write_text(entries(marks))
+        snapshots.append(folder.open(reread="changes"))
+    first, last = (each.account(EPOCHS).due(EPOCHS) for each in (snapshots[0], snapshots[-1]))
+    assert folder.marks(snapshots[-1], last - first) == Counter(added * EPOCHS)
+    kept = Counter("".join(versions[0].values()) * EPOCHS) - Counter(gone * EPOCHS)
+    assert folder.marks(snapshots[-1], first) == kept
 
 
 def test_a_reread_follows_the_choice_of_columns(folder):
