@@ -70,7 +70,7 @@ def with_known_gradients(words):
         learnt, nothing = Learnt(block.layout, Job(Model(""))), torch.zeros(block.layout.size)
         return learnt.put(nothing, gradient(block, tensors)[: learnt.layout.size])
 
-    def client_forward(self, weights, input_ids):
+    def client_forward(self, weights, input_ids, opens=None):
         return input_ids.float().unsqueeze(-1).repeat(1, 1, self.width), None
 
     Snapshot.batch = batch
