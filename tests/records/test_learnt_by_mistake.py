@@ -2,7 +2,7 @@
 
 import pypdfium2 as pdfium
 import pytest
-from making_files import pdf, read_back, words
+from making_files import compound_file, pdf, read_back, words
 
 from splitlap.records.formats.found import CONCEALED
 
@@ -11,44 +11,110 @@ still_learnt = pytest.mark.xfail(
 )
 
 
-@pytest.mark.parametrize(
-    ("footer", "first"),
-    [
-        (b"Bundle %d", 1651),
-        (b"Bundle, page %d    March 2021", 1),
-        (b"Bundle, page %d", 2001),
-        pytest.param(b"Bundle %d", 2001, marks=still_learnt),
-        pytest.param(b"Bundle %d    March 2021", 1, marks=still_learnt),
-    ],
-)
-def test_a_footer_whose_page_number_resembles_part_of_a_date_is_dropped(footer, first):
+def with_margins(line, first, y):
     bodies = b"The rent is due.", b"We wrote twice.", b"Nothing came.", b"So we sued."
-    pages = (words(body) + words(footer % n, y=30) for n, body in enumerate(bodies, first))
-    assert "Bundle" not in read_back("a.pdf", pdf(*pages))[0]
+    pages = (words(body) + words(line % n, y=y) for n, body in enumerate(bodies, first))
+    return read_back("a.pdf", pdf(*pages))[0]
 
 
-@pytest.mark.parametrize("link", [b"v.", b"vs. \\)", pytest.param(b"In re", marks=still_learnt)])
-def test_line_numbers_beside_a_caption_are_dropped(link):
-    caption = b"SUPERIOR COURT|ORLA VENN,|Plaintiff,|%b|ACME HOLDINGS,|Defendant.|COMPLAINT" % link
-    caption = b"Ashby LLP|Attorneys at Law|Main Street|Fresno|For Plaintiff|" + caption
-    lines = enumerate(caption.split(b"|"), 1)
-    page = (words(b"%d" % n, 40, 700 - 24 * n) + words(x, 90, 700 - 24 * n) for n, x in lines)
-    assert not any(map(str.isdigit, read_back("a.pdf", pdf(b"".join(page)))[0]))
+FOOT, HEAD = 30, 750
 
 
 @pytest.mark.parametrize(
-    "sender",
+    ("footer", "first", "y"),
     [
-        "orla venn",
-        "Housing and Benefits Team",
-        "Orla Venn on behalf of the Housing Team <o@example.com>",
-        pytest.param("Housing benefits team", marks=still_learnt),
+        (b"Bundle %d", 1651, FOOT),
+        (b"Bundle, page %d    March 2021", 1, FOOT),
+        (b"Bundle, page %d", 2001, FOOT),
+        (b"Bundle %d", 2001, FOOT),
+        (b"Bundle %d    March 2021", 1, FOOT),
+        (b"Bundle %d", 1898, HEAD),
+        (b"Bundle %d March 2021", 30, HEAD),
+        pytest.param(b"Bundle %d", 2001, HEAD, marks=still_learnt),
+        pytest.param(b"Bundle %d March 2021", 1, FOOT, marks=still_learnt),
     ],
 )
-def test_an_attribution_is_dropped_however_its_sender_is_spelt(sender):
+def test_a_footer_whose_page_number_resembles_part_of_a_date_is_dropped(footer, first, y):
+    assert "Bundle" not in with_margins(footer, first, y)
+
+
+@pytest.mark.parametrize(
+    ("line", "first", "y"),
+    [
+        (b"Budget %d", 2019, HEAD),
+        (b"Diary %d    May 2021", 1, HEAD),
+        (b"Signed %d May 2021", 1, FOOT),
+        (b"Signed May %d, 2021", 28, FOOT),
+        (b"Signed %d/5/21", 1, FOOT),
+        (b"Signed 1 May %d", 2019, FOOT),
+        (b"Arrears for %d", 2019, FOOT),
+    ],
+)
+def test_days_and_years_that_go_up_with_the_pages_stay(line, first, y):
+    assert with_margins(line, first, y).count(line[:5].decode()) == 4
+
+
+def beside_numbers(lines):
+    lines = b"Ashby LLP|Attorneys at Law|Main Street|Fresno|For Plaintiff|" + lines
+    lines = enumerate(lines.split(b"|"), 1)
+    page = (words(b"%d" % n, 40, 700 - 24 * n) + words(x, 90, 700 - 24 * n) for n, x in lines)
+    return read_back("a.pdf", pdf(b"".join(page)))[0]
+
+
+@pytest.mark.parametrize(
+    "lines",
+    [
+        *(
+            b"SUPERIOR COURT|ORLA VENN,|Plaintiff,|%b|ACME HOLDINGS,|Defendant.|COMPLAINT" % link
+            for link in (b"v.", b"vs. \\)", b"In re")
+        ),
+        b"SUPERIOR COURT|Orla Venn|v.|Acme Holdings|COMPLAINT",
+        b"SUPERIOR COURT|In the Matter of|Orla Venn|PETITION",
+        b"BANKRUPTCY COURT|In re ACME|HOLDINGS, INC.,|Debtor.|MOTION",
+        pytest.param(b"SERVICE LIST|Orla Venn|Mill Road|Fresno", marks=still_learnt),
+    ],
+)
+def test_line_numbers_beside_a_caption_are_dropped(lines):
+    assert not any(map(str.isdigit, beside_numbers(lines)))
+
+
+def test_a_numbered_list_of_parties_and_cases_keeps_its_numbers():
+    assert "9" in beside_numbers(b"Plaintiff,|Defendant.|In re Acme|Venn v. Acme")
+
+
+def reply(sender, to=""):
     body = f"Thanks.\n\nOn 03/05/2021 10:30, {sender} wrote:\n> The keys are here."
-    message = f"From: a@example.com\nSubject: Keys\n\n{body}"
-    assert read_back("a.eml", message.encode())[0] == "Keys\n\nThanks."
+    message = f"From: a@example.com\nTo: {to}\nSubject: Keys\n\n{body}"
+    return read_back("a.eml", message.encode())[0]
+
+
+@pytest.mark.parametrize(
+    ("sender", "to"),
+    [
+        ("orla venn", ""),
+        ("orla venn", "venn <o@example.com>"),
+        ("Housing and Benefits Team", ""),
+        ("Orla Venn on behalf of the Housing Team <o@example.com>", ""),
+        ("Housing benefits team", "Housing benefits team <h@example.com>"),
+        ("Housing benefits\nteam", 'b@example.com,\n "Housing benefits team" <h@example.com'),
+        ("the rent office", "=?utf-8?q?the_rent_office?= <h@example.com>"),
+        pytest.param("Housing benefits team", "", marks=still_learnt),
+    ],
+)
+def test_an_attribution_is_dropped_however_its_sender_is_spelt(sender, to):
+    assert reply(sender, to) == "Keys\n\nThanks."
+
+
+def test_a_sentence_that_only_mentions_a_recipient_stays():
+    assert "we rang" in reply("we rang and the rent office", "the rent office <h@example.com>")
+
+
+def test_outlook_also_names_the_recipients():
+    body = "Thanks.\n\nOn 03/05/2021 10:30, Housing benefits team wrote:\n> The keys are here."
+    parts = {"1000": body, "0E04": "Orla Venn; Housing benefits team\0"}
+    streams = {f"__substg1.0_{key}001F": text.encode("utf-16-le") for key, text in parts.items()}
+    message = compound_file({"__properties_version1.0": bytes(32), **streams})
+    assert read_back("a.msg", message)[0] == "Thanks."
 
 
 def picture(content, clip=b"0 0 612 792", height=792):

@@ -1,5 +1,7 @@
 """Ordinary text that the rules for identifiers and repeats could mistake for something else."""
 
+import re
+
 import pytest
 
 from splitlap.records.pseudonyms import authorities
@@ -52,10 +54,39 @@ def test_each_table_keeps_its_headings(office, tagged):
     assert learnt(office, *tables).count(headings) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each may be someone's name")
+MAY_BE_A_NAME = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be a name")
+
+
+def is_protected(text):
+    kept = [*authorities.laws_and_terms(text), *authorities.institutions(text)]
+    return any(re.search("Daubert|Calderbank|Wednesbury|Clerkenwell", text[a:b]) for a, b in kept)
+
+
 @pytest.mark.parametrize(
-    "text", ["The expert was excluded under Daubert.", "It is in the Clerkenwell\nCounty Court."]
+    "text",
+    [
+        "The expert was excluded under Daubert.",
+        "We sent a Calderbank on Monday.",
+        "It was unreasonable in the Wednesbury sense.",
+        "It is in the Clerkenwell\nCounty Court.",
+        pytest.param("Daubert requires a hearing.", marks=MAY_BE_A_NAME),
+        pytest.param("It is listed at Clerkenwell\nCounty Court.", marks=MAY_BE_A_NAME),
+    ],
 )
 def test_a_term_of_art_and_a_wrapped_courts_name_stay(text):
-    kept = [*authorities.laws_and_terms(text), *authorities.institutions(text)]
-    assert any(text[start:end].startswith(("Daubert", "Clerkenwell")) for start, end in kept)
+    assert is_protected(text)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "She worked under Daubert.",
+        "He was excluded under Daubert's will.",
+        "They sent a Calderbank employee.",
+        "She lives in Wednesbury.",
+        "She lives in Clerkenwell\nCounty Court claim issued",
+        "We met the Calderbanks\nCounty Court claim issued",
+    ],
+)
+def test_the_same_words_are_not_protected_where_they_may_be_a_clients(text):
+    assert not is_protected(text)

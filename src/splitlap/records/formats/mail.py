@@ -90,7 +90,10 @@ def _message(message: Any, forwarded: bool) -> Iterator[Found]:
     bodies: list[str] = []
     has_sheet = any(part.get_content_type() == "text/css" for part in message.walk())
     others = list(_parts(message, bodies, has_sheet))
-    yield from threads.mail(subject.translate(C1), "\n".join(bodies), forwarded)
+    # As one plain header, since the parser of addresses fails on some that are malformed.
+    named = (value for name, value in message.raw_items() if name.lower() in ("from", "to", "cc"))
+    parties = str(message.policy.header_fetch_parse("subject", ", ".join(named)))
+    yield from threads.mail(subject.translate(C1), "\n".join(bodies), parties, forwarded)
     yield from others
 
 

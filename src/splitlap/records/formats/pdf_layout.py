@@ -29,6 +29,7 @@ from splitlap.records.formats.pdf_ligatures import mended
 from splitlap.records.pseudonyms.patterns import DATE, PART_OF_DATE
 
 MARGIN = 0.125  # of a page's height, at the top and at the bottom
+APART = 1.5  # of the letters' size, between the parts of a footer
 PAGES_A_SHEET = (1, 2, 4)
 TRANSCRIPT_LINES = range(21, 29)
 PAGE_NUMBER = re.compile(
@@ -40,7 +41,14 @@ ITEM = re.compile(r"(\(\w{1,4}\)|\w[.)]|\d{1,3}\.|\d+(\.\d+)+\.?|[•●▪◦*�
 LETTERS = r"[^\W\d_]+"
 DATED = re.compile(rf"\b(?:{DATE}|{PART_OF_DATE})", re.I | re.X)
 PAGED = re.compile(r"\b(?:page|pg?\.) ?\d+", re.I)
-VERSUS = re.compile(r"(v\.|vs\.?|versus|- ?against ?-)( [)|§:].*)?", re.I)
+LAST_NUMBER = re.compile(r"\d{4}$")
+OF_A_YEAR = re.compile(r"\b(of|for|in|to|at|on|by|from|since|until|year|dated):? \d{4}$", re.I)
+CAPTION = re.compile(
+    r"^((?i:v\.|vs\.?|versus|- ?against ?-|in re:?|in the matter of:?)"
+    r"|[A-Z][A-Z .,&'-]+,( \).*)?\n(Plaintiff|Defendant|Petitioner|Respondent|Debtor)s?[,.])"
+    r"( [)|§:].*)?$",
+    re.M,
+)
 NUMBERED = "has a column of numbers that seem to count its lines, which are left out"
 RUNNING = "has lines that seem to be headers, footers or stamps, which are left out"
 
@@ -176,26 +184,26 @@ def _numbers_at_edge(words: list[Word]) -> Iterator[list[Word]]:
 
 def _number_clauses(run: list[Word], words: list[Word]) -> bool:
     """Whether nearly each of these numbers starts a sentence or an item, which no one speaks."""
-    others, starts = [word for word in words if word not in run], 0
+    others, starts, lines = [word for word in words if word not in run], 0, []
     speaker = "[QA]" if any(re.fullmatch("Q[.:]?", word.text) for word in others) else "Q"
     for row in rows(others):
         number = next((each for each in run if abs(each.y - row[0].y) < 2), None)
-        said = " ".join(word.text for word in row if number and word.left > number.left)
-        if VERSUS.fullmatch(said):
-            return False  # a caption's line, which could be no item
+        lines.append(said := " ".join(w.text for w in row if number and w.left > number.left))
         is_spoken = re.match(rf"{speaker}[.:]? |[A-Z. ]+:", said)
         starts += bool(said.lstrip("\"'\u201c\u2018(")[:1].isupper() and not is_spoken)
-    return starts > 0.8 * len(run)
+    # A caption's lines could be no items.
+    return starts > 0.8 * len(run) and not CAPTION.search("\n".join(lines))
 
 
 def _without_running_lines(pages: list[Page], problems: list[str]) -> list[list[Row]]:
     """Drops page numbers, and margin lines that recur at that height, but for a count of pages."""
     laid = [rows(page.words) for page in pages]
-    heights, in_body = defaultdict(list), set()
+    heights, in_margins, in_body = defaultdict(list), Counter[str](), set()
     for place, (page, lines) in enumerate(zip(pages, laid, strict=True)):
         for row in lines:
             if page.in_margin(row[0].y):
-                heights[_pattern(row)].append((row[0].y, place, _numbers(row)))
+                heights[_shape(row)].append((row[0].y, place, _figures(row, page)))
+                in_margins[_pattern(row)] += 1
             else:
                 in_body.add(_pattern(row))
     enough = 2 if len(pages) < 6 else 3
@@ -204,14 +212,14 @@ def _without_running_lines(pages: list[Page], problems: list[str]) -> list[list[
         said = _said(row)
         if PAGE_NUMBER.fullmatch(said) or STAMP.match(said):
             return True
-        own = _numbers(row)
+        own = _figures(row, pages[place])
         alike = (
             abs(y - row[0].y) < 3
             and all(
-                b - a in (0, *(n * (at - place) for n in PAGES_A_SHEET))
-                for a, b in zip(own, numbers, strict=False)
+                a == b or ((may or too) and b - a in (n * (at - place) for n in PAGES_A_SHEET))
+                for (a, may), (b, too) in zip(own, figures, strict=False)
             )
-            for y, at, numbers in heights[_pattern(row)]
+            for y, at, figures in heights[_shape(row)]
         )
         return len(list(islice(filter(None, alike), enough))) == enough
 
@@ -228,7 +236,7 @@ def _without_running_lines(pages: list[Page], problems: list[str]) -> list[list[
             # In a double-spaced transcript, "A. Yes." often starts or ends a page.
             wide = math.inf if pattern in in_body else 2 * row[0].size
             apart = at == len(drops) or drops[at] > min(1.25 * median(drops), wide)
-            only_there = pattern not in in_body and len(heights[pattern]) > len(pages) / 3
+            only_there = pattern not in in_body and in_margins[pattern] > len(pages) / 3
             if apart or only_there or PAGE_NUMBER.fullmatch(_said(row)):
                 count = at + 1
         return count
@@ -250,12 +258,36 @@ def _numbers(row: Row) -> list[int]:
     return [int(number) for number in re.findall(r"\d{1,18}", _said(row))]
 
 
+def _figures(row: Row, page: Page) -> list[tuple[int, bool]]:
+    """Each number, and whether it may count pages. Days and years also go up by one.
+
+    A heading's date may be set out in any way, so only a footer's must be written as one.
+    """
+    is_footer, found = row[0].y < (page.bottom + page.top) / 2, []
+    for said in map(_said, cells(row, APART) if is_footer else [row]):
+        dates = [date.span() for date in _dates(said)]
+        last = LAST_NUMBER.search(said)
+        if is_footer and last and last.span() in dates and not OF_A_YEAR.search(said):
+            dates.remove(last.span())
+        for number in re.finditer(r"\d{1,18}", said):
+            found.append((int(number[0]), not any(a <= number.start() < b for a, b in dates)))
+    return found
+
+
+def _dates(said: str) -> Iterator[re.Match[str]]:
+    """A number from 32 to 1899 is no day, and is likelier a page of a long bundle than a year."""
+    for date in DATED.finditer(PAGED.sub(lambda page: "#" * len(page[0]), said)):
+        first = re.match(r"\d+(?= |$)", date[0])
+        if not (first and 31 < int(first[0]) < 1900):
+            yield date
+
+
+def _shape(row: Row) -> str:
+    return re.sub(r"\d+|\b[ivx]+\b", "#", _said(row))
+
+
 def _pattern(row: Row) -> str:
-    """Dates stay, since days and years also go up by one."""
-    dates = DATED.findall(PAGED.sub("#", said := _said(row)))
-    # By itself, a number below 1900 is likelier a page of a long bundle than a year.
-    kept = (date for date in dates if not date.isdecimal() or int(date) >= 1900)
-    return re.sub(r"\d+|\b[ivx]+\b", "#", said) + "".join(kept)
+    return _shape(row) + "".join(date[0] for date in _dates(_said(row)))
 
 
 def _said(row: Row) -> str:

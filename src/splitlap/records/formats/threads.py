@@ -49,7 +49,8 @@ EARLIER = re.compile(rf"^[ \t]*(?:({WROTE})|{BANNER}|({HEADERS}))[ \t\0]*$", re.
 SENTENCE = re.compile(r".*?(?:(?<![.!?])[.!?]+[\"'\u201d\u2019)]*\s+|\Z)", re.S)
 
 
-def mail(subject: str, body: str, forwarded: bool = False) -> Iterator[Found]:
+def mail(subject: str, body: str, parties: str, forwarded: bool = False) -> Iterator[Found]:
+    """`parties` has the names of its sender and recipients, between commas or semicolons."""
     by_depth: dict[int, list[str]] = defaultdict(list)
     above = None  # the depth and place of the last line with words
     for line in tidy(body).split("\n"):
@@ -62,7 +63,7 @@ def mail(subject: str, body: str, forwarded: bool = False) -> Iterator[Found]:
             above = depth, len(by_depth[depth]) - 1
     own, quoted = "", []
     for depth, lines in by_depth.items():
-        first, *earlier = _messages("\n".join(lines), marked=depth + 1 in by_depth)
+        first, *earlier = _messages("\n".join(lines), parties, marked=depth + 1 in by_depth)
         if depth or forwarded:
             quoted.append(first)
         else:
@@ -74,7 +75,7 @@ def mail(subject: str, body: str, forwarded: bool = False) -> Iterator[Found]:
         yield None, Mail(own, tuple(filter(None, quoted)))
 
 
-def _messages(text: str, marked: bool) -> list[str]:
+def _messages(text: str, parties: str, marked: bool) -> list[str]:
     """Cuts where an earlier message starts. If it has `>` marks, what follows is the reply."""
     messages, at = [""], 0
     for start in EARLIER.finditer(text):
@@ -83,12 +84,21 @@ def _messages(text: str, marked: bool) -> list[str]:
         # A memo opens with the same fields, but has no "Sent" or address, and nothing above it.
         if start[2] and len(messages) == 1 and not re.search("@|Sent:", start[2]):
             messages[-1] += start[2]
-        elif start[1] and not _is_attribution(start[0]):
+        elif start[1] and not any(map(_is_attribution, (start[0], _named(start[0], parties)))):
             messages[-1] += start[0]
         elif not (start[1] and marked):
             messages.append("")
     messages[-1] += text[at:]
     return [re.sub(r"\n{3,}", "\n\n", tidy(message)) for message in messages]
+
+
+def _named(line: str, parties: str) -> str:
+    """A reply goes to the one whom it quotes, so its headers show a name that reads like prose."""
+    for name in map(str.split, re.split(r'[,;"]|<[^<>]*>', parties)):
+        if name and name[-1] in line:
+            spelt = r"\s+".join(map(re.escape, name))
+            line = re.sub(rf'(?<!\w){spelt}(?="?\s+(?:<|wrote:))', "Name", line)
+    return line
 
 
 def _is_attribution(line: str) -> bool:

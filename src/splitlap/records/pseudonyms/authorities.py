@@ -44,12 +44,14 @@ OTHER_REPORTS = re.compile(
     re.VERBOSE | re.IGNORECASE,
 )
 MAY_CITE = re.compile(r"\d\s[A-Z][^\n\d]{0,25}\d|§")
+COURT = r"""(?:County|Crown|District|Superior|Supreme|Circuit|Family|High|Regional|Assize|Security
+    |Administrative|Criminal|Civil|Probate|Municipal|Magistrates?['\u2019]?s?)\sCourt"""
+# A line may end with a client's name. Only "the" shows that a word there leads on to the next.
 INSTITUTION = re.compile(
     rf"""\b(?:{CAPITAL}\ ){{1,4}}
-        (?:Act|Code|Convention|Regulations|Rules|Amendment|Treaty|Tribunal
-        |(?:County|Crown|District|Superior|Supreme|Circuit|Family|High|Regional|Assize|Security
-            |Administrative|Criminal|Civil|Probate|Municipal|Magistrates?['\u2019]?s?)\sCourt
-        |Court(?=\sof\s[A-Z]))\b""",
+        (?:Act|Code|Convention|Regulations|Rules|Amendment|Treaty|Tribunal|{COURT}
+        |Court(?=\sof\s[A-Z]))\b
+    |(?<=\bthe\ ){CAPITAL}(?<![.s])\n{COURT}\b""",
     re.VERBOSE,
 )
 # Codes and rules in their short forms, such as Fed. R. Civ. P., 755 ILCS 5/18 or Tex. Fam. Code §.
@@ -72,6 +74,16 @@ TERMS = re.compile(
     |tomlin\ order|totten\ trust|(?:john|jane)\ doe|(?:king|queen)['\u2019]s\ bench
     |lloyd['\u2019]s\ rep)\b""",
     re.VERBOSE | re.IGNORECASE,
+)
+EPONYM = """(?:Batson|Bivens|Brady|Calderbank|Chevron|Daubert|Erie|Faretta|Frye|Giglio|Jencks|Mareva
+    |Miranda|Monell|Pitchess|Tomlin|Wednesbury)"""
+# Or where no person could stand. One may work under Daubert, but nothing is admissible under her.
+BARE_TERMS = re.compile(
+    rf"""\b(?:(?:(?:in)?admissible|excluded|suppressed|discoverable|disclosable|unreliable)\sunder
+        |(?:sent|made|served|sought|granted|obtained)\san?)\s{EPONYM}
+        (?=[.,;:)]|\s*\Z|\s(?:and|or|but|as|because|since|on|in|to|for|against)\b)
+    |\b[Ii]n\sthe\s{EPONYM}\ssense\b""",
+    re.VERBOSE,
 )
 
 
@@ -98,7 +110,7 @@ def institutions(text: str) -> Iterator[tuple[int, int]]:
 
 
 def laws_and_terms(text: str) -> Iterator[tuple[int, int]]:
-    for pattern in (SHORT_LAW, TERMS):
+    for pattern in (SHORT_LAW, TERMS, BARE_TERMS):
         yield from (match.span() for match in pattern.finditer(text))
 
 
