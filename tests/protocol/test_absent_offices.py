@@ -110,26 +110,25 @@ def test_the_first_steps_after_an_absence_have_the_whole_rate(monkeypatch):
     assert min(shares) == 0.1 and shares.count(0.1) <= 50  # the small one's, while it is alone
 
 
-def scored(history, checkpoint, full, **losses):
+def scored(history, checkpoint, **losses):
     scores = {name: Sums(10 * loss, 10) for name, loss in losses.items()}
-    candidate = Candidate(checkpoint, seconds=checkpoint)
-    return history.with_scores(candidate, scores if full else {}, scores, len(scores))
+    return history.with_scores(Candidate(checkpoint, 0, checkpoint, scores=scores), len(scores))
 
 
 def test_the_curve_does_not_move_when_offices_come_and_go():
-    history = scored(History(), 0, True, easy=2, hard=4)
-    history = scored(history, 1, False, hard=3.9)
-    history = scored(history, 2, False, hard=3.8, new=9)
-    history = scored(history, 3, False, new=8.9)
-    history = scored(history, 4, True, easy=1.6, hard=3.6, new=8.8)
-    assert [point.loss for point in history.points] == pytest.approx([3, 2.9, 2.8, 2.7, 2.6])
-    assert history.before_and_after(4) == pytest.approx((3, 2.6))
+    history = scored(History(), 0, easy=2, hard=4)
+    history = scored(history, 1, hard=3.6)
+    history = scored(history, 2, hard=3.2, new=8)
+    history = scored(history, 3, new=7)
+    history = scored(history, 4, easy=1.2, hard=2.4, new=6)
+    assert [point.loss for point in history.points] == pytest.approx([3, 2.7, 2.4, 2.1, 1.8])
+    assert history.before_and_after(4) == pytest.approx((3, 1.8))
 
 
 def test_a_long_curve_stays_evenly_spread():
     history = History()
     for checkpoint in range(4 * MOST_POINTS):
-        history = scored(history, checkpoint, False, office=1)
+        history = scored(history, checkpoint, office=1)
     assert max(b.seconds - a.seconds for a, b in pairwise(history.points)) <= 8
 
 

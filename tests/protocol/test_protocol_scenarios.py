@@ -350,7 +350,7 @@ def test_an_idle_tier_scores_its_checkpoint_while_one_office_sends_bad_tensors()
 def test_a_score_is_not_set_against_one_on_text_that_the_office_has_since_changed():
     def scored(history, checkpoint, loss):
         scores = {"office": Sums(256 * loss, 256)}
-        return history.with_scores(Candidate(checkpoint), scores, scores, 1)
+        return history.with_scores(Candidate(checkpoint, scores=scores), 1)
 
     start = scored(History(), 0, 2.0)
     assert scored(start, 1, 3.0).diverged

@@ -1,33 +1,23 @@
-"""Between its first and last evaluations, a job knows only a sample of its offices and text."""
+"""No sample of a job's offices, or of their held-out text, speaks for the job."""
 
 from statistics import mean
 from zlib import crc32
 
 import pytest
 from msgspec.structs import replace
-from test_protocol_scenarios import offices, train
+from test_protocol_scenarios import events, offices, train
 from test_verdicts import at, scored
 
 from splitlap.lab.simulator.office import Learner
 from splitlap.lab.simulator.referee import Referee
-from splitlap.lab.simulator.scenario import TOKENS, Scenario, make_job
+from splitlap.lab.simulator.scenario import TOKENS, Fault, Scenario, make_job
 from splitlap.lab.simulator.world import simulate
 from splitlap.protocol.evaluation import Candidate, History, Sums
-from splitlap.protocol.leader.core import Leader
-from splitlap.protocol.ledger import Account, Record
+from splitlap.protocol.leader import evaluator
 from splitlap.protocol.messages import Score
-from splitlap.protocol.ranges import Ranges
-from splitlap.protocol.tier_messages import Scored
 
 EPOCHS, EACH = 12, 2
-TRAINED = {"a": Account("digest", 9, Ranges.below(1), Ranges.below(1))}
-
-
-def known(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-SIZES = [(12, 3), pytest.param(70, 20, marks=known("the same 32 offices speak for a larger job"))]
+SIZES = [(12, 3), (70, 20)]
 
 
 def run_with_a_minority_that_overfits(monkeypatch, count, minority):
@@ -63,59 +53,68 @@ def test_the_curve_is_that_of_all_offices(monkeypatch, count, minority):
     status, true = run_with_a_minority_that_overfits(monkeypatch, count, minority)
     expected = [true(each.tokens / TOKENS) for each in status.losses]
     assert len(expected) > 2
-    assert [each.loss for each in status.losses] == pytest.approx(expected, abs=0.05)
+    assert [each.loss for each in status.losses] == pytest.approx(expected, abs=1e-6)
 
 
-def evaluate(leader, number, sampled, **losses):
-    scores = {name: Sums(300 * loss, 300) for name, loss in losses.items()}
-    assert leader.evaluator.score(Record(number=number, accounts=TRAINED), 0)
-    leader.evaluator.take("server", Scored(scores, scores, sampled), 0)
+def test_commits_do_not_cut_an_evaluation_short(monkeypatch):
+    """Only those at the head of the queue scored before the next checkpoint."""
+    monkeypatch.setattr(evaluator, "GAP_FOR_EACH_SECOND_TAKEN", 0)
+    counts, with_scores = [], History.with_scores
+
+    def counted(history, scored, *more):
+        counts.append(len(scored.scores))
+        return with_scores(history, scored, *more)
+
+    monkeypatch.setattr(History, "with_scores", counted)
+    job = make_job(train(), budget_trips=8, every_seconds=1)
+    simulate(Scenario(job, offices(*[60] * 12, held_out=4, rtt=0.3), 1))
+    assert len(counts) > 2 and set(counts) == {12}
 
 
-def leader_of(history, number):
-    record = Record(number=number, accounts=TRAINED, history=history)
-    leader = Leader(make_job(train()), 1, record, number + 1, ["server"], "model", 0)
-    leader.set_roster(frozenset("abcdefghi"))
-    leader.directory.owners.update(dict.fromkeys("abcdefghi", "server"))
-    leader.directory.scorers.update("abcdefghi")
-    return leader
+def test_slow_scoring_makes_evaluations_rarer():
+    slow = offices(*[150] * 4, held_out=40, rtt=0.3)
+    job = make_job(train(held_out_batches=40))
+    result = simulate(Scenario(job, slow, 1, server_compute=0.5))
+    ends = [each["time"] for each in events(result, "evaluate")]
+    assert len(ends) > 2 and ends[1] > 3.5 * ends[0]
 
 
-@pytest.fixture
-def in_doubt():
-    """A leader whose sample has found checkpoint 2 ruined."""
-    history = scored(History(), 0, 9, full=True, **at(3, "abcdefghi"))
-    leader = leader_of(scored(history, 1, 9, **at(2, "abcdefghi")), 1)
-    evaluate(leader, 2, True, **at(9, "abcd"))
-    return leader
+def test_a_stop_is_saved_while_an_earlier_checkpoint_is_still_scored():
+    job = make_job(train(), every_seconds=5)
+    faults = Fault("crash_server", 30, 1), Fault("stop", 34)
+    result = simulate(Scenario(job, offices(200, 200, held_out=8, rtt=0.8), 2, faults))
+    (stopped, *_) = (x for x in events(result, "finish") if x["ending"] == "stopped")
+    saved = max(x["time"] for x in events(result, "commit") if x["time"] < stopped["time"])
+    assert saved < min(x["time"] for x in events(result, "evaluate") if x["time"] > 34)
 
 
-@pytest.mark.parametrize("checkpoint", [2, 3])
-@pytest.mark.parametrize("there", ["", "e"])
-def test_a_ruin_that_a_sample_saw_counts_if_too_few_answer_the_recount(in_doubt, checkpoint, there):
-    evaluate(in_doubt, checkpoint, False, **at(9, there))
-    assert not in_doubt.has_diverged
-    assert in_doubt.history.better_than(checkpoint) == 1
+def test_an_office_weighs_by_its_tokens_at_every_point_of_the_curve():
+    history = History()
+    for number, labels in enumerate([9, 1, 0.4]):
+        scores = {"prose": Sums(4 * 1000, 1000), "labels": Sums(labels * 200, 200)}
+        history = history.with_scores(Candidate(number, scores=scores), 2, interim=True)
+    assert [each.loss for each in history.points] == pytest.approx([29 / 6, 3.5, 3.4])
 
 
-@pytest.mark.parametrize("checkpoint", [2, 3])
-@pytest.mark.parametrize(("others", "diverged"), [(9, True), (1, False)])
-def test_only_the_recount_ends_the_job(in_doubt, checkpoint, others, diverged):
-    assert not in_doubt.has_diverged and not leader_of(in_doubt.history, 2).has_diverged
-    evaluate(in_doubt, checkpoint, False, **at(9, "abcd"), **at(others, "efghi"))
-    assert in_doubt.has_diverged == diverged
-    assert in_doubt.history.better_than(checkpoint) == (1 if diverged else None)
+def test_the_curve_stays_above_zero_when_the_office_that_gains_most_is_alone():
+    history = scored(scored(History(), 0, 2, prose=1, labels=9), 1, 2, labels=0.1)
+    assert 0 < history.loss_of(1) < 5
+    assert scored(history, 2, 2, prose=0.9, labels=0.1).loss_of(2) == pytest.approx(0.5)
 
 
-def test_an_office_weighs_the_same_at_every_point_of_the_curve():
-    labels = Sums(9 * 200, 200)
-    full = {"prose": Sums(4 * 1000, 1000), "labels": labels}
-    history = History().with_scores(Candidate(0), full, full | {"prose": Sums(4 * 250, 250)}, 2)
-    briefs = {"prose": Sums(4 * 250, 250), "labels": Sums(200, 200)}
-    assert history.with_scores(Candidate(1), {}, briefs, 2).loss_of(1) == pytest.approx(3.5)
+def test_a_loss_of_zero_does_not_break_the_curve():
+    history = scored(scored(scored(History(), 0, 2, a=0, b=0), 1, 2, a=0), 2, 2, a=1, b=0)
+    assert history.loss_of(1) < 1e-6 and scored(history, 3, 2, b=0).loss_of(3) < 1e-6
 
 
-@known("the change on the start of an office's held-out text is taken for that on all of it")
-def test_the_curve_stays_above_zero():
-    full, briefs = {"a": Sums(9 * 1000, 1000)}, {"a": Sums(9.5 * 300, 300)}
-    assert scored(History().with_scores(Candidate(0), full, briefs, 1), 1, 1, a=0.1).loss_of(1) > 0
+@pytest.mark.parametrize(("there", "diverged"), [(20, False), (36, True)])
+def test_a_few_offices_that_are_there_do_not_speak_for_a_large_job(there, diverged):
+    names = [f"office{n}" for n in range(70)]
+    history = scored(scored(History(), 0, 70, **at(3, names)), 1, 70, **at(2, names))
+    assert scored(history, 2, 70, **at(4, names[:there])).diverged == diverged
+
+
+def test_a_diverged_jobs_figure_is_that_of_its_best_checkpoint():
+    history = scored(scored(History(), 0, 3, a=2, b=4, c=9), 1, 3, a=1, b=3)
+    history = scored(history, 2, 3, a=5, b=5, c=5)
+    assert history.diverged and history.before_and_after(1) == (3, 2)

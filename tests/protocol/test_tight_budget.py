@@ -37,19 +37,18 @@ def scores(monkeypatch):
         return answer
 
     monkeypatch.setattr(Learner, "carry_out", noted)
-    monkeypatch.setattr(evaluator, "ENOUGH_OFFICES", 4)
     return names, liars
 
 
-def test_the_first_checkpoint_waits_only_for_a_sample_and_the_last_hears_all(scores):
+def test_all_offices_take_turns_to_score_while_training_goes_on(scores):
     job = make_job(train(), budget_trips=8, every_seconds=5)
     result = simulate(Scenario(job, offices(*[10] * 24, held_out=8), 2))
-    assert events(result, "commit")[0]["time"] < 8
-    assert len(scores[0]) == 4 + 20 + 24  # the other 20 score the untrained weights at the end
+    assert events(result, "apply")[0]["time"] < events(result, "evaluate")[0]["time"] / 2
+    assert len(set(scores[0][:24])) == len(set(scores[0][24:])) == 24 == len(scores[0]) / 2
     assert result.status.loss_after is not None
 
 
-def test_a_rise_in_a_sample_is_put_to_all_offices(scores, monkeypatch):
+def test_a_rise_is_put_to_all_offices(scores, monkeypatch):
     monkeypatch.setattr(Referee, "ends", lambda *_: None)  # it knows only of bad tensors
     monkeypatch.setattr(evaluator, "GAP_FOR_EACH_SECOND_TAKEN", 0)
     monkeypatch.setattr(evaluator, "LEAST_EVALUATION_GAP_SECONDS", 12)
@@ -58,7 +57,7 @@ def test_a_rise_in_a_sample_is_put_to_all_offices(scores, monkeypatch):
     job = make_job(train(), budget_trips=8, every_seconds=10)
     result = simulate(Scenario(job, offices(*[400] * 8, rtt=0.05), 1))
     assert result.status.ending == "diverged"
-    assert Counter(Counter(names).values()) == {3: 4, 1: 4}
+    assert Counter(Counter(names).values()) == {2: 8}
 
 
 @pytest.mark.parametrize(

@@ -19,10 +19,9 @@ from splitlap.protocol.status import LossPoint
 from splitlap.protocol.tier_messages import Claim, Confirm
 
 
-def scored(history, checkpoint, voters, tokens=300, full=False, among=0, **losses):
+def scored(history, checkpoint, voters, tokens=300, **losses):
     scores = {name: Sums(tokens * loss, tokens) for name, loss in losses.items()}
-    candidate = Candidate(checkpoint, among=among)
-    return history.with_scores(candidate, scores if full else {}, scores, voters)
+    return history.with_scores(Candidate(checkpoint, scores=scores), voters)
 
 
 def test_the_first_office_to_join_is_not_the_whole_median():
@@ -38,16 +37,16 @@ def at(loss, names):
     return dict.fromkeys(names, loss)
 
 
-def test_offices_that_were_not_sampled_do_not_take_the_base_for_the_best():
-    history = scored(History(), 0, 12, full=True, **at(3, "abcdefghijkl"))
-    history = scored(history, 1, 12, among=12, **at(1.2, "abcd"))
-    history = scored(history, 2, 12, full=True, **at(1.5, "abcdefghijkl"))
+def test_offices_that_were_away_do_not_take_the_base_for_the_best():
+    history = scored(History(), 0, 12, **at(3, "abcdefghijkl"))
+    history = scored(history, 1, 12, **at(1.2, "abcdefg"))
+    history = scored(history, 2, 12, **at(1.5, "abcdefghijkl"))
     assert history.best_checkpoint == 1 and history.ends_badly(2)
 
 
 @pytest.mark.parametrize("early", [{"a": 1.3}, {"a": 2.5}, {}])
 def test_a_ruin_goes_back_to_what_the_late_offices_had_scored(early):
-    history = scored(scored(History(), 0, 4, full=True, a=3), 1, 4, a=1.9)
+    history = scored(scored(History(), 0, 4, a=3), 1, 4, a=1.9)
     history = scored(history, 2, 4, **early, **at(1.3, "bcd"))
     history = scored(history, 3, 4, **at(4, "abcd"))
     assert (history.diverged, history.best_checkpoint) == (True, 2)
@@ -82,8 +81,8 @@ def test_one_false_score_of_two_decides_nothing():
 
 
 def test_a_few_one_word_answers_must_show_more_than_chance():
-    history = scored(History(), 0, 2, 8, True, a=1, b=1)
-    noisy = scored(history, 1, 2, 8, True, a=1.4, b=1.4)
+    history = scored(History(), 0, 2, 8, a=1, b=1)
+    noisy = scored(history, 1, 2, 8, a=1.4, b=1.4)
     assert not noisy.ends_badly(1) and noisy.better_than(1) is None
     assert not scored(history, 1, 2, 8, a=1.7, b=1.7).diverged
     assert scored(history, 1, 2, 8, a=3, b=3).diverged
@@ -96,39 +95,39 @@ def test_a_checkpoint_that_only_new_offices_scored_is_not_the_best():
 
 
 def test_scores_of_other_text_are_not_compared():
-    history = scored(scored(History(), 0, 1, 60, True, a=3), 1, 1, 60, True, a=2)
-    longer = scored(history, 2, 1, 300, True, a=4)
+    history = scored(scored(History(), 0, 1, 60, a=3), 1, 1, 60, a=2)
+    longer = scored(history, 2, 1, 300, a=4)
     assert (longer.diverged, longer.best_checkpoint, longer.befores) == (False, 1, {})
-    assert scored(longer, 3, 1, 300, True, a=5).diverged
+    assert scored(longer, 3, 1, 300, a=5).diverged
 
 
 @pytest.mark.parametrize(("batches", "befores"), [(8, {"a": 3}), (2, {})])
 def test_an_office_is_not_told_its_first_loss_on_other_text(batches, befores):
-    record = Record(history=scored(History().with_batches(8), 0, 1, full=True, a=3))
+    record = Record(history=scored(History().with_batches(8), 0, 1, a=3))
     job = make_job(train(held_out_batches=batches))
     assert Leader(job, 2, record, 1, ["server"], "model", 0).history.befores == befores
 
 
 def test_late_offices_can_tell_that_the_model_is_worse_than_its_base():
-    history = scored(scored(History(), 0, 1, full=True, early=3), 1, 1, early=2)
+    history = scored(scored(History(), 0, 1, early=3), 1, 1, early=2)
     history = history.with_first(dict.fromkeys("abc", Sums(900, 300)))
-    history = scored(history, 2, 4, full=True, a=5, b=5, c=5)
+    history = scored(history, 2, 4, a=5, b=5, c=5)
     assert (history.diverged, history.best_checkpoint) == (True, 1)
 
 
 def test_one_offices_overflow_is_left_out_of_the_reported_loss():
-    history = scored(History(), 0, 3, full=True, a=3, b=3, c=3)
-    history = scored(history, 1, 3, full=True, a=2, b=2, c=1e12)
+    history = scored(History(), 0, 3, a=3, b=3, c=3)
+    history = scored(history, 1, 3, a=2, b=2, c=1e12)
     assert history.before_and_after(1) == (3, 2) == tuple(x.loss for x in history.points)
 
 
 def test_the_best_checkpoint_of_release_0_1_0_stays_until_one_is_better():
     best, points = {"a": Sums(2000, 1000)}, (LossPoint(0, 0, 0, 3), LossPoint(4, 0, 0, 2))
     history = History(best=best, best_checkpoint=4, latest_checkpoint=4, points=points)
-    history = history.with_scores(Candidate(9), {"a": Sums(2200, 1000)}, {"a": Sums(900, 300)}, 1)
+    history = scored(history, 9, 1, 1000, a=2.2)
     assert history.better_than(9) == 4
-    assert scored(history, 10, 1, a=2.9).best_checkpoint == 4
-    assert scored(history, 10, 1, a=2.7).best_checkpoint == 10
+    assert scored(history, 10, 1, 1000, a=2.1).best_checkpoint == 4
+    assert scored(history, 10, 1, 1000, a=1.9).best_checkpoint == 10
 
 
 def test_a_new_office_does_not_put_a_trained_checkpoint_level_with_the_base():
@@ -137,7 +136,7 @@ def test_a_new_office_does_not_put_a_trained_checkpoint_level_with_the_base():
 
 
 def test_an_older_loss_is_not_shown_for_a_newer_checkpoint():
-    assert scored(History(), 0, 1, full=True, a=3).before_and_after(1) == (3, None)
+    assert scored(History(), 0, 1, a=3).before_and_after(1) == (3, None)
 
 
 @pytest.mark.parametrize(
@@ -214,9 +213,21 @@ def test_the_base_is_scored_even_if_no_office_could_at_the_start(first_has_text)
     assert first_has_text == (events(result, "evaluate")[0]["time"] < 110)
 
 
+@pytest.mark.parametrize("fault", ["crash_server", "stop"])
+def test_the_base_is_scored_though_checkpoints_and_a_fault_overtake_it(loss_by_steps, fault):
+    """Without its scores, the first checkpoint would become the best unopposed."""
+    loss_by_steps(lambda steps: 3 if steps else 2)
+    job, specs = make_job(train(), 8, every_seconds=5), offices(*[300] * 12, held_out=8, rtt=0.3)
+    faults = Fault("crash_server", 20, 1), *[Fault("stop", 20.5)] * (fault == "stop")
+    result = simulate(Scenario(job, specs, 1, faults))
+    assert events(result, "commit")[0]["time"] < 20 < events(result, "evaluate")[0]["time"]
+    assert (result.status.ending, result.status.checkpoint) == ("diverged", 0)
+    assert result.status.loss_before == 2
+
+
 def test_a_rise_that_too_few_offices_saw_is_named_at_the_end():
     history = scored(scored(History(), 0, 3, a=9, b=9, c=9), 1, 3, a=2, b=2, c=2)
-    record = Record(number=2, history=scored(history, 2, 3, full=True, a=4))
+    record = Record(number=2, history=scored(history, 2, 3, a=4))
     leader = Leader(make_job(train()), 1, record, 3, ["server"], "model", 0)
     leader.set_roster(frozenset("abc"))
     leader.finished = True

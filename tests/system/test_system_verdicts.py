@@ -5,6 +5,7 @@ import time
 import pytest
 import torch
 from altered_nodes import folder_of
+from msgspec.structs import replace
 from torch.nn.functional import cross_entropy
 from transformers import AutoModelForCausalLM
 
@@ -95,11 +96,10 @@ def test_a_blow_up_that_a_falling_rate_mends_in_part_is_not_what_is_handed_over(
 def with_scores_that_only_rise(words):
     real = History.with_scores
 
-    def with_scores(self, scored, full, briefs, voters):
-        def raised(scores):
-            return {x: Sums(s.loss * (1 + 9 * scored.number), s.tokens) for x, s in scores.items()}
-
-        return real(self, scored, raised(full), raised(briefs), voters)
+    def with_scores(self, scored, *more):
+        factor = 1 + 9 * scored.number
+        raised = {x: Sums(s.loss * factor, s.tokens) for x, s in scored.scores.items()}
+        return real(self, replace(scored, scores=raised), *more)
 
     History.with_scores = with_scores
     return main(words)

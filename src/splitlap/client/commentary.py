@@ -16,7 +16,7 @@ _log = logging.getLogger(__name__)
 
 
 def tell_score(order: Evaluate, score: Score) -> None:
-    if score.tokens and not order.brief:
+    if score.tokens:
         when = "before training" if order.block == UNTRAINED else "now"
         before = "" if order.before is None else f", from {order.before:.4f} before training"
         loss = score.loss / score.tokens

@@ -27,7 +27,6 @@ from splitlap.records.snapshot import Snapshot
 from splitlap.wire.codec import Codec, decode_news, held_out_codec, output_kind
 from splitlap.wire.quantiser import LARGEST
 
-BRIEF_TOKENS = 256  # with a loss: enough that a rise of half a nat is not chance
 WORST_LOSS = 1e15
 ANSWER_EVERY = 16  # contributions
 LONGEST_GRADIENT = LARGEST / 1e3  # so that a sum of many can still be coded
@@ -53,7 +52,6 @@ class Gradients:
 class Scoring:
     shared: Tensor  # stays, though newer checkpoints may come meanwhile
     order: m.Evaluate
-    brief: tuple[float, int] | None = None  # the sums at BRIEF_TOKENS
     index: int = 0
     loss: float = 0
     tokens: int = 0
@@ -192,10 +190,8 @@ class Learner:
     def _score_next(self) -> m.HeldOutActivation | m.Score:
         scoring = self._scoring
         assert scoring is not None
-        if scoring.brief is None and scoring.tokens >= BRIEF_TOKENS:
-            scoring.brief = (min(WORST_LOSS, scoring.loss), scoring.tokens)
         order, batches = scoring.order, min(self.snapshot.held_out, self.job.train.scored_batches)
-        if scoring.index < batches and not (order.brief and scoring.brief):
+        if scoring.index < batches:
             batch = self.snapshot.held_out_batch(scoring.index)
             input_ids, scoring.labels = map(torch.tensor, batch)
             opens = torch.from_numpy(self.snapshot.held_out_opens(scoring.index))
@@ -205,6 +201,6 @@ class Learner:
             if self._held_out_codec.check(1, payload):
                 return m.HeldOutActivation(payload, order.number)
             # The shared block is ruined. A server would expel us for this tensor, and hear nothing.
-            scoring.loss, scoring.tokens, scoring.brief = WORST_LOSS, max(1, scoring.tokens), None
+            scoring.loss, scoring.tokens = WORST_LOSS, max(1, scoring.tokens)
         self._scoring, loss = None, min(WORST_LOSS, scoring.loss)  # in this order, for a NaN
-        return m.Score(loss, scoring.tokens, order.number, *scoring.brief or ())
+        return m.Score(loss, scoring.tokens, order.number)

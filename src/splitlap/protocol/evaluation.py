@@ -1,9 +1,8 @@
 """Held-out loss from the offices' sums, and the rules for the best checkpoint and for divergence.
 
-A job's first and last evaluations are full. Those between are brief: up to 32 offices score the
-first few of their held-out micro-batches. Texts differ more than checkpoints do, so an office's
-score is only ever compared with its own earlier one on the same text, and the curve moves by their
-mean change.
+Every office that is there scores the same text every time. A sample of the offices, or of their
+text, cannot speak for the rest. Texts differ more than checkpoints do, so an office's score is only
+ever compared with its own earlier one.
 
 1. A checkpoint is compared with the best only by offices that scored both.
 2. It becomes the best if most of the best's scorers are there, and most of them find it no worse.
@@ -15,7 +14,7 @@ mean change.
 from collections.abc import Iterable
 from math import sqrt
 from statistics import median_high, median_low
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -28,7 +27,8 @@ CLEAR_NATS = 0.03  # the least by which an earlier checkpoint is clearly better 
 CHANCE_NATS = 2  # over the root of the tokens scored: what neighbouring checkpoints differ by
 ABSURD_NATS = 1000  # no loss, but an office's word that its numbers overflowed
 FEWEST_AGREEING = 3  # offices, unless fewer are most of the job's
-MANY_OFFICES = 16  # these speak for the job, however many others are away
+MANY_OFFICES, SHIFTS = 16, 3  # so many speak for the job, if they are one shift of it
+LEAST_LOSS = 1e-9  # to divide by
 MOST_POINTS = 500
 
 
@@ -42,6 +42,7 @@ class Sums(Struct, frozen=True, array_like=True):
 
 
 Scores = dict[str, Sums]
+T = TypeVar("T")
 
 
 class Candidate(Struct, frozen=True):
@@ -52,21 +53,16 @@ class Candidate(Struct, frozen=True):
     seconds: float = 0
     saved: int = 0
     steps: dict[str, int] = {}
-    briefs: Scores = {}
-    among: int = 0  # offices, if those that scored it were a sample of them
-
-    @property
-    def voices(self) -> int:
-        return max(self.among, len(self.briefs))
+    scores: Scores = {}
 
     def speaks_for(self, voters: int) -> bool:
-        return self.voices >= min(voters // 2 + 1, MANY_OFFICES)
+        return len(self.scores) >= min(voters // 2 + 1, max(MANY_OFFICES, voters / SHIFTS))
 
     def joined_by(self, again: "Candidate") -> "Candidate":
-        return replace(self, briefs=self.briefs | again.briefs, among=max(self.among, again.among))
+        return replace(self, scores=self.scores | again.scores)
 
     def without(self, clients: set[str]) -> "Candidate":
-        return replace(self, briefs=_but(self.briefs, clients))
+        return replace(self, scores=_but(self.scores, clients))
 
 
 class Rise(NamedTuple):
@@ -75,31 +71,27 @@ class Rise(NamedTuple):
 
 
 class Gathered(Struct, frozen=True):
-    """A full evaluation so far. It can take longer than a generation lasts."""
+    """An evaluation so far. It can take longer than a generation lasts."""
 
     checkpoint: int = -1
-    full: Scores = {}
-    briefs: Scores = {}
+    scores: Scores = {}
 
 
 class History(Struct, frozen=True):
-    batches: int | None = None  # in each office's full score
-    first: Scores = {}  # full
+    batches: int | None = None  # in each office's score
+    first: Scores = {}
     latest: Scores = {}
-    best_briefs: Scores = {}
-    best: Scores = {}  # full; only release 0.1.0 wrote these, in place of those
-    latest_was_brief: bool = False
+    best: Scores = {}
+    latest_was_interim: bool = False  # training went on meanwhile
     judged: int = -1  # the last checkpoint that enough offices could compare with the best
     rise: float = 0
     chance: float = 0
-    by_sample: bool = False  # then that rise ends no job until all offices have been asked
     doubt: float = 0  # the latest one's rise, if too few could
-    offsets: dict[str, float] = {}  # each office's brief loss less the curve, when it last scored
+    ratios: dict[str, float] = {}  # each office's loss over the curve, when it last scored
     best_checkpoint: int = 0
     best_saved: int = 0  # its micro-batches and tokens
     best_tokens: int = 0
     best_steps: dict[str, int] = {}
-    best_among: int = 0
     rival: Candidate | None = None
     latest_checkpoint: int = -1
     points: tuple[LossPoint, ...] = ()
@@ -112,38 +104,36 @@ class History(Struct, frozen=True):
             best_saved=best.saved,
             best_tokens=best.tokens,
             best_steps=best.steps,
-            best_briefs=best.briefs,
-            best_among=best.among,
-            best={},
+            best=best.scores,
         )
 
     @property
     def _best(self) -> Candidate:
-        among = max(self.best_among, len(self.best))
         figures = self.best_tokens, 0, self.best_saved, self.best_steps
-        return Candidate(self.best_checkpoint, *figures, self.best_briefs, among)
+        return Candidate(self.best_checkpoint, *figures, self.best)
 
     @property
     def to_keep(self) -> set[int]:
         return {self.best_checkpoint, *([self.rival.number] if self.rival else [])}
 
-    def without(self, client: str) -> "History":
-        """Its held-out text may have changed, so no later score can be set against these."""
-        kept = ("first", "latest", "best_briefs", "best", "offsets")
-        tables = {name: dict(getattr(self, name)) for name in kept}
-        for table in tables.values():
-            table.pop(client, None)
-        full = _but(self.gathered.full, {client})
-        gathered = replace(self.gathered, full=full, briefs=_but(self.gathered.briefs, {client}))
-        rival = self.rival and self.rival.without({client})
-        return replace(self, **tables, gathered=gathered, rival=rival)
+    def without(self, *clients: str) -> "History":
+        """Their held-out text may have changed, so no later score can be set against these."""
+        gone = set(clients)
+        return replace(
+            self,
+            first=_but(self.first, gone),
+            latest=_but(self.latest, gone),
+            best=_but(self.best, gone),
+            ratios=_but(self.ratios, gone),
+            rival=self.rival and self.rival.without(gone),
+            gathered=replace(self.gathered, scores=_but(self.gathered.scores, gone)),
+        )
 
-    def gathered_for(self, checkpoint: int) -> Gathered:
-        return self.gathered if self.gathered.checkpoint == checkpoint else Gathered(checkpoint)
+    def gathered_for(self, checkpoint: int) -> Scores:
+        return self.gathered.scores if self.gathered.checkpoint == checkpoint else {}
 
-    def with_gathered(self, checkpoint: int, full: Scores, briefs: Scores) -> "History":
-        had = self.gathered_for(checkpoint)
-        return replace(self, gathered=Gathered(checkpoint, had.full | full, had.briefs | briefs))
+    def with_gathered(self, checkpoint: int, scores: Scores) -> "History":
+        return replace(self, gathered=Gathered(checkpoint, self.gathered_for(checkpoint) | scores))
 
     def with_batches(self, batches: int) -> "History":
         """With another number, the offices score the weights before training again."""
@@ -159,78 +149,65 @@ class History(Struct, frozen=True):
             return self
         loss = _pooled(scores)
         if both := (self.first.keys() & scores.keys()) - _differing(self.first, scores):
-            loss = self.points[0].loss + _pooled(scores, both) - _pooled(self.first, both)
+            loss = self.points[0].loss * _ratio(_pooled(scores, both), _pooled(self.first, both))
         return replace(self, first=scores, points=(LossPoint(0, 0, 0, loss), *self.points))
 
-    def with_scores(
-        self, scored: Candidate, full: Scores, briefs: Scores, voters: int
-    ) -> "History":
+    def with_scores(self, scored: Candidate, voters: int, interim: bool = False) -> "History":
         """`voters` is the number of the job's offices that might have scored."""
+        if scored.number == self.latest_checkpoint:
+            scored = replace(scored, scores=self.latest | scored.scores)
         history = replace(
             self,
             latest={},
             latest_checkpoint=scored.number,
-            latest_was_brief=bool(briefs and not full),
+            latest_was_interim=interim,
             doubt=0,
             gathered=Gathered(),
         )
-        if not briefs:
+        if not scored.scores:
             return history
-        history = history._with_briefs_of_best(full, briefs)._on_same_text(full, briefs)
-        history = history._judged(replace(scored, briefs=briefs), full, voters)
-        full, briefs = _reported(full), _reported(briefs)
-        points, loss = self.points, history._on_curve(full, briefs)
+        history = history._on_same_text(scored.scores)._judged(scored, voters)
+        scores = _reported(scored.scores)
+        points, loss = self.points, history._on_curve(scores)
         if loss is not None:
             earlier = (each for each in points if each.checkpoint != scored.number)
             point = LossPoint(scored.number, scored.tokens, scored.seconds, loss)
             points = _thinned([*earlier, point], history.best_checkpoint)
         # If all are new, the curve is taken to have been level, which at its start it never is.
-        placed = _sane(briefs) if loss is not None or points[-1].checkpoint else {}
-        offsets = {name: sums.mean - points[-1].loss for name, sums in placed.items()}
+        placed = _sane(scores) if loss is not None or points[-1].checkpoint else {}
         return replace(
             history,
-            first=history.first if self.points else _sane(full),
-            latest=full,
+            first=history.first if self.points else _sane(scores),
+            latest=scores,
             points=points,
-            offsets=history.offsets | offsets,
+            ratios=history.ratios | _ratios(placed, points[-1].loss),
         )
 
     def back_at_best(self) -> "History":
         """For a job that goes on from there, and scores it again."""
         points = tuple(each for each in self.points if each.checkpoint <= self.best_checkpoint)
-        level = points[-1].loss if points else 0
-        offsets = {name: sums.mean - level for name, sums in self.best_briefs.items()}
         rival = self.rival if self.rival and self.rival.number < self.best_checkpoint else None
         history = replace(self, latest={}, latest_checkpoint=-1, rise=0, rival=rival)
-        return replace(history, points=points, offsets=offsets)
+        ratios = _ratios(self.best, points[-1].loss) if points else {}
+        return replace(history, points=points, ratios=ratios)
 
-    def _with_briefs_of_best(self, full: Scores, briefs: Scores) -> "History":
-        """Each has moved since then by as much as its office's full score."""
-        both = (self.best.keys() & _sane(full).keys()) - _differing(self.best, full)
-        rises = {name: full[name].mean - self.best[name].mean for name in both}
-        moved = {
-            n: Sums(s.loss - s.tokens * rises[n], s.tokens) for n, s in briefs.items() if n in both
-        }
-        history = replace(self, best_briefs=self.best_briefs | moved, best=_but(self.best, both))
-        return replace(history, best_among=self._best.among)
-
-    def _on_same_text(self, full: Scores, briefs: Scores) -> "History":
+    def _on_same_text(self, scores: Scores) -> "History":
         """Another number of tokens is other text, as after a change of `held_out_batches`."""
         rival = self.rival
-        gone = _differing((rival.briefs if rival else {}) | self.best_briefs, briefs)
+        gone = _differing((rival.scores if rival else {}) | self.best, scores)
         return replace(
             self,
-            first=_but(self.first, _differing(self.first, full)),
-            best_briefs=_but(self.best_briefs, gone),
+            first=_but(self.first, _differing(self.first, scores)),
+            best=_but(self.best, gone),
             rival=rival and rival.without(gone),
-            offsets={name: each for name, each in self.offsets.items() if name not in gone},
+            ratios=_but(self.ratios, gone),
         )
 
-    def _judged(self, scored: Candidate, full: Scores, voters: int) -> "History":
-        best, rival, new = self._best, self.rival, replace(scored, briefs=_sane(scored.briefs))
-        if not (best.number or best.briefs) or scored.number == best.number:
+    def _judged(self, scored: Candidate, voters: int) -> "History":
+        best, rival, new = self._best, self.rival, replace(scored, scores=_sane(scored.scores))
+        if not (best.number or best.scores) or scored.number == best.number:
             history = self.with_best(new if scored.number != best.number else best.joined_by(new))
-            return replace(history, best=self.best, rise=0)
+            return replace(history, rise=0)
 
         history, rise = self, _rise(best, scored, voters)
         over_rival = _rise(rival, scored, voters) if rival and rival.number < new.number else None
@@ -239,8 +216,8 @@ class History(Struct, frozen=True):
             rise, over_rival = over_rival, rise
         if rise is None and self.began_untrained:
             # Offices that came after the best can still compare with no training at all.
-            base = _rise(Candidate(0, briefs=self.first), replace(scored, briefs=full), voters)
-            is_ruin = median_low(_rises(best.briefs, scored.briefs) or [0]) > DIVERGED_NATS
+            base = _rise(Candidate(0, scores=self.first), scored, voters)
+            is_ruin = median_low(_rises(best.scores, scored.scores) or [0]) > DIVERGED_NATS
             if (
                 base
                 and base.nats <= 0
@@ -249,8 +226,9 @@ class History(Struct, frozen=True):
                 return replace(history.with_best(new), rival=best, judged=new.number, rise=0)
             rise = base if base and base.nats > 0 else None
 
-        rises = _rises(best.briefs, scored.briefs)
-        is_no_worse = len(rises) >= _most_of(len(best.briefs)) and median_high(rises) <= 0
+        rises = _rises(best.scores, scored.scores)
+        can_tell = len(rises) >= _most_of(min(len(best.scores), voters))
+        is_no_worse = can_tell and median_high(rises) <= 0
         if is_no_worse and (rise is None or rise.nats <= 0):
             if not new.speaks_for(voters):
                 rival = best if best.speaks_for(voters) else rival
@@ -259,36 +237,32 @@ class History(Struct, frozen=True):
             return replace(history.with_best(new), rival=rival, judged=new.number, rise=0)
         if rise is not None:
             history = replace(history, rival=rival, judged=new.number)
-            return replace(history, rise=rise.nats, chance=rise.chance, by_sample=bool(new.among))
+            return replace(history, rise=rise.nats, chance=rise.chance)
         if rival and rival.number == new.number:
             rival = rival.joined_by(new)
-        elif rival is None or not rival.briefs or new.voices > rival.voices:
+        elif rival is None or len(new.scores) > len(rival.scores):
             rival = new
         return replace(history, rival=rival, doubt=median_low(rises or [0]))
 
-    def _on_curve(self, full: Scores, briefs: Scores) -> float | None:
+    def _on_curve(self, scores: Scores) -> float | None:
+        """Exact while the same offices score. Any that are away are taken to gain in proportion."""
         if not self.points:
-            return _pooled(full or briefs)
-        if both := self.first.keys() & full.keys():
-            return self.points[0].loss + _pooled(full, both) - _pooled(self.first, both)
-        level: Scores = {}
-        for name in briefs.keys() & self.offsets.keys():
-            tokens = self.first.get(name, briefs[name]).tokens  # its weight at the curve's ends
-            level[name] = Sums(tokens * (briefs[name].mean - self.offsets[name]), tokens)
-        return _pooled(level) if level else None
-
-    @property
-    def rose_far(self) -> bool:
-        return self.rise > max(DIVERGED_NATS, 2 * self.chance)
+            return _pooled(scores)
+        known, both = scores.keys() & self.ratios.keys(), scores.keys() & self.first.keys()
+        if both and (not known or scores.keys() == self.first.keys()):
+            return self.points[0].loss * _ratio(_pooled(scores, both), _pooled(self.first, both))
+        if not known:
+            return None
+        ratios = {x: Sums(self.ratios[x] * scores[x].tokens, scores[x].tokens) for x in known}
+        return _ratio(_pooled(scores, known), _pooled(ratios))
 
     @property
     def diverged(self) -> bool:
-        return self.rose_far and not self.by_sample
+        return self.rise > max(DIVERGED_NATS, 2 * self.chance)
 
     def ends_badly(self, checkpoint: int) -> bool:
         """A falling rate can hide most of a blow-up, and still leave a model far from the best."""
-        is_scored = self.judged == checkpoint and not self.latest_was_brief
-        return is_scored and self.rise > max(FINAL_NATS, self.chance)
+        return self.judged == checkpoint and self.rise > max(FINAL_NATS, self.chance)
 
     def better_than(self, checkpoint: int) -> int | None:
         """The best checkpoint, if it is clearly better. 0 is the base model."""
@@ -307,24 +281,35 @@ class History(Struct, frozen=True):
         """Each office's loss before training."""
         return {name: sums.mean for name, sums in self.first.items() if self.began_untrained}
 
-    @property
-    def afters(self) -> dict[str, float]:
-        is_newest = self.points and self.latest_checkpoint > 0
-        return {name: sums.mean for name, sums in self.latest.items() if is_newest}
+    def afters(self, checkpoint: int) -> dict[str, float]:
+        """Each office's loss, if it has scored that very checkpoint: an older loss misleads."""
+        return {name: sums.mean for name, sums in self._scores_of(checkpoint).items() if checkpoint}
 
     def before_and_after(self, checkpoint: int) -> tuple[float | None, float | None]:
-        """There is no "after" until that very checkpoint is scored: an older loss misleads."""
         if not self.points:
             return None, None
-        both = self.first.keys() & self.latest.keys()
-        if both and self.latest_checkpoint == checkpoint:
-            return _pooled(self.first, both), _pooled(self.latest, both)
+        scores = self._scores_of(checkpoint)
+        if both := self.first.keys() & scores.keys():
+            return _pooled(self.first, both), _pooled(scores, both)
         return self.points[0].loss, self.loss_of(checkpoint)
+
+    def _scores_of(self, checkpoint: int) -> Scores:
+        if checkpoint == self.latest_checkpoint:
+            return self.latest
+        return self.best if checkpoint == self.best_checkpoint else {}
 
 
 def _pooled(scores: Scores, names: Iterable[str] | None = None) -> float:
     sums = [scores[name] for name in sorted(scores if names is None else names)]
     return sum(each.loss for each in sums) / sum(each.tokens for each in sums)
+
+
+def _ratio(loss: float, to: float) -> float:
+    return max(loss, LEAST_LOSS) / max(to, LEAST_LOSS)
+
+
+def _ratios(scores: Scores, level: float) -> dict[str, float]:
+    return {name: _ratio(sums.mean, level) for name, sums in scores.items()}
 
 
 def _sane(scores: Scores) -> Scores:
@@ -342,8 +327,8 @@ def _differing(before: Scores, after: Scores) -> set[str]:
     return {name for name in both if before[name].tokens != after[name].tokens}
 
 
-def _but(scores: Scores, names: set[str]) -> Scores:
-    return {name: sums for name, sums in scores.items() if name not in names}
+def _but(table: dict[str, T], names: set[str]) -> dict[str, T]:
+    return {name: each for name, each in table.items() if name not in names}
 
 
 def _thinned(points: list[LossPoint], best: int) -> tuple[LossPoint, ...]:
@@ -364,9 +349,9 @@ def _rises(before: Scores, after: Scores) -> list[float]:
 
 def _rise(before: Candidate, after: Candidate, voters: int) -> Rise | None:
     """None if too few offices can tell."""
-    rises = sorted(_rises(before.briefs, after.briefs), reverse=True)
+    rises = sorted(_rises(before.scores, after.scores), reverse=True)
     agreeing = max(len(rises) // 2 + 1, _most_of(voters))
     if len(rises) < agreeing or not (before.speaks_for(voters) and after.speaks_for(voters)):
         return None
-    tokens = sum(each.tokens for name, each in after.briefs.items() if name in before.briefs)
+    tokens = sum(each.tokens for name, each in after.scores.items() if name in before.scores)
     return Rise(rises[agreeing - 1], CHANCE_NATS / sqrt(tokens))

@@ -97,9 +97,6 @@ class Score(Message, frozen=True):
     loss: Loss
     tokens: Number
     number: Number = 0  # of its Evaluate
-    # Of the first few micro-batches, which are all that a brief evaluation has. Or else the same.
-    brief_loss: Loss = 0
-    brief_tokens: Number = 0
 
 
 class Probe(Message, frozen=True):
@@ -248,7 +245,6 @@ class Evaluate(Message, frozen=True):
     block: BlockId
     payload: bytes = b""  # that block whole, if the client has not kept it
     number: int = 0  # rises when the server has given up waiting for an answer
-    brief: bool = False
     before: float | None = None  # its own loss before training
 
 

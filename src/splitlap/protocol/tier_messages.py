@@ -82,10 +82,9 @@ class BlownUp(Message, frozen=True):
 
 
 class Scored(Message, frozen=True):
-    scores: Scores
-    briefs: Scores
-    sampled: bool = False
-    goes_on: bool = False  # these are only the newest, of a full evaluation
+    """An office's score. With none, this server's part of the evaluation is over."""
+
+    scores: Scores = field(default_factory=dict)
 
 
 class Report(Message, frozen=True):
@@ -162,8 +161,6 @@ class Committed(Message, frozen=True):
 
 
 class StartEvaluation(Message, frozen=True):
-    enough: int | None = None  # clients; None: every one
-    brief: bool = False
     last: bool = False  # training is over, so it may have the whole budget
     before: dict[str, float] = field(default_factory=dict)  # each client's loss, for its own log
     latecomers: tuple[str, ...] = ()  # if any, only they score, and the weights before training

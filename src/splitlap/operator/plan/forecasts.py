@@ -28,9 +28,9 @@ from splitlap.operator.plan.timing import Bench, Timing
 from splitlap.profiles import OfficeProfile, Speed
 from splitlap.protocol.leader.checkpointing import interval
 from splitlap.protocol.leader.evaluator import (
-    ENOUGH_OFFICES,
     GAP_FOR_EACH_SECOND_TAKEN,
     LEAST_EVALUATION_GAP_SECONDS,
+    LEAST_GAP_FOR_EACH_SECOND_TAKEN,
     POINTS_A_JOB,
 )
 from splitlap.protocol.status import Stage
@@ -165,20 +165,18 @@ def forecast(
     by_servers = tier_busy > min(SATURATED, office_busy)
 
     seconds = model.seconds + (scale - 1) * lasted
-    # Only some offices score before the end, and after the start only one micro-batch each.
-    asked = min(1, ENOUGH_OFFICES / len(offices))
-    scorings = min(_checkpoints(job, timing, model, scale), _scorings(timing, model, seconds))
+    scorings = min(_checkpoints(job, timing, model, scale), _scorings(job, timing, model, seconds))
     traffic, busiest, scored, merge_bytes = [], 0.0, 0.0, 0.0
     for name, office in offices.items():
         trips, holding, sizes = scale * office.done, holdings[name], machines.sizes
         held_out = min(holding.held_out, job.train.scored_batches)
-        briefs = asked * scorings * min(1, held_out)
+        between = scorings * held_out
         sent, received = (scale * each for each in _merge_bytes(model, office))
-        scored, merge_bytes = scored + briefs, merge_bytes + sent + received
-        up = trips * (sizes[0] + sizes[2]) + sent + briefs * timing.evaluation_bytes
-        down = trips * (sizes[1] + sizes[3]) + received + briefs * timing.evaluation_bytes
+        scored, merge_bytes = scored + between, merge_bytes + sent + received
+        up = trips * (sizes[0] + sizes[2]) + sent + between * timing.evaluation_bytes
+        down = trips * (sizes[1] + sizes[3]) + received + between * timing.evaluation_bytes
         busiest = max(busiest, _carrying(office.link, max(up, down)))
-        at_both_ends = (asked + 1) * held_out * timing.evaluation_bytes
+        at_both_ends = 2 * held_out * timing.evaluation_bytes
         up, down = up + at_both_ends, down + at_both_ends + office.depth.block * timing.block_bytes
         tokens = trips * holding.tokens / holding.micro_batches
         traffic.append(Traffic(name, office.link, round(tokens), round(up), round(down)))
@@ -372,11 +370,13 @@ def _checkpoints(job: Job, timing: Timing, model: Model, scale: float) -> float:
     return math.floor(max(by_versions, scale * model.seconds / interval(settings, each)))
 
 
-def _scorings(timing: Timing, model: Model, seconds: float) -> float:
+def _scorings(job: Job, timing: Timing, model: Model, seconds: float) -> float:
     """Between the first and the last, if checkpoints come often enough."""
-    each = model.machines.forward.of(1) + max(
+    lanes = model.machines.costs.lanes * job.local.servers
+    each = model.machines.forward.of(1) * math.ceil(len(model.offices) / lanes) + max(
         2 * _carrying(office.link, timing.evaluation_bytes) + office.link.rtt_ms / 1000
         for office in model.offices
     )
+    each *= job.train.scored_batches
     gap = min(GAP_FOR_EACH_SECOND_TAKEN * each, seconds / POINTS_A_JOB)
-    return seconds // max(LEAST_EVALUATION_GAP_SECONDS, gap)
+    return seconds // max(LEAST_EVALUATION_GAP_SECONDS, LEAST_GAP_FOR_EACH_SECOND_TAKEN * each, gap)

@@ -194,9 +194,7 @@ class Leader(Core):
         self.cadence.note_commit(now - checkpoint.cut_at)
         self.measures.count_work()
         self._move_clients()
-        self.evaluator.overtaken = True
-        due = now >= self.evaluator.due_at or self.evaluator.in_doubt
-        if due and not (self._request or self.measures.ending()):
+        if now >= self.evaluator.due_at and not (self._request or self.measures.ending()):
             self.evaluator.score(record, now)
         self.log(
             "commit",
@@ -294,10 +292,8 @@ class Leader(Core):
         has_work = has_work or bool(self.measures.reread and self.open is None)
         if self._start_unscored and started and ending in (None, "regroup", "diverged"):
             self._score_start(has_work, hurry=diverged)
-        # The base model's score must be in the first checkpoint, or a rollback would lose it.
-        waits = diverged or self.evaluator.in_doubt or ending or not self.measures.record.trained
-        waits = waits or self.evaluator.is_at_scored_start  # or that model has no score to defend
-        can_cut = self.open is None and not (self.evaluator.scoring and waits)
+        waits = self.evaluator.scoring if diverged else self.evaluator.holds_up_cut(now)
+        can_cut = self.open is None and not waits
         if diverged and can_cut:
             self._finish("diverged")
             return
@@ -333,7 +329,7 @@ class Leader(Core):
         elif full or (idle and batching.total("done")):
             in_time = oldest < oldest_before_merge(bound)
             self._close(merge=wants_merge and in_time and batching.has_mixed_merge())
-        elif ending and idle and can_cut and not has_work:
+        elif ending and idle and can_cut and not (has_work or self.evaluator.scoring):
             self._wrap_up(ending)
         elif bound or (admitting and not overdue):
             for server, count in batching.grant(self.batch, slow, self.placement.paces).items():
@@ -359,7 +355,7 @@ class Leader(Core):
         patience = self._gather_seconds if is_void else self._patience
         returning = self.now - self._began_at < patience
         away = self.measures.roster - self.directory.owners.keys() - self.directory.suspects.keys()
-        scored = self.history.gathered_for(self.measures.record.trained).full
+        scored = self.history.gathered_for(self.measures.record.trained)
         return returning and bool(away - scored.keys())
 
     def _send_plan(self, admitting: bool, collecting: bool) -> None:

@@ -1,6 +1,5 @@
 """The leader's part in held-out loss: has the servers score a checkpoint, and keeps the history."""
 
-from collections import Counter
 from collections.abc import Sequence
 from math import log
 
@@ -15,8 +14,9 @@ from splitlap.protocol.ledger import Record
 LEAST_EVALUATION_GAP_SECONDS = 45
 POINTS_A_JOB = 15  # at the least, if checkpoints come often enough
 GAP_FOR_EACH_SECOND_TAKEN = 30
-ENOUGH_OFFICES = 32  # for a median that a few false scores cannot move
-KEEP_SECONDS = 3  # of a full evaluation, that a crash may cost
+LEAST_GAP_FOR_EACH_SECOND_TAKEN = 4  # even if that leaves the job fewer points
+BASE_AWAITED_SECONDS = 15  # by the first checkpoint
+KEEP_SECONDS = 3  # of an evaluation, that a crash may cost
 EPOCHS_ALL_SCORED, EPOCHS_GROWTH = 4, 1.3  # later ones are scored at ever longer gaps
 
 
@@ -28,14 +28,10 @@ class Evaluator:
         self._start = start = measures.record
         self.history = start.history.with_batches(measures.job.train.scored_batches)
         self.loss_rose = self.history.diverged
-        is_latest = start.history.latest_checkpoint == start.trained > 0
-        self._start_was_scored = is_latest and not start.history.latest_was_brief
+        self._start_was_scored = start.history.latest_checkpoint == start.trained > 0
         self.scoring: Record | None = None
-        self.overtaken = False  # by a commit, so perhaps only a few offices score
-        self.in_doubt = False  # a few saw a rise, and the next evaluation is to hear them all
-        self.due_at = self._began_at = self._kept_at = measures.now
-        self._brief = False
-        self._parts: dict[str, t.Scored] = {}
+        self.due_at = self._began_at = self._kept_at = self._rests_until = measures.now
+        self._awaited: set[str] = set()  # servers
         self._latecomers: tuple[str, ...] = ()
         self._caught_up: set[str] = set()  # who has been asked to score the untrained weights
         self._asked: set[str] | None = None  # to score the last checkpoint, while that goes on
@@ -49,12 +45,17 @@ class Evaluator:
 
     @property
     def is_at_scored_start(self) -> bool:
-        """No step has been saved since the ending that the job was resumed from."""
+        """No step has been saved since the scored checkpoint that the job went on from."""
         return self._start_was_scored and self.measures.record.saved == self._start.saved
+
+    def holds_up_cut(self, now: float) -> bool:
+        """A rollback can go on scoring only the newest checkpoint, or the base at some cost."""
+        is_first = not self.measures.record.trained and now - self._began_at < BASE_AWAITED_SECONDS
+        return self.scoring is not None and (is_first or self.is_at_scored_start)
 
     def seconds_to_spare(self, now: float) -> float:
         """Until the next evaluation."""
-        return 0 if self.scoring or self.in_doubt else max(0, self.due_at - now)
+        return 0 if self.scoring else max(0, self.due_at - now)
 
     def wants_checkpoint(self) -> bool:
         """Overfitting goes by epochs and not by the clock, so even a short job must have a best."""
@@ -75,56 +76,53 @@ class Evaluator:
 
     def score_last(self, newest: Record, now: float) -> bool:
         """Like `score`. First, those who missed the start score the weights before training."""
-        if self.scoring is None:
-            unscored = self._present().keys() - self.history.befores.keys() - self._caught_up
+        if self.scoring is None and not self._owes_base(newest):
+            unscored = self._present() - self.history.befores.keys() - self._caught_up
             self._caught_up |= unscored
             has_use = newest.trained or self.history.began_untrained
             self._latecomers = tuple(sorted(unscored)) if has_use else ()
             if self._latecomers:
-                done = frozenset(self.history.gathered_for(0).full)
+                done = frozenset(self.history.gathered_for(0))
                 order = t.StartEvaluation(last=True, latecomers=self._latecomers, done=done)
                 self._begin(newest, order, now)
         return bool(self._latecomers) or self.score(newest, now, last=True)
 
     def score_start(self, start: Record, now: float) -> None:
         """Again, if many of the offices here are new or have reread, and so could not compare."""
-        history, present = self.history, self._present().keys()
-        known = present & {*history.best_briefs, *history.best}
+        history, present = self.history, self._present()
+        known = present & history.best.keys()
         is_same_text = self._start.history.batches in (None, history.batches)
         can_compare = is_same_text and 2 * len(known) > len(present)
         if self.is_at_scored_start and present and not can_compare:
-            self.overtaken = self._brief = False
-            self._begin(start, t.StartEvaluation(self._at_each_server(ENOUGH_OFFICES)), now)
+            done = frozenset(history.gathered_for(start.trained))
+            self._begin(start, t.StartEvaluation(done=done), now)
         else:
             self.score(start, now)
 
     def score(self, newest: Record, now: float, last: bool = False) -> bool:
         """Returns whether that checkpoint's score is still to come."""
         history = self.history
-        again = self.in_doubt or (last and history.latest_was_brief)
+        again = last and history.latest_was_interim
         if history.latest_checkpoint >= newest.trained and not again:
             return False
-        if self.scoring is None:
-            self.overtaken = False
-            self._brief = bool(history.offsets) and not last
+        if self.scoring is None and self._owes_base(newest):
+            present, done = tuple(sorted(self._present())), frozenset(history.gathered_for(0))
+            self._begin(Record(), t.StartEvaluation(last, latecomers=present, done=done), now)
+        elif self.scoring is None:
             self._asked = {*(self._asked or ()), *self._present()} if last else None
-            enough = None if last or self.in_doubt else self._at_each_server(ENOUGH_OFFICES)
             befores = history.befores if last else {}
-            done = frozenset(() if self._brief else history.gathered_for(newest.trained).full)
-            self._begin(
-                newest, t.StartEvaluation(enough, self._brief, last, befores, done=done), now
-            )
+            done = frozenset(history.gathered_for(newest.trained))
+            self._begin(newest, t.StartEvaluation(last, befores, done=done), now)
         return True
 
-    def _present(self) -> dict[str, str]:
-        """The offices that can score now, with their servers."""
-        return {c: s for c, s in self.directory.owners.items() if c in self.directory.scorers}
+    def _owes_base(self, newest: Record) -> bool:
+        """Checkpoints overtook its evaluation, and then the generation ended."""
+        is_unscored = self.history.latest_checkpoint < 0 and not self.history.points
+        return is_unscored and bool(newest.trained and self._present())
 
-    def _at_each_server(self, offices: int) -> int:
-        """So that they are that many in all, even if some servers have few."""
-        counts = Counter(self._present().values()).values()
-        enough = (n for n in range(1, offices) if sum(min(n, x) for x in counts) >= offices)
-        return next(enough, offices)
+    def _present(self) -> set[str]:
+        """The offices that can score now."""
+        return self.directory.scorers & self.directory.owners.keys()
 
     def _voters(self) -> int:
         """Those that have never come have a say only while the job may yet hear it."""
@@ -134,7 +132,7 @@ class Evaluator:
         return len(offices - (directory.answered - directory.scorers))
 
     def _begin(self, record: Record, order: t.StartEvaluation, now: float) -> None:
-        self.scoring, self._began_at, self._parts = record, now, {}
+        self.scoring, self._began_at, self._awaited = record, now, set(self.servers)
         self._outdated, self._kept_at = set(), now
         for server in self.servers:
             self.core.emit(ToShard(server, order))
@@ -142,46 +140,34 @@ class Evaluator:
     def take(self, server: str, part: t.Scored, now: float) -> None:
         if self.scoring is None:
             return
-        if part.goes_on:
+        if part.scores:
             self._gather(self.scoring, part, now)
             return
-        self._parts[server] = part
-        if len(self._parts) < len(self.servers):
+        self._awaited.discard(server)
+        if self._awaited:
             return
         record, self.scoring = self.scoring, None
         if self._latecomers:
             self._latecomers = ()
             if not self.history.began_untrained:
-                self.history = self.history.with_base(self.history.gathered_for(0).full)
+                self.history = self.history.with_base(self.history.gathered_for(0))
             return
-        parts, gathered = self._parts.values(), self.history.gathered_for(record.trained)
-        full, briefs = gathered.full, gathered.briefs
-        if self._asked is not None and self._present().keys() - self._asked - full.keys():
+        scores, is_interim = self.history.gathered_for(record.trained), self._asked is None
+        if self._asked is not None and self._present() - self._asked - scores.keys():
             return  # some came back meanwhile, and `score_last` asks them next
-        if self._brief:
-            full = {}
-            briefs = {c: x for p in parts for c, x in p.briefs.items() if c not in self._outdated}
-        few = self.overtaken or any(part.sampled for part in parts)
-        among = max(len(self._present()), len(briefs)) if few else 0
-        scored = Candidate(
-            record.trained,
-            record.tokens_saved,
-            record.seconds,
-            record.saved,
-            record.steps,
-            {},
-            among,
-        )
-        history = self.history.with_scores(scored, full, briefs, self._voters())
-        self.in_doubt = few and history.judged == scored.number and history.rose_far
+        figures = record.tokens_saved, record.seconds, record.saved, record.steps
+        scored = Candidate(record.trained, *figures, scores)
+        history = self.history.with_scores(scored, self._voters(), is_interim)
         self.history, self.loss_rose = history, history.diverged
-        if briefs and (loss := history.loss_of(scored.number)) is not None:
+        if scores and (loss := history.loss_of(scored.number)) is not None:
             self.core.log("evaluate", checkpoint=record.number, loss=loss)
         elif record is self._start and not history.points:
             # Nothing speaks against the checkpoint that we began from, so never go back beyond it.
             self.history = history.with_best(scored)
-        gap = GAP_FOR_EACH_SECOND_TAKEN * (now - self._began_at)
-        self.due_at = max(now, self._began_at + max(LEAST_EVALUATION_GAP_SECONDS, gap))
+        took = now - self._began_at
+        self._rests_until = self._began_at + LEAST_GAP_FOR_EACH_SECOND_TAKEN * took
+        gap = max(LEAST_EVALUATION_GAP_SECONDS, GAP_FOR_EACH_SECOND_TAKEN * took)
+        self.due_at = max(now, self._began_at + gap)
 
     def _gather(self, record: Record, part: t.Scored, now: float) -> None:
         if not self._outdated.isdisjoint(part.scores):
@@ -190,14 +176,15 @@ class Evaluator:
             self.history = self.history.with_first(part.scores)
         else:
             number = 0 if self._latecomers else record.trained
-            self.history = self.history.with_gathered(number, part.scores, part.briefs)
-        if now - self._kept_at >= KEEP_SECONDS:
+            self.history = self.history.with_gathered(number, part.scores)
+        can_go_on = record.trained in (0, self.measures.record.trained)  # in another generation
+        if can_go_on and now - self._kept_at >= KEEP_SECONDS:
             self._kept_at = now
             self.core.emit(KeepScores())
 
     def expect(self, job_seconds: float) -> None:
         gap = max(LEAST_EVALUATION_GAP_SECONDS, job_seconds / POINTS_A_JOB)
-        self.due_at = min(self.due_at, self._began_at + gap)
+        self.due_at = min(self.due_at, max(self._began_at + gap, self._rests_until))
 
 
 def _stage(epochs: float) -> int:

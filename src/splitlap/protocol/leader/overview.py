@@ -64,7 +64,7 @@ def overview(leader: Leader, tokens_per_second: float, progress_per_second: floa
         ],
         servers=servers,
     )
-    befores, afters = leader.history.befores, leader.history.afters
+    befores, afters = leader.history.befores, leader.history.afters(status.checkpoint)
     for office in status.clients:
         office.loss_before, office.loss_after = befores.get(office.name), afters.get(office.name)
     if leader.finished and leader.has_diverged:

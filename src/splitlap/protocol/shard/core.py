@@ -113,6 +113,7 @@ class Shard(Core):
                     self.expel(link, "it sent more held-out micro-batches than the job asks for")
             case m.Score(number=number) if self.scoring.awaits(session, number):
                 self.scoring.take_score(session, message, now)
+                self.desk.review(session)
             case m.Load(load):
                 session.load = load
                 self.desk.workload.note_computing(load.compute_seconds)
@@ -186,7 +187,7 @@ class Shard(Core):
                 for session in self._sessions_of(client):
                     session.moving_to = self.addresses[server]
                     if urgent:
-                        self.scoring.due.pop(session, None)
+                        self.scoring.leave_out(session)
                     self.desk.review(session)
             case t.Committed():
                 self._announce_saved(message)
@@ -244,7 +245,6 @@ class Shard(Core):
     def _announce_saved(self, committed: t.Committed) -> None:
         self.checkpoint = committed.checkpoint
         self.feed.committed()
-        self.scoring.skip_the_rest()
         for session in self.sessions.values():
             if account := committed.accounts.get(session.client):
                 self.emit(ToClient(session.link, m.Saved(self.checkpoint, account)))
@@ -343,7 +343,7 @@ class Shard(Core):
         return bool(ledger.unsent(session.ledger, self.job.train.epochs).edges)
 
     def _has_work_for(self, session: Session) -> bool:
-        return self.scoring.involves(session) or bool(session.trips or session.uncollected)
+        return session.is_scoring or bool(session.trips or session.uncollected)
 
     def _advance(self) -> None:
         pipeline, now = self.pipeline, self.now

@@ -1,15 +1,14 @@
-"""A server's part in scoring the newest checkpoint on its clients' held-out text."""
+"""A server's part in scoring a checkpoint on its clients' held-out text."""
 
 from collections.abc import Collection, Iterable
 from math import ceil
 from statistics import median_low
-from zlib import crc32
 
 from splitlap.job import Train
 from splitlap.protocol import messages as m
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Core, Send
-from splitlap.protocol.evaluation import Scores, Sums
+from splitlap.protocol.evaluation import Sums
 from splitlap.protocol.ledger import UNTRAINED
 from splitlap.protocol.shard.admission import Budget, Costs
 from splitlap.protocol.shard.effects import HeldOutPass, ToClient
@@ -30,13 +29,9 @@ class Scoring:
         self.most_tokens = MOST_HELD_OUT_BATCHES * train.micro_batch * train.sequence_length
         self.due: dict[Session, None] = {}  # these wait for room in the budget
         self._under_way: dict[Session, float] = {}  # when each was last asked for something
-        self._most_under_way, self._sampled = 1, False
-        self._scores: Scores | None = None
-        self._briefs: Scores = {}
-        self._order = t.StartEvaluation()
+        self._most_under_way = 1
+        self._order: t.StartEvaluation | None = None
         self._queue: list[tuple[Session, bytes]] = []
-        self._queued_since = 0.0  # when it was last empty
-        self._beyond_sample: set[Session] = set()
 
     @property
     def needs_room(self) -> bool:
@@ -49,18 +44,14 @@ class Scoring:
         able = [session for session in sessions if session.held_out]
         if order.latecomers:
             able = [session for session in able if session.client in order.latecomers]
-        most = max(order.enough or len(able), 0 if order.brief else self._fitting(False))
-        self._briefs, self._order = {}, order
-        self._sampled = most < len(able)
-        # The same clients each time, since only their own scores compare.
-        able.sort(key=lambda session: crc32(session.client.encode()))
-        self._beyond_sample = set(able[order.enough or most : most])
-        self._scores = {}
-        self.due = dict.fromkeys(each for each in able[:most] if each.client not in order.done)
+        self._order = order
+        self.due = dict.fromkeys(each for each in able if each.client not in order.done)
+        for session in self.due:
+            session.is_scoring = True
         self._block = m.Block(UNTRAINED, untrained, True, False) if untrained else self.feed.saved
 
     def advance(self, draining: bool, now: float) -> None:
-        if self._scores is None:
+        if self._order is None:
             return
         self._most_under_way = self._fitting(draining)
         while self.needs_room and self.budget.reserve(self.costs.evaluation_bytes):
@@ -70,31 +61,24 @@ class Scoring:
             self.feed.catch_up(session)
             lacking = b"" if self._block.id in session.kept else self._block.payload
             number, before = session.evaluations_missed, self._order.before.get(session.client)
-            order = m.Evaluate(self._block.id, lacking, number, self._order.brief, before)
+            order = m.Evaluate(self._block.id, lacking, number, before)
             self._ask(session, order, now)
         if not self.due and not self._under_way:
-            self.core.emit(Send(t.Scored(self._scores, self._briefs, self._sampled)))
-            self._scores = None
-
-    def skip_the_rest(self) -> None:
-        """Clients that have not begun cannot score a checkpoint once a newer one replaces it."""
-        self.due = {}
+            self.core.emit(Send(t.Scored()))
+            self._order = None
 
     def leave_out_stragglers(self, sessions: Collection[Session], now: float) -> list[Session]:
-        """The first save and the job's end wait for scores, but not for those of a poor link.
-
-        Nor for more than a sample, if this server is behind. The others make up for it at the end.
-        """
+        """The first save and the job's end wait for scores, but not for those of a poor link."""
         usual = median_low(each.turnaround for each in sessions) if self._under_way else 0
         since = now - max(LEAST_SECONDS_AWAITED, TURNAROUNDS_AWAITED * usual)
         late = [each for each, at in self._under_way.items() if each.owes_held_out and at < since]
-        if now - self._queued_since > LEAST_SECONDS_AWAITED:
-            surplus = [each for each, _ in self._queue if each in self._beyond_sample]
-            late, self._sampled = late + surplus, self._sampled or bool(surplus)
         for session in late:
-            session.evaluations_missed += 1
-            self.stop(session)
+            self.leave_out(session)
         return late
+
+    def leave_out(self, session: Session) -> None:
+        session.evaluations_missed += session in self._under_way
+        self.stop(session)
 
     def awaits(self, session: Session, number: int) -> bool:
         return session.owes_held_out and number == session.evaluations_missed
@@ -102,19 +86,11 @@ class Scoring:
     def take_activation(self, session: Session, payload: bytes, now: float) -> None:
         session.owes_held_out, session.heard_at = False, now
         session.evaluated += 1
-        if not self._queue:
-            self._queued_since = now
         self._queue.append((session, payload))
 
     def take_score(self, session: Session, score: m.Score, now: float) -> None:
-        if self._scores is not None and 0 < score.tokens <= self.most_tokens:
-            self._scores[session.client] = whole = Sums(score.loss, score.tokens)
-            has_brief = 0 < score.brief_tokens <= score.tokens
-            brief = Sums(score.brief_loss, score.brief_tokens) if has_brief else whole
-            self._briefs[session.client] = brief
-            if not self._order.brief:
-                news = t.Scored({session.client: whole}, {session.client: brief}, goes_on=True)
-                self.core.emit(Send(news))
+        if 0 < score.tokens <= self.most_tokens:
+            self.core.emit(Send(t.Scored({session.client: Sums(score.loss, score.tokens)})))
         session.heard_at = now
         self.stop(session)
 
@@ -132,15 +108,11 @@ class Scoring:
 
     def stop(self, session: Session) -> None:
         self.due.pop(session, None)
-        self._beyond_sample.discard(session)
-        session.owes_held_out = False
+        session.owes_held_out = session.is_scoring = False
         if session in self._under_way:
             del self._under_way[session]
             self.budget.release(self.costs.evaluation_bytes)
             self._queue = [each for each in self._queue if each[0] is not session]
-
-    def involves(self, session: Session) -> bool:
-        return session in self.due or session in self._under_way
 
     def _fitting(self, draining: bool) -> int:
         room = self.budget.total if draining else int(BUDGET_SHARE * self.budget.total)

@@ -79,6 +79,7 @@ class Session:
     collect_versions: int = 1  # from a Collect to the close after its answer
     misses: int = 0  # merges that made its work too old; work that was under way counts once
     missed_at: int = 0
+    is_scoring: bool = False  # or waiting for its turn to
     owes_held_out: bool = False
     granted_at_collect: int = 0  # its credit when it was last asked for each of those
     granted_at_held_out: int = 0
@@ -108,7 +109,8 @@ class Session:
     @property
     def room(self) -> int:
         """The credit that it could use, if the data plan and the budget allow."""
-        if self.ended or self.moving_to is not None or self.unflushed > self.window:
+        is_leaving = self.moving_to is not None and not self.is_scoring
+        if self.ended or is_leaving or self.unflushed > self.window:
             return 0
         window = 1 if self.starting else self.window
         # A client answers in order, so it has used none of the credit that followed a request.
