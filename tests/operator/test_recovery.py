@@ -8,6 +8,7 @@ from pathlib import Path
 import msgspec
 import pytest
 from msgspec.structs import replace
+from ports import reserved_address
 
 from splitlap.cli.main import main
 from splitlap.errors import UserError
@@ -33,8 +34,8 @@ S0, S1, BACKUP = Path("s0"), Path("s1"), Path("backup")
 
 def new_cluster(name):
     cluster = init_cluster(Path(name), JOB, RegistrySettings(path=f"{name}/registry.sqlite"))
-    for port, server in enumerate((S0, S1), 1):
-        cluster.invite_server(server.name, f"127.0.0.1:{port}", server.with_suffix(".invite"))
+    for server in S0, S1:
+        cluster.invite_server(server.name, reserved_address(), server.with_suffix(".invite"))
     cluster.invite_client("office", Path("office.invite"))
     return cluster
 
@@ -453,10 +454,6 @@ def test_a_running_servers_name_is_still_in_use_after_a_recovery(cluster):
     assert cluster.in_use(["s0"]) == ["s0"]
 
 
-def still_open(reason, raises=AssertionError):
-    return pytest.mark.xfail(strict=True, raises=raises, reason=reason)
-
-
 def test_revoke_does_not_go_by_a_registry_that_has_lost_its_data(cluster):
     commit(cluster, write(S0, 1))
     look(S0)
@@ -473,7 +470,6 @@ def test_going_back_to_a_backup_keeps_the_model_held_back(cluster, monkeypatch):
     assert control.current_job(Path("cluster")).clients.fetch == "approved"
 
 
-@still_open("--checkpoint names only the current job's", UserError)
 def test_a_backup_can_be_restored_into_a_registry_that_has_moved_to_the_next_job(
     cluster, monkeypatch
 ):
@@ -482,8 +478,14 @@ def test_a_backup_can_be_restored_into_a_registry_that_has_moved_to_the_next_job
     commit(cluster, write(S0, 8), final=ENDED)
     job = next_job(cluster, 2)
     commit(cluster, write(job_folder(S0, job), 1), job=job, turn=1)
-    recovered(BACKUP, number=2)
-    assert control.list_jobs(Path("cluster"))[0].commit.newest == first.reference
+    look(S0)
+    with pytest.raises(UserError, match=r"checkpoint 1 was saved.*Here: 2 of job 1\."):
+        recovered(BACKUP)
+    assert recovered(BACKUP, number=2) == ()
+    earlier, _ = control.list_jobs(Path("cluster"))
+    assert (earlier.commit.checkpoints, earlier.commit.final.ending) == ((first,), "stopped")
+    assert sorted(each.number for each in look(S0).record.strays) == [1, 8]
+    back_up(monkeypatch, S0)
 
 
 def test_a_running_server_learns_what_a_recovery_gives_back_to_an_earlier_job(cluster):
@@ -505,3 +507,101 @@ def test_a_recovery_brings_back_no_dismissal_that_a_resume_has_ended(cluster, mo
     control.resume(Path("cluster"), JOB)
     recovered(BACKUP, number=2)
     assert not read_dismissed(cluster.registry)
+
+
+def save(cluster, folder, count):
+    """One generation, as a leader commits it. The last three checkpoints are kept."""
+    old = read_commit(cluster.shared)[0]
+    first, generation = old.next_checkpoint, old.generation + 1
+    store, kept = CheckpointStore(job_folder(folder, old.job) / "checkpoints"), old.checkpoints
+    for number in range(first, first + count):
+        files = {"job.json": msgspec.json.encode(JOB), "weights": bytes(store.folder)}
+        reference, files = seal(number, generation, files)
+        store.write(reference, files)
+        kept += (Kept(reference, (folder.name,)),)
+    new = replace(old, generation=generation, checkpoints=kept, next_checkpoint=first + count)
+    new = replace(new.after(old), checkpoints=kept[-3:])
+    cluster.shared.put(HEAD_KEY, msgspec.json.encode(new))
+    return new.checkpoints
+
+
+@pytest.mark.parametrize("left_by", [None, "restore", "recovery"])
+def test_a_backup_gives_up_a_checkpoint_only_for_its_descendant(cluster, monkeypatch, left_by):
+    save(cluster, S0, 1)
+    look(S0)
+    snapshot = cluster.shared.get(HEAD_KEY).value
+    first, _, last = save(cluster, S1, 2)
+    back_up(monkeypatch, S0, S1)
+    if left_by == "restore":
+        cluster.shared.put(HEAD_KEY, snapshot)
+    elif left_by:
+        recovered(S0, number=1)
+    for _ in range(2):
+        save(cluster, S0, 5)
+        back_up(monkeypatch, S0)
+        assert bool(Folders([BACKUP]).files(last.reference)) == bool(left_by)
+        assert not Folders([BACKUP]).files(first.reference)
+
+
+def test_a_backup_is_not_overwritten_with_less_of_an_earlier_job(cluster, monkeypatch):
+    commit(cluster, write(S0, 9), final=ENDED)
+    back_up(monkeypatch, S0)
+    commit(cluster, write(S1, 1), final=ENDED)
+    next_job(cluster, 2)
+    with pytest.raises(UserError, match="newer than the registry"):
+        back_up(monkeypatch, S1)
+
+
+@pytest.mark.parametrize("saved_since", [0, 1, 9])
+def test_a_second_recovery_brings_back_nothing_that_the_first_gave_up(cluster, saved_since):
+    save(cluster, S0, 1)
+    look(S0)
+    for _ in range(3):
+        save(cluster, S1, 2)
+    look(S1)
+    lose(cluster)
+    kept = recovered(S0, number=1)
+    if saved_since:
+        kept = save(cluster, S0, saved_since)
+    look(S0)
+    assert recovered(S0, S1) == kept
+
+
+def test_a_job_that_was_given_up_does_not_take_its_number_back(cluster):
+    commit(cluster, write(S0, 1), final=ENDED)
+    look(S0)
+    next_job(cluster, 2), save(cluster, S1, 1), look(S1)
+    lose(cluster)
+    recovered(S0, number=1)
+    next_job(cluster, 3), save(cluster, S0, 1), look(S0)
+    recovered(S0, S1)
+    assert [each.job.seed for each in control.list_jobs(Path("cluster"))] == [7, 3]
+
+
+def test_a_backup_of_a_history_that_was_saved_past_can_be_named(cluster, monkeypatch):
+    save(cluster, S0, 1)
+    snapshot = cluster.shared.get(HEAD_KEY).value
+    *_, last = save(cluster, S1, 2)
+    back_up(monkeypatch, S0, S1)
+    cluster.shared.put(HEAD_KEY, snapshot)
+    save(cluster, S0, 3)
+    look(S0)
+    assert recovered(BACKUP, number=3)[-1] == last
+    recovered(BACKUP, S0)
+    assert control.kept_checkpoints(Path("cluster")) == [1, 3]
+
+
+@pytest.mark.parametrize("source", [BACKUP, S1])
+def test_going_back_lists_only_what_the_folders_know_of(cluster, monkeypatch, source):
+    """S0 is down. A server's record lists what the others hold, and a backup's does not."""
+    save(cluster, S0, 2)
+    earlier = save(cluster, S1, 1)
+    next_job(cluster, 2)
+    save(cluster, S0, 2)
+    kept = save(cluster, S1, 1)
+    look(S0), look(S1)
+    back_up(monkeypatch, S0, S1)
+    recovered(source, number=3)
+    listed = [each.commit.checkpoints for each in control.list_jobs(Path("cluster"))]
+    assert listed == ([earlier, kept] if source == S1 else [earlier[-1:], kept[::2]])
+    assert len(look(S0).record.strays) == (0 if source == S1 else 3)

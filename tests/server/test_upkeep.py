@@ -40,6 +40,7 @@ from splitlap.storage.files import locked
 from splitlap.storage.jobs import add_job, move_on
 from splitlap.storage.ownership import store_of
 from splitlap.storage.registry import RegistrySettings, RegistryUnavailable
+from splitlap.storage.registry_copy import read_copy, write_copy
 from splitlap.wire.channel import ChannelClosed
 from splitlap.wire.sockets import split_address
 
@@ -544,6 +545,37 @@ def test_work_that_unaware_servers_saved_past_is_kept_and_reported(story, outdat
         await tier.start("a")
         shutil.rmtree("a/checkpoints")
         assert "does not list" not in await tier.notice()
+
+
+@pytest.mark.parametrize("outdated", [True, False])
+def test_a_copy_is_kept_if_its_server_died_before_noting_the_commit(story, outdated):
+    @story
+    async def _(tier):
+        await tier.start("a", "x")
+        await lead(tier, "a", 1, ("a", "x"))
+        snapshot = tier.cluster.shared.get(HEAD_KEY).value
+        tier.stop("x")
+        work = await lead(tier, "a", 1, ("x",))
+        tier.stop("a")
+        if outdated:
+            tier.cluster.shared.put(HEAD_KEY, snapshot)
+        await tier.start("x")
+        await lead(tier, "x", 3, ("x",))
+        await upkeep.prune(tier.nodes["x"].watch, copies := tier.nodes["x"].copies)
+        assert copies.store.has(work) == outdated
+
+
+def test_going_back_gives_up_nothing_else_that_a_running_server_has(story):
+    @story
+    async def _(tier):
+        await tier.start("a")
+        tier.save(3, "a")
+        await tier.look()
+        shutil.copytree("a", "copied")
+        shutil.rmtree(store_of(Path("copied"), "1").path(tier.kept[0].reference))
+        write_copy(Path("copied"), replace(read_copy(Path("a")), commit=Commit()))
+        assert await tier.run("recover cluster --from copied --checkpoint 2") == 0
+        assert read_commit(tier.cluster.shared)[0].checkpoints == (*tier.kept[:2],)
 
 
 class Training:

@@ -5,6 +5,7 @@ from pathlib import Path
 
 from splitlap.cli.common import add_cluster_argument
 from splitlap.cli.etcd import add_etcd_arguments, etcd_settings
+from splitlap.job import job_number
 from splitlap.operator.cluster import Cluster, reaching_registry
 from splitlap.operator.control import cluster_folder
 from splitlap.operator.recovery import recover
@@ -36,11 +37,15 @@ def run(arguments: argparse.Namespace) -> int:
         cluster.keep_settings()
     with reaching_registry():
         roster = cluster.roster.read()
+        *earlier, _ = cluster.commits()
     number = commit.start.number if commit.start else 0
     print(
         f"The registry is at checkpoint {number}, with {len(roster.servers)} servers and "
         f"{len(roster.clients)} offices. Whoever was revoked stays out."
     )
+    for each in earlier:
+        if arguments.checkpoint is not None and each.recovered_at == commit.recovered_at:
+            print(f"Job {job_number(each.job)} now ends at checkpoint {each.recovered_from}.")
     if moved_to or not roster.servers:
         print("Invite each server again, and start it with the folder that it had.")
     if commit.final is not None:

@@ -3,11 +3,11 @@
 Any whole checkpoint has both blocks and the ledger of one step, so nothing is applied twice from
 it. It is safe to go on from if the newest commit that anyone knows lists it, or if it came after
 that commit: every generation starts from the newest one, so it then holds all that was saved. A
-copy that a commit has passed over, because its leader died, is never used.
+copy that a commit has passed over, because its leader died, is never used. Nor is one of another
+history, which a recovery or an outdated registry left behind, unless the operator names it.
 """
 
 import logging
-from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from numbers import Integral
@@ -24,7 +24,8 @@ from splitlap.protocol.status import Status
 from splitlap.storage.checkpoints import JOB_FILE, BadCopy, CheckpointStore, Reference
 from splitlap.storage.commit import CHECKPOINTS_FOLDER, HEAD_FILE, Commit, Kept
 from splitlap.storage.files import read_sealed
-from splitlap.storage.jobs import KeptJob, job_folders
+from splitlap.storage.jobs import KeptJob, job_folder, job_folders
+from splitlap.storage.ownership import store_of
 from splitlap.storage.registry_copy import REGISTRY_FILE, RegistryCopy, read_copy
 
 Choice = int | Literal["best", "last"] | None  # of a checkpoint; None: the job's model
@@ -41,7 +42,7 @@ class Folders:
         self.copies: dict[Path, RegistryCopy] = {}
         self._commits: list[Commit] = []
         self._stores: list[CheckpointStore] = []
-        self._found: defaultdict[str, set[Reference]] = defaultdict(set)  # by job
+        self._found: list[tuple[Commit, set[Reference]]] = []  # each folder's, of each job
         for folder in folders:
             try:
                 self._read(folder)
@@ -50,7 +51,7 @@ class Folders:
                     f"cannot read {error.filename}: {error.strerror}. Run this as its owner."
                 ) from error
         for copy in self.copies.values():
-            for found in self._found.values():
+            for _, found in self._found:
                 found.difference_update(copy.strays)
 
     def newest_commit(self, *others: Commit) -> Commit:
@@ -75,13 +76,19 @@ class Folders:
                 known.append(KeptJob(ended, job))
         latest = {x.commit.job: x for x in sorted(known, key=attrgetter("commit.recency"))}
         return {
-            name: replace(each, commit=replace(each.commit, checkpoints=self._listed(each.commit)))
+            name: replace(each, commit=replace(each.commit, checkpoints=self.listed(each.commit)))
             for name, each in latest.items()
         }
 
     def safe(self, commit: Commit, told: Iterable[Kept] = ()) -> list[Kept]:
         """Oldest first. Those that `commit` lists or servers have `told` of need not be here."""
-        found, saved = self._found[commit.job], {each.reference: each for each in told}
+        saved = {each.reference: each for each in told}
+        found = {
+            each
+            for record, copies in self._of(commit.job)
+            if commit.descends_from(record) and not _has_missed_a_step_back(record, commit)
+            for each in copies
+        }
         later = [
             each
             for each in found | saved.keys()
@@ -93,17 +100,33 @@ class Folders:
             is_before = not chain or each.number < chain[0].reference.number
             if is_before and (each in saved or self.files(each)):
                 chain.insert(0, saved.get(each) or Kept(each, ()))
-        return [*self._listed(commit), *chain]
+        return [*self.listed(commit), *chain]
 
-    def _listed(self, commit: Commit) -> tuple[Kept, ...]:
-        """With the earlier ones here that another record lists. A backup's lists only its own."""
-        records = [*self._commits, *(x.commit for copy in self.copies.values() for x in copy.jobs)]
+    def histories(self, job: str) -> list[Commit]:
+        """As each folder's record has it, the most recent first."""
+        return [replace(x, checkpoints=self.listed(x)) for x, _ in reversed(self._of(job))]
+
+    def know_of(self, reference: Reference) -> bool:
+        """Whether one has it, or its record lists it. A backup's lists only its own."""
+        return any(
+            reference in copies or any(x.reference == reference for x in record.checkpoints)
+            for record, copies in self._found
+        )
+
+    def _of(self, job: str) -> list[tuple[Commit, set[Reference]]]:
+        return sorted((x for x in self._found if x[0].job == job), key=lambda x: x[0].recency)
+
+    def listed(self, commit: Commit) -> tuple[Kept, ...]:
+        """With its ancestors here that another record lists."""
+        found = {each for _, copies in self._of(commit.job) for each in copies}
         newest = commit.newest.number if commit.newest else 0
         by_number = {
             kept.reference.number: kept
-            for each in sorted(records, key=attrgetter("recency"))
-            for kept in each.checkpoints
-            if kept.reference in self._found[commit.job] and kept.reference.number < newest
+            for record, _ in self._of(commit.job)
+            for kept in record.checkpoints
+            if kept.reference in found
+            and kept.reference.number < newest
+            and commit.descends_from(record, kept.reference)
         } | {kept.reference.number: kept for kept in commit.checkpoints}
         return tuple(by_number[number] for number in sorted(by_number))
 
@@ -119,19 +142,33 @@ class Folders:
                 f"{folder} is neither a server's folder nor a backup. Give the one that has "
                 f"{CHECKPOINTS_FOLDER}/ in it."
             )
-        for job, own in job_folders(folder).items():
-            self._stores.append(CheckpointStore(own / CHECKPOINTS_FOLDER))
-            self._found[job].update(self._stores[-1].references())
+        stores = {job: store_of(folder, job) for job in job_folders(folder)}
+        self._stores += stores.values()
         with _unless_damaged(folder / REGISTRY_FILE):
             if copy := read_copy(folder):
                 self.copies[folder] = copy
-                self._commits.append(copy.commit)
-                return
-        # All that the first release kept is `head.json`. Without that too, the last job is current.
-        for job, own in job_folders(folder).items():
-            self._commits.append(Commit(job=job, turn=job_number(job) - 1))
-            with _unless_damaged(own / HEAD_FILE), suppress(FileNotFoundError):
-                self._commits[-1] = read_sealed(own / HEAD_FILE, Commit)
+        if copy := self.copies.get(folder):
+            self._commits.append(copy.commit)
+            records = {each.commit.job: each.commit for each in copy.jobs}
+        else:
+            records = {job: _head(folder, job) for job in stores}
+            self._commits += records.values()
+        for job in stores | records:
+            found = {*store_of(folder, job).references()}
+            self._found.append((records.get(job, Commit(job=job)), found))
+
+
+def _has_missed_a_step_back(record: Commit, commit: Commit) -> bool:
+    """An empty record says nothing: the folder has lost its own."""
+    return bool(record.generation) and record.recovered_at < commit.recovered_at
+
+
+def _head(folder: Path, job: str) -> Commit:
+    """All that the first release kept. Without that too, the last job is current."""
+    path = job_folder(folder, job) / HEAD_FILE
+    with _unless_damaged(path), suppress(FileNotFoundError):
+        return read_sealed(path, Commit)
+    return Commit(job=job, turn=job_number(job) - 1)
 
 
 @contextmanager

@@ -1,7 +1,8 @@
 """Backs up a running job, and rebuilds a registry from servers' folders or from a backup."""
 
+import asyncio
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 import msgspec
@@ -12,11 +13,21 @@ from splitlap.job import Job, job_number
 from splitlap.operator.cluster import Cluster, reaching_registry, writing
 from splitlap.operator.control import fetch_copy, open_cluster, require_current
 from splitlap.operator.folders import Folders, choose, listed
+from splitlap.protocol.status import Status
+from splitlap.server import peers
 from splitlap.storage import commit as keys
 from splitlap.storage.checkpoints import JOB_FILE, CheckpointStore, Reference
 from splitlap.storage.commit import Commit, Kept, read_ahead, read_commit, read_job, swap_commit
-from splitlap.storage.jobs import JOBS, JobRegistry, job_folder, keep_ended, other_jobs
-from splitlap.storage.ownership import strays
+from splitlap.storage.jobs import (
+    JOBS,
+    JobRegistry,
+    KeptJob,
+    job_folder,
+    keep_ended,
+    lacks_work,
+    other_jobs,
+)
+from splitlap.storage.ownership import backup_strays
 from splitlap.storage.registry import Registry
 from splitlap.storage.registry_copy import REGISTRY_FILE, RegistryCopy, write_copy
 from splitlap.storage.roster import Roster
@@ -34,9 +45,11 @@ def back_up(folder: Path, out: Path) -> Commit:
         earlier = _earlier_backup(out, cluster)
         for _ in range(BACKUP_TRIES):  # a checkpoint may be pruned before it is asked for
             commit = read_commit(cluster.shared)[0]
-            if earlier and commit.position < earlier.commit.position:
-                raise UserError(f"the backup in {out} is newer than the registry. {keys.RECOVER}")
             others = other_jobs(cluster.shared, commit.job)
+            if earlier and (
+                commit.position < earlier.commit.position or lacks_work(others, earlier.jobs)
+            ):
+                raise UserError(f"the backup in {out} is newer than the registry. {keys.RECOVER}")
             if not others:
                 choose(commit.checkpoints, None, folder)
             # In a job of release 0.1.0, the oldest may be the best.
@@ -60,7 +73,7 @@ def back_up(folder: Path, out: Path) -> Commit:
                 for each in others
             ),
         )
-        copy = replace(copy, strays=earlier.strays if earlier else strays(out, None, copy))
+        copy = replace(copy, strays=backup_strays(out, earlier, copy))
         write_copy(out, copy)
         for job in copy.jobs:
             listed_here = [each.reference for each in job.commit.checkpoints]
@@ -90,7 +103,12 @@ def _with_copies(
     kept = {each for each in wanted if _fetch(folder, each, _store(out, commit))}
     if earlier and not kept.issuperset(own):
         before = [x.commit for x in earlier.jobs if x.commit.job == commit.job]
-        kept |= {x for old in before for x in old.checkpoints if _number(x) < _number(own[-1])}
+        kept |= {
+            each
+            for old in before
+            for each in old.checkpoints
+            if _number(each) < _number(own[-1]) and commit.descends_from(old, each.reference)
+        }
     by_number = {_number(each): each for each in (*kept, *own)}
     return replace(commit, checkpoints=tuple(by_number[number] for number in sorted(by_number)))
 
@@ -110,8 +128,9 @@ def _missing(out: Path, commit: Commit) -> list[Reference]:
 def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None) -> Commit:
     """Goes on from checkpoint `number`, by default the newest. The servers may be up.
 
-    Only a `number` gives anything up. Without one, a server that was down and knows of later work
-    still refuses to follow the registry.
+    Only a `number` gives anything up: what came after it, and in every job what is known neither
+    to these folders nor to a running server. Without one, a server that was down and knows of later
+    work still refuses to follow the registry.
     """
     folders, shared = Folders(sources), cluster.shared
     for folder, copy in folders.copies.items():
@@ -133,37 +152,39 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
                 )
         told = [kept for each in ahead for kept in each.newest]
         safe = folders.safe(known, told)
-        start, files = _start(folders, safe, number)
+        for copy in folders.copies.values():
+            cluster.roster.remember(copy.members.values())
+        others = _other_jobs(shared, folders, known.job)
+        based = replace(known, checkpoints=(*safe,)).after(known)
+        if number is None:
+            _require_newest(folders, based, others)
+        else:
+            based, others = _go_back(folders, based, others, number, _is_left(cluster, folders))
+        start = based.checkpoints[-1] if based.checkpoints else None
+        files = (folders.files(start.reference) if start else None) or {}
         job_before = read_job(registry) if registry.get(keys.JOB_KEY) else None
         job = _job(registry, folders, current, known, start, files)
 
-        kept = tuple(safe[: safe.index(start) + 1] if start else ())
         seen = [each.reference for each in [*safe, *told]]
         # What has been used of both counters, whoever used it.
-        used = [known.position[2:], *(each.position[2:] for each in ahead)]
+        used = [based.position[2:], *(each.position[2:] for each in ahead)]
         used += [(each.number + 1, each.generation) for each in seen]
         used += [current.position[2:]] * (current.job == known.job)
         newest = start.reference if start else None
         ended = known.final and known.final.ending != "failed" and newest == known.newest
         commit = replace(
-            known,
+            based,
             next_checkpoint=max(number for number, _ in used),
             generation=max(generation for _, generation in used),
-            checkpoints=kept,
             running=not ended,
             final=known.final if ended else None,
             resumed_at=time.time(),
-        ).after(known)
-        if number is not None:
-            at = max(time.time(), known.recovered_at + 1)
-            commit = replace(commit, recovered_at=at, recovered_from=number)
-        for copy in folders.copies.values():
-            cluster.roster.remember(copy.members.values())
+        )
         for name, each_job in folders.jobs().items():
             told_now = read_commit(JobRegistry(shared, name, current=name == current.job))[0]
             if each_job.commit.recency >= told_now.recency:  # or a resume may have ended them
                 keys.add_dismissed(JobRegistry(shared, name), each_job.dismissed)
-        _restore_other_jobs(shared, folders, known.job)
+        _restore_other_jobs(shared, others)
         cluster.refresh()
         # Servers wait until the job is there and the commit is new, so what is wrong comes last.
         if job_before and job != job_before:
@@ -187,29 +208,99 @@ def _require_no_strangers(cluster: Cluster, folders: Folders) -> None:
             )
 
 
-def _restore_other_jobs(shared: Registry, folders: Folders, current: str) -> None:
-    for name, kept in folders.jobs().items():
-        ended = JobRegistry(shared, name, current=False)
-        if name != current and read_commit(ended)[0].recency < kept.commit.recency:
+def _other_jobs(shared: Registry, folders: Folders, current: str) -> list[KeptJob]:
+    """The newest of each. A job that a recovery left out may have lost its number to another."""
+    by_number = {job_number(each.commit.job): each for each in other_jobs(shared, current)}
+    for each in sorted(folders.jobs().values(), key=lambda x: x.commit.recency, reverse=True):
+        ours = by_number.setdefault(number := job_number(each.commit.job), each).commit
+        if ours.job == each.commit.job and ours.recency < each.commit.recency:
+            by_number[number] = each
+    return [each for number, each in by_number.items() if number != job_number(current)]
+
+
+def _restore_other_jobs(shared: Registry, others: Sequence[KeptJob]) -> None:
+    for kept in others:
+        ended = JobRegistry(shared, kept.commit.job, current=False)
+        if read_commit(ended)[0].recency < kept.commit.recency:
             ended.put(keys.JOB_KEY, msgspec.json.encode(kept.job))
             keep_ended(shared, kept.commit)
 
 
-def _start(
-    folders: Folders, safe: list[Kept], number: int | None
-) -> tuple[Kept | None, dict[str, bytes]]:
+def _is_left(cluster: Cluster, folders: Folders) -> Callable[[Reference], bool]:
+    census = asyncio.run(peers.census(cluster.roster.servers(), cluster.credentials))
+    return lambda reference: folders.know_of(reference) or bool(peers.having(census, reference))
+
+
+def _go_back(
+    folders: Folders,
+    commit: Commit,
+    others: Sequence[KeptJob],
+    number: int,
+    is_left: Callable[[Reference], bool],
+) -> tuple[Commit, list[KeptJob]]:
+    """`number` is a checkpoint of the current job, or if none is here, an earlier job's last."""
+    at = max(time.time(), commit.recovered_at + 1)
+
+    def back(job: Commit, to: Kept | None = None, history: Commit | None = None) -> Commit:
+        for each in [history] if history else [job, *folders.histories(job.job)]:
+            kept = each.checkpoints[: each.checkpoints.index(to) + 1] if to else each.checkpoints
+            if left := [x for x in kept if is_left(x.reference)]:
+                return replace(job, lineage=each.lineage).gone_back(left, at)
+        return job.gone_back((), at)
+
+    def earlier(each: KeptJob) -> KeptJob:
+        if all(is_left(x.reference) for x in each.commit.checkpoints):
+            return each
+        now = back(replace(each.commit, checkpoints=folders.listed(each.commit)))
+        if now.newest != each.commit.newest:
+            mode, last = each.job.train.mode, now.recovered_from
+            final = Status(mode=mode, ending="stopped", checkpoint=last)
+            now = replace(now, final=final, resumed_at=at)
+        return replace(each, commit=now)
+
+    others = [*map(earlier, others)]
+    whole = _whole(folders, commit)
+    if number in whole:
+        return back(commit, *whole[number]), others
+    lasts = [x.commit.newest for x in others if x.commit.newest]
+    if not whole and any(x.number == number and folders.files(x) for x in lasts):
+        return back(commit), others
+    for each in commit.checkpoints:
+        if _number(each) == number:
+            raise _lacking(folders, each, commit, others)
+    raise UserError(f"checkpoint {number} is not kept. Here: {_here(folders, commit, others)}.")
+
+
+def _require_newest(folders: Folders, commit: Commit, others: Sequence[KeptJob]) -> None:
     """Saved steps are given up only if the operator names an older checkpoint."""
-    if not safe and number is None:
-        return None, {}
-    wanted = choose(safe, number, "these folders")
-    if files := folders.files(wanted.reference):
-        return wanted, files
-    whole = [each.reference.number for each in safe if folders.files(each.reference)]
-    raise UserError(
-        f"checkpoint {wanted.reference.number} was saved, but these folders have no good copy of "
-        f"it. Add the folder of {' or '.join(wanted.holders) or 'another server'}. If none is "
-        f"left, go back with --checkpoint N, and offices do the rest again. Here: {listed(whole)}."
+    if commit.newest and not folders.files(commit.newest):
+        raise _lacking(folders, commit.checkpoints[-1], commit, others)
+
+
+def _lacking(folders: Folders, kept: Kept, commit: Commit, others: Sequence[KeptJob]) -> UserError:
+    return UserError(
+        f"checkpoint {_number(kept)} was saved, but these folders have no good copy of it. Add the "
+        f"folder of {' or '.join(kept.holders) or 'another server'}. If none is left, go back with "
+        f"--checkpoint N, and offices do the rest again. Here: {_here(folders, commit, others)}."
     )
+
+
+def _whole(folders: Folders, commit: Commit) -> dict[int, tuple[Kept, Commit]]:
+    """By number, with the history of each. Where two have a number, that of `commit` counts."""
+    whole: dict[int, tuple[Kept, Commit]] = {}
+    for history in commit, *folders.histories(commit.job):
+        for kept in history.checkpoints:
+            if _number(kept) not in whole and folders.files(kept.reference):
+                whole[_number(kept)] = kept, history
+    return whole
+
+
+def _here(folders: Folders, commit: Commit, others: Sequence[KeptJob]) -> str:
+    if whole := _whole(folders, commit):
+        return listed(sorted(whole))
+    lasts = {x.commit.job: max(_whole(folders, x.commit), default=0) for x in others}
+    named = [f"{last} of job {job_number(job)}" for job, last in lasts.items() if last]
+    return ", ".join(named) or "none"
 
 
 def _job(

@@ -35,8 +35,8 @@ from splitlap.storage.commit import (
     swap_commit,
 )
 from splitlap.storage.files import encode_sealed, write_file
-from splitlap.storage.jobs import JobRegistry, job_folder, other_jobs
-from splitlap.storage.ownership import require_known, require_unused, strays, strays_left
+from splitlap.storage.jobs import JobRegistry, job_folder, lacks_work, other_jobs
+from splitlap.storage.ownership import require_known, require_unused, server_strays, strays_left
 from splitlap.storage.registry import RegistryUnavailable
 from splitlap.storage.registry_copy import (
     REGISTRY_FILE,
@@ -51,10 +51,6 @@ from splitlap.text import printable
 
 AHEAD_SECONDS = 6.0
 LEARN_SECONDS = 3.0
-STRAYS = (
-    "The registry does not list checkpoints %s in %s, which may be another cluster's, or saved "
-    "work that a recovery or an outdated registry left behind. They stay until you remove them."
-)
 
 _log = logging.getLogger(__name__)
 
@@ -109,11 +105,8 @@ class Witness:
         self._resumed_at = commit.resumed_at
         with _unless_lost():
             self.other_jobs = other_jobs(server.registry, self.registry.job)
-        # A `submit` to an outdated registry moves on from less than was saved.
-        ended = {each.commit.job: each.commit.position for each in self.other_jobs}
-        for seen in (each.commit for each in copy.jobs) if copy else ():
-            if seen.position > ended.get(seen.job, seen.position):
-                raise RegistryUnavailable(f"it lacks the last work of an earlier job. {RECOVER}")
+        if copy and lacks_work(self.other_jobs, copy.jobs):
+            raise RegistryUnavailable(f"it lacks the last work of an earlier job. {RECOVER}")
 
     def learn_endpoints(self) -> None:
         if time.monotonic() > self._learnt_at + LEARN_SECONDS:
@@ -181,9 +174,8 @@ class Witness:
         old, new = self.record or self._written, self._latest
         assert new is not None
         with suppress(OSError):  # the next look tries again
-            self.record = new = replace(new, strays=strays(self._folder, old, new))
-            if more := [x.number for x in new.strays if not (old and x in old.strays)]:
-                _log.warning(STRAYS, sorted(more), self._folder)
+            strays = server_strays(self._folder, old, new, has_restarted=self.record is None)
+            self.record = new = replace(new, strays=strays)
             if new != self._written:
                 write_copy(self._folder, new)
                 self._written = new

@@ -1,7 +1,7 @@
 """The registry's one commit record, and the keys beside it."""
 
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 import msgspec
 from msgspec import Struct
@@ -131,9 +131,24 @@ class Commit(Struct, frozen=True, kw_only=True):
                 last = each
         return replace(self, lineage=lineage[-LINEAGE_KEPT:])
 
-    def descends_from(self, earlier: "Commit") -> bool:
-        """Whether it is known to have come by way of the newest checkpoint of `earlier`."""
-        number = earlier.newest.number if earlier.newest else 0
+    def gone_back(self, kept: Sequence[Kept], at: float) -> "Commit":
+        """To the last of `kept`. No checkpoint of a later number is an ancestor any more."""
+        number = kept[-1].reference.number if kept else 0
+        lineage = *(x for x in self.lineage if x[0] <= number), (number + 1, f"back at {at:.0f}")
+        return replace(
+            self,
+            checkpoints=(*kept,),
+            next_checkpoint=max(self.next_checkpoint, number + 1),  # it may be another history's
+            generation=max(self.generation, kept[-1].reference.generation if kept else 0),
+            lineage=lineage,
+            recovered_at=at,
+            recovered_from=number,
+        )
+
+    def descends_from(self, earlier: "Commit", checkpoint: Reference | None = None) -> bool:
+        """Whether it is known to have come by way of that one of `earlier`, or of its newest."""
+        checkpoint = checkpoint or earlier.newest
+        number = checkpoint.number if checkpoint else 0
         ours, theirs = ([x for x in each.lineage if x[0] <= number] for each in (self, earlier))
         return number < self.next_checkpoint and ours[-1:] == theirs[-1:]
 

@@ -94,6 +94,12 @@ def other_jobs(shared: Registry, current: str) -> tuple[KeptJob, ...]:
     )
 
 
+def lacks_work(others: Iterable[KeptJob], seen: Iterable[KeptJob]) -> bool:
+    """A `submit` to an outdated registry moves on from less than was saved."""
+    ended = {each.commit.job: each.commit.position for each in others}
+    return any(x.commit.position > ended.get(x.commit.job, x.commit.position) for x in seen)
+
+
 def numbered(commits: Iterable[Commit], number: int) -> Commit:
     by_number = {job_number(commit.job): commit for commit in commits}
     if number not in by_number:

@@ -4,14 +4,23 @@
 such a folder is adopted: what the registry does not list stays there, as strays.
 """
 
-from math import inf
+import logging
 from pathlib import Path
+
+from msgspec.structs import replace
 
 from splitlap.errors import UserError
 from splitlap.storage.checkpoints import CheckpointStore, Reference
-from splitlap.storage.commit import CHECKPOINTS_FOLDER, Commit
+from splitlap.storage.commit import CHECKPOINTS_FOLDER, Commit, Kept
 from splitlap.storage.jobs import job_folder, job_folders
 from splitlap.storage.registry_copy import RegistryCopy
+
+STRAYS = (
+    "The registry does not list checkpoints %s in %s, which may be another cluster's, or saved "
+    "work that a recovery or an outdated registry left behind. They stay until you remove them."
+)
+
+_log = logging.getLogger(__name__)
 
 
 def store_of(folder: Path, job: str) -> CheckpointStore:
@@ -38,31 +47,66 @@ def require_known(folder: Path, commit: Commit) -> None:
             )
 
 
-def strays(folder: Path, old: RegistryCopy | None, new: RegistryCopy) -> tuple[Reference, ...]:
+def server_strays(
+    folder: Path, old: RegistryCopy | None, new: RegistryCopy, has_restarted: bool
+) -> tuple[Reference, ...]:
     """Those of `new`, which takes the place of `old` in this folder."""
-    listed = {kept.reference for job in new.jobs for kept in job.commit.checkpoints}
-    if old is None:
-        return tuple(each for each in _found(folder) if each not in listed)
-    # Only a new checkpoint pushes out an old one. A recovery from a backup lists fewer without.
-    after = {job.commit.job: job.commit.next_checkpoint for job in new.jobs}
-    unmoved = [x.commit for x in old.jobs if after.get(x.commit.job) == x.commit.next_checkpoint]
-    dropped = {kept.reference for commit in unmoved for kept in commit.checkpoints} - listed
-    # Servers that knew no better may have saved past this work, on an outdated registry.
-    commits = {job.commit.job: job.commit for job in new.jobs}
-    for seen in (job.commit for job in old.jobs):
-        if not commits.get(seen.job, Commit()).descends_from(seen):
-            found = store_of(folder, seen.job).references()
-            dropped |= {each for each in found if each.number <= seen.next_checkpoint}
+    if old is None or old.commit.recovered_at != new.commit.recovered_at:
+        return _strays(folder, old, new, {*_found(folder)})
+    dropped = set()
+    for seen, commit in _then_and_now(old, new):
+        store, descends = store_of(folder, seen.job), commit.descends_from(seen)
+        # Only a new checkpoint pushes out an old one. A recovery from a backup lists fewer without.
+        if commit.next_checkpoint == seen.next_checkpoint or not descends:
             dropped |= {kept.reference for kept in seen.checkpoints}
-    went_back = old.commit.recovered_at != new.commit.recovered_at
-    if not (dropped or went_back):
-        return old.strays
-    given_up = new.commit.recovered_from if went_back else inf
-    return tuple(
-        each
-        for each in _found(folder)
-        if each not in listed and (each in dropped or each in old.strays or each.number > given_up)
-    )
+        if not descends:  # servers that knew no better have saved past it, on an outdated registry
+            dropped |= {x for x in store.references() if x.number <= seen.next_checkpoint}
+        if has_restarted:
+            dropped |= {x for x in store.references() if _may_be_lost(x, seen, commit)}
+    return _strays(folder, old, new, dropped)
+
+
+def backup_strays(
+    folder: Path, old: RegistryCopy | None, new: RegistryCopy
+) -> tuple[Reference, ...]:
+    """A backup gives up a checkpoint only for one that came by way of it."""
+    if old is None:
+        return _strays(folder, old, new, {*_found(folder)})
+    dropped = {
+        kept.reference
+        for seen, commit in _then_and_now(old, new)
+        for kept in seen.checkpoints
+        if not commit.descends_from(seen, kept.reference)
+    }
+    return _strays(folder, old, new, dropped)
+
+
+def _may_be_lost(copy: Reference, seen: Commit, commit: Commit) -> bool:
+    """A server may have died just after a commit, which a restored registry then forgot.
+
+    Nothing tells that from a copy that was never committed.
+    """
+    if copy.number < seen.next_checkpoint or copy.generation < seen.generation:
+        return False
+    return not commit.descends_from(replace(seen, checkpoints=(Kept(copy, ()),)).after(seen))
+
+
+def _then_and_now(old: RegistryCopy, new: RegistryCopy) -> list[tuple[Commit, Commit]]:
+    now = {job.commit.job: job.commit for job in new.jobs}
+    return [(job.commit, now.get(job.commit.job, Commit())) for job in old.jobs]
+
+
+def _strays(
+    folder: Path, old: RegistryCopy | None, new: RegistryCopy, dropped: set[Reference]
+) -> tuple[Reference, ...]:
+    listed = {kept.reference for job in new.jobs for kept in job.commit.checkpoints}
+    strays = tuple(each for each in (old.strays if old else ()) if each not in listed)
+    if not (more := dropped - listed - {*strays}):
+        return strays
+    found = _found(folder)
+    if numbers := sorted(each.number for each in found if each in more):
+        _log.warning(STRAYS, numbers, folder)
+    return tuple(each for each in found if each in more or each in strays)
 
 
 def strays_left(folder: Path, copy: RegistryCopy | None) -> list[Reference]:
