@@ -11,5 +11,5 @@
   `test_what_a_recovery_leaves_behind_is_never_pruned`. `tests/server/test_upkeep.py`:
   `test_a_folder_that_names_no_cluster_and_is_ahead_of_the_registry_is_refused`.
 - **Afterwards.** Both scripts hold. They waited for a server to listen, and now run `recover` or `export` when it says that it waits.
-- **Later.** Tests of this fix found [more](bug-recovery-gives-up-saved-work.md).
+- **Later.** Tests of this fix found [more](bug-recovery-gives-up-saved-work.md), and [a copy that no note covered](bug-unnoted-copy-pruned.md).
 - **Cost.** One more field in the commit record. After `recover --checkpoint N`, the operator removes the later copies.

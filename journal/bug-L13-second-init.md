@@ -6,7 +6,7 @@
 
 **Fix.** The key `cluster` holds the id of the registry's owner. `init` and `recover` take it by compare-and-swap, and `Cluster` refuses a registry that names another. `init` keeps its root key in `cluster.unfinished` before it writes to the registry, so that a second attempt after a lost answer knows its own writes. A registry of 0.1.0 names no owner: `init` refuses one that has a job or a roster.
 
-**Left.** `recover --etcd` cannot tell another cluster's 0.1.0 registry from an outdated one of its own. Servers do not read the key.
+**Later.** Servers read the key too, and `recover --etcd` tells another cluster's 0.1.0 registry by its roster: see [the later finds](bug-recovery-gives-up-saved-work.md).
 
 **Test.** `tests/operator/test_whose_cluster.py`, with a race of two `init`s. The first case now ends with the second `init` refused.
 

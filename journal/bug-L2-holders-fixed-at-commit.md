@@ -12,7 +12,8 @@
 - `revoke` has another server verify or fetch each kept checkpoint, revokes, and then brings each to three. If it cannot
   get one copy off the server, it exits 2. `--now` is for a stolen server. Revocations from one folder take a lock.
   Whatever no other server has may be on this one. Going by whether it had ever started failed after a `recover`,
-  and going by its own word fails with an unreadable disk. So once a kept checkpoint is lost, `revoke` needs `--now`.
+  and going by its own word fails with an unreadable disk. So once a kept checkpoint is lost, `revoke` needs `--now`,
+  until [`recover --checkpoint`](bug-backup-from-before-submit.md) has taken it off the list.
   `invite --replace` moves a server's copies too, but never refuses.
 - The leader reads the roster just before a commit, and a revoked server's copy does not count. Otherwise three quick
   revocations could be overtaken by a checkpoint stored on just those three.

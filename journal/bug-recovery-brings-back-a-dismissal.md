@@ -9,4 +9,4 @@
 - **Fix.** They are added only from a record that is at least as recent as the registry's. It costs nothing. The first case held in one run. It has had no independent retest.
 - **Test.** `test_a_recovery_brings_back_no_dismissal_that_a_resume_has_ended` in `tests/operator/test_recovery.py`.
 
-In those runs the registry also went on listing a checkpoint that the backup lacked, so `status` said that copies were short.
+In those runs the registry also went on listing a checkpoint that the backup lacked, so `status` said that copies were short. That is [fixed too](bug-backup-from-before-submit.md).

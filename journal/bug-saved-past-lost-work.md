@@ -14,5 +14,4 @@
 ## Limits
 
 The job goes on from the second history, and offices send the lost steps again. The strays can be exported.
-A copy is not protected if its server died before noting any commit of the lost history. To that server it looks like one
-that was never committed.
+A server that died before noting any commit of the lost history has [its own file](bug-unnoted-copy-pruned.md).
