@@ -1,6 +1,8 @@
 """How a server shares its cores among its passes and its event loop."""
 
 import asyncio
+import io
+import multiprocessing
 import os
 import threading
 from unittest.mock import AsyncMock, Mock
@@ -119,3 +121,15 @@ def test_lanes_share_the_cores_evenly_and_fit_the_memory(
     memory = type("Memory", (), {"total": mib * 2**20})
     monkeypatch.setattr(lanes.psutil, "virtual_memory", lambda: memory)
     assert lanes.count_lanes(tmp_path, values, cores) == count
+
+
+def test_a_gradient_and_a_rehearsals_both_cross_a_lanes_pipe():
+    file = io.FileIO(os.memfd_create("lane"), "r+")
+    near, far = (lanes._Line(end, file, Done) for end in multiprocessing.Pipe())
+    for size in (5, 3):
+        sent = Done([], torch.randn(size), rehearsed=torch.randn(2))
+        near.send(sent)
+        got = far.receive()
+        assert torch.equal(got.gradient, sent.gradient)
+        assert torch.equal(got.rehearsed, sent.rehearsed)
+    near.close(), far.close()

@@ -148,10 +148,11 @@ def test_soap_learns_alike_on_any_tier_and_every_server_has_the_same_state(width
         torch.testing.assert_close(theirs, state, rtol=0, atol=0)
 
 
-def weights_of_merges(merges, **model):
+def weights_of_merges(merges, drift=0, **model):
     """In each of three layers. Each token's gradient is 1, so a micro-batch is worth one rate.
 
     A merge is a list of (server, whether it ran the layers past the cut, cut, tokens, trips).
+    A rehearsal's mean gradient is `drift`.
     """
     job = make_job(optimizer="sgd")
     job = replace(job, model=replace(job.model, client_layers=3, **model))
@@ -169,6 +170,7 @@ def weights_of_merges(merges, **model):
                 if server == collective.rank and served:
                     gradient[: 24 * cut] = 0
                     part.add_served(gradient, [(cut, tokens)] * trips)
+                    part.rehearsed += nothing + drift * trips
                 elif server == collective.rank:
                     part.add(gradient[: 24 * cut], tokens * trips, trips)
             block.merge(part, 0, Close(1, 0, True, None, 1))
@@ -205,11 +207,15 @@ def test_with_own_cuts_each_layer_counts_each_of_its_micro_batches_once(merges, 
 
 
 def test_a_rehearsal_for_prose_is_not_divided_by_the_tokens_of_short_answers():
-    rehearsal = 0, True, 0, 512, 1
-    assert max(weights_of_merges([[ANSWERS, rehearsal]], rehearsal=0.5)) <= 21.001
+    merges = [[ANSWERS, (0, True, 3, 512, 1)]]
+    assert weights_of_merges(merges, drift=0.5, rehearsal=0.5) == pytest.approx([20.5] * 3)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rehearsal shrinks the merge")
+def test_with_own_cuts_too_a_rehearsal_has_its_share_of_each_served_trip_and_shrinks_none():
+    merges, model = [[ANSWERS, SERVED_PROSE]], {"cuts": OWN_CUTS, "rehearsal": 0.5}
+    assert weights_of_merges(merges, drift=0.5, **model) == pytest.approx([20.5, 21.5, 21.5])
+
+
 def test_short_answers_count_in_full_while_a_server_that_rehearses_runs_prose():
     prose = 0, True, 3, 512, 1  # its rehearsal adds nothing, as before the model has drifted
     assert weights_of_merges([[ANSWERS, prose]], rehearsal=0.5) == pytest.approx([20] * 3)

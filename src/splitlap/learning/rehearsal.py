@@ -41,22 +41,33 @@ class Rehearsal:
         self._targets: dict[int, Tensor] = {}
         self._order: list[int] = []
         self._random: random.Random | None = None
-        self._due = self._tokens = 0.0
+        self._due = self._tokens = self._trips = 0.0
 
-    def add(self, gradient: Tensor, weights: Tensor, trips: int, tokens: int, seed: bytes) -> None:
-        """Adds what is due to the summed gradient of `trips` micro-batches with `tokens` labels."""
+    def add(
+        self, gradient: Tensor, weights: Tensor, trips: int, tokens: int, seed: bytes
+    ) -> Tensor | None:
+        """Adds what is due to the summed gradient of `trips` micro-batches with `tokens` labels.
+
+        The client block's part is returned instead, as if each trip had one token: the merge that
+        it joins may be of other trips, with far more tokens or far fewer.
+        """
         if self._random is None:  # so that lanes neither choose nor pause together
             self._random = random.Random(seed)
             self._due = self._random.random()
         self._due += trips * self._chats_a_trip
-        self._tokens += tokens
+        self._tokens, self._trips = self._tokens + tokens, self._trips + trips
         count, every = int(self._due), range(len(self._chats))
+        if not count:
+            return None
+        found = torch.zeros_like(gradient)
         for _ in range(count):
             self._order = self._order or self._random.sample(every, len(every))
-            found = self._gradient(self._order.pop(), weights)
-            gradient.add_(found, alpha=self._share * self._tokens / count)
-        if count:
-            self._due, self._tokens = self._due - count, 0
+            found.add_(self._gradient(self._order.pop(), weights), alpha=self._share / count)
+        cut = len(found) - self._block.layout.size
+        gradient[cut:].add_(found[cut:], alpha=self._tokens)
+        lower = found[:cut].cpu() * self._trips
+        self._due, self._tokens, self._trips = self._due - count, 0, 0
+        return lower
 
     def _gradient(self, chat: int, weights: Tensor) -> Tensor:
         block, (ids, first) = self._block, self._chats[chat]

@@ -103,16 +103,18 @@ class _Run(msgspec.Struct, tag=True):
 
 
 class _Line:
-    """One end of a lane's pipe. A message's one tensor goes round it, through a file in memory."""
+    """One end of a lane's pipe. A message's tensors go round it, through a file in memory."""
 
     def __init__(self, pipe: Connection, file: io.FileIO, kind: Any) -> None:
-        self._pipe, self._file = pipe, file
+        self._pipe, self._file, self._at = pipe, file, 0
         self._decoder = msgspec.msgpack.Decoder(kind, ext_hook=self._take)
 
     def send(self, message: msgspec.Struct) -> None:
+        self._at = 0
         self._pipe.send_bytes(msgspec.msgpack.encode(message, enc_hook=self._put))
 
     def receive(self) -> Any:
+        self._at = 0
         return self._decoder.decode(self._pipe.recv_bytes())
 
     def close(self) -> None:
@@ -120,13 +122,15 @@ class _Line:
         self._file.close()
 
     def _put(self, tensor: Tensor) -> msgspec.msgpack.Ext:
-        if os.pwrite(self._file.fileno(), tensor.contiguous().numpy().data, 0) != tensor.nbytes:
+        written = os.pwrite(self._file.fileno(), tensor.contiguous().numpy().data, self._at)
+        if written != tensor.nbytes:
             raise MemoryError
+        self._at += written
         return msgspec.msgpack.Ext(0, len(tensor).to_bytes(8))
 
     def _take(self, _code: int, length: memoryview) -> Tensor:
         tensor = torch.empty(int.from_bytes(length))
-        os.preadv(self._file.fileno(), [tensor.numpy().data], 0)
+        self._at += os.preadv(self._file.fileno(), [tensor.numpy().data], self._at)
         return tensor
 
 

@@ -89,6 +89,7 @@ class Member:
         self._encoded: dict[tuple[BlockId | None, int], tuple[m.Block, msgspec.Raw]] = {}
         self._decoding = asyncio.Lock()
         self._gradient: Tensor | None = None
+        self._rehearsed: Tensor | None = None
         self._merge = PartialMerge.empty(self._learnt_size, begin.job)
         self._contribution: tuple[Tensor, int | None] | None = None  # and its epoch
         self._screen = ContributionScreen(sizes.codec_errors()[1])
@@ -297,7 +298,8 @@ class Member:
                 lower, own = gradient.tensor_split([len(gradient) - len(self.replica.weights)])
                 self._run(self._tier, None, self.replica.accumulate, own, tokens, count)
                 if len(lower):
-                    self._run(self._merger, None, self._fold_own, self._merge, lower, trips)
+                    ours = lower, trips, self._rehearsed
+                    self._run(self._merger, None, self._fold_own, self._merge, *ours)
             case s.Step(close, ages):
                 self._step(close, ages)
             case s.HeldOutPass(requests):
@@ -383,7 +385,7 @@ class Member:
         if isinstance(effect, Pass) and done.gradient is not None:
             done = done.with_gradient(self._corrected(done.gradient, effect.version))
             self._screen.note_pass(done.length, ((x.session.client, x.seq) for x in effect.trips))
-        self._gradient = done.gradient
+        self._gradient, self._rehearsed = done.gradient, done.rehearsed
         self.shard.set_pace(self.lanes.seconds_per_micro_batch)
         self.shard.pass_finished(effect, done.outcomes, time.monotonic())
         self.poller.now()  # an Accumulate refers to this gradient
@@ -416,11 +418,17 @@ class Member:
         return share < 1
 
     def _fold_own(
-        self, merge: PartialMerge, gradient: Tensor, trips: list[tuple[str, int]]
+        self,
+        merge: PartialMerge,
+        gradient: Tensor,
+        trips: list[tuple[str, int]],
+        rehearsed: Tensor | None,
     ) -> None:
         """For the layers of the shared block that this server ran."""
         cuts = [(self._cut_of(client).layers, tokens) for client, tokens in trips]
         merge.add_served(self._learnt.evened(gradient), cuts)
+        if rehearsed is not None:
+            merge.rehearsed += self._learnt.evened(rehearsed)
 
     def _folded(self, client: str, shortened: bool) -> None:
         if shortened:

@@ -50,8 +50,6 @@ class Total(NamedTuple):
     tokens: float
     micro_batches: float
     age_sum: float
-    served_tokens: float = 0  # of the trips for which a server ran some of the shared block
-    served: float = 0
 
     def joined_by(self, other: "Total", batch: int) -> "Total":
         """This one has aged by about as many versions as the other has batches."""
@@ -62,8 +60,6 @@ class Total(NamedTuple):
             self.tokens + other.tokens,
             self.micro_batches + other.micro_batches,
             self.age_sum + other.age_sum + waited,
-            self.served_tokens + other.served_tokens,
-            self.served + other.served,
         )
 
 
@@ -100,9 +96,10 @@ class Replica:
             gradient = torch.cat([torch.empty(0), *parts]).to(device)
             counts = optimizer_state[WAITING]
             layers = optimizer_state.get(WAITING_LAYERS, no_layer_counts(job) + counts[:2])
-            self._waiting = Total(gradient, layers, *counts.tolist())
+            self._waiting = Total(gradient, layers, *counts[:3].tolist())
         self.weights = weights.to(device)
         self._gradient = torch.zeros_like(self.weights)
+        self._rehearsed: Tensor | float = 0  # of public chats, so no checkpoint needs it
         self._counts = np.zeros(len(Total._fields) - 2)
         self._layers = no_layer_counts(job)
 
@@ -112,16 +109,16 @@ class Replica:
         tokens: int,
         count: int,
         age_sum: float = 0,
-        served_tokens: int = 0,
-        served: int = 0,
         layers: Tensor | None = None,
+        rehearsed: Tensor | float = 0,
     ) -> None:
         """Adds the summed gradient of `count` micro-batches with `tokens` labelled tokens.
 
         Only a merge heeds the rest. `age_sum` is the sum of their ages in server versions.
         """
         self._gradient += gradient_sum.to(self._gradient.device)
-        self._counts += tokens, count, age_sum, served_tokens, served
+        self._counts += tokens, count, age_sum
+        self._rehearsed += rehearsed
         self._layers += torch.tensor([tokens, count]) if layers is None else layers
 
     def step(self, batch: int, progress: float, share: float = 1) -> Tensor:
@@ -129,7 +126,7 @@ class Replica:
         total = self._reduce()
         if self._waiting:
             total, self._waiting = self._waiting.joined_by(total, batch), None
-        gradient, _, tokens, count, age_sum, *_ = total
+        gradient, _, tokens, count, age_sum = total
         if self._shared_width is None:
             if not tokens:
                 return self.weights
@@ -139,6 +136,8 @@ class Replica:
             return self.weights
         else:
             age, (gradient, tokens) = age_sum / count, self._by_layer(total)
+            if self._job.model.rehearsal:
+                gradient = gradient + self._reduce_rehearsed() * (tokens / count)
             step = shared_step(self._job, progress, tokens, count / batch, age, self._shared_width)
         if self._job.train.optimizer == "soap":
             self._fullest = max(self._fullest, math.ceil(tokens * batch / count))
@@ -175,11 +174,9 @@ class Replica:
         With own cuts, each layer has other trips. The step is that for the noisiest layer.
         """
         job, count = self._job, total.micro_batches
-        # A rehearsal's gradient grows with the served trips' tokens, in every layer.
-        least = count * total.served_tokens / max(1, total.served) if job.model.rehearsal else 0
         if not job.model.cuts:
-            return total.gradient, max(total.tokens, least)
-        each = [max(least, count * tokens / max(1, n)) for tokens, n in total.layers.tolist()]
+            return total.gradient, total.tokens
+        each = [count * tokens / max(1, n) for tokens, n in total.layers.tolist()]
         fewest = min(filter(None, each))
         scales = total.gradient.new_tensor([fewest / (tokens or fewest) for tokens in each])
         scales = scales.repeat_interleave(len(self.weights) // len(each))
@@ -200,6 +197,14 @@ class Replica:
         whole = len(self._counts)
         layers = torch.tensor(totals[whole:]).view_as(self._layers)
         return Total(sums.sum(0, dtype=torch.float32), layers, *totals[:whole])
+
+    def _reduce_rehearsed(self) -> Tensor:
+        """Apart from the rest, since only the whole merge's tokens tell how much it must weigh."""
+        own, self._rehearsed = torch.zeros(len(self.weights)) + self._rehearsed, 0
+        pieces = own.to(self.weights.device, self._dtype).split(self._sizes)
+        length, servers = self._sizes[self._collective.rank], len(self._sizes)
+        parts = self._collective.exchange(pieces, [length] * servers)
+        return parts.view(servers, length).sum(0, dtype=torch.float32)
 
     def _gather(self, own: Tensor, sizes: list[int]) -> Tensor:
         return self._collective.exchange([own] * len(sizes), sizes)

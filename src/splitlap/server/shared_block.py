@@ -25,8 +25,7 @@ class PartialMerge:
     layers: Tensor
     tokens: int = 0
     count: int = 0
-    served_tokens: int = 0
-    served: int = 0
+    rehearsed: Tensor | float = 0  # see `Rehearsal.add`
 
     @classmethod
     def empty(cls, size: int, job: Job) -> "PartialMerge":
@@ -47,8 +46,6 @@ class PartialMerge:
         self.add(gradient, 0, 0)
         for cut, tokens in trips:
             self.layers[cut:] += torch.tensor([tokens, 1])
-            self.served_tokens += tokens
-        self.served += len(trips)
 
 
 class SharedBlock:
@@ -67,8 +64,9 @@ class SharedBlock:
     def merge(self, part: PartialMerge, ages: int, close: Close) -> tuple[bytes, bytes]:
         """Steps it with the other servers. Returns it coded whole, and as news."""
         learnt, codec = self._learnt, self._codec
-        served = part.served_tokens, part.served, part.layers
-        self.replica.accumulate(part.gradient, part.tokens, part.count, ages, *served)
+        self.replica.accumulate(
+            part.gradient, part.tokens, part.count, ages, part.layers, part.rehearsed
+        )
         weights = self.replica.step(close.batch, close.progress, close.share).cpu()
         if not weights.abs().max() <= LARGEST_WEIGHT:
             self.has_blown_up, weights = True, learnt.take(self.held)

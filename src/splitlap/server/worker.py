@@ -57,13 +57,14 @@ class Done(Struct, array_like=True):
     gradient: Any = None
     seconds: float = 0
     length: float = 0  # of the gradient
+    rehearsed: Any = None  # a rehearsal's gradient for the client block
 
     def with_gradient(self, gradient: Tensor | None) -> "Done":
         """One that has overflowed could not be applied, so its trips are refused."""
         if gradient is self.gradient:
             return self
         length = 0 if gradient is None else float(gradient.norm())
-        if math.isfinite(length):
+        if math.isfinite(length) and (self.rehearsed is None or self.rehearsed.norm().isfinite()):
             return replace(self, gradient=gradient, length=length)
         return Done([Outcome(refusal=OVERFLOW) for _ in self.outcomes], seconds=self.seconds)
 
@@ -145,12 +146,13 @@ class Worker(Sizes):
             outcomes.update(zip(items, found, strict=True))
             if part is not None:
                 gradient = part if gradient is None else gradient.add_(part)
-        in_order = [outcomes[at] for at in range(len(task.items))]
+        done = Done([outcomes[at] for at in range(len(task.items))])
         if self._rehearsal and gradient is not None:
             taken = [item for at, item in enumerate(task.items) if not outcomes[at].refusal]
             tokens = sum(int.from_bytes(item.mask).bit_count() for item in taken)
-            self._rehearsal.add(gradient, weights, len(taken), tokens, taken[0].activation[:256])
-        done = Done(in_order).with_gradient(gradient)  # last: it waits for a GPU
+            seed = taken[0].activation[:256]
+            done.rehearsed = self._rehearsal.add(gradient, weights, len(taken), tokens, seed)
+        done = done.with_gradient(gradient)  # last: it waits for a GPU
         return replace(done, seconds=time.monotonic() - began)
 
     def _run_at_one_cut(self, task: Task, weights: Tensor) -> tuple[list[Outcome], Tensor | None]:
