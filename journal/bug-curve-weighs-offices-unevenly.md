@@ -4,8 +4,8 @@
 
 **Cause.** Middle points weighed each office by the tokens of its brief score, and the ends by those of its full one. Also, the change in a brief score is applied to the level of the full one.
 
-**Fix, of the first cause.** An office weighs by the tokens of its first full score at every point. One that has none yet weighs by its brief score's. The first case, with two epochs so that it has a middle point, then said 3.363 where the true loss was 3.332.
+**Fix.** There are [no brief scores](bug-sample-speaks-for-the-job.md) now, so a point is exact while the same offices score. The change in those that are there was also added to the level of all, which could pass zero when the office that gains most was alone. It is now a proportion.
 
-**Still open:** the second cause, for lack of time. Left to try: full scores throughout where they are cheap, or a curve of brief scores alone. A floor at zero would only hide it.
+**Tried.** Weighing each office by its first full score cured only the first cause.
 
-**Tests.** `test_an_office_weighs_the_same_at_every_point_of_the_curve` and `test_the_curve_stays_above_zero`, in `tests/protocol/test_sampled_scores.py`. The second is expected to fail.
+**Tests.** `test_an_office_weighs_by_its_tokens_at_every_point_of_the_curve` and `test_the_curve_stays_above_zero_when_the_office_that_gains_most_is_alone`, in `tests/protocol/test_sampled_scores.py`. `test_every_point_of_the_curve_is_that_checkpoints_loss_in_stock_transformers` checks whole jobs.

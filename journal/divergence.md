@@ -13,7 +13,7 @@ We had seen that test pass a few times and took it for settled. Its result hung 
 | option | verdict |
 |---|---|
 | A wilder rate in the test | No. The test was right, and the product called a ruined model complete. |
-| A lower threshold throughout | No. Scores on the way come from a few offices' first micro-batches, at a rate that has yet to fall. A false alarm there throws away days. |
+| A lower threshold throughout | No. Scores on the way come at a rate that has yet to fall. A false alarm there throws away days. |
 | **0.15 nats for the last score** | Chosen. All offices score, and no later step can mend it. |
 
 A job that is only stopped keeps the 0.5, since it will go on. The 0.15 is a judgement: under half of the smallest rise in those runs, and several times

@@ -92,12 +92,13 @@ def test_an_office_that_overstates_its_text_does_not_hold_the_others_back():
 @still_open("an office moves only when the trips that were accepted have ended")
 def test_offices_train_within_a_minute_of_their_server_slowing_to_a_twentieth():
     scenario = Scenario(job(batch=16), offices(*[9999] * 24, rtt=2), 3, server_compute=0.35)
-    world = run(World(scenario), 40)
-    owners = world.tier.generation.leader.directory.owners
-    trapped = [office for office, server in owners.items() if server == "server-1"]
-    world.tier.slow_down("server-1", 20)
-    owners = run(world, 100).tier.generation.leader.directory.owners
-    assert [office for office in trapped if owners.get(office) == "server-1"] == []
+    for at in 40, 43:  # the wait depends on how many trips it has just accepted
+        world = run(World(scenario), at)
+        owners = world.tier.generation.leader.directory.owners
+        trapped = [office for office, server in owners.items() if server == "server-1"]
+        world.tier.slow_down("server-1", 20)
+        owners = run(world, at + 60).tier.generation.leader.directory.owners
+        assert [office for office in trapped if owners.get(office) == "server-1"] == []
 
 
 @still_open("only what offices send and are sent is counted")
