@@ -10,6 +10,10 @@
 
 **Fix.** A number after "page" or "p." is no part of a date, and nor is a bare number below 1900. A heading that differs from page to page only by such a year, going up by one, is now dropped, and its file named. The first case now passes. No format changes, and speed was not measured.
 
-**Still open.** An unlabelled page number from 1900 to 2099, or beside a month, looks like the headings "Accounts for 2021" and "Note of 3 May", which must stay. Left to try: look for dates within one cell of the line.
+**Second fix.** Each number of a margin's line is now judged by itself (`_figures`). It may count pages if it is no date on one of the two pages that are compared, so a bundle that passes page 31 or 1899 shows what its numbers are. In a footer, a date must also be in one piece, and a bare year at the end counts pages unless a word such as "for" leads to it. Of 40 opinions that LibreOffice laid out with such lines, 10 lost a header or footer that they had kept, and no other word changed. Nor did one in six real manuals or the earlier tests' files.
+
+**Cost.** A footer such as "Budget 2019" that goes up by a year a page is dropped, and its file named.
+
+**Still open.** A header "Bundle 2001" is set exactly like the heading "Budget 2019", and "Bundle 3 March 2021" like "Signed 3 May 2021". `test_days_and_years_that_go_up_with_the_pages_stay` has those twins, which must stay. Only the words' meaning tells them apart.
 
 **Test.** `test_a_footer_whose_page_number_resembles_part_of_a_date_is_dropped` in `tests/records/test_learnt_by_mistake.py`. Only its cases for what is still open are expected to fail.

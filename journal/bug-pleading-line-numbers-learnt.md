@@ -10,6 +10,8 @@
 
 **Fix.** Numbers count lines if one of them stands beside a lone "v.", "vs.", "versus" or "-against-", which could be no item of a list. The first case now passes. No format changes, and speed was not measured.
 
-**Still open.** A page of capitals with no such line ("In re") looks like a numbered list. It keeps its numbers, unless another page has line numbers in the same places.
+A lone "In re" or "In the Matter of" now does the same, and so does a party in capitals and a comma above a lone role, such as "Debtor.". No other file of the earlier tests changed.
+
+**Still open.** A page of capitals with no caption, such as a list of addresses, is letter for letter a numbered list (`test_a_numbered_list_of_parties_and_cases_keeps_its_numbers`). It keeps its numbers, unless another page has line numbers in the same places.
 
 **Test.** `test_line_numbers_beside_a_caption_are_dropped` in `tests/records/test_learnt_by_mistake.py`. Only its case for what is still open is expected to fail.

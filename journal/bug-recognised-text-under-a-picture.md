@@ -4,10 +4,18 @@
 
 **Promise.** `docs/formats.md`: words under a picture that fills the page are left out if its ink does not follow them.
 
-**Cause.** `records/formats/pdf.py:142` and line 147 exempt text that is drawn with no ink, which is how text recognition usually writes it.
+**Cause.** `records/formats/pdf.py` exempted text that is drawn with no ink, which is how text recognition usually writes it.
 
 **Control.** With the text drawn in ink, none was learnt. Commit 74d567d learnt the same 188.
 
-**Still open.** No fix was tried, for lack of time. Test invisible text too where it lies between two whole-page pictures. Applying the test to all of it could lose real scans: inked text 2 points to the side of its own picture already costs the page, which is named.
+**Fix.** A recognised word is tested if an opaque picture lies over it and over another picture, whatever their sizes (`Marks.lid`). All the words under that picture go unless its ink follows them. Invisible text under its only picture is still trusted, since some programs place it roughly. The first case now holds.
 
-**Test.** `test_a_scans_recognised_text_is_left_out_under_another_pages_picture` in `tests/records/test_learnt_by_mistake.py`, expected to fail.
+Tesseract recognised 36 imitated scans. Under a second copy of their own picture, whole or four lines of it, the spaces had at most 0.10 of the words' ink, and no word was lost. Under another page's they had 0.66 or more, and under four lines of it 0.25 or more. The limit of 0.2 was chosen on those pages, and no real scan was tried.
+
+**Found on the way.** A picture that was cropped by a tenth or more covered nothing, on any page, and the text under it was learnt with no report. PDFium draws the cropped part as clear, so the picture passed for see-through. Its opaque share is now compared with the part that shows. A crop to another shape than a box, such as a circle, is still taken for see-through. Testing each letter against the picture's own mask is left to try.
+
+**Cost.** Roughly placed text is left out and named if its scan lies on another picture, such as a blank background.
+
+**Still open.** A picture with words in the same places passes, such as the same page with one word changed (`test_a_word_is_left_out_under_a_picture_that_changes_only_that_word`, expected to fail). Only recognising it again would tell.
+
+**Tests.** `test_a_scans_recognised_text_is_left_out_under_another_pages_picture` and those after it, in `tests/records/test_learnt_by_mistake.py`.

@@ -8,6 +8,8 @@
 
 **Control.** With "standard", "unreasonable" and "offer" after them, and on one line, all stayed. Commit 74d567d read the same files rightly.
 
-**Still open.** No fix was tried, for lack of time. The change stays, since the leak of names was worse. Protect them as institutions are, which gives way to a person who is named elsewhere or listed.
+**Fix.** An eponym stays in phrases where no person could stand: "excluded under Daubert", "sent a Calderbank" with no noun after it, "in the Wednesbury sense". A court's name crosses a line break after "the" and one word, and gives way to a person as other institutions do. The first case now holds. In 1,505 opinions and TAB's 144 cases, wrapped at 72 columns, 66 new spans were protected, each a court's name. Nothing else changed in them, in WNUT's posts, or in what the detector replaced in the earlier tests' files.
 
-**Test.** `test_a_term_of_art_and_a_wrapped_courts_name_stay` in `tests/records/pseudonyms/test_ordinary_text.py`, expected to fail.
+**Still open.** "Daubert requires a hearing" may be about a client, and "at Clerkenwell" above "County Court claim issued" about her home. A leaked name is worse than a lost term, so both are replaced. Protecting bare eponyms as institutions are was rejected by argument: a client of that name whom the detector missed would then leak.
+
+**Tests.** `test_a_term_of_art_and_a_wrapped_courts_name_stay` in `tests/records/pseudonyms/test_ordinary_text.py`, of which those two cases are expected to fail, and the test after it for names that must not be protected.

@@ -144,6 +144,12 @@ def test_a_picture_over_part_of_a_scan_costs_only_that_part(size):
     assert text == "The rent is due." and ("page 1", CONCEALED) in problems
 
 
+@still_learnt
+def test_a_word_is_left_out_under_a_picture_that_changes_only_that_word():
+    page = picture(OFFER) + b"3 Tr " + OFFER + picture(words(b"The public offer stands"))
+    assert "SECRET" not in read_back("a.pdf", pdf(page))[0]
+
+
 def test_roughly_placed_recognised_text_stays_under_its_only_picture():
     page = b"3 Tr " + words(b"The SECRET offer stands", 54) + picture(OFFER)
     assert read_back("a.pdf", pdf(page))[0] == "The SECRET offer stands"

@@ -46,6 +46,7 @@ MOST_PAGES = 10_000
 PIXELS = 1400  # along the longer side of a drawn page
 STAMP_WORDS = 30  # a scan may bear this many words, besides those in its margins
 SPACE_INK = 0.45  # the most that a scan has between its words, as a share of what it has on them
+COVER_INK = 0.2  # the same for a picture on another, which is seldom the scan
 WIDEST_SPACING = 3  # between the words of a spaced heading, in letters' sizes
 UNMAPPED = "has text in fonts that do not map to letters; run text recognition (OCR) on it"
 PENNED = "has a scanned page, and any words that a pen crosses out there are learnt; check it"
@@ -247,7 +248,7 @@ def _is_scan_of(groups: list[list[Letter]], drawn: _Drawn) -> bool:
         on += drawn.ink(_turn_box((left, y, right, y + size / 2), -angle))
         space = left - size / 5, y, left - size / 8, y + size / 2
         before += drawn.ink(_turn_box(space, -angle))
-    return before < SPACE_INK * on
+    return before < (COVER_INK if groups[0][0].run.unseen else SPACE_INK) * on
 
 
 def _mostly_blank(group: list[Letter], drawn: _Drawn) -> bool:
