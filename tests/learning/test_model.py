@@ -62,6 +62,7 @@ def test_relatives_pass_too_from_shards_in_bf16(tmp_path, family):
     [
         ("gemma2", GROUPED, "soft-caps"),
         ("mixtral", GROUPED, "mixture of experts"),
+        ("jetmoe", {"kv_channels": 8, **GROUPED}, "mixture of experts"),
         ("opt", {"do_layer_norm_before": False}, "no final norm"),
         ("opt", {"word_embed_proj_dim": 16}, "projects"),
     ],

@@ -13,6 +13,7 @@ SLOW_REPORTS_IN_A_ROW = 2
 LAGGARD_FACTOR = 5  # a server that only shares its core is quick at its steps once it has no passes
 COOL_OFF_SECONDS = 60
 MOVE_SECONDS = 10
+MISSED_SECONDS = 600  # for which a client is kept from a server that it did not reach
 TOLERANCE, LARGE_SHARE = 0.1, 0.25  # of a server's mean load
 
 
@@ -27,6 +28,7 @@ class Placement:
         self._slow_until = dict.fromkeys(servers, float("-inf"))
         self._moved: dict[str, tuple[float, str]] = {}
         self._expected_by: dict[str, float] = {}
+        self._missed_at: dict[tuple[str, str], float] = {}  # by client and server
 
     @property
     def suspects(self) -> set[str]:
@@ -73,9 +75,7 @@ class Placement:
         self, owners: dict[str, str], weigh: Callable[[str], float], now: float
     ) -> list[tuple[str, str]]:
         """Clients to move, each with its new server. `weigh` gives a client's share of the work."""
-        self._moved = {
-            c: move for c, move in self._moved.items() if now - move[0] < COOL_OFF_SECONDS
-        }
+        self._review_moves(owners, now)
         loads = {server: 0.0 for server in self.servers if not self.is_slow(server, now)}
         if not loads:
             return []
@@ -101,11 +101,14 @@ class Placement:
         small = sorted((c for c in settled if c not in large), key=weigh, reverse=True)
         for client in small + large:
             server, weight = settled[client], weigh(client)
-            _, emptiest = min((load + weight * paces[to], to) for to, load in loads.items())
+            missed, _, emptiest = min(
+                ((client, to) in self._missed_at, load + weight * paces[to], to)
+                for to, load in loads.items()
+            )
             added = weight * paces[emptiest]
             if server in loads:
                 gap = loads[server] - loads[emptiest]
-                if client in self._moved or gap <= max(1.5 * added, TOLERANCE * mean):
+                if missed or client in self._moved or gap <= max(1.5 * added, TOLERANCE * mean):
                     continue
                 loads[server] -= weight * paces[server]
             loads[emptiest] += added
@@ -113,3 +116,12 @@ class Placement:
             self._expected_by[client] = now + MOVE_SECONDS
             moves.append((client, emptiest))
         return moves
+
+    def _review_moves(self, owners: dict[str, str], now: float) -> None:
+        for client, (at, to) in self._moved.items():
+            if not self.is_leaving(client) and owners.get(client, to) != to:
+                self._missed_at[client, to] = at
+        self._missed_at = {k: at for k, at in self._missed_at.items() if now - at < MISSED_SECONDS}
+        self._moved = {
+            c: move for c, move in self._moved.items() if now - move[0] < COOL_OFF_SECONDS
+        }
