@@ -92,6 +92,7 @@ class Desk:
         self.worker = Worker(server, with_settings(job, WAYS[way]), "cpu")
         self.worker.codec._seeds.seed(0)
         torch.manual_seed(0)  # for the random labels
+        self.stops = (0,) if job is JOB else ()  # the other jobs' labels are made up
         self.spare = 2**30 * (way == "kept graphs")
         self.worker.pass_size = 1 if self.spare else 8
 
@@ -99,7 +100,7 @@ class Desk:
         """One pass, in which the first trips have these kinds of fault."""
         codec, kinds = self.worker.codec, [*kinds, *[None] * len(batches)]
         inputs = [self.client.forward(self.weights[0], ids)[0] * scale for ids, _ in batches]
-        items = [Item(*codec.encode(1, each), examine=examine) for each in inputs]
+        items = [Item(*codec.encode(1, each), examine=examine, stops=self.stops) for each in inputs]
         outputs = self.worker.run(Task("forward", items, self.spare), self.weights[1]).outcomes
         for item, output, (_, labels), kind in zip(items, outputs, batches, kinds, strict=False):
             received = codec.decode(output_kind(output.draft), [output.payload])
@@ -150,12 +151,26 @@ def test_answers_that_are_lists_of_unlikely_tags_are_not_refused():
     assert [desk.refusal(text(0)), desk.refusal(tags)] == ["", ""]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="short answers go unchecked")
-def test_an_office_whose_short_answers_all_have_random_labels_is_noticed():
-    desk = Desk("drafts")
-    desk.run([one_word_answers(number) for number in range(4)])
-    refusals = (desk.refusal(one_word_answers(n), "random_labels") for n in range(4, 12))
-    assert any(refusals)
+@pytest.mark.parametrize("way", WAYS)
+@pytest.mark.parametrize("kind", ["random_labels", "shifted_labels"])
+def test_an_office_whose_short_answers_have_wrong_labels_is_noticed(way, kind):
+    desk = Desk(way)
+    for batch in *map(one_word_answers, range(4)), answered([6279, 0]):
+        assert desk.refusal(batch, examine=False) == ""
+        assert desk.refusal(batch, kind, examine=False) == SURPRISE
+
+
+def test_text_that_need_not_end_in_a_stop_token_is_not_refused():
+    desk, (ids, labels) = Desk("drafts"), text(0)
+    shortened = labels.clone()  # by a reread, with a start token between two documents
+    shortened[0, 40] = shortened[0, 60:] = NO_LOSS
+    assert desk.refusal((ids, shortened)) == ""
+    unended = answered([6279], [1621])
+    assert desk.refusal(unended) == SURPRISE
+    desk.stops = ()  # as in a snapshot of release 0.1.0
+    assert desk.refusal(unended) == ""
+    desk.stops = 0, 1, 2**40
+    assert desk.refusal(answered([6279, 1], [1621, 0], [1621, 1])) == ""
 
 
 def test_bf16_is_not_used_where_it_would_ruin_the_gradients():

@@ -17,6 +17,7 @@ from splitlap.client import dialler
 from splitlap.client.learner import Learner
 from splitlap.job import Job, Model
 from splitlap.lab.faults import nonsense
+from splitlap.lab.faults.plan import Fault
 from splitlap.lab.outputs import FAULTS
 from splitlap.learning.blocks import ClientBlock, ServerBlock
 from splitlap.learning.layout import Learnt
@@ -277,6 +278,16 @@ def with_overflows(words):
         real_backward(self, seq, payload)
 
     Learner._forward, Learner._backward = forward, backward
+    directory.SUSPECT_AWAITED_SECONDS = 1
+    return main(words)
+
+
+def with_shifted_labels(words):
+    if folder_of(words).name == "client-1":
+        fault = Fault(kind="shifted_labels")
+        ClientBlock.answer = lambda *given, **more: nonsense.answer(
+            *given, **more, current=lambda: fault
+        )
     directory.SUSPECT_AWAITED_SECONDS = 1
     return main(words)
 

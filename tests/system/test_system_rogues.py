@@ -1,5 +1,6 @@
 """A client that misbehaves, or that is not the one that joined, harms only itself."""
 
+import json
 import shutil
 
 import pytest
@@ -10,7 +11,7 @@ from splitlap.lab.faults import injector
 from splitlap.lab.faults.plan import Fault, FaultPlan
 from splitlap.lab.notes import write_case_notes
 from splitlap.learning.builtin import write_builtin_model
-from splitlap.learning.screening import ABSURD, MISFIT, REPEAT
+from splitlap.learning.screening import ABSURD, MISFIT, REPEAT, SURPRISE
 from splitlap.operator.audit.folder import audit_folder
 from splitlap.operator.control import load_checkpoint, read_status
 from splitlap.protocol.shard.conduct import OVERFLOW, WRONG_ANSWER
@@ -96,3 +97,15 @@ def test_a_client_with_another_base_model_is_told_so(lab):
     with pytest.raises(UserError, match=r"client-1 cannot run: .*another base model"):
         lab.run(lab.job(), entry="altered_nodes:with_another_model")
     assert not lab.events("client-1", "apply")
+
+
+def test_of_offices_with_short_answers_only_the_one_with_wrong_labels_is_named(lab):
+    for office in range(3):
+        (folder := lab.data / f"client-{office}").mkdir(parents=True)
+        pairs = ({"prompt": f"{office}-{n}?", "completion": "no"} for n in range(30))
+        (folder / "pairs.jsonl").write_text("\n".join(map(json.dumps, pairs)))
+    job = lab.job("train.sequence_length=32")
+    assert lab.run(job, entry="altered_nodes:with_shifted_labels").ending == "incomplete"
+    offices = read_status(lab.out).clients
+    assert {each.name: each.fault for each in offices if each.fault} == {"client-1": SURPRISE}
+    assert {each["client"] for each in lab.events("server-*", "decline")} == {"client-1"}

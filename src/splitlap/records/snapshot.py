@@ -367,7 +367,7 @@ class _Reading:
             )
         contents.sources += [Source(e.digest, e.is_chat, list(e.pieces)) for e in self.entries]
         digest, mark = writer.digest(recipe, training), _privacy_mark(self.privacy)
-        made = Manifest(recipe, digest, training, held_out, report, mark)
+        made = Manifest(recipe, digest, training, held_out, report, mark, self.tokeniser.stops)
         writer.finish(earlier.joined(before, made) if earlier and before else made, contents)
         return segment.replaced
 

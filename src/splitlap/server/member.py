@@ -357,6 +357,7 @@ class Member:
         for item, trip in zip(items, trips, strict=True):
             item.output, item.gradient, item.mask = trip.output, trip.gradient or b"", trip.mask
             item.graph, item.examine = trip.graph, trip.examine
+            item.stops = trip.session.stops
         return Task("backward", items, replay=trips[0].replay, aged=work.aged, draft=trips[0].draft)
 
     def _encode_once(self, block: m.Block, cut: int) -> msgspec.Raw:

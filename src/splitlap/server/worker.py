@@ -14,7 +14,7 @@ from splitlap.job import Job
 from splitlap.learning.blocks import ServerBlock
 from splitlap.learning.model import base_weights
 from splitlap.learning.rehearsal import Rehearsal
-from splitlap.learning.screening import MISFIT, SURPRISE, TripScreen, tokens_to_fit
+from splitlap.learning.screening import MISFIT, SURPRISE, TripScreen, ends_of_answers, tokens_to_fit
 from splitlap.protocol.shard.admission import Costs
 from splitlap.protocol.shard.conduct import OVERFLOW
 from splitlap.protocol.shard.pipeline import Outcome
@@ -40,6 +40,7 @@ class Item(Struct, array_like=True):
     cut: int | None = None  # its office's, if offices have their own
     cost: float = 1
     weight: float = 1  # of its gradient, and so of tensor 4 and the office's half too
+    stops: tuple[int, ...] = ()  # the tokens that end its office's answers
 
 
 class Task(Struct, array_like=True):
@@ -270,15 +271,21 @@ class Worker(Sizes):
         screen, mask = self._screen, mask.view(sent.shape[:3])
         if screen.too_long(sent):
             return MISFIT
+
+        def picked(index: int, at: tuple[Tensor, ...]) -> tuple[Tensor, Tensor]:
+            """Tensor 3 at these tokens of one trip, and m(h) as its office had it."""
+            if expected is None:
+                return sent[index][at], self.block.expected(self._output(task, [items[index]])[at])
+            return sent[index][at], self._each(expected)[index][at]
+
         for index, could_harm in enumerate(screen.could_harm(gradients, mask)):
-            if could_harm or items[index].examine:
-                at = tokens_to_fit(mask[index])
-                if expected is None:
-                    theirs = self.block.expected(self._output(task, [items[index]])[at])
-                else:
-                    theirs = self._each(expected)[index][at]
-                if not screen.fits(sent[index][at], theirs):
-                    return MISFIT
+            item, learnt = items[index], mask[index]
+            examined = could_harm or item.examine
+            if examined and not screen.fits(*picked(index, tokens_to_fit(learnt))):
+                return MISFIT
+            ends = ends_of_answers(learnt) if item.stops and not learnt.all() else ()
+            if ends and len(ends[0]) and not screen.ends_in(item.stops, *picked(index, ends)):
+                return SURPRISE
         if not screen.surprised(gradients, outputs, mask):
             return ""
         untrained = self._at_base_model(task, items, weights, sent.flatten(0, 1))
