@@ -12,7 +12,7 @@
 
 Tesseract recognised 36 imitated scans. Under a second copy of their own picture, whole or four lines of it, the spaces had at most 0.10 of the words' ink, and no word was lost. Under another page's they had 0.66 or more, and under four lines of it 0.25 or more. The limit of 0.2 was chosen on those pages, and no real scan was tried.
 
-**Found on the way.** A picture that was cropped by a tenth or more covered nothing, on any page, and the text under it was learnt with no report. PDFium draws the cropped part as clear, so the picture passed for see-through. Its opaque share is now compared with the part that shows. A crop to another shape than a box, such as a circle, is still taken for see-through. Testing each letter against the picture's own mask is left to try.
+**Found on the way.** A picture that was cropped by a tenth or more covered nothing, on any page, and the text under it was learnt with no report. PDFium draws the cropped part as clear, so the picture passed for see-through. Its opaque share is now compared with the part that shows. A picture that is no box, such as a round one, covers text wherever it is solid for 15 by 5 points, unless it is as large as the page.
 
 **Cost.** Roughly placed text is left out and named if its scan lies on another picture, such as a blank background.
 

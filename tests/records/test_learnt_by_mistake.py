@@ -155,9 +155,19 @@ def test_roughly_placed_recognised_text_stays_under_its_only_picture():
     assert read_back("a.pdf", pdf(page))[0] == "The SECRET offer stands"
 
 
-@pytest.mark.parametrize("place", [b"400 0 0 200 20 500", b"612 0 0 792 0 0"])
-def test_a_cropped_picture_covers_what_is_under_it_and_no_more(place):
-    stripes = b"BI /W 400 /H 1 /BPC 8 /CS /G ID %b EI" % (b"\x10\xf0" * 200)
-    page = words(b"The rent is due.", y=660) + OFFER + b"40 590 250 30 re W n %b cm " % place
-    text, problems = read_back("a.pdf", pdf(page + stripes))
+STRIPES = b"BI /W 400 /H 1 /BPC 8 /CS /G ID %b EI" % (b"\x10\xf0" * 200)
+
+
+@pytest.mark.parametrize(
+    ("crop", "place"),
+    [
+        (b"40 590 250 30 re", b"400 0 0 200 20 500"),
+        (b"40 590 250 30 re", b"612 0 0 792 0 0"),
+        (b"20 600 m 20 660 300 660 300 600 c 300 560 20 560 20 600 c", b"400 0 0 200 20 550"),
+    ],
+    ids=["box", "of a whole page", "round"],
+)
+def test_a_cropped_picture_covers_what_is_under_it_and_no_more(crop, place):
+    page = words(b"The rent is due.", y=660) + OFFER + b"%b W n %b cm " % (crop, place)
+    text, problems = read_back("a.pdf", pdf(page + STRIPES))
     assert text == "The rent is due." and ("page 1", CONCEALED) in problems

@@ -17,6 +17,8 @@ Box = tuple[float, float, float, float]  # left, bottom, right, top
 MOST_OBJECTS = 200_000
 DEEPEST_FORM = 32
 THICKEST_LINE = 2.5  # points
+STRIP = 5  # points
+CLEAR = np.zeros((1, 1), bool)
 TEXT = raw.FPDF_PAGEOBJ_TEXT
 STRUCK_BY = (raw.FPDF_ANNOT_STRIKEOUT, raw.FPDF_ANNOT_REDACT)
 UNSEEN = raw.FPDF_ANNOT_FLAG_HIDDEN | raw.FPDF_ANNOT_FLAG_NOVIEW
@@ -103,12 +105,16 @@ class Marks:
         self.pictured += (share := _area(box) / self._area)
         clipped = _clipped(item, box, matrix)
         shown = clipped if _area(clipped) else box
-        covers = bool(self.order) and _opacity(page, item) * _area(box) > 0.9 * _area(shown)
+        opaque = _opaque(page, item) if self.order else CLEAR
+        covers = bool(opaque.mean() * _area(box) > 0.9 * _area(shown))
         self._pictures.append(Picture(shown, order, covers, fills_page := share > 0.8))
         if fills_page:  # a scan may be laid over its own recognised text
             self.scan = order
         elif covers:
-            self._marks.append(Mark(clipped, order, "picture"))
+            self._marks.append(Mark(shown, order, "picture"))
+        else:
+            parts = _solid_parts(opaque, _bounds(item, pdfium.PdfMatrix()), matrix)
+            self._marks += [Mark(part, order, "picture") for part in parts]
 
     def _add_shape(self, item: Any, matrix: Any, order: int) -> None:
         filled, stroked = ctypes.c_int(), ctypes.c_int()
@@ -277,14 +283,28 @@ def _area(box: Box) -> float:
     return max(0, box[2] - box[0]) * max(0, box[3] - box[1])
 
 
-def _opacity(page: Any, picture: Any) -> float:
-    """The share of it that is neither see-through, as most of a signature is, nor cropped off."""
+def _opaque(page: Any, picture: Any) -> Any:
+    """Its pixels that are neither see-through, as most of a signature is, nor cropped off."""
     if raw.FPDFPageObj_HasTransparency(picture):
-        return 0
+        return CLEAR
     if not (handle := raw.FPDFImageObj_GetRenderedBitmap(page.pdf, page, picture)):
-        return 0
+        return CLEAR
     bitmap = pdfium.PdfBitmap.from_raw(handle)
-    return float((bitmap.to_numpy()[..., -1] > 230).mean())
+    return bitmap.to_numpy()[..., -1] > 230
+
+
+def _solid_parts(opaque: Any, bounds: Box, matrix: Any) -> Iterator[Box]:
+    """Strips of a picture that is no box, such as a round one. A pen's strokes are too thin."""
+    left, bottom, right, top = bounds
+    across, down = (right - left) / opaque.shape[1], (top - bottom) / opaque.shape[0]
+    strip = math.ceil(STRIP / (math.hypot(matrix.a, matrix.b) or 1))  # PDFium draws a pixel a unit
+    for row in range(0, len(opaque) - strip + 1, strip):
+        solid, y = np.pad(opaque[row : row + strip].all(0), 1), top - row * down
+        for start, end in np.flatnonzero(np.diff(solid)).reshape(-1, 2).tolist():
+            if end - start >= 3 * strip:
+                yield matrix.on_rect(
+                    left + start * across, y - strip * down, left + end * across, y
+                )
 
 
 def _matrix(item: Any) -> Any:
