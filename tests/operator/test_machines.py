@@ -27,8 +27,9 @@ from splitlap.operator.monitoring.words import state
 from splitlap.profiles import OfficeProfile
 from splitlap.protocol.messages import Settings
 from splitlap.protocol.status import ServerLoad, ServerStatus, Status
-from splitlap.server import peers
+from splitlap.server import absentees, peers
 from splitlap.server.enrol import open_server, serve
+from splitlap.server.node import _first_look
 from splitlap.server.watch import Watch
 from splitlap.storage.etcd import EtcdMember, EtcdRegistry
 from splitlap.storage.profiles import note_office
@@ -75,31 +76,42 @@ def test_servers_and_the_operator_outlast_the_only_etcd_member_that_they_were_gi
         assert control.current_job(CLUSTER) == JOB
 
 
-KNOWS_NOBODY = pytest.mark.xfail(
-    strict=True, raises=RegistryUnavailable, reason="the first server's invite lists no other"
-)
+def with_an_outdated_invite(name, etcd):
+    gone = replace(etcd.settings, endpoints=(f"https://{reserved_address()}",))
+    invite = replace(read_invite(Path(name)), registry=msgspec.to_builtins(gone))
+    Path(name).write_bytes(encode_invite(invite))
 
 
-@pytest.mark.parametrize(
-    ("lost", "running"), [("s1", "s0"), pytest.param("s0", "s1", marks=KNOWS_NOBODY)]
-)
+@pytest.mark.parametrize(("lost", "running"), [("s1", "s0"), ("s0", "s1")])
 def test_a_server_that_lost_its_disk_finds_etcd_after_its_members_have_changed(
     tmp_path, monkeypatch, lost, running
 ):
+    """The first server's invite lists no other, so it has to be called."""
     for deadline in "CENSUS_SECONDS", "SILENCE_SECONDS":
         monkeypatch.setattr(peers, deadline, 60)
+    monkeypatch.setattr(absentees, "TELL_SECONDS", 0.2 if lost == "s0" else 600)
+    monkeypatch.setattr(absentees, "LISTEN_SECONDS", 2)
     with LocalEtcd(tmp_path / "etcd", list(loopback_hosts("a").values())) as etcd:
         new_cluster(etcd.settings)
-        gone = replace(etcd.settings, endpoints=(f"https://{reserved_address()}",))
-        invite = replace(read_invite(Path(lost)), registry=msgspec.to_builtins(gone))
-        Path(lost).write_bytes(encode_invite(invite))
+        with_an_outdated_invite(lost, etcd)
+        other = start_server(running)
 
         async def beside_a_running_server():
             with ExitStack() as cleanup:
-                await open_doors(cleanup, [start_server(running).server], pytest.fail)
-                return await asyncio.to_thread(start_server, lost)
+                await open_doors(cleanup, [other.server], pytest.fail)
+                cleanup.callback(asyncio.create_task(absentees.keep_telling(other)).cancel)
+                return await _first_look(open_server(Path(lost)), Path(f"{lost}.state"))
 
         assert asyncio.run(beside_a_running_server()).job == JOB
+
+
+def test_a_revoked_caller_is_not_believed_about_etcd():
+    cluster = new_cluster(RegistrySettings(path="cluster/registry.sqlite"))
+    waiting, serial = open_server(Path("s0")), read_invite(Path("s1")).serial
+    cluster.revoke("s1")
+    waiting.overheard[serial] = peers.TellKnown([], ("its own",))
+    waiting.overheard["another"] = peers.TellKnown([*cluster.refresh().members.values()], ("real",))
+    assert asyncio.run(waiting.ask_endpoints()) == ["real"]
 
 
 def openssl(words):

@@ -2,6 +2,8 @@
 
 import asyncio
 from asyncio import FIRST_COMPLETED
+from contextlib import closing, nullcontext
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
@@ -11,9 +13,9 @@ from ports import reserved_address
 from splitlap.errors import UserError
 from splitlap.job import Job, Model
 from splitlap.operator.cluster import Cluster, init_cluster
-from splitlap.server import node
-from splitlap.server.enrol import open_server
-from splitlap.storage.commit import ALIVE_LEASES
+from splitlap.server import node, peers, watch
+from splitlap.server.enrol import open_server, serve
+from splitlap.storage.commit import ALIVE_LEASES, CLAIM_LEASES
 from splitlap.storage.registry import RegistrySettings
 from splitlap.wire import sockets
 
@@ -71,7 +73,30 @@ def test_a_machine_whose_invite_has_ended_does_not_wait_for_the_name(server, mon
         uvloop.run(takes_the_name(server, None, monkeypatch))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="whoever finds the name free has it")
-def test_the_machine_at_the_address_gets_its_name_back_from_a_twin(server, monkeypatch):
-    server.registry.hold(LEASE, "a twin that started while it was down", 600)
-    assert uvloop.run(takes_the_name(server, None, monkeypatch))
+@pytest.mark.parametrize("twin_reaches_itself", [False, True])
+def test_the_machine_at_the_address_gets_its_name_back_from_a_twin(
+    server, monkeypatch, twin_reaches_itself
+):
+    """Two machines with one host name may each reach themselves, and then the first stays."""
+    monkeypatch.setattr(watch, "ALIVE_SECONDS", 600)
+    monkeypatch.setattr(node, "ALIVE_SECONDS", 600)
+    for deadline in "CENSUS_SECONDS", "SILENCE_SECONDS":
+        monkeypatch.setattr(peers, deadline, 600)
+    other = replace(open_server(Path("a.invite")), address=reserved_address())
+    other.sightings.process, twin = "twin", watch.Watch(other, Path("twin"))
+
+    async def story():
+        listen = other.address if twin_reaches_itself else reserved_address()
+        with closing(await serve(other, *sockets.split_address(listen), pytest.fail, lambda _: 60)):
+            await twin.yield_name()  # nobody claims it yet
+            looking = asyncio.create_task(node._first_look(server, Path("a")))
+            while not server.registry.holders(CLAIM_LEASES):
+                assert not looking.done()
+                await asyncio.sleep(0.05)
+            with nullcontext() if twin_reaches_itself else pytest.raises(watch.NameTaken):
+                await twin.yield_name()
+            holder = twin if twin_reaches_itself else await looking
+            await holder.look()
+            await holder.settled_record()
+
+    uvloop.run(story())

@@ -590,7 +590,7 @@ class Training:
 
 HELLO = m.Hello(0, (1, 5), (), "0" * 64, 1, 0, "0" * 64)
 NOBODY_KNOWS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no server can read the revocation"
+    strict=True, raises=AssertionError, reason="neither etcd nor the operator reaches any"
 )
 
 
@@ -621,6 +621,22 @@ def test_a_server_that_is_cut_off_hears_of_a_revocation_from_the_others(story, m
         with closing(channel):
             await first_of(node.keep_looking(), asked.wait())
             assert all(each.closed for each in node._channels)
+        with pytest.raises(ChannelClosed):
+            await dialler.greet(dialler.home)
+
+
+@pytest.mark.parametrize("command", ["revoke cluster office", "invite cluster office --replace"])
+def test_the_operator_tells_a_server_that_is_cut_off(story, monkeypatch, command):
+    @story
+    async def _(tier):
+        await tier.start("a")
+        dialler = await requests.open_dialler(tier.office())
+        await tier.look()
+        channel, _ = await dialler.greet(dialler.home)
+        tier.cut_off("a", monkeypatch)
+        with closing(channel):
+            assert await tier.run(command) == 0
+            assert all(x.closed for x in tier.nodes["a"]._channels if x.peer.role == "client")
         with pytest.raises(ChannelClosed):
             await dialler.greet(dialler.home)
 

@@ -10,7 +10,7 @@ from splitlap.cli.etcd import read_pem
 from splitlap.errors import UserError
 from splitlap.operator.cluster import Cluster, reaching_registry
 from splitlap.operator.control import supply_servers
-from splitlap.operator.holdings import before_replacing
+from splitlap.operator.holdings import announce, before_replacing
 from splitlap.wire.credentials import INVITE_LIFETIME
 from splitlap.wire.invite import check_name
 
@@ -82,6 +82,7 @@ def run(arguments: argparse.Namespace) -> int:
             f"At the office: splitlap client {quoted} --data FOLDER"
         )
     if earlier:
+        announce(cluster, earlier)
         print(
             f"The earlier invites of {', '.join(map(repr, earlier))} have ended. Send the new ones."
         )

@@ -60,6 +60,7 @@ def revoke(cluster: Cluster, name: str, at_once: bool = False) -> None:
     with reaching_registry():
         if at_once or name not in cluster.refresh().servers:
             cluster.revoke(name)
+            announce(cluster, [name])
             return
     # Two that are revoked together must not count on each other.
     with reaching_registry(), locked(cluster.folder / CLUSTER_FILE):
@@ -74,7 +75,15 @@ def revoke(cluster: Cluster, name: str, at_once: bool = False) -> None:
                 "again. To shut it out at once all the same, add --now."
             )
         cluster.revoke(name)
+        announce(cluster, [name])
         hand_over(cluster, name, COPIES)
+
+
+def announce(cluster: Cluster, names: Sequence[str]) -> None:
+    """That their invites have ended. A server that has just lost the registry is still training."""
+    roster = cluster.roster.last_read()
+    news = peers.TellKnown([roster.members[name] for name in names], ())
+    asyncio.run(peers.tell(roster.servers.values(), cluster.credentials, news))
 
 
 def before_replacing(cluster: Cluster, name: str) -> list[str]:

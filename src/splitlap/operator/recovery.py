@@ -33,6 +33,7 @@ from splitlap.storage.registry_copy import REGISTRY_FILE, RegistryCopy, write_co
 from splitlap.storage.roster import Roster
 
 BACKUP_TRIES = 5
+TAKEN_BACK = "A recovery took it back, and it shows no figures until it is resumed."
 
 
 def back_up(folder: Path, out: Path) -> Commit:
@@ -254,7 +255,7 @@ def _go_back(
         now = back(replace(each.commit, checkpoints=folders.listed(each.commit)))
         if now.newest != each.commit.newest:
             mode, last = each.job.train.mode, now.recovered_from
-            final = Status(mode=mode, ending="stopped", checkpoint=last)
+            final = Status(mode=mode, ending="stopped", checkpoint=last, notice=TAKEN_BACK)
             now = replace(now, final=final, resumed_at=at)
         return replace(each, commit=now)
 

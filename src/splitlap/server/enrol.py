@@ -30,7 +30,7 @@ from splitlap.wire.invite import ENROL_PATH, CertificateReply, CertificateReques
 from splitlap.wire.revocation import SERVERS_PATH, Servers
 
 _REQUEST = msgspec.msgpack.Decoder(CertificateRequest)
-_NO_REGISTRY = "the server cannot reach its registry just now"
+NO_REGISTRY = "the server cannot reach its registry just now"
 REPEAT_SECONDS = 600  # before the same refusal is logged again
 MOST_REMEMBERED = 4096
 
@@ -46,6 +46,7 @@ class ServerIdentity:
     roster: Roster
     sightings: Sightings
     first_peers: tuple[str, ...] = ()  # the addresses in its invite
+    overheard: dict[str, peers.TellKnown] = field(default_factory=dict)  # by the caller's serial
     _logged: dict[str, float] = field(default_factory=dict)
 
     async def ask_peer(self, address: str, endpoints: bool = False) -> peers.TellKnown:
@@ -55,12 +56,18 @@ class ServerIdentity:
         return told if isinstance(told, peers.TellKnown) else peers.TellKnown([], ())
 
     async def ask_endpoints(self) -> list[str]:
-        """etcd's members, by the word of the servers in its invite that none shows as revoked."""
+        """etcd's members, by the word of its invite's servers and of callers, unless revoked."""
         answers = await asyncio.gather(*(self.ask_peer(at, True) for at in self.first_peers))
-        claims = {x for told in answers for member in told.members for x in member.revocations}
-        revoked = {each.address for each in claims if each.is_signed_by(self.credentials.root)}
-        by_address = zip(self.first_peers, answers, strict=True)
-        return [each for at, told in by_address if at not in revoked for each in told.endpoints]
+        by_source = dict(zip(self.first_peers, answers, strict=True)) | self.overheard
+        members = [*self.roster.remember(()).values()]
+        members += [member for told in by_source.values() for member in told.members]
+        claims = {each for member in members for each in member.revocations}
+        signed = [each for each in claims if each.is_signed_by(self.credentials.root)]
+        revoked = {source for each in signed for source in (each.address, each.serial)}
+        return [x for at, told in by_source.items() if at not in revoked for x in told.endpoints]
+
+    async def has_its_address(self) -> bool:
+        return (await self.ask_peer(self.address)).process == self.sightings.process
 
     def note_start(self) -> None:
         self.sightings.own = {
@@ -153,7 +160,8 @@ async def _tell_known(channel: Channel, server: ServerIdentity) -> None:
     endpoints: tuple[str, ...] = ()
     if await channel.receive(peers.DECODER) == peers.AskKnown(endpoints=True):
         endpoints = await asyncio.to_thread(server.registry.learn_endpoints)
-    channel.send(peers.TellKnown(list(server.roster.last_read().members.values()), endpoints))
+    members = list(server.roster.last_read().members.values())
+    channel.send(peers.TellKnown(members, endpoints, server.sightings.process))
 
 
 async def _objection(roster: Roster, identity: Identity, issuer: str = "") -> str | None:
@@ -165,7 +173,7 @@ async def _objection(roster: Roster, identity: Identity, issuer: str = "") -> st
             await asyncio.to_thread(roster.restore_key, identity, issuer)
         return await asyncio.to_thread(roster.objection, identity)
     except RegistryUnavailable as error:
-        raise ChannelClosed(_NO_REGISTRY) from error
+        raise ChannelClosed(NO_REGISTRY) from error
 
 
 async def _serve_enrolment(channel: Channel, server: ServerIdentity) -> None:
@@ -181,7 +189,7 @@ async def _serve_enrolment(channel: Channel, server: ServerIdentity) -> None:
             where = {"enrolled_at": time.time(), "enrolled_from": channel.address}
             server.sightings.note(peer.name, serial=peer.serial, expires_at=None, event="", **where)
     except RegistryUnavailable:
-        channel.close(_NO_REGISTRY)
+        channel.close(NO_REGISTRY)
     except (TimeoutError, ValueError):
         channel.close("expected a public key to certify")
 

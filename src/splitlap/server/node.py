@@ -5,6 +5,7 @@ import gc
 import logging
 import random
 import time
+from collections.abc import Iterable
 from contextlib import closing, suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -22,6 +23,7 @@ from splitlap.protocol import messages as m
 from splitlap.protocol.ledger import Record, unsent
 from splitlap.protocol.status import ServerLoad
 from splitlap.server import peers
+from splitlap.server.absentees import keep_telling, overhear
 from splitlap.server.collective import EXCHANGE_PATH
 from splitlap.server.copies import Copies
 from splitlap.server.engine import Engine
@@ -35,14 +37,21 @@ from splitlap.server.poller import first_of
 from splitlap.server.supplies import Supplies
 from splitlap.server.tier import Tier
 from splitlap.server.upkeep import Upkeep
-from splitlap.server.watch import JobChanged, NameTaken, Watch
+from splitlap.server.watch import ALIVE_SECONDS, JobChanged, NameTaken, Watch
 from splitlap.storage.checkpoints import RECORD_FILE, CheckpointStore
-from splitlap.storage.commit import ALIVE_LEASES, CHECKPOINTS_FOLDER, Commit, is_approved
+from splitlap.storage.commit import (
+    ALIVE_LEASES,
+    CHECKPOINTS_FOLDER,
+    CLAIM_LEASES,
+    Commit,
+    is_approved,
+)
 from splitlap.storage.contents import WEIGHTS_FILE
 from splitlap.storage.events import LOG_NAME, BackgroundLog
 from splitlap.storage.folder import occupy
 from splitlap.storage.jobs import JobRegistry, job_path
 from splitlap.storage.registry import RegistryUnavailable
+from splitlap.storage.roster import Member
 from splitlap.text import counted
 from splitlap.wire.channel import PIECE_BYTES, Channel, ChannelClosed
 from splitlap.wire.credentials import Identity
@@ -147,6 +156,7 @@ async def _serve_job(options: ServerOptions, watch: Watch, log: BackgroundLog) -
             node.keep_reporting(),
             node.keep_noting(),
             node.upkeep.run(),
+            keep_telling(watch),
         )
     finally:
         listener.close()
@@ -164,22 +174,29 @@ async def _first_look(identity: ServerIdentity, folder: Path, listen: str | None
             attempt += 1
             if isinstance(error.__cause__, NameTaken):
                 await _give_way(identity, listen or identity.address)
+            else:
+                await overhear(identity, listen or identity.address)
             await asyncio.sleep(1)
 
 
 async def _give_way(identity: ServerIdentity, listen: str) -> None:
     """Until the name is free. If the address is the other's, that may only be paused or restarting.
 
-    Not for ever, since some routers let no machine call its own outer address.
+    Not for ever, since some routers let no machine call its own outer address. If the address leads
+    here, it claims the name.
     """
     key, held_at = ALIVE_LEASES + identity.name, time.monotonic()
     while time.monotonic() < held_at + GIVE_WAY_SECONDS:
         with suppress(RegistryUnavailable):
             if await asyncio.to_thread(identity.roster.objection, identity.credentials.identity):
                 return  # and the next look says why
+            is_here = await leads_here(identity.address, listen)
             if key in await asyncio.to_thread(identity.registry.holders, key):
                 held_at = time.monotonic()
-            elif await leads_here(identity.address, listen):
+                if is_here:
+                    claim = CLAIM_LEASES + identity.name, identity.sightings.process, ALIVE_SECONDS
+                    await asyncio.to_thread(identity.registry.hold, *claim)
+            elif is_here:
                 return
         await asyncio.sleep(1)
 
@@ -232,6 +249,8 @@ class Node:
                 case peers.AskCopies() as question:
                     with suppress(TimeoutError):
                         channel.send(await self.upkeep.answer(question))
+                case peers.TellKnown(members):
+                    self._doubt(members)
                 case peers.AskStatus():
                     channel.send(peers.TellStatus(self.tier.notices.status))
 
@@ -395,17 +414,25 @@ class Node:
 
     async def keep_looking(self) -> None:
         """Follows the registry, and ends the connections of anyone who has been revoked."""
-        await first_of(self._follow_registry(), self._follow_peers())
+        await first_of(self._follow_registry(), self._follow_peers(), self._follow_claims())
+
+    async def _follow_claims(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(ALIVE_SECONDS / 2)
+            await self.watch.yield_name()
+
+    def _doubt(self, told: Iterable[Member]) -> None:
+        ended = self.watch.server.roster.doubt(told)
+        for channel in self._channels:
+            if channel.peer.name in ended and not channel.closed:
+                channel.close("no longer a member")
 
     async def _follow_peers(self) -> NoReturn:
         """A server that has just lost the registry goes on training for some seconds."""
         server = self.watch.server
 
         async def ask(address: str) -> None:
-            ended = server.roster.doubt((await server.ask_peer(address)).members)
-            for channel in self._channels:
-                if channel.peer.name in ended and not channel.closed:
-                    channel.close("no longer a member")
+            self._doubt((await server.ask_peer(address)).members)
 
         async with asyncio.TaskGroup() as asking:
             while True:

@@ -7,7 +7,7 @@ generation in which it was asked for.
 import asyncio
 import io
 from collections import defaultdict
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import closing, suppress
 from itertools import starmap
 
@@ -29,7 +29,7 @@ from splitlap.wire.sockets import split_address
 
 LARGEST_MESSAGE = 2**40  # from a peer that the operator vouches for
 CENSUS_SECONDS = 5.0
-KNOCK_PATH, KNOWN_PATH = "/knock", "/known"
+KNOCK_PATH, KNOWN_PATH, NEWS_PATH = "/knock", "/known", "/news"
 PADDING = bytes(2**15)  # fills packets of any size, which a link with a wrong MTU loses
 KNOCK_SECONDS = 1.5  # time for TCP to send a lost SYN once more
 
@@ -110,8 +110,11 @@ class AskKnown(Message, frozen=True):
 
 
 class TellKnown(Message, frozen=True):
+    """An answer, or unasked for a server that may be cut from the registry."""
+
     members: list[Member]
     endpoints: tuple[str, ...]  # etcd's members, if they were asked for
+    process: str = ""  # the one that answers
 
 
 class AskStatus(Message, frozen=True):
@@ -179,6 +182,11 @@ async def ask(
                 channel.send(request)
                 return await Reader(channel).receive()
     return None
+
+
+async def tell(addresses: Iterable[str], credentials: Credentials, news: TellKnown) -> None:
+    """Returns once each has acted on it and hung up, or has had its time."""
+    await asyncio.gather(*(ask(x, credentials, news, CENSUS_SECONDS, NEWS_PATH) for x in addresses))
 
 
 async def ask_copies(

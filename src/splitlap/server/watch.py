@@ -92,12 +92,11 @@ class Witness:
         self._learnt_at = -LEARN_SECONDS
         self._noting = threading.Lock()
         self.learn_endpoints()
-        if copy is None:
-            try:
-                server.registry.get(keys.OWNER_KEY)
-            except RegistryUnavailable:  # every member in its invite may have been replaced
-                told = asyncio.run(server.ask_endpoints())
-                self._endpoints = server.registry.learn_endpoints(told)
+        try:
+            server.registry.get(keys.OWNER_KEY)
+        except RegistryUnavailable:  # every member that it knows may have been replaced
+            told = asyncio.run(server.ask_endpoints())
+            self._endpoints = server.registry.learn_endpoints([*told, *self._endpoints])
         commit = self._read_any_commit()[0]
         if copy is None:
             require_known(folder, commit)
@@ -271,6 +270,18 @@ class Watch:
             await asyncio.to_thread(
                 self.registry.release, keys.LEADER_LEASE, holder or self.server.name
             )
+
+    async def yield_name(self) -> None:
+        """To a machine that the invite's address leads to, unless that leads here too."""
+        name, claims = self.server.name, self.registry.holders
+        with suppress(RegistryUnavailable):
+            key = keys.CLAIM_LEASES + name
+            claim = (await asyncio.to_thread(claims, key)).get(key, self.server.sightings.process)
+            if claim != self.server.sightings.process and not await self.server.has_its_address():
+                await asyncio.to_thread(
+                    self.registry.release, keys.ALIVE_LEASES + name, self._place
+                )
+                raise NameTaken(f"{name!r} also runs at {self.server.address}. Stop this one.")
 
     async def note_unreached(self, leader: str) -> None:
         key = f"{keys.UNREACHED_LEASES}{leader}/{self.server.name}"

@@ -23,6 +23,7 @@ APPROVED_KEY = "approved"  # the checkpoint that may be fetched, if the job need
 DISMISSED_KEYS = "dismissed/"
 LEADER_LEASE = "leader"
 ALIVE_LEASES = "alive/"
+CLAIM_LEASES = "claim/"  # of a waiting server that has its address, while another has its name
 AHEAD_LEASES = "ahead/"
 UNREACHED_LEASES = "unreached/"  # a leader's name, and that of a server that cannot reach it
 WANTS_LEASES = "wants/"  # the digest of what a server lacks, and its name

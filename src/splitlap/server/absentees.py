@@ -1,0 +1,63 @@
+"""Tells a server where etcd is, if all the members and servers that it knew have been replaced.
+
+It can call nobody then, but the others have its address. So they call, and it listens.
+"""
+
+import asyncio
+import time
+from contextlib import closing, suppress
+from typing import NoReturn
+
+from splitlap.errors import UserError
+from splitlap.server import peers
+from splitlap.server.enrol import NO_REGISTRY, ServerIdentity
+from splitlap.server.watch import Watch
+from splitlap.storage.commit import OWNER_KEY
+from splitlap.storage.registry import RegistryUnavailable
+from splitlap.wire.channel import Channel, ChannelClosed
+from splitlap.wire.connect import listen
+from splitlap.wire.credentials import Identity
+from splitlap.wire.sockets import split_address
+
+TELL_SECONDS = 5.0
+LISTEN_SECONDS = 12.0  # for every server to call, since only another shows that one was revoked
+
+
+async def keep_telling(watch: Watch) -> NoReturn:
+    while True:
+        await asyncio.sleep(TELL_SECONDS)
+        if watch.record and watch.record.endpoints and not watch.obstacle:
+            roster = watch.roster
+            absent = [at for name, at in roster.servers.items() if name not in watch.alive_names]
+            servers = [each for each in roster.members.values() if each.role == "server"]
+            news = peers.TellKnown(servers, watch.record.endpoints)
+            await peers.tell(absent, watch.server.credentials, news)
+
+
+async def overhear(server: ServerIdentity, address: str) -> None:
+    """Listens for a while, unless the registry answers."""
+
+    async def admit(peer: Identity, _: str, path: str) -> None:
+        if (peer.role, path) != ("server", peers.NEWS_PATH):
+            raise ChannelClosed(NO_REGISTRY)
+
+    async def hear(channel: Channel) -> None:
+        if isinstance(news := await channel.receive(peers.DECODER), peers.TellKnown):
+            server.overheard[channel.peer.serial] = news
+
+    if await _answers(server):
+        return
+    with suppress(UserError):  # a port that is in use is reported once the registry answers
+        (host, port), until = split_address(address), time.monotonic() + LISTEN_SECONDS
+        silence = peers.SILENCE_SECONDS
+        with closing(await listen(host, port, server.credentials, hear, lambda _: silence, admit)):
+            while time.monotonic() < until and not await _answers(server):
+                await asyncio.sleep(1)
+
+
+async def _answers(server: ServerIdentity) -> bool:
+    try:
+        await asyncio.to_thread(server.registry.get, OWNER_KEY)
+    except RegistryUnavailable:
+        return False
+    return True
