@@ -62,6 +62,7 @@ def test_relatives_pass_too_from_shards_in_bf16(tmp_path, family):
     [
         ("gemma2", GROUPED, "soft-caps"),
         ("mixtral", GROUPED, "mixture of experts"),
+        ("jetmoe", {"kv_channels": 8, **GROUPED}, "mixture of experts"),
         ("opt", {"do_layer_norm_before": False}, "no final norm"),
         ("opt", {"word_embed_proj_dim": 16}, "projects"),
     ],
@@ -126,7 +127,7 @@ def test_the_fingerprint_follows_content_and_not_place(model_folder, copy, file)
 def scored_loss(folder, job, weights, input_ids, labels):
     scorer = Scorer(folder, job)
     scorer.use(*weights)
-    return float(scorer.sums(input_ids, labels).sum() / (labels >= 0).sum())
+    return float(scorer.sums(input_ids, labels, input_ids < 0).sum() / (labels >= 0).sum())
 
 
 @pytest.mark.parametrize("adapter", ["lora", "full"])

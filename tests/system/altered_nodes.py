@@ -17,6 +17,7 @@ from splitlap.client import dialler
 from splitlap.client.learner import Learner
 from splitlap.job import Job, Model
 from splitlap.lab.faults import nonsense
+from splitlap.lab.faults.plan import Fault
 from splitlap.lab.outputs import FAULTS
 from splitlap.learning.blocks import ClientBlock, ServerBlock
 from splitlap.learning.layout import Learnt
@@ -70,7 +71,7 @@ def with_known_gradients(words):
         learnt, nothing = Learnt(block.layout, Job(Model(""))), torch.zeros(block.layout.size)
         return learnt.put(nothing, gradient(block, tensors)[: learnt.layout.size])
 
-    def client_forward(self, weights, input_ids):
+    def client_forward(self, weights, input_ids, opens=None):
         return input_ids.float().unsqueeze(-1).repeat(1, 1, self.width), None
 
     Snapshot.batch = batch
@@ -209,7 +210,7 @@ OFFENCES = {
     "absurd-contribution": (m.Contribution, filled(1e3)),
     "wrong-shape": (m.Activation, lambda sent: [replace(sent, payload=sent.payload[:-4])]),
     "oversized": (m.Activation, lambda sent: [replace(sent, payload=bytes(2**23))]),
-    "no-credit": (m.Want, lambda sent: [m.Activation(0, bytes(4 * 64 * 32))]),
+    "no-credit": (m.Want, lambda sent: [m.Activation(0, bytes(4 * 64 * 32 + 64 // 8))]),
     "never-sends": (m.Activation, lambda sent: []),
     "dials-as-a-server": (m.Hello, lambda sent: [peers.Join(sent.model, True)]),
 }
@@ -277,6 +278,16 @@ def with_overflows(words):
         real_backward(self, seq, payload)
 
     Learner._forward, Learner._backward = forward, backward
+    directory.SUSPECT_AWAITED_SECONDS = 1
+    return main(words)
+
+
+def with_shifted_labels(words):
+    if folder_of(words).name == "client-1":
+        fault = Fault(kind="shifted_labels")
+        ClientBlock.answer = lambda *given, **more: nonsense.answer(
+            *given, **more, current=lambda: fault
+        )
     directory.SUSPECT_AWAITED_SECONDS = 1
     return main(words)
 

@@ -4,7 +4,6 @@ import math
 import time
 from typing import Any, Literal
 
-import numpy as np
 import torch
 from msgspec import Struct
 from msgspec.structs import replace
@@ -15,7 +14,7 @@ from splitlap.job import Job
 from splitlap.learning.blocks import ServerBlock
 from splitlap.learning.model import base_weights
 from splitlap.learning.rehearsal import Rehearsal
-from splitlap.learning.screening import MISFIT, SURPRISE, TripScreen, tokens_to_fit
+from splitlap.learning.screening import MISFIT, SURPRISE, TripScreen, ends_of_answers, tokens_to_fit
 from splitlap.protocol.shard.admission import Costs
 from splitlap.protocol.shard.conduct import OVERFLOW
 from splitlap.protocol.shard.pipeline import Outcome
@@ -41,6 +40,7 @@ class Item(Struct, array_like=True):
     cut: int | None = None  # its office's, if offices have their own
     cost: float = 1
     weight: float = 1  # of its gradient, and so of tensor 4 and the office's half too
+    stops: tuple[int, ...] = ()  # the tokens that end its office's answers
 
 
 class Task(Struct, array_like=True):
@@ -58,13 +58,14 @@ class Done(Struct, array_like=True):
     gradient: Any = None
     seconds: float = 0
     length: float = 0  # of the gradient
+    rehearsed: Any = None  # a rehearsal's gradient for the client block
 
     def with_gradient(self, gradient: Tensor | None) -> "Done":
         """One that has overflowed could not be applied, so its trips are refused."""
         if gradient is self.gradient:
             return self
         length = 0 if gradient is None else float(gradient.norm())
-        if math.isfinite(length):
+        if math.isfinite(length) and (self.rehearsed is None or self.rehearsed.norm().isfinite()):
             return replace(self, gradient=gradient, length=length)
         return Done([Outcome(refusal=OVERFLOW) for _ in self.outcomes], seconds=self.seconds)
 
@@ -77,7 +78,7 @@ class Sizes:
         self.codec, self.held_out_codec = Codec(job, width), held_out_codec(job, width)
         self.shape = (train.micro_batch, train.sequence_length, width)
         self.values = math.prod(self.shape)
-        self.mask_bytes = math.ceil(train.micro_batch * train.sequence_length / 8)
+        self.mask_bytes = self.codec.mask_bytes
         kind = torch.device(device).type
         self.pass_size = min(max(1, PASS_VALUES[kind] // self.values), LARGEST_PASS[kind])
         may_age = train.refreshes and train.bound > 0
@@ -146,12 +147,13 @@ class Worker(Sizes):
             outcomes.update(zip(items, found, strict=True))
             if part is not None:
                 gradient = part if gradient is None else gradient.add_(part)
-        in_order = [outcomes[at] for at in range(len(task.items))]
+        done = Done([outcomes[at] for at in range(len(task.items))])
         if self._rehearsal and gradient is not None:
             taken = [item for at, item in enumerate(task.items) if not outcomes[at].refusal]
             tokens = sum(int.from_bytes(item.mask).bit_count() for item in taken)
-            self._rehearsal.add(gradient, weights, len(taken), tokens, taken[0].activation[:256])
-        done = Done(in_order).with_gradient(gradient)  # last: it waits for a GPU
+            seed = taken[0].activation[:256]
+            done.rehearsed = self._rehearsal.add(gradient, weights, len(taken), tokens, seed)
+        done = done.with_gradient(gradient)  # last: it waits for a GPU
         return replace(done, seconds=time.monotonic() - began)
 
     def _run_at_one_cut(self, task: Task, weights: Tensor) -> tuple[list[Outcome], Tensor | None]:
@@ -162,7 +164,8 @@ class Worker(Sizes):
     def _evaluate(self, task: Task, weights: Tensor) -> list[Outcome]:
         codec, payloads = self.held_out_codec, [item.activation for item in task.items]
         activations = codec.decode(1, payloads, self.device)
-        outputs, _ = self.block.forward(weights, activations, False, task.items[0].cut)
+        cut, opens = task.items[0].cut, self._opens(task.items)
+        outputs, _ = self.block.forward(weights, activations, False, cut, opens)
         finite = outputs.nan_to_num(0, 0, 0).clamp_(-LARGEST_OUTPUT, LARGEST_OUTPUT)
         return [Outcome(each) for each in codec.encode(2, finite)]
 
@@ -171,13 +174,13 @@ class Worker(Sizes):
 
     def _forward(self, task: Task, weights: Tensor) -> list[Outcome]:
         activations = self.codec.decode(1, [item.activation for item in task.items], self.device)
-        rows = self.shape[0]
+        rows, cut, opens = self.shape[0], task.items[0].cut, self._opens(task.items)
         if not self._graph_bytes and rows > self._rows_a_piece:  # a whole one may have no room
-            one = self.block.trace(weights, activations[:1], task.items[0].cut)
+            one = self.block.trace(weights, activations[:1], cut)
             self._graph_bytes = rows * one.nbytes
         has_room = task.spare_bytes > self._graph_bytes
         outputs, graph = self.block.forward(
-            weights, activations, self.keeps_graphs and has_room, task.items[0].cut
+            weights, activations, self.keeps_graphs and has_room, cut, opens
         )
         draft = self.sends_drafts(has_room)
         kind = output_kind(draft)
@@ -214,10 +217,10 @@ class Worker(Sizes):
         refreshes = task.draft or (task.aged and self.refreshes) or self.codec.cancels_output_error
         expected = block.expected(self._output(task, items), task.draft) if refreshes else None
         # Before any check, since reading a number would make a GPU wait in the middle of its pass.
-        graph, gradient, pieces = items[0].graph, None, []
+        graph, gradient, pieces, opens = items[0].graph, None, [], self._opens(items)
         rows = len(mask) if graph or self.pass_size > 1 else self._rows_a_piece
         for at in (slice(first, first + rows) for first in range(0, len(mask), rows)):
-            traced = graph or block.trace(weights, activations[at], items[0].cut)
+            traced = graph or block.trace(weights, activations[at], items[0].cut, opens=opens[at])
             outputs = traced.outputs.detach()
             theirs = None if expected is None else expected[at]
             gradients = block.refresh(outputs, sent[at], mask[at], theirs)
@@ -268,15 +271,21 @@ class Worker(Sizes):
         screen, mask = self._screen, mask.view(sent.shape[:3])
         if screen.too_long(sent):
             return MISFIT
+
+        def picked(index: int, at: tuple[Tensor, ...]) -> tuple[Tensor, Tensor]:
+            """Tensor 3 at these tokens of one trip, and m(h) as its office had it."""
+            if expected is None:
+                return sent[index][at], self.block.expected(self._output(task, [items[index]])[at])
+            return sent[index][at], self._each(expected)[index][at]
+
         for index, could_harm in enumerate(screen.could_harm(gradients, mask)):
-            if could_harm or items[index].examine:
-                at = tokens_to_fit(mask[index])
-                if expected is None:
-                    theirs = self.block.expected(self._output(task, [items[index]])[at])
-                else:
-                    theirs = self._each(expected)[index][at]
-                if not screen.fits(sent[index][at], theirs):
-                    return MISFIT
+            item, learnt = items[index], mask[index]
+            examined = could_harm or item.examine
+            if examined and not screen.fits(*picked(index, tokens_to_fit(learnt))):
+                return MISFIT
+            ends = ends_of_answers(learnt) if item.stops and not learnt.all() else ()
+            if ends and len(ends[0]) and not screen.ends_in(item.stops, *picked(index, ends)):
+                return SURPRISE
         if not screen.surprised(gradients, outputs, mask):
             return ""
         untrained = self._at_base_model(task, items, weights, sent.flatten(0, 1))
@@ -289,7 +298,7 @@ class Worker(Sizes):
         """Tensors 3 and 2, had training not made the model sure of the common answers."""
         block, base = self.block, base_weights(self.block.folder, self.job, weights)
         activations = self.codec.decode(1, [item.activation for item in items], self.device)
-        outputs, _ = block.forward(base, activations, False, items[0].cut)
+        outputs, _ = block.forward(base, activations, False, items[0].cut, self._opens(items))
         expected = block.expected(self._output(task, items), task.draft)
         return block.refresh(outputs, sent, self._mask(items), expected), outputs
 
@@ -299,10 +308,10 @@ class Worker(Sizes):
         return self.codec.decode(output_kind(task.draft), payloads, self.device)
 
     def _mask(self, items: list[Item]) -> Tensor:
-        packed = np.frombuffer(b"".join(item.mask for item in items), np.uint8)
-        count = math.prod(self.shape[:2])
-        bits = np.unpackbits(packed.reshape(len(items), -1), axis=1, count=count)
-        return torch.from_numpy(bits).bool().view(-1, self.shape[1]).to(self.device)
+        return self.codec.decode_masks([item.mask for item in items]).to(self.device)
+
+    def _opens(self, items: list[Item]) -> Tensor:
+        return self.codec.opens([item.activation for item in items])
 
 
 def _joined(pieces: tuple[Tensor, ...]) -> Tensor:
