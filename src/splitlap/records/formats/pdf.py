@@ -11,12 +11,9 @@ A line with a letter that its font does not name is left out and reported, never
 import ctypes
 import io
 import math
-import re
 import unicodedata
-import zlib
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator
-from contextlib import suppress
 from functools import cached_property
 from itertools import groupby, pairwise
 from statistics import fmean, median
@@ -27,7 +24,7 @@ import pypdfium2 as pdfium
 from pypdfium2 import raw
 
 from splitlap.records.documents import Unusable
-from splitlap.records.formats import guard, pdf_columns, pdf_layout, pdf_marks
+from splitlap.records.formats import guard, pdf_columns, pdf_layout, pdf_marks, pdf_streams
 from splitlap.records.formats.colours import LEAST_CONTRAST, is_tiny
 from splitlap.records.formats.found import (
     ATTACHED,
@@ -49,13 +46,13 @@ MOST_PAGES = 10_000
 PIXELS = 1400  # along the longer side of a drawn page
 STAMP_WORDS = 30  # a scan may bear this many words, besides those in its margins
 SPACE_INK = 0.45  # the most that a scan has between its words, as a share of what it has on them
+COVER_INK = 0.2  # the same for a picture on another, which is seldom the scan
 WIDEST_SPACING = 3  # between the words of a spaced heading, in letters' sizes
 UNMAPPED = "has text in fonts that do not map to letters; run text recognition (OCR) on it"
 PENNED = "has a scanned page, and any words that a pen crosses out there are learnt; check it"
 TURNED = "has text at an angle to the rest of its page, which is left out"
 EMPTY = "has a page with nothing on it; if that is not meant to be blank, the file is damaged"
 TORN = "has a damaged part, so some of its text may be missing or wrong; find a whole copy"
-PACKED = re.compile(rb"/Filter\s*\[?\s*/FlateDecode[^\0]{0,1024}?>>\s*stream\r?\n(?!\s*endstream)")
 LIGATURES = {code: unicodedata.normalize("NFKC", chr(code)) for code in range(0xFB00, 0xFB07)}
 
 
@@ -83,7 +80,7 @@ def read(file: IO[bytes]) -> Iterator[Found]:
             document.init_forms()
         if raw.FPDF_GetSecurityHandlerRevision(document) != -1:
             content = _decrypted(content)
-        if not _unpacks(content):
+        if not pdf_streams.are_whole(content):
             yield None, Unusable(TORN)
         pages, length = [], 0
         for index in range(len(document)):
@@ -111,18 +108,6 @@ def _decrypted(content: bytes) -> bytes:
     return copy.getvalue()
 
 
-def _unpacks(content: bytes) -> bool:
-    """PDFium takes what it can from a damaged stream, and does not say so."""
-    for start in PACKED.finditer(content):
-        stream, at = zlib.decompressobj(), start.end()
-        with suppress(zlib.error):
-            while not stream.eof and at < len(content):
-                stream.decompress(content[at : (at := at + 2**14)])
-        if not stream.eof:
-            return False
-    return True
-
-
 def _page(document: Any, index: int, problems: list[str]) -> Page:
     page = document[index]
     try:
@@ -138,14 +123,9 @@ def _page(document: Any, index: int, problems: list[str]) -> Page:
     angles = Counter(letter.run.angle for group in groups for letter in group)
     angle = max(angles, key=angles.__getitem__, default=0)
     words = [_field(text, _turn_box(box, angle)) for text, box in fields]
-    under = [
-        group for group in groups if group[0].run.order < marks.lid and not group[0].run.unseen
-    ]
-    if under and not _is_scan_of(under, drawn):
+    if len(uncovered := _uncovered(groups, marks, drawn)) < len(groups):
         problems.append(CONCEALED)
-        groups = [
-            group for group in groups if group[0].run.order > marks.lid or group[0].run.unseen
-        ]
+    groups = uncovered
     turned = 0
     for group in groups:
         if abs((group[0].run.angle - angle + 180) % 360 - 180) > 5:
@@ -248,6 +228,16 @@ def _shown(group: list[Letter], marks: Marks, drawn: _Drawn) -> list[Letter]:
     return kept
 
 
+def _uncovered(groups: list[list[Letter]], marks: Marks, drawn: _Drawn) -> list[list[Letter]]:
+    """Without the words under each picture that does not show them."""
+    lids = [marks.lid(pdf_marks.union([x.cell for x in group]), group[0].run) for group in groups]
+    under = defaultdict(list)
+    for lid, group in zip(lids, groups, strict=True):
+        under[lid].append(group)
+    shown = {lid for lid in under if lid is None or _is_scan_of(under[lid], drawn)}
+    return [group for lid, group in zip(lids, groups, strict=True) if lid in shown]
+
+
 def _is_scan_of(groups: list[list[Letter]], drawn: _Drawn) -> bool:
     """Whether a picture shows the words under it: it has ink on them, and less just before each."""
     on = before = 0.0
@@ -258,7 +248,7 @@ def _is_scan_of(groups: list[list[Letter]], drawn: _Drawn) -> bool:
         on += drawn.ink(_turn_box((left, y, right, y + size / 2), -angle))
         space = left - size / 5, y, left - size / 8, y + size / 2
         before += drawn.ink(_turn_box(space, -angle))
-    return before < SPACE_INK * on
+    return before < (COVER_INK if groups[0][0].run.unseen else SPACE_INK) * on
 
 
 def _mostly_blank(group: list[Letter], drawn: _Drawn) -> bool:
