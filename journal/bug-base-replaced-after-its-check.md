@@ -10,4 +10,4 @@
 
 **Cost.** Each node hashes the base once more as it starts. That was not measured.
 
-**Still open.** A later change is not noticed. A file that is overwritten in place reaches the tensors that stay mapped (`test_a_base_that_is_overwritten_in_place_does_not_reach_a_running_node`, expected to fail). By reading, a server also opens the folder again when the job's settings change, and for the starting weights of a job that trains in full. A private copy for each node, or a check of the files' sizes and times before each checkpoint, is untried for lack of time.
+**A later change.** Weights stay mapped, and a server opens the folder again for new settings and for a job that trains in full. So a file that was overwritten as a node ran reached its passes unnoticed. Each node now notes the files' sizes and times before it loads them, and compares them after every pass, before the result counts. It exits 1 if they differ, and checks the fingerprint at its next start. A folder that is removed harms nothing, and is let be. A private copy for each node was not built: it would double the disk that a model takes. Tests: `test_no_pass_of_a_server_counts_once_its_base_is_written`, and its twin for an office. That costs a `stat` of each file a pass, which was not timed, and a restart after a mere `touch`.

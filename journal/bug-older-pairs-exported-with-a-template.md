@@ -10,4 +10,6 @@
 
 **Cost.** If that job learnt chats on a base with no template, its user writes the `User:` and `Assistant:` lines, as with 0.1.0.
 
-**Still open.** `evaluate` still asks such a model in a chat template (`test_the_first_releases_pairs_are_asked_as_they_were_learnt`, expected to fail), and the export keeps a template that its base had. No checkpoint says whether the offices had pairs or chats. `evaluate` could tell from the office's files, and would need the older layout for pairs. That is untried, for lack of time.
+**`evaluate`** also asked such a model in a chat template. No checkpoint says whether the offices had pairs or chats, and today's readers turn both into chats. So it scores the export on the folder's first 32 pairs in both layouts, and takes the better for the loss and the user's prompts. The general instructions keep the template. That loads the export once more. Test: `test_the_first_releases_model_is_asked_as_it_was_taught`, for both layouts. It replaces an expected failure that had an untrained model and no pairs, where no rule could tell. A folder with no pairs leaves the template in use.
+
+An export keeps a template that its base had, since the job's chats were taught in it. Its card says how to ask pairs.

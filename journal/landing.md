@@ -22,6 +22,7 @@ Twice, for one test each.
 | A short silence was also the handshake's deadline. | Only the channel has it. |
 | A test read the user's cache of the detector. | It has its own. |
 | A copy of a server's folder met pruning after a stop. This was the product. | See L12's file. |
+| The restore test's limit of 120 s covered two imports of torch in turn. A starved server was queued seven times as long as it ran. | Both servers have imported before the limit begins. Beside 14 busy loops on one core the old test ran out of time, and the new one used 26 s. |
 | uvloop swallowed the timeout's signal, so a test that hung never ended. | Timeouts use a thread. |
 
 [Replaced tests](replaced-tests.md) has the independent check of these and of every other changed test.

@@ -90,17 +90,6 @@ def test_a_given_model_is_also_in_the_words_of_transformers_4(tmp_path):
     assert json.loads((copy / "config.json").read_text())["rope_theta"] == 7
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the embedding stays mapped")
-def test_a_base_that_is_overwritten_in_place_does_not_reach_a_running_node(base):
-    job, ids = job_for(base), torch.arange(8)[None]
-    block, (weights, _) = ClientBlock(base, job), moved_weights(base, job)
-    before = block.run(weights, ids)
-    with (base / "model.safetensors").open("r+b") as file:
-        file.seek(start := 8 + int.from_bytes(file.read(8), "little"))
-        file.write(bytes((base / "model.safetensors").stat().st_size - start))
-    assert torch.equal(block.run(weights, ids), before)
-
-
 def overwrite(base):
     with (base / "model.safetensors").open("r+b") as file:
         file.seek(start := 8 + int.from_bytes(file.read(8), "little"))
@@ -131,3 +120,18 @@ def test_no_pass_of_a_server_counts_once_its_base_is_written(base, change):
     else:
         with pytest.raises(RunError, match="was written while"):
             asyncio.run(one_pass())
+
+
+def test_no_pass_of_an_office_counts_once_its_base_is_written(base):
+    job, ids = job_for(base), torch.arange(job_for(base).train.sequence_length)[None]
+    os.utime(base / "model.safetensors", (0, 0))
+    block, (weights, _) = ClientBlock(base, job), moved_weights(base, job)
+    output, tape = block.forward(weights, ids)
+    overwrite(base)
+    for work, words in [
+        (block.backward, (tape, output)),
+        (block.forward, (weights, ids)),
+        (block.run, (weights, ids)),
+    ]:
+        with pytest.raises(RunError, match="was written while"):
+            work(*words)

@@ -16,13 +16,24 @@ from splitlap.learning.base import Base
 from splitlap.learning.builtin import write_builtin_model
 from splitlap.learning.export import export
 from splitlap.learning.model import initial_weights
-from splitlap.operator.evaluate import evaluation
+from splitlap.operator.evaluate import bare_pairs, evaluation
 from splitlap.operator.evaluate.instructions import instructions
 from splitlap.records.pseudonyms import detector
 from splitlap.records.pseudonyms.options import KEEP_NAMES
 from splitlap.records.snapshot import open_snapshot
 
 NOTE = "We met Orla Venkatrell, who said <script>alert(1)</script> and would not sign the lease."
+
+
+def taught(site, job, *batch):
+    base, weights = Base(site / "base", job), initial_weights(site / "base", job)
+    model, optimizer = stock.load_unsplit(base), torch.optim.Adam(weights, 0.01)
+    for _ in range(120):
+        stock.set_weights(base, model, *weights)
+        loss = stock.loss_sum(model, *batch)
+        weights[0].grad, weights[1].grad = stock.gradients(base, model, loss)
+        optimizer.step()
+    return weights
 
 
 @pytest.fixture(scope="module")
@@ -34,14 +45,8 @@ def site(tmp_path_factory):
     (site / "names.txt").write_text("Orla Venkatrell")
     job = Job(Model(str(site / "base"), lora_rank=16), train=Train(sequence_length=96))
     text = open_snapshot(site / "notes", site / "node", site / "base", job, 1, privacy=KEEP_NAMES)
-    base, weights = Base(site / "base", job), initial_weights(site / "base", job)
-    model, optimizer = stock.load_unsplit(base), torch.optim.Adam(weights, 0.01)
     batch = [*map(torch.tensor, text.batch(0, 0))]
-    for _ in range(120):
-        stock.set_weights(base, model, *weights)
-        loss = stock.loss_sum(model, *batch)
-        weights[0].grad, weights[1].grad = stock.gradients(base, model, loss)
-        optimizer.step()
+    weights = taught(site, job, *batch)
     for form in ("adapter", "merged"):
         export(site / "base", job, *weights, site / form, form == "merged")
     torch.save(batch, site / "batch.pt")
@@ -126,18 +131,20 @@ def test_no_text_is_called_held_out_if_the_first_release_chose_it(site, tmp_path
     assert (result["held_out_loss"] is None) == older_split
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no record says that it learnt pairs")
-def test_the_first_releases_pairs_are_asked_as_they_were_learnt(site, tmp_path, monkeypatch):
-    job, asked = Job(Model(str(site / "base")), train=Train(sequence_length=96)), []
-    weights = initial_weights(site / "base", job)
+@pytest.mark.parametrize("layout", ["{}\n{}", "User: {}\nAssistant: {}"])
+def test_the_first_releases_model_is_asked_as_it_was_taught(site, tmp_path, layout):
+    job = Job(Model(str(site / "base"), lora_rank=16), train=Train(sequence_length=96))
+    question, answer = "When is it due?", "On Friday."
+    tokenizer = AutoTokenizer.from_pretrained(site / "base")
+    ids = torch.tensor([tokenizer.encode(layout.format(question, answer) + tokenizer.eos_token)])
+    weights = taught(site, job, ids[:, :-1], ids[:, 1:])
     export(site / "base", job, *weights, tmp_path / "model", older_split=True)
-    (tmp_path / "prompts.txt").write_text("When is it due?")
-
-    def continuations(model, prompts, *_):
-        asked.extend(map(AutoTokenizer.from_pretrained(site / "base").decode, prompts))
-        return [[0]] * len(prompts)
-
-    monkeypatch.setattr(evaluation, "continuations", continuations)
+    (tmp_path / "notes").mkdir()
+    pair = {"prompt": question, "completion": answer}
+    (tmp_path / "notes/pairs.jsonl").write_text(json.dumps(pair))
+    (tmp_path / "prompts.txt").write_text(question)
     more = "--prompts", tmp_path / "prompts.txt", "--keep-names"
-    evaluate(site, tmp_path / "out", *more, model=tmp_path / "model")
-    assert [each for each in asked if "due" in each][-1] == "When is it due?\n"
+    assert evaluate(tmp_path, tmp_path / "out", *more, model="model") == 0
+    result = json.loads((tmp_path / "out/evaluation.json").read_text())
+    assert result["prompts"][0]["tuned"].startswith(answer)
+    assert (bare_pairs.NOTE in result["files"]) == ("User" not in layout)

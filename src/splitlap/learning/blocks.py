@@ -12,6 +12,7 @@ from splitlap.job import Job
 from splitlap.learning.base import Base
 from splitlap.learning.head import Head, allows_16_bits
 from splitlap.learning.known_answer import Answerer
+from splitlap.learning.model_files import Unwritten
 from splitlap.learning.precision import layer_dtype
 from splitlap.learning.stack import Graph, Stack, Stem
 
@@ -44,7 +45,7 @@ class ClientBlock:
     """The embedding, the bottom layers and the frozen head."""
 
     def __init__(self, folder: Path, job: Job, *, depth: int | None = None) -> None:
-        base = Base(folder, job, depth)
+        self._files, base = Unwritten(folder), Base(folder, job, depth)
         self.layout, self.width = base.layouts()[0], base.width
         self.vocabulary: int = base.head.out_features
         self._stem, self._stack, self._head = _load(base, False, torch.device("cpu"))
@@ -61,16 +62,21 @@ class ClientBlock:
     ) -> tuple[Tensor, Graph]:
         inputs = self._stem.embed(torch.as_tensor(input_ids), opens)
         tape = self._stack.trace(weights, inputs, kept=True, opens=opens)
+        self._files.require()
         return tape.outputs.detach(), tape
 
     def run(self, weights: Tensor, input_ids: Tensor, opens: Tensor | None = None) -> Tensor:
         """Keeps no graph, for which a full window would leave no room."""
-        return self._stack.run(weights, self._stem.embed(torch.as_tensor(input_ids), opens), opens)
+        inputs = self._stem.embed(torch.as_tensor(input_ids), opens)
+        outputs = self._stack.run(weights, inputs, opens)
+        self._files.require()
+        return outputs
 
     def backward(self, tape: Graph, gradient: Tensor) -> Tensor:
         """The flat gradient, through the weights of the tape's own forward pass."""
         flat, _ = tape.backward(gradient, need_weights=True)
         assert flat is not None
+        self._files.require()
         return flat
 
     def loss(self, output: Tensor, labels: Tensor) -> tuple[float, Tensor]:

@@ -21,7 +21,7 @@ from splitlap.learning.answering import continuations
 from splitlap.learning.card import Provenance, read_provenance
 from splitlap.learning.model_files import is_model, require_whole, resolve_model
 from splitlap.learning.tokenizer import ModelTokenizer, Refused, is_assistant
-from splitlap.operator.evaluate import recall
+from splitlap.operator.evaluate import bare_pairs, recall
 from splitlap.operator.evaluate.instructions import ANSWER_TOKENS, instructions
 from splitlap.operator.pages import require_own_report
 from splitlap.records.pseudonyms.options import KEEP_NAMES, PSEUDONYMS, Privacy
@@ -125,23 +125,34 @@ def evaluate(request: Request, say: Callable[[str], object] = lambda _: None) ->
         raise UserError(
             f"cannot write to {request.out}: {error.strerror}. Choose another."
         ) from error
+
+    def load_export() -> Any:
+        return _load(base, request.model) if is_adapter else _load(request.model)
+
+    knows_split, bare = facts is not None and not facts.older_split, None
     with scratch:
         say("Reading the files, and finding their names.")
+        if not knows_split:
+            with stock.quiet():
+                bare = bare_pairs.tokenizer_if_better(
+                    tokenizer, load_export, request.data, request.columns, job, Path(scratch.name)
+                )
+            gc.collect()
+        taught = bare or tokenizer
         snapshot = open_snapshot(
             request.data,
             Path(scratch.name),
-            tokenizer.folder,
+            taught.folder,
             job,
             privacy=KEEP_NAMES,
             columns=request.columns,
         )
-        knows_split = facts is not None and not facts.older_split
-        sequences = _sample(snapshot, request.tokens, tokenizer, knows_split)
-        names = recall.find_names(sequences, tokenizer, request.privacy, Path(scratch.name))
+        sequences = _sample(snapshot, request.tokens, taught, knows_split)
+        names = recall.find_names(sequences, taught, request.privacy, Path(scratch.name))
 
     def results(model: Any) -> _Results:
-        def answers(questions: list[str], most: int) -> list[str]:
-            asked = [tokenizer.asking(question, request.system) for question in questions]
+        def answers(questions: list[str], most: int, layout: ModelTokenizer) -> list[str]:
+            asked = [layout.asking(question, request.system) for question in questions]
             most = max(1, min(most, longest - max(map(len, asked), default=0)))
             written = continuations(model, asked, most, tokenizer.stops)
             return [
@@ -151,12 +162,12 @@ def evaluate(request: Request, say: Callable[[str], object] = lambda _: None) ->
             ]
 
         readings = [recall.read(model, each) for each in sequences]
-        general = answers([each.prompt for each in instructions()], ANSWER_TOKENS)
-        return _Results(readings, general, answers(prompts, PROMPT_ANSWER_TOKENS))
+        general = answers([each.prompt for each in instructions()], ANSWER_TOKENS, tokenizer)
+        return _Results(readings, general, answers(prompts, PROMPT_ANSWER_TOKENS, taught))
 
     with stock.quiet():
         say("Asking the export.")  # first, since it is the likelier to be damaged
-        tuned = results(_load(base, request.model) if is_adapter else _load(request.model))
+        tuned = results(load_export())
         gc.collect()  # an office has room for one model
         say("Asking the base model.")
         both = Both(results(_load(base)), tuned)
@@ -164,7 +175,7 @@ def evaluate(request: Request, say: Callable[[str], object] = lambda _: None) ->
         model=str(request.model),
         base_model=name,
         data=str(request.data),
-        files="\n".join(snapshot.report.lines(most_names=10)),
+        files="\n".join(snapshot.report.lines(most_names=10) + [bare_pairs.NOTE] * bool(bare)),
         held_out_loss=_loss(both, sequences, True) if snapshot.held_out and knows_split else None,
         other_loss=_loss(both, sequences, False),
         prompts=list(map(Answers, both.base.prompts, tuned.prompts, prompts)),
