@@ -7,5 +7,7 @@
 **Still open,** and not tried again for lack of an idle machine.
 
 - In the one run of an hour, a server grew by 3.5% after minute 20, in one step, against an aim of 3%. It is in the README's known issues. No quick test can show it: the step came in one of two servers, after 22 minutes, and nothing known sets it off. Left to try: a run of several hours with busy servers, and tcmalloc.
-- `server.memory_mib` leaves out the checkpoints that a server holds (`test_a_servers_budget_covers_the_checkpoint_that_it_holds`). Their size is known when a job begins, so it could be
-  taken off the budget. That would change what a job that has begun means by the key.
+- `server.memory_mib` leaves out the checkpoints that a server holds (`test_a_servers_budget_covers_the_checkpoint_that_it_holds`). No fix keeps released jobs working. The key is documented as the
+  budget for what offices send and are sent, and jobs set it by that. Taking the checkpoints off it would refuse every job whose checkpoints are larger than
+  it: with `adapter = "full"`, the weights alone of 1.3B parameters are 5.2 GB, against a default of 4,096 MiB. A server cannot hold less either, since it keeps the committed checkpoint and the open one so
+  that a save or a rollback needs no network. A limit on the whole process would be a new key.

@@ -22,6 +22,8 @@ or is 2 s late, asks three other servers for their rosters each second. It hangs
 and admits them again only on the registry's word. It does not merge those rosters, since a revoked server could then
 write to etcd through it. The test is `test_a_server_that_is_cut_off_hears_of_a_revocation_from_the_others`.
 
-**Still open.** If no server that it reaches can read the registry, none knows, and the office trains for up to 12 s. The test's
-second case is expected to fail. Left to try: `revoke` could tell the servers itself, or wait out the 12 s. Leaving at once
-would undo unsaved work at every election in etcd.
+That left a server that reaches no other which can read etcd, such as the only one. So `revoke` and `invite --replace` now tell every server themselves
+(`test_the_operator_tells_a_server_that_is_cut_off`). They wait up to 5 s for a silent one. With real programs, the server accepted its last micro-batch 10.7 s after `revoke` had exited, and now accepts none.
+
+**Still open, with no fix.** A server that hears from none of the three cannot know, and trains the office for up to 12 s. The first test's
+second case is expected to fail. Only a shorter limit would help, and that would undo unsaved work at every election in etcd.

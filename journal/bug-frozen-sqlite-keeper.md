@@ -9,5 +9,9 @@
 - **Cost.** The first write still fails after 2 s, and is tried again.
 
 **Still open.** No signal wakes a keeper in a frozen cgroup, such as a paused container, and another container's or user's
-cannot be signalled. The test's second case stands in for that by dropping the signal, and is expected to fail. Left to try:
-one keeper for the file, outside all servers. etcd has no such limit.
+cannot be signalled. The test's second case stands in for that by dropping the signal, and is expected to fail.
+
+No fix is possible while servers in separate containers share the file. Only its holder, or that process's death, frees SQLite's lock, and nothing
+in one container can thaw or end a process in another. Copying the file to get round the lock would let the thawed writer commit to the old copy, and
+report a save that the others never see. A keeper outside all containers is one more service to run, which is what etcd is. Nothing is lost
+meanwhile: the writes fail, and nothing is called saved.

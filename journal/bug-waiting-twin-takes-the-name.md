@@ -10,5 +10,14 @@
 
 **Cost.** Behind such a router, a server that starts while another process still has its name waits five minutes, or until it is started again.
 
-**Still open.** A twin that starts while the real server is down, or outwaits it, keeps the name until it is stopped (`test_the_machine_at_the_address_gets_its_name_back_from_a_twin`). Letting the machine at the address take the name by force
-was rejected: two machines with one host name may each reach themselves, and would push each other out for ever. Left to try: let another server say which of the two it reaches.
+## A twin that came first
+
+One that started while the real server was down, or outwaited it, kept the name until it was stopped. Now a waiting process that the address leads to
+holds a claim in the registry. A running server that sees a claim calls its own address, and exits if another process, or none, answers.
+Taking the name by force was rejected: two machines with one host name may each reach themselves, and would push each other out for ever.
+
+The test is `test_the_machine_at_the_address_gets_its_name_back_from_a_twin`. On separate processes the real server had its name back 2 s after it began to wait,
+and the restarted twin waited. It costs each server one more read of the registry every 3 s.
+
+While a twin is the only server, its empty folder ends the job as failed, as a lost disk would. Nothing is lost, and `resume` went on from the last checkpoint.
+A real server that cannot call its own address makes no claim, so there the twin must still be stopped.
