@@ -3,6 +3,7 @@
 import json
 from itertools import pairwise
 
+import numpy as np
 import pytest
 import torch
 from msgspec.structs import replace
@@ -13,12 +14,14 @@ from tiny_models import (
     Unsplit,
     job_for,
     moved_weights,
+    random_batch,
     relative_error,
     write_model,
 )
 
 from splitlap.client.learner import Learner
 from splitlap.job import OwnCut, with_settings
+from splitlap.learning import head
 from splitlap.learning.apart import MOST_PADDING, apart
 from splitlap.learning.blocks import ClientBlock, ServerBlock
 from splitlap.learning.layout import Learnt
@@ -33,6 +36,11 @@ from splitlap.server.worker import Item, Task, Worker
 
 LENGTH = 128
 PAIRS = [{"prompt": f"{n}" + "?" * (n % 7) ** 2, "completion": "tax"} for n in range(120)]
+
+
+@pytest.fixture(autouse=True)
+def drafts_with_half_the_vocabulary(monkeypatch):
+    monkeypatch.setattr(head, "DRAFT_ROWS", 128)
 
 
 class Office:
@@ -91,7 +99,30 @@ def test_so_does_a_kept_graph_and_one_in_pieces_through_the_native_kernels(tmp_p
     office.check_a_trip(keeps)
 
 
-def test_so_do_the_layers_that_a_server_runs_for_an_office_with_a_lower_cut(tmp_path):
+def test_a_draft_adds_nothing_to_a_chats_tensor_3_though_prose_shares_its_pass(tmp_path):
+    """What it added would be rounded, and that noise stays when the answer has been learnt."""
+    office = Office(tmp_path)
+    learner, worker, block = office.learner, office.worker, office.learner.block
+    (ids, labels), codec = random_batch(0, 2, LENGTH), worker.codec
+    prose = Item(*codec.encode(1, block.run(learner.shared, ids)))
+    chats = Item(learner.carry_out(c.Forward(5)).payload)
+    outputs = worker.run(Task("forward", [prose, chats]), office.upper).outcomes
+    prose.output, chats.output = (each.payload for each in outputs)
+    (prose.gradient,) = codec.encode(3, block.answer(codec.decode(2, [prose.output]), labels, True))
+    prose.mask = np.packbits((labels >= 0).numpy()).tobytes()
+    answer = learner.carry_out(c.Loss(5, chats.output, draft=True))
+    chats.gradient, chats.mask = answer.payload, answer.mask
+
+    exact = block.loss(codec.decode(2, [chats.output]), office.text.batch(0, 5)[1])[1]
+    assert relative_error(codec.decode(3, [answer.payload]), exact) < 1e-4
+    both, *each = (
+        worker.run(Task("backward", items, draft=True), office.upper).gradient
+        for items in ([prose, chats], [prose], [chats])
+    )
+    assert relative_error(both, sum(each)) < 1e-4
+
+
+def test_chats_are_apart_in_the_layers_that_a_server_runs_for_a_lower_cut(tmp_path):
     office = Office(tmp_path)
     cuts = OwnCut("low", 1, 4), OwnCut("", 2, 4)
     job = replace(office.job, model=replace(office.job.model, cuts=cuts))

@@ -38,6 +38,7 @@ class Held:
     labels: Tensor
     mask: bytes
     tokens: int
+    has_chats: bool
 
 
 @dataclass(slots=True)
@@ -136,12 +137,12 @@ class Learner:
         activation, tape = self.block.forward(self.weights, torch.from_numpy(input_ids), opens)
         mask = np.packbits(labels != NO_LOSS).tobytes()
         tokens = int.from_bytes(mask).bit_count()
-        self._held[seq] = Held(tape, torch.from_numpy(labels), mask, tokens)
+        self._held[seq] = Held(tape, torch.from_numpy(labels), mask, tokens, bool(opens.any()))
         return m.Activation(seq, self.codec.encode(1, activation, opens)[0])
 
     def _loss(self, seq: int, payload: bytes, draft: bool) -> m.Gradient:
         held, output = self._held[seq], self.codec.decode(output_kind(draft), [payload])
-        gradient = self.block.answer(output, held.labels, draft)
+        gradient = self.block.answer(output, held.labels, draft and not held.has_chats)
         return m.Gradient(seq, held.mask, self.codec.encode(3, gradient)[0])
 
     def _backward(self, seq: int, payload: bytes) -> None:

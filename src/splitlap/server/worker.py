@@ -215,7 +215,7 @@ class Worker(Sizes):
         activations = decode(1, [item.activation for item in items], self.device)
         sent = decode(3, [item.gradient for item in items], self.device)
         refreshes = task.draft or (task.aged and self.refreshes) or self.codec.cancels_output_error
-        expected = block.expected(self._output(task, items), task.draft) if refreshes else None
+        expected = self._expected(task, items) if refreshes else None
         # Before any check, since reading a number would make a GPU wait in the middle of its pass.
         graph, gradient, pieces, opens = items[0].graph, None, [], self._opens(items)
         rows = len(mask) if graph or self.pass_size > 1 else self._rows_a_piece
@@ -299,8 +299,22 @@ class Worker(Sizes):
         block, base = self.block, base_weights(self.block.folder, self.job, weights)
         activations = self.codec.decode(1, [item.activation for item in items], self.device)
         outputs, _ = block.forward(base, activations, False, items[0].cut, self._opens(items))
-        expected = block.expected(self._output(task, items), task.draft)
+        expected = self._expected(task, items)
         return block.refresh(outputs, sent, self._mask(items), expected), outputs
+
+    def _expected(self, task: Task, items: list[Item]) -> Tensor:
+        """m(h) as the office took it. For chats that is with the whole head, even of a draft.
+
+        Most of their answers soon become certain. A draft's head would leave those a long tensor 3,
+        whose rounding drowns the few answers that are still to be learnt.
+        """
+        outputs, opens = self._output(task, items), self._opens(items)
+        expected = self.block.expected(outputs, task.draft)
+        if task.draft and opens.any():
+            has_chats = opens.view(len(items), -1).any(1).repeat_interleave(self.shape[0])
+            at = self._mask(items) & has_chats[:, None].to(self.device)
+            expected[at] = self.block.expected(outputs[at])
+        return expected
 
     def _output(self, task: Task, items: list[Item]) -> Tensor:
         """Tensor 2, exactly as the office decoded it."""
