@@ -9,6 +9,7 @@ import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -173,6 +174,23 @@ def test_a_slow_member_is_passed_over_until_the_others_are_worse(monkeypatch):
             seconds[quick] = 1.9
         gateway.call("kv/range", {}, dict)
     assert asked == [slow, quick, quick, quick, dead, slow, slow]
+
+
+def test_a_removed_member_that_wakes_cannot_replace_the_list_of_members(monkeypatch):
+    removed, real = (f"http://127.0.0.1:{port}" for port in (1, 2))
+    registry, stalled = open_registry(RegistrySettings(endpoints=(removed,))), set()
+
+    def post(_, endpoint, method, body):
+        if endpoint in stalled or (endpoint == removed and method.startswith("kv/")):
+            raise TimeoutError
+        return msgspec.json.encode({"header": {}, "members": [{"clientURLs": [endpoint]}]})
+
+    monkeypatch.setattr(Gateway, "_post", post)
+    assert real in registry.learn_endpoints([real])
+    stalled.add(real)
+    assert real in registry.learn_endpoints()
+    stalled.clear()
+    assert registry.get("job") is None
 
 
 def test_certificates_need_no_room_on_the_disk(etcd_settings, monkeypatch):

@@ -141,7 +141,7 @@ class EtcdRegistry:
         return self._gateway.endpoints
 
     def members(self) -> list[EtcdMember]:
-        return self._gateway.call("cluster/member/list", {}, MemberList).members
+        return self._gateway.call("cluster/member/list", {}, MemberList, check_quorum=True).members
 
     def _read(self, name: bytes) -> Pair | None:
         return next(iter(self._call("kv/range", key=name).kvs), None)

@@ -26,6 +26,7 @@ SLOW_SECONDS = 0.4  # for one call. To take the leader's lease and renew it take
 SHUNNED_SECONDS = 30
 IDLE_SECONDS = 5
 ANSWER_LIMIT = 256 << 20
+ANY_READ = msgspec.json.encode({"key": b"\0"})
 
 
 class Gateway:
@@ -51,13 +52,20 @@ class Gateway:
         known = dict.fromkeys([*usable, *self._given])
         self.endpoints = tuple(sorted(known, key=lambda endpoint: endpoint != self._first))
 
-    def call(self, method: str, request: dict[str, Any], answer: type[Answer]) -> Answer:
-        """The request may reach several members, so it must be safe to repeat."""
+    def call(
+        self, method: str, request: dict[str, Any], answer: type[Answer], check_quorum: bool = False
+    ) -> Answer:
+        """The request may reach several members, so it must be safe to repeat.
+
+        `check_quorum` is for a method that even a member outside the cluster would answer.
+        """
         body = msgspec.json.encode(request)
         problems = []
         for endpoint in self._in_order():
-            began = time.monotonic()
             try:
+                if check_quorum:
+                    self._post(endpoint, "kv/range", ANY_READ)
+                began = time.monotonic()
                 reply = self._post(endpoint, method, body)
                 # Not strict, because the gateway writes 64-bit numbers as strings.
                 decoded = msgspec.json.decode(reply, type=answer, strict=False)
