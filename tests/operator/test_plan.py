@@ -16,6 +16,7 @@ from splitlap.operator.plan import forecasts, timing
 from splitlap.operator.plan.forecasts import Holding, forecast
 from splitlap.operator.plan.model import Depth, Machines, PassTime
 from splitlap.operator.plan.timing import Timing
+from splitlap.protocol.messages import PROBE_BYTES
 from splitlap.protocol.shard.admission import Costs
 
 INSTANT = Machines((1,) * 4, Costs(1, 1, 1, 1, 1), (0, 0, 0), *[PassTime(0, 1e-6)] * 2)
@@ -46,7 +47,7 @@ def test_a_merge_costs_lockstep_one_more_round_trip_and_overlap_nothing():
 
 def test_the_largest_office_on_a_slow_link_sets_the_length_of_an_epoch():
     machines = replace(INSTANT, sizes=(100_000, 10_000, 25_000, 10_000))
-    result = expect(machines=machines, link=LinkSettings(1, 20, 0), work=(50, 500, 5))
+    result = expect(machines=machines, link=LinkSettings(1, 19, 0), work=(50, 500, 5))
     assert result.seconds == pytest.approx(500 * 1500 / 1448, rel=0.02)
     assert (result.bottleneck, result.slowest_office) == ("upload", "office-1")
     # The last byte is the one contribution.
@@ -86,9 +87,10 @@ def test_a_job_in_miniature_takes_as_long_as_the_whole(monkeypatch):
 def test_each_merge_costs_an_office_one_contribution_and_one_news():
     machines = replace(INSTANT, costs=replace(INSTANT.costs, contribution_bytes=10_000))
     result = expect("train.mode=sync", "train.merge_every=4", machines=machines)
+    timed = 12 * PROBE_BYTES  # the least that times a quick link
     for office in result.offices:
-        assert office.bytes_up == pytest.approx(600 / 4 * 10_000, rel=0.02)
-        assert office.bytes_down == pytest.approx(600 / 4 * 10_000, rel=0.02)
+        assert office.bytes_up - timed == pytest.approx(600 / 4 * 10_000, rel=0.02)
+        assert office.bytes_down - timed == pytest.approx(600 / 4 * 10_000, rel=0.02)
     assert result.merge_bytes == pytest.approx(4 * 2 * 600 / 4 * 10_000, rel=0.02)
 
 
@@ -152,6 +154,11 @@ def test_the_command_plans_from_a_size_alone(tmp_path, capsys, monkeypatch):
     assert json.loads(capsys.readouterr().out)["pseudonym_seconds"] >= 100 * 64 / 730
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it leaves out the link's timing")
 def test_a_small_jobs_traffic_has_what_an_office_sends_to_time_its_link():
-    assert expect(work=(50,)).offices[0].bytes_up >= LEAST_TIMED_BYTES
+    machines = replace(INSTANT, sizes=(50_000,) * 4)
+    near, far = (
+        expect(machines=machines, link=link, work=(50,)).offices[0]
+        for link in (LinkSettings(1000, 1, 0), FAR)
+    )
+    assert far.bytes_up - near.bytes_up == pytest.approx(LEAST_TIMED_BYTES, rel=0.01)
+    assert far.bytes_down - near.bytes_down == pytest.approx(LEAST_TIMED_BYTES, rel=0.01)

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 from concurrent.futures import Executor, Future
 from contextlib import suppress
 from pathlib import Path
@@ -70,12 +71,17 @@ async def _size(options: OfficeOptions, folder: Path, job: Job, compute: Executo
     return (sizes[0] if sizes[0] in known else sizes[1]).result()
 
 
+def most_timed_bytes(trip_bytes: int, per_epoch: float) -> float:
+    """Each way."""
+    by_share = max(LEAST_TIMED_BYTES, TIMED_SHARE * per_epoch * trip_bytes)
+    return min(TIMED_TRIPS * trip_bytes, by_share)
+
+
 async def _upload_rate(channel: Channel, trip_bytes: int, size: asyncio.Task[int]) -> float:
     """0 if it is not known."""
 
     def most_bytes() -> float:
-        trips = TIMED_SHARE * size.result() if size.done() else TIMED_TRIPS
-        return min(TIMED_TRIPS * trip_bytes, max(LEAST_TIMED_BYTES, trips * trip_bytes))
+        return most_timed_bytes(trip_bytes, size.result() if size.done() else math.inf)
 
     if channel.rtt >= NEARBY_SECONDS:
         with suppress(ChannelClosed):

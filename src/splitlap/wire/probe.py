@@ -73,6 +73,15 @@ async def measure_mbps(
     return 8 * PROBE_BYTES * steady / max(arrivals[-1] - began, 1e-6) / 1e6
 
 
+def bytes_carried(most_bytes: float, rate: float, rtt: float) -> int:
+    """About what `measure_mbps` sends each way, on a link of that many bytes a second."""
+    most = min(MOST_PIECES, max(2 * _FEWEST_PIECES, int(most_bytes // PROBE_BYTES)))
+    pieces = _FEWEST_PIECES
+    while pieces < most and pieces * PROBE_BYTES < rate * _seconds_to_find_rate(pieces, rtt):
+        pieces += 1
+    return pieces * PROBE_BYTES
+
+
 def _seconds_to_find_rate(pieces: int, rtt: float) -> float:
     """TCP fills a slow link at once, but a fast one that loses packets only after many flights."""
     round_trips = _ROUND_TRIPS_A_DOUBLING * log2(pieces / _FEWEST_PIECES)

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from splitlap.choices import Choices, choices
 from splitlap.client.hours import Hours
-from splitlap.client.introduction import NEARBY_SECONDS
+from splitlap.client.introduction import NEARBY_SECONDS, most_timed_bytes
 from splitlap.cut import choose_cut, has_choice
 from splitlap.errors import UserError
 from splitlap.job import Job
@@ -38,6 +38,7 @@ from splitlap.recipe import resolve
 from splitlap.records.pseudonyms.options import KEEP_NAMES
 from splitlap.records.snapshot import open_snapshot
 from splitlap.server.gathering import gathered_facts
+from splitlap.wire.probe import bytes_carried
 from splitlap.server.gpu import require_gpu
 from splitlap.server.model_check import check_job
 
@@ -185,6 +186,7 @@ def forecast(
         traffic = [each.scaled(job.train.max_seconds / seconds) for each in traffic]
         merge_bytes *= job.train.max_seconds / seconds
         seconds = job.train.max_seconds
+    traffic = [_with_link_timed(x, machines.sizes, holdings[x.name]) for x in traffic]
     trained = [each.tokens for each in traffic]
     whole = [job.train.epochs * each.tokens for each in holdings.values()]
     deadlines = []
@@ -210,6 +212,16 @@ def forecast(
         merge_bytes=round(merge_bytes),
         deadlines=deadlines,
         offices=traffic,
+    )
+
+
+def _with_link_timed(traffic: Traffic, sizes: Sequence[int], holding: Holding) -> Traffic:
+    if (rtt := traffic.link.rtt_ms / 1000) < NEARBY_SECONDS:
+        return traffic
+    most = most_timed_bytes(sizes[0] + sizes[2], holding.micro_batches)
+    timed = bytes_carried(most, 1 / _carrying(traffic.link, 1), rtt)
+    return replace(
+        traffic, bytes_up=traffic.bytes_up + timed, bytes_down=traffic.bytes_down + timed
     )
 
 
