@@ -11,12 +11,21 @@ from splitlap.lab.simulator.scenario import TOKENS, Fault, OfficeSpec, Scenario,
 from splitlap.lab.simulator.world import World, simulate
 from splitlap.protocol.evaluation import Candidate, History, Sums
 from splitlap.protocol.leader.core import Leader
+from splitlap.protocol.leader.effects import ToShard
 from splitlap.protocol.leader.overview import overview
-from splitlap.protocol.ledger import Account, Record
+from splitlap.protocol.ledger import Account, Record, Rereads
 from splitlap.protocol.messages import Score
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.status import LossPoint
-from splitlap.protocol.tier_messages import Claim, Confirm
+from splitlap.protocol.tier_messages import (
+    Claim,
+    Close,
+    Confirm,
+    Release,
+    Scored,
+    StartEvaluation,
+    Tally,
+)
 
 
 def scored(history, checkpoint, voters, tokens=300, **losses):
@@ -286,3 +295,96 @@ def test_a_resumed_job_gathers_its_offices_and_a_regrouped_one_does_not(resumed,
     for now in (0.1, 30, 60):
         leader.poll(now)
     assert leader.measures.started_at == begins_at
+
+
+def leader_with(history, number, roster, **keys):
+    """Every office has come, and has work left."""
+    begun = Account("digest", 9, Ranges.below(1), Ranges.below(1))
+    record = Record(number=number, accounts=dict.fromkeys(roster, begun), history=history)
+    leader = Leader(make_job(train(**keys)), 1, record, number + 1, ["server"], "model", 0)
+    leader.set_roster(frozenset(roster))
+    return leader
+
+
+def evaluate(leader, number, **losses):
+    """Only these offices are there."""
+    leader.directory.owners = dict.fromkeys(losses, "server")
+    leader.directory.scorers.update(losses)
+    leader.measures.count_absence(losses, 1)
+    leader.measures.record = replace(leader.measures.record, number=number)
+    assert leader.evaluator.score(leader.measures.record, 0)
+    for part in Scored({x: Sums(300 * loss, 300) for x, loss in losses.items()}), Scored():
+        leader.from_shard("server", part, 0)
+
+
+def five_offices_with_a_best():
+    history = scored(scored(History(), 0, 5, **at(9, "abcde")), 1, 5, **at(3, "abcde"))
+    return leader_with(history, 1, "abcde")
+
+
+def test_dismissed_offices_do_not_outvote_those_that_are_left():
+    leader = five_offices_with_a_best()
+    leader.set_roster(frozenset("abcde"), dismissed="cde")
+    evaluate(leader, 2, a=2, b=2)
+    evaluate(leader, 3, a=5, b=5)
+    assert (leader.has_diverged, leader.history.best_checkpoint) == (True, 2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a few may only have overfitted")
+def test_a_ruin_is_not_handed_over_while_most_offices_are_away():
+    leader = five_offices_with_a_best()
+    evaluate(leader, 2, a=12, b=12)
+    assert leader.history.better_than(2) == 1
+
+
+def test_a_ruin_ends_the_job_once_most_offices_are_back():
+    leader = five_offices_with_a_best()
+    for number in 2, 3:
+        evaluate(leader, number, a=12, b=12)
+    assert not leader.has_diverged
+    evaluate(leader, 4, a=12, b=12, c=12)
+    assert (leader.has_diverged, leader.history.best_checkpoint) == (True, 1)
+
+
+def test_an_old_rise_does_not_discard_what_was_trained_with_scoring_off():
+    history = scored(scored(scored(History(), 0, 1, a=3), 1, 1, a=2), 2, 1, a=2.3)
+    history = leader_with(history, 2, "a", held_out_batches=0).history
+    assert (history.better_than(2), scored(history, 9, 1).better_than(9)) == (1, None)
+
+
+@pytest.mark.parametrize(("loss", "best"), [(2.5, 5), (4, 0)])
+def test_a_best_that_a_backup_lacks_gives_way_to_one_that_can_be_had(loss, best):
+    """The newest checkpoint, however bad, was handed over under the best one's number."""
+    history = scored(scored(scored(History(), 0, 1, a=3), 1, 1, a=2), 5, 1, a=2.4)
+    leader = leader_with(history.among({5}, Candidate(5)), 5, "a")
+    evaluate(leader, 5, a=loss)
+    evaluate(leader, 6, a=9)
+    assert (leader.has_diverged, leader.history.best_checkpoint) == (True, best)
+
+
+def test_the_totals_keep_what_was_saved_before_the_epochs_were_lowered():
+    twice = Account("digest", 5, Ranges.below(8), Ranges.below(8))
+    record = Record(number=2, accounts={"a": twice})
+    leader = Leader(make_job(train()), 1, record, 3, ["server"], "model", 0)
+    leader.set_roster(frozenset("a"))
+    status = overview(leader, 0, 0)
+    assert (status.saved, status.micro_batches, status.clients[0].micro_batches) == (8, 8, 8)
+
+
+def test_a_finished_model_is_scored_again_before_a_reread_is_saved():
+    history = scored(scored(History(), 0, 1, a=3), 1, 1, a=2)
+    leader = leader_with(history, 1, "a")
+
+    def orders_after(*messages):
+        for message in messages:
+            leader.from_shard("server", message, 0)
+        sent = (each.message for each in leader.poll(0) if isinstance(each, ToShard))
+        return [type(each) for each in sent if isinstance(each, Close | StartEvaluation)]
+
+    same = replace(hello(), per_epoch=9)
+    assert orders_after(Claim("a", 0, same), Confirm("a", 1)) == []
+    leaves = Release("a", leader.directory.accounts["a"])
+    returns = Claim("a", 1, replace(same, rereads=Rereads(("more",))))
+    assert orders_after(leaves, returns, Tally(admitting=True)) == [StartEvaluation]
+    assert orders_after(Scored({"a": Sums(750, 300)}), Scored()) == [Close]
+    assert scored(leader.history, 2, 1, a=3.2).diverged

@@ -135,3 +135,22 @@ def test_the_reported_loss_is_the_exports_in_stock_transformers(lab, adapter):
     ids, labels = map(torch.tensor, Snapshot.load(office).held_out_batch(0))
     loss = cross_entropy(model(ids).logits[0], labels[0]).item()
     assert loss == pytest.approx(summary.loss_after, rel=0.01) and loss < summary.loss_before - 0.3
+
+
+def test_every_point_of_the_curve_is_that_checkpoints_loss_in_stock_transformers(lab):
+    lab.write_notes(offices=2, notes=8)
+    settings = "train.epochs=3", "train.held_out_batches=8", "checkpoint.keep=99"
+    summary = lab.complete(
+        lab.job(*settings, "checkpoint.every_seconds=1000"), entry="altered_nodes:with_no_deadlines"
+    )
+    offices = [Snapshot.load(each) for each in lab.out.glob("nodes/client-*")]
+    batches = [x.held_out_batch(index) for x in offices for index in range(min(8, x.held_out))]
+    ids, labels = (
+        torch.cat([torch.tensor(x) for x in each]) for each in zip(*batches, strict=True)
+    )
+    for point in summary.losses[1:]:
+        out = str(lab.folder / f"model-{point.checkpoint}")
+        assert main(["export", str(lab.out), "--out", out, f"--checkpoint={point.checkpoint}"]) == 0
+        logits = AutoModelForCausalLM.from_pretrained(out, dtype=torch.float32)(ids).logits
+        loss = cross_entropy(logits.flatten(0, 1), labels.flatten()).item()
+        assert point.loss == pytest.approx(loss, abs=0.02)

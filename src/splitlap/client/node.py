@@ -356,7 +356,7 @@ class Office:
                 case m.Saved(account=account):
                     self._loop.run_in_executor(None, self.log.sync)  # for the audit
                     self.dialler.worked()
-                    total = account.size(self.core.train.epochs)
+                    total = account.total(self.core.train.epochs)
                     self.dialler.commentary.progress(len(account.saved), total, self._job_progress)
                 case m.Evaluate() | m.HeldOutOutput():
                     self.compute.submit(self._compute, [message], channel)

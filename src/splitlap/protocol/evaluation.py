@@ -116,9 +116,18 @@ class History(Struct, frozen=True):
     def to_keep(self) -> set[int]:
         return {self.best_checkpoint, *([self.rival.number] if self.rival else [])}
 
-    def without(self, *clients: str) -> "History":
-        """Their held-out text may have changed, so no later score can be set against these."""
-        gone = set(clients)
+    def among(self, kept: Iterable[int], start: Candidate) -> "History":
+        """A recovery may lack the best. Then `start` is scored again, against the base."""
+        kept = {0, *kept}
+        rival = self.rival if self.rival and self.rival.number in kept else None
+        if self.best_checkpoint in kept:
+            return replace(self, rival=rival)
+        best = Candidate(0, scores=self.first) if self.began_untrained else start
+        return replace(self.with_best(best), rival=rival, rise=0, latest_checkpoint=-1)
+
+    def without(self, client: str) -> "History":
+        """Its held-out text may have changed, so no later score can be set against these."""
+        gone = {client}
         return replace(
             self,
             first=_but(self.first, gone),
@@ -266,6 +275,8 @@ class History(Struct, frozen=True):
 
     def better_than(self, checkpoint: int) -> int | None:
         """The best checkpoint, if it is clearly better. 0 is the base model."""
+        if self.judged != checkpoint and self.batches == 0:
+            return None  # scoring is off, so nothing could ever have cleared an old rise
         least = CLEAR_NATS if self.judged == checkpoint else FINAL_NATS  # later steps mend a little
         return self.best_checkpoint if self.rise > max(least, self.chance) else None
 

@@ -9,7 +9,7 @@ from typing import Annotated
 from msgspec import Meta, Struct, field
 from msgspec.structs import replace
 
-from splitlap.protocol.evaluation import History
+from splitlap.protocol.evaluation import Candidate, History
 from splitlap.protocol.ranges import Ranges
 
 BlockId = tuple[int, int]  # a shared client block: the generation that made it, and its merges
@@ -49,6 +49,10 @@ class Account(Struct, frozen=True):
     def size(self, epochs: int) -> int:
         """The length of `due`, quickly."""
         return (self.per_epoch + self.rereads.added) * epochs - len(self.rereads.withdrawn)
+
+    def total(self, epochs: int) -> int:
+        """With what it trained before the job's epochs were lowered."""
+        return len(self.due(epochs) | self.client_set)
 
     def has(self, seq: int, epochs: int) -> bool:
         epoch, index = place(self.per_epoch, seq)
@@ -98,6 +102,10 @@ class Record(Struct, frozen=True, kw_only=True):
     def trained(self) -> int:
         """Its number, or 0 if it only counts absences and has the weights before training."""
         return self.number * any(each.server_set.edges for each in self.accounts.values())
+
+    @property
+    def candidate(self) -> Candidate:
+        return Candidate(self.trained, self.tokens_saved, self.seconds, self.saved, self.steps)
 
     @property
     def steps(self) -> dict[str, int]:

@@ -126,10 +126,12 @@ class Committer:
         """`replicate` asks for a checkpoint's copies, and is answered with `replicated`."""
         self.job, self.member, self.watch, self.copies = begin.job, member, watch, copies
         self._engine, self._send, self._replicate = engine, send, replicate
+        record = watch.own_commit.updated(start.record)
+        kept = (each.reference.number for each in watch.own_commit.checkpoints)
         self.leader = Leader(
             begin.job,
             begin.generation,
-            watch.own_commit.updated(start.record),
+            replace(record, history=record.history.among(kept, record.candidate)),
             watch.own_commit.next_checkpoint,
             list(begin.members),
             watch.own_commit.model,

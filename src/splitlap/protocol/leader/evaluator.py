@@ -3,9 +3,10 @@
 from collections.abc import Sequence
 from math import log
 
+from msgspec.structs import replace
+
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Core
-from splitlap.protocol.evaluation import Candidate
 from splitlap.protocol.leader.directory import Directory
 from splitlap.protocol.leader.effects import KeepScores, ToShard
 from splitlap.protocol.leader.measures import Measures
@@ -125,10 +126,10 @@ class Evaluator:
         return self.directory.scorers & self.directory.owners.keys()
 
     def _voters(self) -> int:
-        """Those that have never come have a say only while the job may yet hear it."""
-        directory, measures, is_last = self.directory, self.measures, self._asked is not None
-        came = directory.accounts.keys()
-        offices = measures.roster & came if is_last else measures.remaining(came)
+        """The job's offices that it still waits for. At the end, only those that ever came."""
+        directory, offices = self.directory, self.measures.remaining(())
+        if self._asked is not None:
+            offices &= directory.accounts.keys()
         return len(offices - (directory.answered - directory.scorers))
 
     def _begin(self, record: Record, order: t.StartEvaluation, now: float) -> None:
@@ -155,8 +156,7 @@ class Evaluator:
         scores, is_interim = self.history.gathered_for(record.trained), self._asked is None
         if self._asked is not None and self._present() - self._asked - scores.keys():
             return  # some came back meanwhile, and `score_last` asks them next
-        figures = record.tokens_saved, record.seconds, record.saved, record.steps
-        scored = Candidate(record.trained, *figures, scores)
+        scored = replace(record.candidate, scores=scores)
         history = self.history.with_scores(scored, self._voters(), is_interim)
         self.history, self.loss_rose = history, history.diverged
         if scores and (loss := history.loss_of(scored.number)) is not None:

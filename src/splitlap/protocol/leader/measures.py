@@ -91,7 +91,7 @@ class Measures:
 
     def work_left(self, client: str) -> int:
         account = self.accounts[client]
-        return account.size(self.job.train.epochs) - len(account.client_set)
+        return account.total(self.job.train.epochs) - len(account.client_set)
 
     def load_of(self, client: str) -> float:
         """On a server, which has more to do for an office with fewer layers."""
@@ -119,7 +119,7 @@ class Measures:
         }
         # A client that has left counts only with what it saved.
         self.micro_batches = sum(
-            account.size(epochs) if client in self.roster else len(account.client_set)
+            account.total(epochs) if client in self.roster else len(account.client_set)
             for client, account in self.accounts.items()
         )
         work = {client: self._work_of(client) for client in self.roster}

@@ -86,7 +86,7 @@ def _go_back_to_best(status: Status, history: History) -> None:
 def _client(leader: Leader, name: str, has_work: bool, ended: bool) -> ClientStatus:
     account = leader.directory.accounts.get(name, Account("", 0))
     server = leader.directory.owners.get(name)
-    total = account.size(leader.job.train.epochs)
+    total = account.total(leader.job.train.epochs)
     kept = leader.measures.record.accounts.get(name, Account("", 0))
     suspect = leader.directory.suspects.get(name)
     load = leader.placement.loads.get(name, ClientLoad())
