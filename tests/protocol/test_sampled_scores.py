@@ -92,7 +92,7 @@ def test_an_office_weighs_by_its_tokens_at_every_point_of_the_curve():
     history = History()
     for number, labels in enumerate([9, 1, 0.4]):
         scores = {"prose": Sums(4 * 1000, 1000), "labels": Sums(labels * 200, 200)}
-        history = history.with_scores(Candidate(number, scores=scores), 2, interim=True)
+        history = history.with_scores(Candidate(number, scores=scores), 2, is_open=True)
     assert [each.loss for each in history.points] == pytest.approx([29 / 6, 3.5, 3.4])
 
 

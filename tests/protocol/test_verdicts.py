@@ -388,3 +388,52 @@ def test_a_finished_model_is_scored_again_before_a_reread_is_saved():
     assert orders_after(leaves, returns, Tally(admitting=True)) == [StartEvaluation]
     assert orders_after(Scored({"a": Sums(750, 300)}), Scored()) == [Close]
     assert scored(leader.history, 2, 1, a=3.2).diverged
+
+
+def run_with_all_offices_cut_off(fault, seconds, is_time):
+    world = World(Scenario(make_job(train()), offices(40, 40, 40, held_out=4, rtt=0.3), 1))
+    while not (world.tier.generation and is_time(getattr(world.tier.generation, "leader", None))):
+        world.clock.step()
+    for target in range(3):
+        world._hit_office(Fault(fault, 0, seconds, target))
+    return world.run().status
+
+
+@pytest.mark.parametrize(
+    ("fault", "seconds"), [("lose_connection", 1), ("pause", 14), ("crash", 40)]
+)
+@pytest.mark.parametrize("last", [False, True])
+def test_a_passing_fault_during_a_score_does_not_hide_a_ruin(loss_by_steps, fault, seconds, last):
+    loss_by_steps(lambda steps: 3 if steps else 2)
+
+    def is_time(leader):
+        return leader and leader.evaluator.scoring and bool(leader.measures.ending()) == last
+
+    status = run_with_all_offices_cut_off(fault, seconds, is_time)
+    assert (status.ending, status.checkpoint) == ("diverged", 0)
+
+
+def test_a_last_checkpoint_that_nobody_could_score_is_named_and_scored_at_a_resume():
+    leader = five_offices_with_a_best()
+    leader.measures.record = record = replace(leader.measures.record, number=2)
+    assert leader.evaluator.score_last(record, 0)
+    leader.from_shard("server", Scored(), 0)
+    leader.finished = not leader.evaluator.score_last(record, 0)
+    assert "unchecked (0 of 5 offices scored it)" in overview(leader, 0, 0).notice
+    assert leader_with(leader.history, 2, "abcde").evaluator.score_last(record, 0)
+
+
+def test_a_best_that_was_chosen_before_the_base_was_scored_must_beat_it():
+    history = scored(History(), 1, 3, **at(5, "abc"))
+    history = history.with_base(dict.fromkeys("abc", Sums(900, 300)))
+    history = scored(history, 2, 3, **at(4, "abc"))
+    assert (history.diverged, history.best_checkpoint) == (True, 0)
+
+
+def test_the_leaders_own_pause_spends_neither_the_limit_nor_a_grace():
+    leader = leader_with(History(), 1, "ab", max_seconds=60)
+    leader.from_shard("server", Claim("a", 0, replace(hello(), per_epoch=9)), 0)
+    leader.from_shard("server", Confirm("a", 1), 0)
+    for now in 0, 1, 2, 72:
+        leader.poll(now)
+    assert 2 <= leader.seconds <= 5 and leader.measures.attendance.away_seconds["b"] <= 5

@@ -82,7 +82,7 @@ class History(Struct, frozen=True):
     first: Scores = {}
     latest: Scores = {}
     best: Scores = {}
-    latest_was_interim: bool = False  # training went on meanwhile
+    latest_is_open: bool = False  # it was scored on the way, or by few, so an ending asks again
     judged: int = -1  # the last checkpoint that enough offices could compare with the best
     rise: float = 0
     chance: float = 0
@@ -161,7 +161,7 @@ class History(Struct, frozen=True):
             loss = self.points[0].loss * _ratio(_pooled(scores, both), _pooled(self.first, both))
         return replace(self, first=scores, points=(LossPoint(0, 0, 0, loss), *self.points))
 
-    def with_scores(self, scored: Candidate, voters: int, interim: bool = False) -> "History":
+    def with_scores(self, scored: Candidate, voters: int, is_open: bool = False) -> "History":
         """`voters` is the number of the job's offices that might have scored."""
         if scored.number == self.latest_checkpoint:
             scored = replace(scored, scores=self.latest | scored.scores)
@@ -169,13 +169,13 @@ class History(Struct, frozen=True):
             self,
             latest={},
             latest_checkpoint=scored.number,
-            latest_was_interim=interim,
+            latest_is_open=is_open,
             doubt=0,
             gathered=Gathered(),
         )
         if not scored.scores:
             return history
-        history = history._on_same_text(scored.scores)._judged(scored, voters)
+        history = history._on_same_text(scored.scores)._against_base(voters)._judged(scored, voters)
         scores = _reported(scored.scores)
         points, loss = self.points, history._on_curve(scores)
         if loss is not None:
@@ -211,6 +211,16 @@ class History(Struct, frozen=True):
             rival=rival and rival.without(gone),
             ratios=_but(self.ratios, gone),
         )
+
+    def _against_base(self, voters: int) -> "History":
+        """Offices may have scored the base only after a checkpoint became the best unopposed."""
+        if not self.began_untrained:
+            return self
+        base = Candidate(0, scores=_but(self.first, _differing(self.first, self.best)))
+        if not self.best_checkpoint:
+            return replace(self, best=base.scores | self.best)
+        rise = _rise(base, self._best, voters)
+        return self.with_best(base) if rise and rise.nats > rise.chance else self
 
     def _judged(self, scored: Candidate, voters: int) -> "History":
         best, rival, new = self._best, self.rival, replace(scored, scores=_sane(scored.scores))

@@ -27,7 +27,11 @@ from splitlap.protocol.leader.batching import Batching
 from splitlap.protocol.leader.checkpointing import Cadence, OpenCheckpoint
 from splitlap.protocol.leader.directory import Directory
 from splitlap.protocol.leader.effects import Finish, Persist, ToShard
-from splitlap.protocol.leader.evaluator import LEAST_EVALUATION_GAP_SECONDS, Evaluator
+from splitlap.protocol.leader.evaluator import (
+    LEAST_EVALUATION_GAP_SECONDS,
+    RETURN_SECONDS,
+    Evaluator,
+)
 from splitlap.protocol.leader.measures import Measures, servers_limit
 from splitlap.protocol.leader.placement import MOVE_SECONDS, Placement
 from splitlap.protocol.leader.weighting import Weighting
@@ -37,7 +41,7 @@ from splitlap.protocol.shard.session import LARGE_SHARE
 from splitlap.protocol.status import Ending
 
 PLAN_GAP_SECONDS = 0.01  # for each server
-RETURN_SECONDS = 15
+LONGEST_SWEEP_SECONDS = 3  # they are a second apart, so the rest of a gap was our own pause
 FIRST_MOVE_SECONDS = 3
 SHORT_VERSION_SECONDS = 5
 HANDOVER_SECONDS = 4  # of a slow leader's work, for which the tier had better stand still
@@ -150,6 +154,7 @@ class Leader(Core):
                 self.placement.arrived(message.client)
             case t.Release(client, account):
                 self._note_accounts(server, {client: account})
+                self.evaluator.note_release(client, now)
                 self.directory.release(message, now)
             case t.Copied(digest) if self.open is not None:
                 digests = self.open.digests
@@ -176,6 +181,7 @@ class Leader(Core):
 
     def request(self, what: Literal["stopped", "regroup"]) -> None:
         self._request = "stopped" if self._request == "stopped" else what
+        self.evaluator.is_stopping = self._request == "stopped"
 
     def committed(self, now: float) -> None:
         """Enforces *saved*: this is the only place where anyone is told that a step is saved."""
@@ -232,6 +238,7 @@ class Leader(Core):
             self._has_results = True
             self._sweep()
         if not self.finished:
+            self.evaluator.advance(now)
             self._advance()
         return self.take_effects()
 
@@ -239,8 +246,9 @@ class Leader(Core):
         elapsed, self._swept_at = self.now - self._swept_at, self.now
         self.measures.attendance.given_up = self.directory.given_up(self.now)
         self.measures.attendance.end_grace(self.directory.lost_text)
-        self._take_attendance(elapsed)
-        self.measures.run_clock(bool(self.directory.owners))
+        paused = max(0, elapsed - LONGEST_SWEEP_SECONDS)
+        self.measures.run_clock(bool(self.directory.owners), paused)
+        self._take_attendance(elapsed - paused)
         self._servers_limit = servers_limit(
             self.placement.reports.values(), self.measures, self._servers_limit
         )

@@ -1,5 +1,6 @@
 """The leader's part in held-out loss: has the servers score a checkpoint, and keeps the history."""
 
+from collections import Counter
 from collections.abc import Sequence
 from math import log
 
@@ -17,6 +18,8 @@ POINTS_A_JOB = 15  # at the least, if checkpoints come often enough
 GAP_FOR_EACH_SECOND_TAKEN = 30
 LEAST_GAP_FOR_EACH_SECOND_TAKEN = 4  # even if that leaves the job fewer points
 BASE_AWAITED_SECONDS = 15  # by the first checkpoint
+MOST_TRIES = 3  # for an office's score that no later evaluation could make up for
+RETURN_SECONDS, LAST_RETURN_SECONDS = 15, 60  # for offices that have lost their connection
 KEEP_SECONDS = 3  # of an evaluation, that a crash may cost
 EPOCHS_ALL_SCORED, EPOCHS_GROWTH = 4, 1.3  # later ones are scored at ever longer gaps
 
@@ -33,9 +36,15 @@ class Evaluator:
         self.scoring: Record | None = None
         self.due_at = self._began_at = self._kept_at = self._rests_until = measures.now
         self._awaited: set[str] = set()  # servers
-        self._latecomers: tuple[str, ...] = ()
-        self._caught_up: set[str] = set()  # who has been asked to score the untrained weights
-        self._asked: set[str] | None = None  # to score the last checkpoint, while that goes on
+        self._order = t.StartEvaluation()
+        self._catching_up = False  # at the end, offices that missed the start score the base
+        self._caught_up: set[str] = set()  # who has been asked to
+        self._has_retried_base = False
+        self.scored_last = -1  # the checkpoint that this generation has judged as the last
+        self._tries: Counter[tuple[int, str]] = Counter()  # by checkpoint and office
+        self._asked: set[str] = set()  # in this round, and on the connection that each has now
+        self._left_at: dict[str, float] = {}
+        self.is_stopping = False
         self._stage: int | None = None  # of the epochs, when a checkpoint was last cut for a score
         self._outdated: set[str] = set()  # who may have scored other text in this evaluation
 
@@ -75,18 +84,19 @@ class Evaluator:
         self._caught_up.discard(client)
         self._outdated.add(client)
 
+    def note_release(self, client: str, now: float) -> None:
+        self._asked.discard(client)
+        self._left_at[client] = now
+
     def score_last(self, newest: Record, now: float) -> bool:
         """Like `score`. First, those who missed the start score the weights before training."""
-        if self.scoring is None and not self._owes_base(newest):
-            unscored = self._present() - self.history.befores.keys() - self._caught_up
+        unscored = self._present() - self.history.befores.keys() - self._caught_up
+        has_use = newest.trained or self.history.began_untrained
+        if self.scoring is None and unscored and has_use:
             self._caught_up |= unscored
-            has_use = newest.trained or self.history.began_untrained
-            self._latecomers = tuple(sorted(unscored)) if has_use else ()
-            if self._latecomers:
-                done = frozenset(self.history.gathered_for(0))
-                order = t.StartEvaluation(last=True, latecomers=self._latecomers, done=done)
-                self._begin(newest, order, now)
-        return bool(self._latecomers) or self.score(newest, now, last=True)
+            self._catching_up = True
+            self._begin(Record(), t.StartEvaluation(last=True), now)
+        return self._catching_up or self.score(newest, now, last=True)
 
     def score_start(self, start: Record, now: float) -> None:
         """Again, if many of the offices here are new or have reread, and so could not compare."""
@@ -95,31 +105,28 @@ class Evaluator:
         is_same_text = self._start.history.batches in (None, history.batches)
         can_compare = is_same_text and 2 * len(known) > len(present)
         if self.is_at_scored_start and present and not can_compare:
-            done = frozenset(history.gathered_for(start.trained))
-            self._begin(start, t.StartEvaluation(done=done), now)
+            self._begin(start, t.StartEvaluation(), now)
         else:
             self.score(start, now)
 
     def score(self, newest: Record, now: float, last: bool = False) -> bool:
         """Returns whether that checkpoint's score is still to come."""
         history = self.history
-        again = last and history.latest_was_interim
+        again = last and history.latest_is_open and self.scored_last != newest.trained
         if history.latest_checkpoint >= newest.trained and not again:
             return False
-        if self.scoring is None and self._owes_base(newest):
-            present, done = tuple(sorted(self._present())), frozenset(history.gathered_for(0))
-            self._begin(Record(), t.StartEvaluation(last, latecomers=present, done=done), now)
+        if self.scoring is None and not last and self._owes_base(newest):
+            self._has_retried_base = True
+            self._begin(Record(), t.StartEvaluation(), now)
         elif self.scoring is None:
-            self._asked = {*(self._asked or ()), *self._present()} if last else None
-            befores = history.befores if last else {}
-            done = frozenset(history.gathered_for(newest.trained))
-            self._begin(newest, t.StartEvaluation(last, befores, done=done), now)
+            self._begin(newest, t.StartEvaluation(last, history.befores if last else {}), now)
         return True
 
     def _owes_base(self, newest: Record) -> bool:
-        """Checkpoints overtook its evaluation, and then the generation ended."""
-        is_unscored = self.history.latest_checkpoint < 0 and not self.history.points
-        return is_unscored and bool(newest.trained and self._present())
+        """Checkpoints overtook its evaluation, and then a fault ended that."""
+        is_unscored = self.history.latest_checkpoint <= 0 and not self.history.points
+        can_score = self.history.batches and self._present() and not self._has_retried_base
+        return is_unscored and bool(newest.trained and can_score)
 
     def _present(self) -> set[str]:
         """The offices that can score now."""
@@ -128,36 +135,70 @@ class Evaluator:
     def _voters(self) -> int:
         """The job's offices that it still waits for. At the end, only those that ever came."""
         directory, offices = self.directory, self.measures.remaining(())
-        if self._asked is not None:
+        if self._order.last:
             offices &= directory.accounts.keys()
         return len(offices - (directory.answered - directory.scorers))
 
     def _begin(self, record: Record, order: t.StartEvaluation, now: float) -> None:
-        self.scoring, self._began_at, self._awaited = record, now, set(self.servers)
-        self._outdated, self._kept_at = set(), now
+        self.scoring, self._order, self._began_at, self._kept_at = record, order, now, now
+        self._ask(record)
+
+    def _ask(self, record: Record) -> None:
+        """One round, of the offices that are there and have not scored."""
+        order = replace(self._order, done=self._done(record))
+        if record.trained != self.measures.record.trained:
+            order = replace(order, latecomers=tuple(sorted(self._present())))
+        self._awaited, self._outdated, self._asked = set(self.servers), set(), self._present()
+        self._tries.update((record.trained, client) for client in self._asked)
         for server in self.servers:
             self.core.emit(ToShard(server, order))
 
+    def _done(self, record: Record) -> frozenset[str]:
+        befores = self.history.befores if self._catching_up else {}
+        return frozenset({*self.history.gathered_for(record.trained), *befores})
+
     def take(self, server: str, part: t.Scored, now: float) -> None:
-        if self.scoring is None:
-            return
-        if part.scores:
+        if self.scoring and part.scores:
             self._gather(self.scoring, part, now)
+        elif self.scoring:
+            self._awaited.discard(server)
+            self.advance(now)
+
+    def advance(self, now: float) -> None:
+        """After a round, a passing fault must not cost a score that cannot be had later."""
+        if (record := self.scoring) is None or self._awaited:
             return
-        self._awaited.discard(server)
-        if self._awaited:
-            return
-        record, self.scoring = self.scoring, None
-        if self._latecomers:
-            self._latecomers = ()
+        order, done = self._order, self._done(record)
+        is_newest = record.number == self.measures.record.number
+        is_needed = not record.trained or (is_newest and (order.last or self.is_at_scored_start))
+        if is_needed and self.history.batches:
+            too_few = 2 * len(done) <= self._voters()
+            missing = self._present() - done - (set() if too_few else self._asked)
+            if any(self._tries[record.trained, client] < MOST_TRIES for client in missing):
+                if order.last and not self._catching_up:
+                    self.scoring = None  # `score_last` asks next, for the base first
+                else:
+                    self._ask(record)
+                return
+            is_final = order.last and not self.is_stopping
+            since = now - (LAST_RETURN_SECONDS if is_final else RETURN_SECONDS)
+            away = self.directory.scorers - self._present() - done
+            if too_few and any(self._left_at.get(client, since) > since for client in away):
+                return
+        self._conclude(record, now)
+
+    def _conclude(self, record: Record, now: float) -> None:
+        self.scoring, scores = None, self.history.gathered_for(record.trained)
+        if self._catching_up:
+            self._catching_up = False
             if not self.history.began_untrained:
-                self.history = self.history.with_base(self.history.gathered_for(0))
+                self.history = self.history.with_base(scores)
             return
-        scores, is_interim = self.history.gathered_for(record.trained), self._asked is None
-        if self._asked is not None and self._present() - self._asked - scores.keys():
-            return  # some came back meanwhile, and `score_last` asks them next
+        if self._order.last:
+            self.scored_last = record.trained
+        is_open = not self._order.last or 2 * len(scores) <= self._voters()
         scored = replace(record.candidate, scores=scores)
-        history = self.history.with_scores(scored, self._voters(), is_interim)
+        history = self.history.with_scores(scored, self._voters(), is_open)
         self.history, self.loss_rose = history, history.diverged
         if scores and (loss := history.loss_of(scored.number)) is not None:
             self.core.log("evaluate", checkpoint=record.number, loss=loss)
@@ -172,11 +213,10 @@ class Evaluator:
     def _gather(self, record: Record, part: t.Scored, now: float) -> None:
         if not self._outdated.isdisjoint(part.scores):
             return
-        if self._latecomers and self.history.began_untrained:
+        if self._catching_up and self.history.began_untrained:
             self.history = self.history.with_first(part.scores)
         else:
-            number = 0 if self._latecomers else record.trained
-            self.history = self.history.with_gathered(number, part.scores)
+            self.history = self.history.with_gathered(record.trained, part.scores)
         can_go_on = record.trained in (0, self.measures.record.trained)  # in another generation
         if can_go_on and now - self._kept_at >= KEEP_SECONDS:
             self._kept_at = now

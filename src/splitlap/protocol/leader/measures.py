@@ -97,7 +97,9 @@ class Measures:
         """On a server, which has more to do for an office with fewer layers."""
         return self.share_of(client) * self._cut_of(client).cost
 
-    def run_clock(self, has_offices: bool) -> None:
+    def run_clock(self, has_offices: bool, paused: float) -> None:
+        if self._running_since is not None:
+            self._running_since += paused
         running = has_offices and (self.record.number or self.batching.total("results"))
         self._seconds_before, self._running_since = self.seconds, self.now if running else None
 

@@ -154,7 +154,12 @@ def _shortfall(leader: Leader) -> str:
     before, after = history.before_and_after(last)
     is_worse = last and history.began_untrained and before and after and after > before
     scorers = f"{len(history.latest)} of {len(leader.measures.roster)} offices scored it"
-    return f"The held-out loss is higher than before training ({scorers})." if is_worse else ""
+    if is_worse:
+        return f"The held-out loss is higher than before training ({scorers})."
+    is_unjudged = history.latest_is_open and history.judged != last == leader.evaluator.scored_last
+    if is_unjudged and last and history.points and history.batches:
+        return f"The last checkpoint is unchecked ({scorers}). `resume` asks again."
+    return ""
 
 
 def _some(names: list[str]) -> str:
