@@ -82,7 +82,7 @@ class History(Struct, frozen=True):
     first: Scores = {}
     latest: Scores = {}
     best: Scores = {}
-    latest_was_interim: bool = False  # training went on meanwhile
+    latest_is_open: bool = False  # it was scored on the way, or by few, so an ending asks again
     judged: int = -1  # the last checkpoint that enough offices could compare with the best
     rise: float = 0
     chance: float = 0
@@ -116,9 +116,18 @@ class History(Struct, frozen=True):
     def to_keep(self) -> set[int]:
         return {self.best_checkpoint, *([self.rival.number] if self.rival else [])}
 
-    def without(self, *clients: str) -> "History":
-        """Their held-out text may have changed, so no later score can be set against these."""
-        gone = set(clients)
+    def among(self, kept: Iterable[int], start: Candidate) -> "History":
+        """A recovery may lack the best. Then `start` is scored again, against the base."""
+        kept = {0, *kept}
+        rival = self.rival if self.rival and self.rival.number in kept else None
+        if self.best_checkpoint in kept:
+            return replace(self, rival=rival)
+        best = Candidate(0, scores=self.first) if self.began_untrained else start
+        return replace(self.with_best(best), rival=rival, rise=0, latest_checkpoint=-1)
+
+    def without(self, client: str) -> "History":
+        """Its held-out text may have changed, so no later score can be set against these."""
+        gone = {client}
         return replace(
             self,
             first=_but(self.first, gone),
@@ -152,7 +161,7 @@ class History(Struct, frozen=True):
             loss = self.points[0].loss * _ratio(_pooled(scores, both), _pooled(self.first, both))
         return replace(self, first=scores, points=(LossPoint(0, 0, 0, loss), *self.points))
 
-    def with_scores(self, scored: Candidate, voters: int, interim: bool = False) -> "History":
+    def with_scores(self, scored: Candidate, voters: int, is_open: bool = False) -> "History":
         """`voters` is the number of the job's offices that might have scored."""
         if scored.number == self.latest_checkpoint:
             scored = replace(scored, scores=self.latest | scored.scores)
@@ -160,13 +169,13 @@ class History(Struct, frozen=True):
             self,
             latest={},
             latest_checkpoint=scored.number,
-            latest_was_interim=interim,
+            latest_is_open=is_open,
             doubt=0,
             gathered=Gathered(),
         )
         if not scored.scores:
             return history
-        history = history._on_same_text(scored.scores)._judged(scored, voters)
+        history = history._on_same_text(scored.scores)._against_base(voters)._judged(scored, voters)
         scores = _reported(scored.scores)
         points, loss = self.points, history._on_curve(scores)
         if loss is not None:
@@ -202,6 +211,16 @@ class History(Struct, frozen=True):
             rival=rival and rival.without(gone),
             ratios=_but(self.ratios, gone),
         )
+
+    def _against_base(self, voters: int) -> "History":
+        """Offices may have scored the base only after a checkpoint became the best unopposed."""
+        if not self.began_untrained:
+            return self
+        base = Candidate(0, scores=_but(self.first, _differing(self.first, self.best)))
+        if not self.best_checkpoint:
+            return replace(self, best=base.scores | self.best)
+        rise = _rise(base, self._best, voters)
+        return self.with_best(base) if rise and rise.nats > rise.chance else self
 
     def _judged(self, scored: Candidate, voters: int) -> "History":
         best, rival, new = self._best, self.rival, replace(scored, scores=_sane(scored.scores))
@@ -266,6 +285,8 @@ class History(Struct, frozen=True):
 
     def better_than(self, checkpoint: int) -> int | None:
         """The best checkpoint, if it is clearly better. 0 is the base model."""
+        if self.judged != checkpoint and self.batches == 0:
+            return None  # scoring is off, so nothing could ever have cleared an old rise
         least = CLEAR_NATS if self.judged == checkpoint else FINAL_NATS  # later steps mend a little
         return self.best_checkpoint if self.rise > max(least, self.chance) else None
 
