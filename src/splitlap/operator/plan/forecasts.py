@@ -38,9 +38,9 @@ from splitlap.recipe import resolve
 from splitlap.records.pseudonyms.options import KEEP_NAMES
 from splitlap.records.snapshot import open_snapshot
 from splitlap.server.gathering import gathered_facts
-from splitlap.wire.probe import bytes_carried
 from splitlap.server.gpu import require_gpu
 from splitlap.server.model_check import check_job
+from splitlap.wire.probe import bytes_carried
 
 MODELLED_TRIPS = 10_000  # a longer job is modelled in miniature
 MODELLED_TRIPS_AN_OFFICE = 25
