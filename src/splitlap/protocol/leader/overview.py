@@ -86,7 +86,7 @@ def _go_back_to_best(status: Status, history: History) -> None:
 def _client(leader: Leader, name: str, has_work: bool, ended: bool) -> ClientStatus:
     account = leader.directory.accounts.get(name, Account("", 0))
     server = leader.directory.owners.get(name)
-    total = account.size(leader.job.train.epochs)
+    total = account.total(leader.job.train.epochs)
     kept = leader.measures.record.accounts.get(name, Account("", 0))
     suspect = leader.directory.suspects.get(name)
     load = leader.placement.loads.get(name, ClientLoad())
@@ -154,7 +154,12 @@ def _shortfall(leader: Leader) -> str:
     before, after = history.before_and_after(last)
     is_worse = last and history.began_untrained and before and after and after > before
     scorers = f"{len(history.latest)} of {len(leader.measures.roster)} offices scored it"
-    return f"The held-out loss is higher than before training ({scorers})." if is_worse else ""
+    if is_worse:
+        return f"The held-out loss is higher than before training ({scorers})."
+    is_unjudged = history.latest_is_open and history.judged != last == leader.evaluator.scored_last
+    if is_unjudged and last and history.points and history.batches:
+        return f"The last checkpoint is unchecked ({scorers}). `resume` asks again."
+    return ""
 
 
 def _some(names: list[str]) -> str:
