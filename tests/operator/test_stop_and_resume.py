@@ -4,6 +4,7 @@ import asyncio
 import time
 from pathlib import Path
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -14,12 +15,14 @@ from splitlap.learning.builtin import write_builtin_model
 from splitlap.operator import control
 from splitlap.operator.cluster import Cluster, init_cluster
 from splitlap.profiles import OfficeProfile, Speed
-from splitlap.protocol.ledger import Record
+from splitlap.protocol.ledger import Account, Record
+from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.status import Status
 from splitlap.server.enrol import open_server
 from splitlap.server.gathering import Gathering
 from splitlap.server.watch import GenerationOver, Watch
-from splitlap.storage.commit import read_commit, read_dismissed, read_job, swap_commit
+from splitlap.storage.checkpoints import RECORD_FILE, seal
+from splitlap.storage.commit import Kept, read_commit, read_dismissed, read_job, swap_commit
 from splitlap.storage.profiles import note_office, note_server
 from splitlap.storage.registry import RegistrySettings
 
@@ -143,3 +146,17 @@ def test_the_gathering_does_not_wait_for_a_dismissed_office(leader, tmp_path):
         control.dismiss(CLUSTER, dismissed)
         asyncio.run(leader.look())
         assert gathering._resolve_if_gathered(base) == bool(dismissed)
+
+
+def test_a_job_that_ended_with_no_leader_shows_its_checkpoints_figures(leader, monkeypatch):
+    saved = Account("digest", 9, Ranges.below(4), Ranges.below(4))
+    record = msgspec.json.encode(Record(number=5, accounts={"office": saved}))
+    reference, files = seal(5, 1, {RECORD_FILE: record})
+    final = Status(mode="async", ending="stopped", checkpoint=5)
+    commit = replace(leader.own_commit, checkpoints=(Kept(reference, ()),), final=final)
+    asyncio.run(leader.swap(commit))
+    assert "out of reach" in control.read_status(CLUSTER).notice
+    monkeypatch.setattr(control, "fetch_copy", lambda *_: files)
+    status = control.read_status(CLUSTER)
+    assert (status.ending, status.saved, status.micro_batches) == ("stopped", 4, 9)
+    assert [(each.name, each.saved) for each in status.clients] == [("office", 4)]

@@ -10,6 +10,7 @@ import math
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
+from functools import lru_cache
 from pathlib import Path
 from typing import TYPE_CHECKING, TypeVar
 
@@ -23,6 +24,8 @@ from splitlap.learning.start import with_start
 from splitlap.operator.cluster import CLUSTER_FILE, Cluster, reaching_registry
 from splitlap.operator.delivery import deliver, deliver_wanted, keep_start
 from splitlap.operator.folders import Choice, Folders, is_server_folder, listed, pick
+from splitlap.protocol.leader.core import Leader
+from splitlap.protocol.leader.overview import overview
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.messages import Message
 from splitlap.protocol.status import ClientLoad, ClientStatus, Status
@@ -68,13 +71,34 @@ def read_status(folder: Path, job: int | None = None) -> Status | None:
         with suppress(UserError):  # looking needs no right to write
             cluster.refresh()
         servers = cluster.roster.read().servers
-        if commit.final is not None:
-            return commit.final
+        if (final := commit.final) is not None:
+            is_bare = commit.start and not (final.clients or final.notice)
+            return _with_figures(final, folder, job, commit, cluster) if is_bare else final
         if cluster.registry.holders(keys.ALIVE_LEASES) and not profiles.is_resolved(
             cluster.registry
         ):
             return _gathering_status(cluster)
         return asyncio.run(_live_status(cluster, servers, leader)) if leader in servers else None
+
+
+def _with_figures(
+    final: Status, folder: Path, number: int | None, commit: Commit, cluster: Cluster
+) -> Status:
+    """For a job that ended with no leader to report. Its checkpoint has them."""
+    try:
+        record = commit.updated(_record_once(folder, final.checkpoint, number, commit.start))
+    except UserError:
+        return replace(final, notice="Its figures are in its checkpoint, which is out of reach.")
+    leader = Leader(read_job(cluster.registry), commit.generation, record, 0, [""], "", 0)
+    leader.set_roster(frozenset(record.accounts))
+    figures = replace(overview(leader, 0, 0), leader="", servers=[], notice="")
+    return replace(figures, ending=final.ending, began_at=commit.began_at, time=final.time)
+
+
+@lru_cache(maxsize=1)
+def _record_once(folder: Path, number: int, job: int | None, _: Reference | None) -> Record:
+    """A page asks every few seconds, and each fetch is of the whole checkpoint."""
+    return load_record(folder, number, job)
 
 
 def _gathering_status(cluster: Cluster) -> Status:

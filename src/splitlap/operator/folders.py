@@ -187,6 +187,12 @@ def pick(commit: Commit, choice: Choice, where: Path | str) -> Reference:
         number = commit.preferred.number if commit.preferred else 0
     elif choice == "best":
         number = commit.best
+        if commit.checkpoints and number is None:
+            kept = listed(each.reference.number for each in commit.checkpoints)
+            raise UserError(
+                f"the job in {where} has not recorded its best checkpoint since an upgrade or a "
+                f"recovery. Choose one by the losses in `status --json`. Kept: {kept}."
+            )
     if commit.checkpoints and choice in (None, "best") and not number:
         raise UserError(
             f"no checkpoint of the job in {where} is known to score better than the base model. "
