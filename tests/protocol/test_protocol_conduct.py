@@ -86,7 +86,6 @@ def test_a_server_that_is_30_times_slower_drops_nothing(correction, monkeypatch)
     assert not [event for event in events(result, "drop") if event["reason"] == "stale"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="versions do not wait for it")
 def test_a_slow_servers_gradients_are_of_the_weights_that_they_are_applied_to(monkeypatch):
     outdated = []
 

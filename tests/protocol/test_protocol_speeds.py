@@ -159,3 +159,15 @@ def test_small_offices_make_room_for_a_large_one() -> None:
     placement.take_report("a", Report(ServerLoad(), dict.fromkeys(sizes, ClientLoad())), 0)
     moved = dict(placement.moves(dict.fromkeys(sizes, "a"), sizes.__getitem__, 0))
     assert len(moved) > 25 and "large" not in moved
+
+
+def test_a_version_waits_for_the_one_ration_that_a_slow_server_gets_at_a_time() -> None:
+    batching, paces = Batching(["quick", "slow"]), {"quick": 1, "slow": 30}
+    batching.tallies = {server: Tally(slots_wanted=9) for server in paces}
+    assert batching.grant(8, {"slow"}, paces) == {"quick": 7, "slow": 1}
+    batching.tallies["quick"] = Tally(slots_received=7, done=8)
+    assert not batching.grant(99, {"slow"}, paces)
+    assert not batching.is_full(8, {"slow"})
+    batching.tallies["slow"] = Tally(slots_received=1, done=1, slots_wanted=9)
+    assert batching.is_full(8, {"slow"})
+    assert not batching.grant(99, {"slow"}, paces, hurry=True)

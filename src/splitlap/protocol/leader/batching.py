@@ -3,6 +3,9 @@
 In asynchronous mode a micro-batch takes its slot just before its backward pass, so batches are
 exact and the pass runs on the version that it joins. In synchronous mode it takes its slot with its
 credit.
+
+A gradient is exact only if its version waits for it. So a slow server gets a few slots at a time,
+which it fills while the others work. Those that it had before it slowed are not waited for.
 """
 
 from collections import Counter
@@ -19,12 +22,18 @@ class Batching:
         self.tallies = {server: Tally() for server in servers}
         self.closing: set[str] = set()  # servers that have not yet answered the last Close
         self._granted = dict.fromkeys(servers, 0)
+        self._rationed: set[str] = set()  # servers that were slow when they last got slots
 
     def total(self, count: str) -> int:
         return sum(getattr(tally, count) for tally in self.tallies.values())
 
-    def grant(self, batch: int, slow: Collection[str], paces: Mapping[str, float]) -> Counter[str]:
-        """Each free slot goes to the server that would finish it first, since all wait for it."""
+    def grant(
+        self, batch: int, slow: Collection[str], paces: Mapping[str, float], hurry: bool = False
+    ) -> Counter[str]:
+        """Each free slot goes to the server that would finish it first, since all wait for it.
+
+        In a `hurry` to close the version, a slow server gets none.
+        """
         free = batch - self.total("done") - self._unfinished(slow)
         if self.total("merging"):  # or the first server to finish a merge would take every slot
             free = 0
@@ -32,14 +41,24 @@ class Batching:
         grants: Counter[str] = Counter()
         for server, tally in self.tallies.items() if free > 0 else ():
             coming = self._in_transit(server)
-            if (ask := tally.slots_wanted - coming) > 0:
+            if (ask := tally.slots_wanted - coming) <= 0:
+                continue
+            if server not in slow:
                 finish = (tally.scheduled + coming + 1) * paces[server]
                 heappush(queue, (finish, self._granted[server], server, ask))
+            elif free > 0 and not (hurry or tally.scheduled or coming):
+                # What it can do while the others do the rest, and at least one, or it never ends.
+                share = free / sum(paces[server] / pace for pace in paces.values())
+                grants[server] = min(ask, max(1, int(share)))
+                self._granted[server] += grants[server]
+                self._rationed.add(server)
+                free -= grants[server]
         while queue and free > 0:
             finish, had, server, ask = heappop(queue)
             free -= 1
             grants[server] += 1
             self._granted[server] += 1
+            self._rationed.discard(server)
             if ask > 1:
                 heappush(queue, (finish + paces[server], had + 1, server, ask - 1))
         return grants
@@ -71,9 +90,8 @@ class Batching:
         return self._granted[server] - self.tallies[server].slots_received
 
     def _unfinished(self, slow: Collection[str]) -> int:
-        """Nobody waits for a slow server: its passes join whichever version is open by then."""
         return sum(
             tally.scheduled + self._in_transit(server)
             for server, tally in self.tallies.items()
-            if server not in slow
+            if server not in slow or server in self._rationed
         )

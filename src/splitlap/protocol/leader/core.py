@@ -332,7 +332,8 @@ class Leader(Core):
         oldest = batching.oldest_unmerged()
         # A trip that has outlasted the merges kept for cuts is on a poor link, and pays for that.
         gives_way = oldest_before_merge(bound) < bound and not self.cadence.can_wait(now)
-        if wants_cut and (oldest < bound or gives_way):
+        may_cut = oldest < bound or gives_way
+        if wants_cut and may_cut:
             self._close(merge=True, cut=True)
         elif full or (idle and batching.total("done")):
             in_time = oldest < oldest_before_merge(bound)
@@ -340,7 +341,8 @@ class Leader(Core):
         elif ending and idle and can_cut and not (has_work or self.evaluator.scoring):
             self._wrap_up(ending)
         elif bound or (admitting and not overdue):
-            for server, count in batching.grant(self.batch, slow, self.placement.paces).items():
+            grants = batching.grant(self.batch, slow, self.placement.paces, overdue and may_cut)
+            for server, count in grants.items():
                 self.emit(ToShard(server, t.Slots(count)))
 
     def _is_cut_due(self, has_work: bool) -> bool:

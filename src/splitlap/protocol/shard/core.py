@@ -41,6 +41,7 @@ from splitlap.protocol.status import ServerLoad
 SLOW_LINK_BYTES_A_SECOND = 100_000
 SLOWEST_LINK_BYTES_A_SECOND = 4_000
 SWEEP_SECONDS = 0.1
+RATION_SECONDS = 1  # of a slow server's work, for which a version may have to wait
 RESERVED_SHARE = 1 / 3  # of its slots, at one time
 
 
@@ -364,8 +365,10 @@ class Shard(Core):
         graphs = self.trips.graphs.most_at_once(self._spare_bytes(), reservable)
         if not self.desk.plan.servers_limit:
             graphs = 0  # they save the server work, but each version waits for its trips
+        pipeline.ration, pace = 0, self.desk.workload.pace
         if pipeline.is_slow:
-            graphs = 0  # a slow server is offered no slots to reserve
+            graphs = 0  # or a version would wait for a whole trip of its
+            pipeline.ration = max(1, int(RATION_SECONDS / pace)) if pace else 1
         if graphs:
             self.trips.graphs.give_up_late(now)
         if pipeline.bound:

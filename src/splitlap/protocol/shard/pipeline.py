@@ -56,7 +56,8 @@ class Pipeline:
         self._ready: list[Trip] = []
         self._reserved: list[Trip] = []  # scheduled before their gradient is back
         self.most_reserved = 0
-        self.is_slow = False  # so versions do not wait for this server's passes
+        self.is_slow = False  # so versions wait only for the few slots that it is given
+        self.ration = 0  # if it is slow, the most micro-batches in a pass, and the most slots
         self._parked = 0
         self._turns = count()
 
@@ -69,6 +70,13 @@ class Pipeline:
         if trip in self._reserved:
             self._reserved.remove(trip)
             trip.scheduled = False
+
+    def lose_slots(self) -> None:
+        """Their version has closed without them, and the next may not wait either."""
+        for trip in [trip for trip in self._ready if not (trip.in_pass or trip.replay)]:
+            self._ready.remove(trip)
+            trip.scheduled = False
+            self.add_returned(trip)
 
     def remove(self, trip: Trip) -> None:
         self.unreserve(trip)
@@ -102,11 +110,12 @@ class Pipeline:
 
     def slot(self, slots: int, expiring: list[Trip], now: float) -> int:
         """Gives out slots, and returns how many more it could use."""
-        # An expiring gradient takes a slot even in a full batch. So do all of a slow server's,
-        # which is offered none.
-        forced = sum(t.gradient is not None and not (t.scheduled or t.replay) for t in expiring)
+        # An expiring gradient takes a slot even in a full batch. All of a slow server's expire at
+        # once, so it has them again instead, unless that would go on for ever.
+        if self.is_slow:
+            expiring = [t for t in expiring if t.redone and not self.on_current_weights]
+        slots += sum(t.gradient is not None and not (t.scheduled or t.replay) for t in expiring)
         standing = self._standing
-        slots += len(standing) if self.is_slow else forced
         aging = list(takewhile(lambda t: 2 * self.age(t) >= self.bound, standing[:slots]))
         del standing[: len(aging)]
         taken = aging + _take_most_deserving(standing, slots - len(aging), now)
@@ -191,7 +200,8 @@ class Pipeline:
 
     def _share(self, available: int, free_lanes: int) -> int:
         """Evenly: a last pass of one micro-batch would cost twice as much for it."""
-        return ceil(available / max(free_lanes, ceil(available / self.costs.pass_size)))
+        most = min(self.costs.pass_size, self.ration or self.costs.pass_size)
+        return ceil(available / max(free_lanes, ceil(available / most)))
 
     def _backward(self, running: Sequence[object]) -> Pass | None:
         if self.weights_version != self.version:

@@ -82,4 +82,5 @@ class Tallying:
         costs, pace = self.trips.costs, self.trips.desk.workload.pace
         in_passes = PASSES_SCHEDULED * costs.pass_size * costs.lanes
         reserved = self.trips.pipeline.most_reserved
-        return ceil(max(in_passes, reserved, SECONDS_SCHEDULED / pace if pace else 0))
+        lasting = ceil(max(in_passes, reserved, SECONDS_SCHEDULED / pace if pace else 0))
+        return min(lasting, self.trips.pipeline.ration or lasting)

@@ -111,9 +111,13 @@ class Trips:
             else:
                 trips[trip] = outcome
         # The pass has one summed gradient, so all of it joins or none. The rest run again.
-        if not all(trip.alive and self.pipeline.is_fresh(trip) for trip in trips):
+        pipeline = self.pipeline
+        outdated = pipeline.on_current_weights and task.version != pipeline.version
+        if not all(t.alive and pipeline.is_fresh(t) and (t.replay or not outdated) for t in trips):
             for trip in trips:
                 self.graphs.let_go(trip)
+            if outdated:
+                pipeline.lose_slots()
             return
         if trips and not task.trips[0].replay:
             each = [(trip.session.client, trip.tokens) for trip in trips]
