@@ -405,7 +405,7 @@ def test_a_history_that_a_restore_gave_up_is_named_and_is_no_violation():
 def test_steps_that_the_operator_gave_up_by_recover_are_named():
     story = Story()
     story.logs["server-0"].append(line("commit", 2, checkpoint=3, version=5, saved=4, merged={}))
-    report = audit_events(story.logs, JOB, [story.record], recovered_from=2)
+    report = audit_events(story.logs, JOB, [story.record], gone_back_to=(2, 7))
     assert report.violations == [] and "gave up after checkpoint 2" in report.describe()
 
 

@@ -34,6 +34,7 @@ from splitlap.server.watch import Watch
 from splitlap.storage.etcd import EtcdMember, EtcdRegistry
 from splitlap.storage.profiles import note_office
 from splitlap.storage.registry import RegistrySettings, RegistryUnavailable, open_registry
+from splitlap.storage.registry_copy import write_copy
 from splitlap.wire import credentials, tls
 from splitlap.wire.invite import encode_invite, read_invite
 from splitlap.wire.sockets import split_address
@@ -101,6 +102,34 @@ def test_a_server_that_lost_its_disk_finds_etcd_after_its_members_have_changed(
                 await open_doors(cleanup, [other.server], pytest.fail)
                 cleanup.callback(asyncio.create_task(absentees.keep_telling(other)).cancel)
                 return await _first_look(open_server(Path(lost)), Path(f"{lost}.state"))
+
+        assert asyncio.run(beside_a_running_server()).job == JOB
+
+
+@pytest.mark.parametrize("restarts", [True, False])
+def test_a_server_that_was_away_with_its_disk_finds_etcd_too(tmp_path, monkeypatch, restarts):
+    for deadline in "CENSUS_SECONDS", "SILENCE_SECONDS":
+        monkeypatch.setattr(peers, deadline, 60)
+    monkeypatch.setattr("splitlap.server.watch.LEARN_SECONDS", -1)
+    with LocalEtcd(tmp_path / "etcd", list(loopback_hosts("a").values())) as etcd:
+        new_cluster(etcd.settings)
+        away, other = Watch(open_server(Path("s1")), Path("s1.state")), start_server("s0")
+        record = asyncio.run(away.settled_record())
+        with_an_outdated_invite("s1", etcd)
+        gone = open_server(Path("s1")).registry._gateway
+        write_copy(Path("s1.state"), replace(record, endpoints=gone.endpoints))
+        away.server.registry._gateway, away._witness._endpoints = gone, gone.endpoints
+
+        async def beside_a_running_server():
+            with ExitStack() as cleanup:
+                await open_doors(cleanup, [other.server], pytest.fail)
+                if restarts:
+                    return await asyncio.to_thread(start_server, "s1")
+                with pytest.raises(RegistryUnavailable):
+                    await away.look()
+                away.hear("s0's serial", peers.TellKnown([], other.record.endpoints))
+                await away.look()
+                return away
 
         assert asyncio.run(beside_a_running_server()).job == JOB
 

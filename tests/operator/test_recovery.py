@@ -605,3 +605,63 @@ def test_going_back_lists_only_what_the_folders_know_of(cluster, monkeypatch, so
     listed = [each.commit.checkpoints for each in control.list_jobs(Path("cluster"))]
     assert listed == ([earlier, kept] if source == S1 else [earlier[-1:], kept[::2]])
     assert len(look(S0).record.strays) == (0 if source == S1 else 3)
+
+
+@pytest.mark.parametrize("gives_up", [False, True])
+def test_a_server_with_an_earlier_jobs_later_work_is_named_and_not_revoked(
+    cluster, monkeypatch, gives_up
+):
+    monkeypatch.setattr("splitlap.server.watch.AHEAD_SECONDS", 600)
+    commit(cluster, newest := write(S0, 9), final=ENDED)
+    look(S0)
+    commit(cluster, older := write(S1, 1), final=ENDED)
+    look(S1), next_job(cluster, 2)
+    with pytest.raises(RegistryUnavailable):
+        look(S0)
+    with pytest.raises(UserError, match="older than what 's0' has seen"):
+        control.last_commit(Path("cluster"), 1)
+    assert main(["revoke", "cluster", "s0"]) == 2
+    with pytest.raises(UserError, match="later work of job 1"):
+        recovered(S1)
+    recovered(S1, number=1) if gives_up else recovered(S0)
+    assert (
+        control.last_commit(Path("cluster"), 1).newest == (older if gives_up else newest).reference
+    )
+    assert look(S0).record.strays == (newest.reference,) * gives_up
+
+
+@pytest.mark.parametrize("number", [None, 2])
+def test_a_recovery_from_a_backup_keeps_what_a_running_server_was_told_since(
+    cluster, monkeypatch, number
+):
+    monkeypatch.setattr("splitlap.server.watch.AHEAD_SECONDS", 600)
+    commit(cluster, kept := write(S0, 2))
+    back_up(monkeypatch, S0)
+    control.resume(Path("cluster"), replace(JOB, clients=replace(JOB.clients, fetch="approved")))
+    control.dismiss(Path("cluster"), ["office"])
+    commit(cluster, kept, generation=2)
+    look(S0)
+    lose(cluster)
+    with pytest.raises(RegistryUnavailable):
+        look(S0)
+    recovered(BACKUP, number=number)
+    assert (look(S0).job.clients.fetch, look(S0).dismissed) == ("approved", {"office"})
+
+
+def test_a_recovery_ends_a_dismissal_that_a_snapshot_brought_back(cluster):
+    control.dismiss(Path("cluster"), ["office"])
+    commit(cluster, write(S0, 2), final=replace(ENDED, ending="incomplete"))
+    snapshot = cluster.shared.scan("")
+    control.resume(Path("cluster"), JOB)
+    look(S0)
+    for key, entry in snapshot.items():
+        cluster.shared.put(key, entry.value)
+    recovered(S0)
+    assert not read_dismissed(cluster.registry)
+
+
+def test_every_step_back_is_recorded_for_the_audit(cluster):
+    for number in 2, 5:
+        save(cluster, S0, 3), look(S0)
+        recovered(S0, number=number)
+    assert control.last_commit(Path("cluster")).gone_back_to == (2, 5)

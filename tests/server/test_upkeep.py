@@ -565,6 +565,19 @@ def test_a_copy_is_kept_if_its_server_died_before_noting_the_commit(story, outda
         assert copies.store.has(work) == outdated
 
 
+def test_the_only_copy_of_unlisted_work_is_given_up_only_with_now(story, capsys):
+    @story
+    async def _(tier):
+        stray = tier.write(1, "a")
+        tier.kept = [tier.write(5, "a")]
+        tier.commit()
+        await tier.start("a", "x")
+        assert await tier.run("revoke cluster a") == 2
+        assert "does not list (1)" in capsys.readouterr().err
+        shutil.rmtree(store_of(Path("a"), "1").path(stray.reference))
+        assert await tier.run("revoke cluster a") == 0
+
+
 def test_going_back_gives_up_nothing_else_that_a_running_server_has(story):
     @story
     async def _(tier):

@@ -2,6 +2,7 @@ import contextlib
 import multiprocessing
 import os
 import resource
+import shutil
 import signal
 import sqlite3
 import time
@@ -9,6 +10,7 @@ import time
 import psutil
 import pytest
 
+from splitlap.storage import sqlite
 from splitlap.storage.registry import RegistrySettings, RegistryUnavailable, open_registry
 
 fork = multiprocessing.get_context("fork")
@@ -162,3 +164,15 @@ def test_a_keeper_that_is_frozen_with_the_lock_is_woken(registry, path, monkeypa
         registry.put("key", b"new")
     finally:
         frozen._keeper.stop()
+
+
+def test_a_node_does_not_go_on_with_a_file_that_a_restore_has_replaced(registry, path, monkeypatch):
+    monkeypatch.setattr(sqlite, "SETTLE_SECONDS", 0)
+    registry.put("key", b"old")
+    backup = shutil.copytree(path.parent, path.parent.with_name("backup"))
+    registry.put("key", b"new")
+    shutil.rmtree(path.parent)
+    with pytest.raises(RegistryUnavailable):
+        registry.put("key", b"unseen")
+    shutil.copytree(backup, path.parent)
+    assert registry.get("key").value == b"old"

@@ -45,7 +45,7 @@ def run(arguments: argparse.Namespace) -> int:
     )
     for each in earlier:
         if arguments.checkpoint is not None and each.recovered_at == commit.recovered_at:
-            print(f"Job {job_number(each.job)} now ends at checkpoint {each.recovered_from}.")
+            print(f"Job {job_number(each.job)} now ends at checkpoint {each.gone_back_to[-1]}.")
     if moved_to or not roster.servers:
         print("Invite each server again, and start it with the folder that it had.")
     if commit.final is not None:

@@ -7,6 +7,7 @@ from splitlap.errors import UserError
 from splitlap.job import job_number
 from splitlap.operator.cluster import CLUSTER_FILE, Cluster, reaching_registry
 from splitlap.operator.control import require_current
+from splitlap.operator.folders import listed
 from splitlap.protocol.replication import COPIES
 from splitlap.server import peers
 from splitlap.storage.checkpoints import Reference, copy_name
@@ -74,9 +75,22 @@ def revoke(cluster: Cluster, name: str, at_once: bool = False) -> None:
                 "Have it and another server up, with room on that one's disk, and run this "
                 "again. To shut it out at once all the same, add --now."
             )
+        if strays := _only_strays(cluster, name):
+            raise UserError(
+                f"{name!r} has the only copies of checkpoints that the registry does not list "
+                f"({listed(strays)}), so it is not revoked. They may hold saved work. Move them "
+                "out of its folder, and run this again. To shut it out at once, add --now."
+            )
         cluster.revoke(name)
         announce(cluster, [name])
         hand_over(cluster, name, COPIES)
+
+
+def _only_strays(cluster: Cluster, name: str) -> list[int]:
+    told = asyncio.run(peers.holdings(cluster.roster.servers(), cluster.credentials))
+    elsewhere = {copy for other in told.keys() - {name} for copy in told[other].names}
+    strays = told[name].strays if name in told else ()
+    return sorted(each.number for each in strays if copy_name(each) not in elsewhere)
 
 
 def announce(cluster: Cluster, names: Sequence[str]) -> None:

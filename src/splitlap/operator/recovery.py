@@ -17,14 +17,22 @@ from splitlap.protocol.status import Status
 from splitlap.server import peers
 from splitlap.storage import commit as keys
 from splitlap.storage.checkpoints import JOB_FILE, CheckpointStore, Reference
-from splitlap.storage.commit import Commit, Kept, read_ahead, read_commit, read_job, swap_commit
+from splitlap.storage.commit import (
+    Ahead,
+    Commit,
+    Kept,
+    read_ahead,
+    read_commit,
+    read_job,
+    swap_commit,
+)
 from splitlap.storage.jobs import (
     JOBS,
     JobRegistry,
     KeptJob,
     job_folder,
     keep_ended,
-    lacks_work,
+    lacking_work,
     other_jobs,
 )
 from splitlap.storage.ownership import backup_strays
@@ -48,7 +56,7 @@ def back_up(folder: Path, out: Path) -> Commit:
             commit = read_commit(cluster.shared)[0]
             others = other_jobs(cluster.shared, commit.job)
             if earlier and (
-                commit.position < earlier.commit.position or lacks_work(others, earlier.jobs)
+                commit.position < earlier.commit.position or lacking_work(others, earlier.jobs)
             ):
                 raise UserError(f"the backup in {out} is newer than the registry. {keys.RECOVER}")
             if not others:
@@ -144,7 +152,8 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
         known = folders.newest_commit(current)
         registry = JobRegistry(shared, known.job)
         # Every source but a server's own word may be as old as the registry.
-        ahead = read_ahead(shared, known).values()
+        words = sorted(read_ahead(shared, known).values(), key=lambda each: each.position)
+        ahead = [each for each in words if not each.is_earlier]
         for each in ahead:
             if (each.job, each.position[:2]) != (known.job, known.position[:2]):
                 raise UserError(
@@ -157,14 +166,18 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
             cluster.roster.remember(copy.members.values())
         others = _other_jobs(shared, folders, known.job)
         based = replace(known, checkpoints=(*safe,)).after(known)
+        ended_at = {each.commit.job: each.commit.position for each in others}
+        behind = {x.job for x in words if x.position > ended_at.get(x.job, x.position)}
         if number is None:
-            _require_newest(folders, based, others)
+            _require_newest(folders, based, others, behind)
         else:
-            based, others = _go_back(folders, based, others, number, _is_left(cluster, folders))
+            is_left = _is_left(cluster, folders)
+            based, others = _go_back(folders, based, others, behind, number, is_left)
         start = based.checkpoints[-1] if based.checkpoints else None
         files = (folders.files(start.reference) if start else None) or {}
         job_before = read_job(registry) if registry.get(keys.JOB_KEY) else None
-        job = _job(registry, folders, current, known, start, files)
+        latest = ahead[-1] if ahead and ahead[-1].settings else None
+        job = (latest and latest.settings) or _job(registry, folders, current, known, start, files)
 
         seen = [each.reference for each in [*safe, *told]]
         # What has been used of both counters, whoever used it.
@@ -181,10 +194,7 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
             final=known.final if ended else None,
             resumed_at=time.time(),
         )
-        for name, each_job in folders.jobs().items():
-            told_now = read_commit(JobRegistry(shared, name, current=name == current.job))[0]
-            if each_job.commit.recency >= told_now.recency:  # or a resume may have ended them
-                keys.add_dismissed(JobRegistry(shared, name), each_job.dismissed)
+        _restore_dismissals(shared, folders, current, latest)
         _restore_other_jobs(shared, others)
         cluster.refresh()
         # Servers wait until the job is there and the commit is new, so what is wrong comes last.
@@ -219,6 +229,22 @@ def _other_jobs(shared: Registry, folders: Folders, current: str) -> list[KeptJo
     return [each for number, each in by_number.items() if number != job_number(current)]
 
 
+def _restore_dismissals(
+    shared: Registry, folders: Folders, current: Commit, latest: Ahead | None
+) -> None:
+    """The most recent word counts, since a resume may have ended them."""
+    for name, kept in folders.jobs().items():
+        registry = JobRegistry(shared, name, current=name == current.job)
+        ours = read_commit(registry)[0].recency
+        if kept.commit.recency > ours:
+            keys.clear_dismissed(registry, but=kept.dismissed)
+        if kept.commit.recency >= ours:
+            keys.add_dismissed(registry, kept.dismissed)
+    if latest:
+        keys.clear_dismissed(JobRegistry(shared, latest.job), but=latest.dismissed)
+        keys.add_dismissed(JobRegistry(shared, latest.job), latest.dismissed)
+
+
 def _restore_other_jobs(shared: Registry, others: Sequence[KeptJob]) -> None:
     for kept in others:
         ended = JobRegistry(shared, kept.commit.job, current=False)
@@ -236,6 +262,7 @@ def _go_back(
     folders: Folders,
     commit: Commit,
     others: Sequence[KeptJob],
+    behind: set[str],
     number: int,
     is_left: Callable[[Reference], bool],
 ) -> tuple[Commit, list[KeptJob]]:
@@ -250,11 +277,12 @@ def _go_back(
         return job.gone_back((), at)
 
     def earlier(each: KeptJob) -> KeptJob:
-        if all(is_left(x.reference) for x in each.commit.checkpoints):
+        is_whole = all(is_left(x.reference) for x in each.commit.checkpoints)
+        if is_whole and each.commit.job not in behind:
             return each
         now = back(replace(each.commit, checkpoints=folders.listed(each.commit)))
         if now.newest != each.commit.newest:
-            mode, last = each.job.train.mode, now.recovered_from
+            mode, last = each.job.train.mode, now.gone_back_to[-1]
             final = Status(mode=mode, ending="stopped", checkpoint=last, notice=TAKEN_BACK)
             now = replace(now, final=final, resumed_at=at)
         return replace(each, commit=now)
@@ -272,8 +300,15 @@ def _go_back(
     raise UserError(f"checkpoint {number} is not kept. Here: {_here(folders, commit, others)}.")
 
 
-def _require_newest(folders: Folders, commit: Commit, others: Sequence[KeptJob]) -> None:
+def _require_newest(
+    folders: Folders, commit: Commit, others: Sequence[KeptJob], behind: set[str]
+) -> None:
     """Saved steps are given up only if the operator names an older checkpoint."""
+    for job in behind:
+        raise UserError(
+            f"a server has later work of job {job_number(job)} than these folders. Add its folder, "
+            f"or give that work up with --checkpoint N. Here: {_here(folders, commit, others)}."
+        )
     if commit.newest and not folders.files(commit.newest):
         raise _lacking(folders, commit.checkpoints[-1], commit, others)
 

@@ -56,9 +56,12 @@ class ServerIdentity:
         return told if isinstance(told, peers.TellKnown) else peers.TellKnown([], ())
 
     async def ask_endpoints(self) -> list[str]:
-        """etcd's members, by the word of its invite's servers and of callers, unless revoked."""
         answers = await asyncio.gather(*(self.ask_peer(at, True) for at in self.first_peers))
-        by_source = dict(zip(self.first_peers, answers, strict=True)) | self.overheard
+        return self.heard_endpoints(dict(zip(self.first_peers, answers, strict=True)))
+
+    def heard_endpoints(self, by_address: dict[str, peers.TellKnown]) -> list[str]:
+        """etcd's members, by the word of those servers and of callers, unless they are revoked."""
+        by_source = by_address | self.overheard
         members = [*self.roster.remember(()).values()]
         members += [member for told in by_source.values() for member in told.members]
         claims = {each for member in members for each in member.revocations}

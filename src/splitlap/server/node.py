@@ -249,8 +249,9 @@ class Node:
                 case peers.AskCopies() as question:
                     with suppress(TimeoutError):
                         channel.send(await self.upkeep.answer(question))
-                case peers.TellKnown(members):
-                    self._doubt(members)
+                case peers.TellKnown() as news:
+                    self._doubt(news.members)
+                    self.watch.hear(channel.peer.serial, news)
                 case peers.AskStatus():
                     channel.send(peers.TellStatus(self.tier.notices.status))
 

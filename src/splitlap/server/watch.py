@@ -6,7 +6,7 @@ import math
 import socket
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Executor, Future, ThreadPoolExecutor, wait
 from contextlib import contextmanager, suppress
 from functools import partial
@@ -20,6 +20,7 @@ from splitlap.job import Job
 from splitlap.protocol.generation import LEASE_SECONDS
 from splitlap.protocol.status import Sighting, Status
 from splitlap.server.enrol import ServerIdentity
+from splitlap.server.peers import TellKnown
 from splitlap.storage import commit as keys
 from splitlap.storage.checkpoints import Reference
 from splitlap.storage.commit import (
@@ -35,7 +36,7 @@ from splitlap.storage.commit import (
     swap_commit,
 )
 from splitlap.storage.files import encode_sealed, write_file
-from splitlap.storage.jobs import JobRegistry, job_folder, lacks_work, other_jobs
+from splitlap.storage.jobs import JobRegistry, KeptJob, job_folder, lacking_work, other_jobs
 from splitlap.storage.ownership import require_known, require_unused, server_strays, strays_left
 from splitlap.storage.registry import RegistryUnavailable
 from splitlap.storage.registry_copy import (
@@ -90,6 +91,7 @@ class Witness:
             self._endpoints = copy.endpoints if copy.invite == self._invite else ()
             server.roster.remember(copy.members.values())
         self._learnt_at = -LEARN_SECONDS
+        self.told_endpoints: Sequence[str] = ()  # by others, while none of its own answers
         self._noting = threading.Lock()
         self.learn_endpoints()
         try:
@@ -97,20 +99,19 @@ class Witness:
         except RegistryUnavailable:  # every member that it knows may have been replaced
             told = asyncio.run(server.ask_endpoints())
             self._endpoints = server.registry.learn_endpoints([*told, *self._endpoints])
-        commit = self._read_any_commit()[0]
+        commit = self._read_any_commit(copy.jobs if copy else ())[0]
         if copy is None:
             require_known(folder, commit)
         self.registry, self._turn = JobRegistry(server.registry, commit.job), commit.turn
         self._resumed_at = commit.resumed_at
         with _unless_lost():
             self.other_jobs = other_jobs(server.registry, self.registry.job)
-        if copy and lacks_work(self.other_jobs, copy.jobs):
-            raise RegistryUnavailable(f"it lacks the last work of an earlier job. {RECOVER}")
 
     def learn_endpoints(self) -> None:
         if time.monotonic() > self._learnt_at + LEARN_SECONDS:
             self._learnt_at = math.inf  # one look at a time
-            self._endpoints = self._server.registry.learn_endpoints(self._endpoints)
+            told, self.told_endpoints = self.told_endpoints, ()
+            self._endpoints = self._server.registry.learn_endpoints([*told, *self._endpoints])
             self._learnt_at = time.monotonic()
 
     def read_job(self) -> Job:
@@ -129,7 +130,7 @@ class Witness:
         self.note_commit(commit)
         return commit, revision
 
-    def _read_any_commit(self) -> tuple[Commit, int]:
+    def _read_any_commit(self, jobs: Sequence[KeptJob] = ()) -> tuple[Commit, int]:
         """Raises `RegistryUnavailable` if it is older than one that this server has seen."""
         registry = self._server.registry
         if (owner := registry.get(keys.OWNER_KEY)) and owner.value.decode() != self._cluster:
@@ -137,13 +138,25 @@ class Witness:
         seen = self._newest  # before the read, so that a commit made meanwhile is no alarm
         commit, revision = read_commit(registry)
         if commit.position < seen.position:
-            ahead = Ahead(seen.position, seen.checkpoints[-1:], seen.job)
-            newest = msgspec.json.encode(ahead).decode()
-            registry.hold(AHEAD_LEASES + self._server.name, newest, AHEAD_SECONDS)
+            self._warn(seen)
             raise RegistryUnavailable(f"it is older than this server's copy of it. {RECOVER}")
+        with _unless_lost():
+            others = other_jobs(registry, commit.job) if jobs else ()
+        for each in lacking_work(others, jobs):
+            self._warn(each.commit, is_earlier=True)
+            raise RegistryUnavailable(f"it lacks the last work of an earlier job. {RECOVER}")
         for name in keys.read_ahead(registry, commit):  # this one's folder may be just as old
             raise RegistryUnavailable(f"it is older than what {name!r} has seen of it. {RECOVER}")
         return commit, revision
+
+    def _warn(self, seen: Commit, is_earlier: bool = False) -> None:
+        """Every server then waits, and the operator's commands name this one."""
+        ahead = Ahead(seen.position, seen.checkpoints[-1:], seen.job, is_earlier=is_earlier)
+        for each in self._latest.jobs if self._latest else ():
+            if each.commit.job == seen.job:
+                ahead = replace(ahead, settings=each.job, dismissed=each.dismissed)
+        word = msgspec.json.encode(ahead).decode()
+        self._server.registry.hold(AHEAD_LEASES + self._server.name, word, AHEAD_SECONDS)
 
     def note_commit(self, commit: Commit) -> None:
         with self._noting:
@@ -270,6 +283,12 @@ class Watch:
             await asyncio.to_thread(
                 self.registry.release, keys.LEADER_LEASE, holder or self.server.name
             )
+
+    def hear(self, serial: str, news: TellKnown) -> None:
+        """From another server. All of etcd's members may have changed while this one was paused."""
+        if self.obstacle:
+            self.server.overheard[serial] = news
+            self._witness.told_endpoints = self.server.heard_endpoints({})
 
     async def yield_name(self) -> None:
         """To a machine that the invite's address leads to, unless that leads here too."""

@@ -21,6 +21,7 @@ JOB_KEY = "job"
 STOP_KEY = "stop"
 APPROVED_KEY = "approved"  # the checkpoint that may be fetched, if the job needs approval
 DISMISSED_KEYS = "dismissed/"
+ENDED_KEYS = "ended/"  # the last commit of each job that the cluster has moved on from
 LEADER_LEASE = "leader"
 ALIVE_LEASES = "alive/"
 CLAIM_LEASES = "claim/"  # of a waiting server that has its address, while another has its name
@@ -81,7 +82,7 @@ class Commit(Struct, frozen=True, kw_only=True):
     recovered_at: float = 0  # when the operator last went back to a checkpoint
     gathers: bool = False  # nothing has been saved since a resume
     renews_grace: bool = False  # the absences in `start` count no more
-    recovered_from: int = 0  # that checkpoint
+    gone_back_to: tuple[int, ...] = ()  # each such checkpoint of this job
     # The number and digest of each generation's first checkpoint, since numbers alone can repeat.
     lineage: tuple[tuple[int, str], ...] = ()
     marks: tuple[int, ...] = ()  # a random one for each of the last generations, saved or not
@@ -143,7 +144,7 @@ class Commit(Struct, frozen=True, kw_only=True):
             generation=max(self.generation, kept[-1].reference.generation if kept else 0),
             lineage=lineage,
             recovered_at=at,
-            recovered_from=number,
+            gone_back_to=(*self.gone_back_to, number),
         )
 
     def descends_from(self, earlier: "Commit", checkpoint: Reference | None = None) -> bool:
@@ -178,6 +179,9 @@ class Ahead(Struct, frozen=True):
     position: Position
     newest: tuple[Kept, ...]  # its last checkpoint, if any
     job: JobId = FIRST_JOB
+    settings: Job | None = None
+    dismissed: frozenset[str] = frozenset()
+    is_earlier: bool = False  # the registry has moved on from that job
 
 
 def read_ahead(registry: Registry, commit: Commit) -> dict[str, Ahead]:
@@ -186,7 +190,12 @@ def read_ahead(registry: Registry, commit: Commit) -> dict[str, Ahead]:
         key.removeprefix(AHEAD_LEASES): msgspec.json.decode(text, type=Ahead)
         for key, text in registry.holders(AHEAD_LEASES).items()
     }
-    return {name: ahead for name, ahead in told.items() if ahead.position > commit.position}
+
+    def ours(ahead: Ahead) -> Commit:
+        entry = registry.get(ENDED_KEYS + ahead.job) if ahead.is_earlier else None
+        return msgspec.json.decode(entry.value, type=Commit) if entry else commit
+
+    return {name: ahead for name, ahead in told.items() if ahead.position > ours(ahead).position}
 
 
 def read_commit(registry: Registry) -> tuple[Commit, int]:
@@ -215,9 +224,9 @@ def add_dismissed(registry: Registry, names: Iterable[str]) -> None:
         registry.put(DISMISSED_KEYS + name, b"dismissed")
 
 
-def clear_dismissed(registry: Registry) -> None:
-    for key in registry.scan(DISMISSED_KEYS):
-        registry.delete(key)
+def clear_dismissed(registry: Registry, but: frozenset[str] = frozenset()) -> None:
+    for name in read_dismissed(registry) - but:
+        registry.delete(DISMISSED_KEYS + name)
 
 
 def ask_to_stop(registry: Registry) -> None:

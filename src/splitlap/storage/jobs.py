@@ -16,11 +16,18 @@ from msgspec.structs import replace
 
 from splitlap.errors import UserError
 from splitlap.job import FIRST_JOB, Job, job_number
-from splitlap.storage.commit import HEAD_KEY, JOB_KEY, Commit, read_dismissed, read_job, swap_commit
+from splitlap.storage.commit import (
+    ENDED_KEYS,
+    HEAD_KEY,
+    JOB_KEY,
+    Commit,
+    read_dismissed,
+    read_job,
+    swap_commit,
+)
 from splitlap.storage.registry import Entry, Registry
 
 JOBS = "jobs"  # in the registry, and in a node's folder
-_ENDED = "ended/"  # the last commit of each job that the cluster has moved on from
 
 
 class KeptJob(Struct, frozen=True):
@@ -66,7 +73,7 @@ class JobRegistry:
 
     def _key(self, key: str) -> str:
         if key == HEAD_KEY:
-            return key if self.current else _ENDED + self.job
+            return key if self.current else ENDED_KEYS + self.job
         return self._prefix + key
 
 
@@ -86,7 +93,7 @@ def job_folders(node: Path) -> dict[str, Path]:
 
 def other_jobs(shared: Registry, current: str) -> tuple[KeptJob, ...]:
     """In the order of their numbers."""
-    commits = [msgspec.json.decode(x.value, type=Commit) for x in shared.scan(_ENDED).values()]
+    commits = [msgspec.json.decode(x.value, type=Commit) for x in shared.scan(ENDED_KEYS).values()]
     return tuple(
         KeptJob(commit, read_job(own := JobRegistry(shared, commit.job)), read_dismissed(own))
         for commit in sorted(commits, key=lambda commit: job_number(commit.job))
@@ -94,10 +101,10 @@ def other_jobs(shared: Registry, current: str) -> tuple[KeptJob, ...]:
     )
 
 
-def lacks_work(others: Iterable[KeptJob], seen: Iterable[KeptJob]) -> bool:
-    """A `submit` to an outdated registry moves on from less than was saved."""
+def lacking_work(others: Iterable[KeptJob], seen: Iterable[KeptJob]) -> list[KeptJob]:
+    """Those of `seen`. A `submit` to an outdated registry moves on from less than was saved."""
     ended = {each.commit.job: each.commit.position for each in others}
-    return any(x.commit.position > ended.get(x.commit.job, x.commit.position) for x in seen)
+    return [x for x in seen if x.commit.position > ended.get(x.commit.job, x.commit.position)]
 
 
 def numbered(commits: Iterable[Commit], number: int) -> Commit:
@@ -122,7 +129,7 @@ def add_job(shared: Registry, current: Commit, job: Job) -> JobRegistry:
 
 def keep_ended(shared: Registry, commit: Commit) -> None:
     """A slow writer does not undo a later ending of the same job."""
-    key, value = _ENDED + commit.job, msgspec.json.encode(commit)
+    key, value = ENDED_KEYS + commit.job, msgspec.json.encode(commit)
     while True:
         entry = shared.get(key)
         if entry and msgspec.json.decode(entry.value, type=Commit).recency > commit.recency:

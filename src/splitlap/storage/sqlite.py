@@ -5,6 +5,7 @@ import socket
 import subprocess
 import sys
 import threading
+import time
 import weakref
 from collections.abc import Sequence
 from contextlib import suppress
@@ -20,6 +21,7 @@ from splitlap.storage.registry import Entry, RegistryUnavailable
 Row = TypeVar("Row")
 
 ANSWER_SECONDS = 10  # reached only if the disk hangs: a keeper gives up on a lock sooner
+SETTLE_SECONDS = 5  # for a restore to copy the log too, before a new file is opened
 
 KEEPER = Path(__file__).with_name("sqlite_keeper.py")
 
@@ -95,6 +97,7 @@ class _Database:
 
     def __init__(self, path: Path, setup: str) -> None:
         self._path, self._setup = path, setup
+        self._inode, self._opens_at = 0, 0.0
         self.start_afresh()
         _databases.add(self)
 
@@ -107,8 +110,10 @@ class _Database:
             # Kept only after a whole exchange, so that no call reads an earlier call's answer.
             keeper, self._keeper = self._keeper, None
             try:
+                self._require_same_file()
                 if keeper is None or keeper.process.poll() is not None:
                     keeper = _Keeper(self._path, self._setup)
+                    self._inode = self._path.stat().st_ino
                 answer = keeper.ask(msgspec.json.encode([statement, values]))
             except OSError as error:
                 raise RegistryUnavailable(f"{self._path}: {error}") from error
@@ -120,6 +125,13 @@ class _Database:
                 raise RegistryUnavailable(f"{self._path}: {rows}")
             self._keeper = keeper
         return rows
+
+    def _require_same_file(self) -> None:
+        """A keeper would go on with a file that has been removed, which nobody else can see."""
+        if self._inode and (inode := self._path.stat().st_ino) != self._inode:
+            self._inode, self._opens_at = inode, time.monotonic() + SETTLE_SECONDS
+        if time.monotonic() < self._opens_at:
+            raise OSError("it has just been replaced")
 
 
 class _Keeper:

@@ -24,14 +24,14 @@ def audit_events(
     roster: Iterable[str] = (),
     partial: Collection[str] = (),
     per_epoch: Mapping[str, int] | None = None,
-    recovered_from: int | None = None,
+    gone_back_to: Collection[int] = (),
 ) -> Report:
     """Reads each node's events once, in their order.
 
     `records` are committed checkpoints, the newest among them. `roster` names the clients that
     stayed, and `partial` the nodes whose logs are known to lack events. `per_epoch` is the
-    number of micro-batches of clients that no record has. `recovered_from` is the checkpoint at
-    which the operator last recovered the job.
+    number of micro-batches of clients that no record has. `gone_back_to` are the checkpoints to
+    which the operator has taken the job back.
     """
     report = Report()
     kept = sorted(records, key=lambda record: record.number)
@@ -47,7 +47,7 @@ def audit_events(
                 "Restore the log from a backup."
             ) from error
     history = History(evidence, kept, job.train.bound, report)
-    history.check(kept[-1].number if kept else None, recovered_from)
+    history.check(kept[-1].number if kept else None, gone_back_to)
     _check_fresh(evidence, history, report)
     _check_accepted(evidence, job, ending, report)
     newest = kept[-1] if kept else Record()

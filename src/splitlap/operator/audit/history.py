@@ -7,7 +7,7 @@ This shares no rule with `protocol/`, so that a broken rule cannot excuse itself
 
 from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass, field, replace
 from itertools import islice
 from operator import itemgetter
@@ -64,7 +64,7 @@ class History:
         self._saved: Counter[int] = Counter()
         self._inexact: set[int] = set()
         self._unseen: set[str] = set()  # clients with a merged contribution that no log has
-        self._recovered_from: int | None = None
+        self._gone_back_to: Collection[int] = ()
         self._gather_commits(records)
         for number in sorted(evidence.generations):
             self._add_chain(number, bound)
@@ -81,9 +81,9 @@ class History:
         logged = {number for number, chain in self.chains.items() if chain.start is not None}
         return sorted(number for number in logged if number > 1 and number - 1 not in logged)
 
-    def check(self, final: int | None, recovered_from: int | None = None) -> None:
+    def check(self, final: int | None, gone_back_to: Collection[int] = ()) -> None:
         """`final` is the checkpoint from which the job would go on."""
-        self._recovered_from = recovered_from
+        self._gone_back_to = gone_back_to
         self._doubt_lives()
         self._check_starts(final)
         self._check_blocks()
@@ -189,7 +189,7 @@ class History:
             self._check_start("the job would go on", final, newest)
 
     def _check_start(self, what: str, start: int, newest: int) -> None:
-        if start < newest and start == self._recovered_from:
+        if start < newest and start in self._gone_back_to:
             self.report.pass_over(f"The steps that `recover` gave up after checkpoint {start}.")
         elif start < newest and not self._diverged(start, newest):
             self._unsaved(f"{what} from checkpoint {start}, although {newest} was committed")
