@@ -12,7 +12,7 @@ cures most of them: saved work is given up only when the operator names a checkp
 | A server followed another cluster that had taken its empty etcd, and pruned its model. | Only commands checked the owner. | Each look does, before any write. | `test_a_server_does_not_follow_another_clusters_registry` |
 | `recover --etcd` overwrote another cluster. | No check of the target. | The owner's key, or for a registry of 0.1.0 its roster. | `test_a_cluster_does_not_move_into_another_of_the_first_release` |
 | A damaged `registry.json` made `export` and `recover` fall back to job 1. | Later jobs' folders were not read. | Each job's `head.json` and checkpoints stand in. With no `head.json`, the last job is taken as current. | `test_a_folder_whose_record_is_damaged_still_has_every_job` |
-| By reading: `submit` to an outdated registry, with the servers down, hid the last job's later checkpoints. | A new turn outranked them. | A server compares earlier jobs too, and waits. Only its log says so. | `test_a_submit_to_an_outdated_registry_hides_no_work_of_the_last_job` |
+| By reading: `submit` to an outdated registry, with the servers down, hid the last job's later checkpoints. | A new turn outranked them. | A server compares earlier jobs too, and waits. It now [tells the others](bug-earlier-jobs-work-unnamed.md). | `test_a_submit_to_an_outdated_registry_hides_no_work_of_the_last_job` |
 | After `recover`, `invite` ejected a running server. | A server noted its invite only at its start. | It does so in each note. | `test_a_running_servers_name_is_still_in_use_after_a_recovery` |
 
 Afterwards each finder's script held. The first had to accept that the servers wait.
