@@ -1,0 +1,81 @@
+"""format-2-recovered/ was written by release 0.2.0, and must open whole in every later one.
+
+North trained on one server, and South was dismissed. North renamed 0.txt, deleted a file, added
+new.txt, and reread what is now `files/`. The job then went back from checkpoint 13 to 12, and was
+exported.
+"""
+
+import shutil
+from pathlib import Path
+
+import pytest
+import torch
+from safetensors.torch import load_file
+
+from splitlap.learning.builtin import write_builtin_model
+from splitlap.learning.export import export
+from splitlap.learning.export_folder import ExportFolder
+from splitlap.operator import control
+from splitlap.records.pseudonyms.options import KEEP_NAMES
+from splitlap.records.snapshot import Snapshot, _accepted, open_snapshot
+from splitlap.storage.commit import HEAD_FILE, Commit
+from splitlap.storage.files import read_sealed
+from splitlap.storage.ownership import strays_left
+from splitlap.storage.registry_copy import read_copy
+
+STORED = Path(__file__).parent / "format-2-recovered"
+SERVER = STORED / "server"
+
+
+@pytest.fixture
+def model(tmp_path):
+    write_builtin_model(tmp_path / "model", layers=2, width=32)
+    return tmp_path / "model"
+
+
+def test_a_servers_record_still_has_its_history_and_what_was_given_up():
+    copy = read_copy(SERVER)
+    commit, (stray,) = copy.commit, strays_left(SERVER, copy)
+    assert commit == read_sealed(SERVER / HEAD_FILE, Commit)
+    assert (commit.best, commit.preferred.number, commit.gone_back_to) == (12, 12, (12,))
+    assert ([number for number, _ in commit.lineage], len(commit.marks)) == ([1, 10, 13], 3)
+    assert commit.verdict.history.best_saved == commit.final.saved == 329
+    assert (stray.number, copy.dismissed) == (13, {"south"})
+    assert control.kept_checkpoints(SERVER) == [12]
+
+
+def test_an_export_still_knows_its_own_files_and_replaces_them(tmp_path, model):
+    out = shutil.copytree(STORED / "export", tmp_path / "out")
+    (out / "notes.txt").write_text("the user's")
+    folder = ExportFolder(out, tmp_path)
+    users = [each.name for each in sorted(out.iterdir()) if folder.is_users(each.name)]
+    assert users == ["export-files.json", "notes.txt"]
+    saved = control.load_checkpoint(SERVER)
+    export(model, saved.job, saved.client, saved.server, out)
+    now, then = (load_file(x / "adapter_model.safetensors") for x in (out, STORED / "export"))
+    torch.testing.assert_close(now, then, rtol=0, atol=0)
+    assert (out / "notes.txt").exists() and not any(out.glob("earlier-export-*"))
+
+
+def test_a_snapshot_still_knows_its_files_and_fits_the_servers_account():
+    saved, snapshot = control.load_checkpoint(SERVER), Snapshot.load(STORED / "north")
+    own = snapshot.account(saved.job.train.epochs)
+    assert saved.record.accounts["north"].leads_to(own.digest, own.per_epoch, own.rereads)
+    contents = snapshot.manifest.read_contents()
+    assert contents.files.keys() == contents.held.keys() == {x.name for x in STORED.glob("files/*")}
+    assert contents.first_name("renamed.txt") == "0.txt" and contents.withdrawn
+    assert _accepted(STORED / "north").rereads == snapshot.manifest.rereads != ()
+
+
+def test_a_reread_of_a_stored_snapshot_withdraws_a_deleted_file_and_adds_nothing(tmp_path, model):
+    north, files = (shutil.copytree(STORED / each, tmp_path / each) for each in ("north", "files"))
+    before, job = Snapshot.load(north), control.load_checkpoint(SERVER).job
+    (files / "new.txt").unlink()
+    after = open_snapshot(files, north, model, job, 1, privacy=KEEP_NAMES, reread="changes")
+
+    def tokens(snapshot):
+        count = snapshot.account(1).per_epoch + snapshot.account(1).rereads.added
+        return sum(int((snapshot.batch(0, at)[1] >= 0).sum()) for at in range(count))
+
+    assert after.account(1).rereads.added == before.account(1).rereads.added
+    assert tokens(before) - tokens(after) == before.manifest.later[0].tokens > 0
