@@ -21,5 +21,5 @@ and `test_a_long_contribution_is_whole_if_the_servers_own_gradient_for_its_text_
 **Afterwards.** The export gave every rare answer, at each of three seeds. The first case needed pseudonyms off, to save time, and the export asked through its chat template.
 Both cases of late offices ended complete with nothing declined, and 1 of 43 contributions was cut.
 
-**Cost.** Wrong labels go unnoticed in answers of up to 16 tokens. A long run of tokens drawn evenly from the vocabulary still looks like wrong labels.
+**Cost.** Wrong labels in answers of up to 16 tokens needed [a check of their own](bug-short-answers-wrong-labels.md). A long run of tokens drawn evenly from the vocabulary still looks like wrong labels.
 With `adapter = "full"`, a trip in doubt makes the server read its base layers again.

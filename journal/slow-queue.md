@@ -1,5 +1,7 @@
 # A trip that ages in a server's own queue
 
+A slow server now gets [a ration of slots](bug-W12-gradients-off.md#the-slow-server), and no longer runs each gradient as it returns. The rule below stands.
+
 ## The problem
 
 Versions do not wait for a slow server. So its accepted trips aged past K in its queue, or during their own backward pass, and were

@@ -1,5 +1,7 @@
 # A slow server, and a firewall that forgets
 
+Versions now wait for a slow server's passes, [a ration at a time](bug-W12-gradients-off.md#the-slow-server). These runs are from before that.
+
 ## The problem
 
 `slow-shard` kept 80% of its clean throughput, and 77% with 2 MiB tensors, against a target of 85%. A run is
