@@ -362,6 +362,13 @@ def test_a_best_that_a_backup_lacks_gives_way_to_one_that_can_be_had(loss, best)
     assert (leader.has_diverged, leader.history.best_checkpoint) == (True, best)
 
 
+def test_the_start_of_a_recovery_stays_the_best_though_only_one_office_scored_it():
+    history = scored(scored(History(), 0, 3, **at(9, "abc")), 1, 3, **at(2, "abc"))
+    history = scored(history.among({5}, Candidate(5)), 5, 3, a=1.7)
+    history = scored(history, 6, 3, **at(4, "abc"))
+    assert history.best_checkpoint == 5 and history.doubt > 2
+
+
 def test_the_totals_keep_what_was_saved_before_the_epochs_were_lowered():
     twice = Account("digest", 5, Ranges.below(8), Ranges.below(8))
     record = Record(number=2, accounts={"a": twice})

@@ -117,13 +117,12 @@ class History(Struct, frozen=True):
         return {self.best_checkpoint, *([self.rival.number] if self.rival else [])}
 
     def among(self, kept: Iterable[int], start: Candidate) -> "History":
-        """A recovery may lack the best. Then `start` is scored again, against the base."""
+        """A recovery may lack the best. Then `start` takes its place, and is scored again."""
         kept = {0, *kept}
         rival = self.rival if self.rival and self.rival.number in kept else None
         if self.best_checkpoint in kept:
             return replace(self, rival=rival)
-        best = Candidate(0, scores=self.first) if self.began_untrained else start
-        return replace(self.with_best(best), rival=rival, rise=0, latest_checkpoint=-1)
+        return replace(self.with_best(start), rival=rival, rise=0, latest_checkpoint=-1)
 
     def without(self, client: str) -> "History":
         """Its held-out text may have changed, so no later score can be set against these."""
@@ -175,7 +174,7 @@ class History(Struct, frozen=True):
         )
         if not scored.scores:
             return history
-        history = history._on_same_text(scored.scores)._against_base(voters)._judged(scored, voters)
+        history = history._on_same_text(scored.scores)._against_base()._judged(scored, voters)
         scores = _reported(scored.scores)
         points, loss = self.points, history._on_curve(scores)
         if loss is not None:
@@ -212,14 +211,14 @@ class History(Struct, frozen=True):
             ratios=_but(self.ratios, gone),
         )
 
-    def _against_base(self, voters: int) -> "History":
+    def _against_base(self) -> "History":
         """Offices may have scored the base only after a checkpoint became the best unopposed."""
         if not self.began_untrained:
             return self
         base = Candidate(0, scores=_but(self.first, _differing(self.first, self.best)))
         if not self.best_checkpoint:
             return replace(self, best=base.scores | self.best)
-        rise = _rise(base, self._best, voters)
+        rise = _rise(base, self._best, len(self.best))  # its own scorers made it the best
         return self.with_best(base) if rise and rise.nats > rise.chance else self
 
     def _judged(self, scored: Candidate, voters: int) -> "History":
