@@ -2,12 +2,28 @@ import os
 import subprocess
 import sys
 
+from splitlap.server.allocator import allocator_environment
+
 PROGRAM = """
 import os, sys
 from splitlap.server.allocator import restart_with_allocator_settings
 print(os.getpid(), flush=True)
 restart_with_allocator_settings()
 print(os.environ["GLIBC_TUNABLES"], sys.argv[1])
+"""
+# Tensors of 2 MiB with a small object after each. All are freed, and larger tensors follow.
+HOLES = """
+import ctypes
+from splitlap.learning.threads import keep_freed_memory
+libc = ctypes.CDLL(None)
+libc.malloc.restype, libc.free.argtypes = ctypes.c_void_p, [ctypes.c_void_p]
+keep_freed_memory()
+small = range(600, 1000, 16)
+older_holes = [libc.malloc(size) for _ in range(2000) for size in small]
+blocks = [libc.malloc(size) for each in [*small] * 2 for size in (2 << 20, each)]
+for block in blocks:
+    libc.free(block)
+print(sum(libc.malloc(8 << 20) > max(blocks) for _ in range(8)))
 """
 
 
@@ -20,3 +36,12 @@ def test_a_command_starts_again_once_with_its_arguments_and_the_operators_settin
     assert (first, word) == (second, "word")
     assert tunables.startswith("glibc.malloc.tcache_count=0:")
     assert tunables.endswith(":glibc.malloc.perturb=0")
+
+
+def test_the_holes_that_tensors_leave_are_used_again_by_larger_ones():
+    def beyond_the_heap(settings):
+        command, environment = [sys.executable, "-c", HOLES], os.environ | settings
+        return int(subprocess.check_output(command, env=environment, text=True))
+
+    assert beyond_the_heap({"GLIBC_TUNABLES": ""}) > 4
+    assert beyond_the_heap(allocator_environment()) == 0
