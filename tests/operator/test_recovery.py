@@ -578,6 +578,20 @@ def test_a_job_that_was_given_up_does_not_take_its_number_back(cluster):
     assert [each.job.seed for each in control.list_jobs(Path("cluster"))] == [7, 3]
 
 
+def test_a_job_gives_way_to_another_of_its_number_only_when_the_operator_says_so(cluster):
+    commit(cluster, write(S0, 1), final=ENDED)
+    look(S0)
+    next_job(cluster, 2), save(cluster, S1, 9), look(S1)
+    lose(cluster)
+    recovered(S0)
+    next_job(cluster, 3), save(cluster, S0, 1), look(S0)
+    with pytest.raises(UserError, match="two jobs numbered 2"):
+        recovered(S0, S1)
+    recovered(S0, S1, number=9)
+    assert [each.job.seed for each in control.list_jobs(Path("cluster"))] == [7, 2]
+    assert len(look(S0).record.strays) == 1
+
+
 def test_a_backup_of_a_history_that_was_saved_past_can_be_named(cluster, monkeypatch):
     save(cluster, S0, 1)
     snapshot = cluster.shared.get(HEAD_KEY).value

@@ -160,6 +160,17 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
                     f"a server has gone on to job {job_number(each.job)} as it is now, and these "
                     "folders have not. Add a new copy of a server's folder."
                 )
+        rivals = [
+            each
+            for each in (current, *(x.commit for x in other_jobs(shared, current.job)))
+            if each.job != known.job and job_number(each.job) == job_number(known.job)
+        ]
+        if number is None and any(each.checkpoints for each in rivals):
+            raise UserError(
+                f"the folders and the registry have two jobs numbered {job_number(known.job)}, "
+                "and only one can stay. `--checkpoint N` goes on with the folders'. To keep the "
+                "registry's, move those folders away from their servers. Both can be exported."
+            )
         told = [kept for each in ahead for kept in each.newest]
         safe = folders.safe(known, told)
         for copy in folders.copies.values():
@@ -196,6 +207,8 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
         )
         _restore_dismissals(shared, folders, current, latest)
         _restore_other_jobs(shared, others)
+        for each_rival in rivals:
+            shared.delete(keys.ENDED_KEYS + each_rival.job)
         cluster.refresh()
         # Servers wait until the job is there and the commit is new, so what is wrong comes last.
         if job_before and job != job_before:
