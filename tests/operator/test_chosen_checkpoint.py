@@ -10,8 +10,10 @@ from splitlap.operator import recovery
 from splitlap.operator.cluster import init_cluster
 from splitlap.operator.control import last_commit
 from splitlap.operator.folders import pick
+from splitlap.protocol.status import Status
 from splitlap.storage.checkpoints import seal
 from splitlap.storage.commit import Commit, Kept, Verdict, swap_commit
+from splitlap.storage.jobs import add_job, move_on
 from splitlap.storage.registry import RegistrySettings
 
 KEPT = tuple(Kept(seal(number, 1, {})[0], ()) for number in (2, 5, 6))
@@ -44,6 +46,21 @@ def test_a_backup_has_the_best_checkpoint_wherever_it_is_listed(tmp_path, monkey
     monkeypatch.setattr(recovery, "fetch_copy", lambda _, wanted: seal(wanted.number, 1, {})[1])
     recovery.back_up(tmp_path / "cluster", tmp_path / "backup")
     assert picks(last_commit(tmp_path / "backup"), None, "last") == [5, 6]
+
+
+def test_a_backup_keeps_the_best_of_an_earlier_job_that_has_no_verdict(tmp_path, monkeypatch):
+    """Release 0.1.0 wrote none, and listed its best first."""
+    registry = RegistrySettings(path=str(tmp_path / "cluster" / "registry.sqlite"))
+    cluster = init_cluster(tmp_path / "cluster", Job(Model("m")), registry)
+    ended = Commit(checkpoints=KEPT, next_checkpoint=7, final=Status(mode="async", ending="limit"))
+    revision = swap_commit(cluster.registry, 0, ended)
+    added = add_job(cluster.shared, ended, Job(Model("m")))
+    move_on(cluster.shared, ended, revision, Commit(job=added.job))
+    monkeypatch.setattr(recovery, "fetch_copy", lambda _, wanted: seal(wanted.number, 1, {})[1])
+    recovery.back_up(tmp_path / "cluster", tmp_path / "backup")
+    assert picks(last_commit(tmp_path / "backup", 1), 2, "last") == [2, 6]
+    with pytest.raises(UserError, match="has not recorded its best"):
+        picks(ended, "best")
 
 
 def test_a_verdict_does_not_outlive_a_recovery_to_another_checkpoint():

@@ -359,8 +359,8 @@ def test_a_backup_beside_a_servers_folder_drops_no_kept_checkpoint(cluster, monk
         lose(cluster)
         recovered(*folders)
         listed = control.list_jobs(Path("cluster"))[0].commit.checkpoints
-        assert listed == (kept if S0 in folders else kept[-1:])
-    assert {*look(S0).record.strays} == {each.reference for each in kept[:-1]}
+        assert listed == (kept if S0 in folders else (kept[0], kept[-1]))
+    assert {*look(S0).record.strays} == {each.reference for each in kept[1:-1]}
 
 
 @pytest.mark.parametrize("moved_on", [False, True])
@@ -617,8 +617,8 @@ def test_going_back_lists_only_what_the_folders_know_of(cluster, monkeypatch, so
     back_up(monkeypatch, S0, S1)
     recovered(source, number=3)
     listed = [each.commit.checkpoints for each in control.list_jobs(Path("cluster"))]
-    assert listed == ([earlier, kept] if source == S1 else [earlier[-1:], kept[::2]])
-    assert len(look(S0).record.strays) == (0 if source == S1 else 3)
+    assert listed == ([earlier, kept] if source == S1 else [(earlier[0], earlier[-1]), kept[::2]])
+    assert len(look(S0).record.strays) == (0 if source == S1 else 2)
 
 
 @pytest.mark.parametrize("gives_up", [False, True])

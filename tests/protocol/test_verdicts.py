@@ -322,12 +322,13 @@ def five_offices_with_a_best():
     return leader_with(history, 1, "abcde")
 
 
-def test_dismissed_offices_do_not_outvote_those_that_are_left():
+@pytest.mark.parametrize(("roster", "diverged", "best"), [("ab", True, 2), ("abcde", False, 1)])
+def test_revoked_offices_have_no_say_but_dismissed_ones_that_trained_do(roster, diverged, best):
     leader = five_offices_with_a_best()
-    leader.set_roster(frozenset("abcde"), dismissed="cde")
+    leader.set_roster(frozenset(roster), dismissed="cde")
     evaluate(leader, 2, a=2, b=2)
     evaluate(leader, 3, a=5, b=5)
-    assert (leader.has_diverged, leader.history.best_checkpoint) == (True, 2)
+    assert (leader.has_diverged, leader.history.best_checkpoint) == (diverged, best)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a few may only have overfitted")
@@ -444,3 +445,14 @@ def test_the_leaders_own_pause_spends_neither_the_limit_nor_a_grace():
     for now in 0, 1, 2, 72:
         leader.poll(now)
     assert 2 <= leader.seconds <= 5 and leader.measures.attendance.away_seconds["b"] <= 5
+
+
+def test_the_wait_for_offices_after_a_resume_does_not_spend_the_limit():
+    job = replace(make_job(train(max_seconds=20)), clients=Clients(gather_seconds=60))
+    leader = Leader(job, 2, Record(number=3, seconds=8), 4, ["server"], "model", 0, resumed=True)
+    leader.set_roster(frozenset("ab"))
+    leader.from_shard("server", Claim("a", 0, hello()), 0)
+    leader.from_shard("server", Confirm("a", 1), 0)
+    for now in range(63):
+        leader.poll(now)
+    assert (leader.seconds, leader.finished) == (10, False)

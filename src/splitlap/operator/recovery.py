@@ -61,8 +61,7 @@ def back_up(folder: Path, out: Path) -> Commit:
                 raise UserError(f"the backup in {out} is newer than the registry. {keys.RECOVER}")
             if not others:
                 choose(commit.checkpoints, None, folder)
-            # In a job of release 0.1.0, the oldest may be the best.
-            commit = _with_copies(folder, out, commit, (0, -1), earlier)
+            commit = _with_copies(folder, out, commit, earlier)
             if not (missing := _missing(out, commit)):
                 break
         else:
@@ -78,7 +77,7 @@ def back_up(folder: Path, out: Path) -> Commit:
             members=cluster.refresh().members,
             dismissed=keys.read_dismissed(registry),
             other_jobs=tuple(
-                replace(each, commit=_with_copies(folder, out, each.commit, (-1,), earlier))
+                replace(each, commit=_with_copies(folder, out, each.commit, earlier))
                 for each in others
             ),
         )
@@ -99,16 +98,15 @@ def _store(out: Path, commit: Commit) -> CheckpointStore:
     return CheckpointStore(job_folder(out, commit.job) / keys.CHECKPOINTS_FOLDER)
 
 
-def _with_copies(
-    folder: Path, out: Path, commit: Commit, places: Sequence[int], earlier: RegistryCopy | None
-) -> Commit:
-    """Copies the best checkpoint, those at these places, and the job's own.
+def _with_copies(folder: Path, out: Path, commit: Commit, earlier: RegistryCopy | None) -> Commit:
+    """Copies the best checkpoint, the oldest, and the job's own.
 
     Those last stay listed even if they cannot be had, and so then does all that `earlier` listed.
     """
     own = [x for x in commit.checkpoints if x.reference in _needed(commit)]
-    placed = [commit.checkpoints[at] for at in places if commit.checkpoints]
-    wanted = {*own, *placed, *(x for x in commit.checkpoints if x.reference.number == commit.best)}
+    best = [x for x in commit.checkpoints if x.reference.number == commit.best]
+    # In a job of release 0.1.0, the oldest may be the best.
+    wanted = {*own, *best, *commit.checkpoints[:1]}
     kept = {each for each in wanted if _fetch(folder, each, _store(out, commit))}
     if earlier and not kept.issuperset(own):
         before = [x.commit for x in earlier.jobs if x.commit.job == commit.job]

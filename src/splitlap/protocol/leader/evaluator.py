@@ -133,10 +133,10 @@ class Evaluator:
         return self.directory.scorers & self.directory.owners.keys()
 
     def _voters(self) -> int:
-        """The job's offices that it still waits for. At the end, only those that ever came."""
-        directory, offices = self.directory, self.measures.remaining(())
-        if self._order.last:
-            offices &= directory.accounts.keys()
+        """Those that have never come have a say only while the job may yet hear it."""
+        directory, measures = self.directory, self.measures
+        came = directory.accounts.keys()
+        offices = measures.roster & came if self._order.last else measures.remaining(came)
         return len(offices - (directory.answered - directory.scorers))
 
     def _begin(self, record: Record, order: t.StartEvaluation, now: float) -> None:
@@ -182,7 +182,7 @@ class Evaluator:
                 return
             is_final = order.last and not self.is_stopping
             since = now - (LAST_RETURN_SECONDS if is_final else RETURN_SECONDS)
-            away = self.directory.scorers - self._present() - done
+            away = (self.directory.scorers & self.measures.remaining(())) - self._present() - done
             if too_few and any(self._left_at.get(client, since) > since for client in away):
                 return
         self._conclude(record, now)

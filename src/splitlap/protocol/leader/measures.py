@@ -31,7 +31,7 @@ class Measures:
 
     @property
     def seconds(self) -> float:
-        """They count from the first update, and only while some office is here."""
+        """They count from the first update, and only while some office is here and may train."""
         running = 0 if self._running_since is None else self.now - self._running_since
         return self._seconds_before + running
 
@@ -100,7 +100,8 @@ class Measures:
     def run_clock(self, has_offices: bool, paused: float) -> None:
         if self._running_since is not None:
             self._running_since += paused
-        running = has_offices and (self.record.number or self.batching.total("results"))
+        is_training = has_offices and self.started_at is not None
+        running = is_training and (self.record.number or self.batching.total("results"))
         self._seconds_before, self._running_since = self.seconds, self.now if running else None
 
     def count_absence(self, present: Container[str], seconds: float) -> None:
