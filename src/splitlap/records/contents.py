@@ -14,6 +14,7 @@ from typing import NamedTuple
 import msgspec
 from msgspec import field
 
+from splitlap.records.edited_chats import Answer
 from splitlap.records.folder import NO_TEXT, ONLY_QUOTES, list_files
 from splitlap.records.formats.found import CONCEALED
 from splitlap.records.formats.mail import DELETED
@@ -41,6 +42,7 @@ class Source(msgspec.Struct, array_like=True):
     digest: bytes
     is_chat: bool
     pieces: list[Piece]  # those that are not withdrawn
+    answers: tuple[Answer, ...] = ()  # all that it taught, if it is a chat
 
 
 class Contents(msgspec.Struct):

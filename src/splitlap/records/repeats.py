@@ -10,10 +10,10 @@ from collections import Counter
 from collections.abc import Collection, Iterator
 from typing import NamedTuple
 
-import msgspec
 from msgspec.structs import replace
 
 from splitlap.records.documents import Chat, Document, Text
+from splitlap.records.edited_chats import DIGEST_BYTES, Answer, EditedChats, answers
 
 # A paragraph, even if its lines are wrapped: it ends with a sentence's line, or at a blank one.
 PASSAGE = re.compile(r".+?(?:[.?!:][\"'\u201d)]?\n|\n(?=[> ]*\n)|\Z)(?:[> ]*\n)*", re.DOTALL)
@@ -21,7 +21,6 @@ LINE = re.compile(r".+?(?:\n|\Z)(?:[> ]*\n)*", re.DOTALL)
 FEWEST_CHARACTERS = 40  # shorter ones, such as headings, give a document its shape
 FEWEST_ENTRIES = 4  # fewer wrapped lines may all begin with a capital by chance
 WORD = re.compile(r"\w+")
-DIGEST_BYTES = 12
 NAME_BYTES = 8  # of the digest of its file's name, which ends a short piece's
 
 
@@ -39,10 +38,10 @@ class Piece(NamedTuple):
 
 
 class Repeats:
-    def __init__(self, seen: Collection[bytes] = ()) -> None:
+    def __init__(self, seen: Collection[bytes] = (), edited: EditedChats | None = None) -> None:
         """`seen` has the digests of earlier segments' pieces."""
         self.dropped = 0
-        self._seen = set(seen)
+        self._seen, self._edited = set(seen), edited or EditedChats()
 
     def new_part(self, document: Document, file: str) -> Document:
         if isinstance(document, Chat):
@@ -51,13 +50,16 @@ class Repeats:
         stretches, _ = new_stretches(lines_of(text), list(self.new_lines(text, file)))
         return Text("".join(text[start:end] for start, end in stretches))
 
-    def new_answers(self, chat: Chat) -> tuple[Chat, list[Piece]]:
+    def new_answers(self, chat: Chat) -> tuple[Chat, list[Answer]]:
         """An answer that was seen is still read, but not learnt."""
-        answers = dict(_answers(chat))
-        old = {at for at, piece in answers.items() if piece.digest in self._seen}
-        pieces = [piece for at, piece in answers.items() if at not in old]
+        own = dict(answers(chat))
+        unchanged = self._edited.unchanged(own.values())
+        old = {
+            at for at, each in own.items() if each.piece in self._seen or each.alone in unchanged
+        }
+        new = [each for at, each in own.items() if at not in old]
         turns = (replace(m, weight=0) if at in old else m for at, m in enumerate(chat.messages))
-        return Chat(()) if old and not pieces else Chat(tuple(turns), chat.tools), pieces
+        return Chat(()) if old and not new else Chat(tuple(turns), chat.tools), new
 
     def new_lines(self, text: str, file: str) -> Iterator[Piece | None]:
         """For each of `lines_of(text)`, its piece if it is new."""
@@ -93,7 +95,7 @@ def new_stretches(
 def digests_of(document: Document, file: str) -> set[bytes]:
     """Of all its pieces."""
     if not isinstance(document, Text):
-        return {piece.digest for _, piece in _answers(document)}
+        return {answer.piece for _, answer in answers(document)}
     pieces = (piece for _, own in _passages(document.text, file) for piece in own)
     return {digest for piece in pieces for digest in piece.digests}
 
@@ -143,11 +145,3 @@ def _is_wrapped(lines: list[str]) -> bool:
     if any(line.lstrip("> ")[:1].islower() for line in lines) or sum(map(str.isupper, lines)) > 1:
         return True
     return len(lines) < FEWEST_ENTRIES and max(map(len, lines[:-1])) >= FEWEST_CHARACTERS
-
-
-def _answers(chat: Chat) -> Iterator[tuple[int, Piece]]:
-    so_far = hashlib.sha256(msgspec.json.encode(chat.tools))
-    for at, message in enumerate(chat.messages):
-        so_far.update(msgspec.json.encode(message))
-        if message.learnt:
-            yield at, Piece(so_far.digest()[:DIGEST_BYTES], 0, True)

@@ -23,6 +23,7 @@ from tqdm import tqdm
 
 from splitlap.records.contents import Contents
 from splitlap.records.documents import Chat, Document, Text, Unusable, strings, with_strings
+from splitlap.records.edited_chats import Answer, EditedChats
 from splitlap.records.pseudonyms.options import Privacy, listed_names
 from splitlap.records.repeats import Piece, Repeats, digests_of, lines_of, new_stretches
 from splitlap.records.report import Report
@@ -43,6 +44,7 @@ class Entry(NamedTuple):
     size: int = 0  # bytes that are to be learnt
     pieces: Sequence[Piece] = ()
     new: Sequence[tuple[int, int]] = ()  # the stretches of prose that are to be learnt
+    answers: tuple[Answer, ...] = ()
 
 
 class Segment:
@@ -91,7 +93,8 @@ class Segment:
             for digest in piece.digests
             if not piece.may_recur or source.digest not in digests or digest == piece.passage
         }
-        repeats = Repeats(seen | earlier.withdrawn)
+        chats = ((x.answers, x.digest not in digests or not x.pieces) for x in earlier.sources)
+        repeats = Repeats(seen | earlier.withdrawn, EditedChats(chats))
         self._searched: list[Entry] = []  # for names that recur
         self._entries: list[Entry] = []
         # The lowest digests are held out. They come last, so that a repeat is trained on once.
@@ -144,7 +147,9 @@ class Segment:
         if isinstance(document, Chat):
             if any(self._in_english([text]) != [text] for _, text in strings(document)):
                 raise Unusable(NOT_ENGLISH)
-            part, pieces = repeats.new_answers(document) if repeats else (Chat(()), [])
+            part, answers = repeats.new_answers(document) if repeats else (Chat(()), [])
+            pieces = [Piece(answer.piece, lines=0, may_recur=True) for answer in answers]
+            entry = entry._replace(answers=tuple(answers))
             whole: Document = part if part.messages else document
             size = len(msgspec.json.encode(part)) if strings(part) else 0
         else:

@@ -365,7 +365,9 @@ class _Reading:
             training, held_out = (
                 writer.add_part(packing.pack(spool, part, length, self.tokeniser)) for part in split
             )
-        contents.sources += [Source(e.digest, e.is_chat, list(e.pieces)) for e in self.entries]
+        contents.sources += [
+            Source(e.digest, e.is_chat, list(e.pieces), e.answers) for e in self.entries
+        ]
         digest, mark = writer.digest(recipe, training), _privacy_mark(self.privacy)
         made = Manifest(recipe, digest, training, held_out, report, mark, self.tokeniser.stops)
         writer.finish(earlier.joined(before, made) if earlier and before else made, contents)

@@ -114,6 +114,47 @@ def test_only_the_new_answer_of_a_longer_chat_is_added(office):
     assert folder.marks(folder.open(reread="changes")) == Counter("#%&" * EPOCHS)
 
 
+LONG = "The deposit must be returned within thirty days #"
+
+
+@pytest.mark.parametrize(
+    ("versions", "due"),
+    [
+        ([["Hepl|a?|#|b?|$"], ["Help|a?|#|b?|$"]], ""),
+        ([["S|a?|#|b?|$"], ["S|a?|-#|b?|$"]], ""),
+        ([["S|a?|-#|b?|$"], ["S|a?|#|b?|$"]], "#"),
+        ([["S|Venn?|#|b?|$"], ["S|She?|#|b?|$"]], ""),
+        ([[f"S|Venn?|{LONG}"], [f"S|She?|{LONG}"]], ""),
+        ([["S|a?|#|b?|$"], ["S|a?|%|b?|$|c?|$"]], "%$"),
+        ([["S|a?|#|b?|$"], ["T|a?|#|b?|%"], ["U|a?|#|b?|%|c?|&"]], "&"),
+        ([["S|a?|#", "S|a?|#|b?|$"], ["T|a?|#", "T|a?|#|b?|$"]], ""),
+        # These are new chats.
+        ([["S|a?|#"], ["S|b?|#"]], "#"),
+        ([["S|a?|#"], ["S|a?|#", "T|a?|#"]], "##"),
+        ([["Note 1|Kind?|#", "Note 2|Kind?|#"], ["Note 3|Kind?|#"]], "#"),
+        ([[f"S|a?|{LONG}", f"S|b?|{LONG}"], [f"S|c?|{LONG}"]], "#"),
+    ],
+)
+def test_the_unchanged_answers_of_an_edited_chat_wait_for_the_next_job(office, versions, due):
+    def chat(written):
+        """A system prompt, and then questions and answers. "-" gives one no weight."""
+        turns = zip(["system", *["user", "assistant"] * 3], written.split("|"), strict=False)
+        return {
+            "messages": [
+                {"role": role, "content": text.lstrip("-"), "weight": int(text[0] != "-")}
+                for role, text in turns
+            ]
+        }
+
+    folder = Folder(office, KEEP_NAMES, 1)
+    folder.data, folder.job = office.write([]), office.job
+    (folder.data / "held.txt").write_text("Held.")
+    for chats in versions:
+        office.write(map(chat, chats))
+        snapshot = folder.open(reread="changes")
+    assert folder.marks(snapshot) == Counter(due * EPOCHS)
+
+
 @pytest.mark.parametrize("case", ["has its manifest", "lost all", "learnt nothing", "a stranger"])
 def test_an_office_that_lost_its_snapshot_and_a_file_teaches_nothing_twice(folder, case):
     folder.write(**dict(zip("abcdefgh", "#$%&*+;=", strict=True)))
