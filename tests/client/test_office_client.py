@@ -208,7 +208,28 @@ def test_a_bad_payload_is_named_and_the_office_starts_afresh(site, caplog):
 
     assert with_servers(site, in_turn(bad, ended), lambda: node.run_client(site.options)) == "limit"
     assert "sent something unusable" in caplog.text
-    assert hellos[1] == hellos[0]  # it does not claim to hold the block that it could not read
+    # It is the same process, but does not claim to hold the block that it could not read.
+    assert hellos[1] == msgspec.structs.replace(hellos[0], incarnation=1)
+
+
+def test_a_resume_makes_no_second_reread_and_no_new_process(site, monkeypatch):
+    real, hellos = node._connect, []
+
+    async def connect_again(dialler, *more):
+        channel, settings = await real(dialler, *more)
+        return channel, msgspec.structs.replace(settings, resumed_at=len(hellos))
+
+    async def script(channel, hello):
+        hellos.append(hello)
+        (site.options.data / "late.txt").write_text("Filed after the reread.")
+        channel.send(m.Welcome(1, 7, 0, None, Account(hello.digest, hello.per_epoch)))
+        channel.send(m.Ended("stopped" if len(hellos) == 1 else "limit"))
+        await asyncio.Event().wait()
+
+    monkeypatch.setattr(node, "_connect", connect_again)
+    with_servers(site, script, lambda: node.run_client(replace(site.options, reread="changes")))
+    assert "late.txt" not in Snapshot.load(site.options.folder).report.read
+    assert [(each.incarnation, each.may_reread) for each in hellos] == [(0, True), (7, False)]
 
 
 @pytest.mark.parametrize("was_accepted", [False, True])

@@ -297,6 +297,18 @@ def test_a_snapshot_from_before_a_reread_cannot_bring_deleted_text_back():
     assert isinstance(answer_to(reread, replace(hello(), may_reread=True)), t.Evict)
 
 
+def test_an_older_twin_with_an_older_snapshot_is_not_told_to_reread():
+    assert "newer process" in answer_to(hello(8), hello(7, digest="older")).reason
+
+
+def test_a_new_process_outranks_one_from_a_generation_that_was_lost():
+    core, old = Core(), 2**40
+    directory = Directory(core, 1, {"office": Account("digest", 5)}, "model")
+    directory.confirm(t.Confirm("office", old), 0)
+    directory.claim("server", t.Claim("office", 0, hello()), 0)
+    assert core.take_effects()[-1].message.incarnation > old
+
+
 def test_an_older_twin_cannot_evict_a_newer_one_that_has_not_confirmed_yet():
     """They took turns at evicting each other, with an empty checkpoint each time."""
     denial = answer_to(hello(incarnation=8), hello(incarnation=7))

@@ -1,6 +1,7 @@
 """One office's process: the event loop moves bytes while one thread computes."""
 
 import asyncio
+import dataclasses
 import gc
 import logging
 import time
@@ -160,6 +161,7 @@ async def _train(dialler: Dialler, compute: Executor, log: EventLog) -> Ending:
     options, office = dialler.options, None
     snapshot = options.job_folder / SNAPSHOT
     on_trial = not snapshot.exists()
+    incarnation = 0  # the process's, or an older copy would pass for a new one after a resume
     while True:
         channel, settings = await _connect(dialler)
         if settings.id != options.job:
@@ -178,6 +180,7 @@ async def _train(dialler: Dialler, compute: Executor, log: EventLog) -> Ending:
             channel.close("the office's working hours are over")
             continue
         await office.catch_up()
+        office.core.incarnation = incarnation
         try:
             ending = await office.session(channel)
         except UserError:
@@ -192,10 +195,12 @@ async def _train(dialler: Dialler, compute: Executor, log: EventLog) -> Ending:
                 printable(dialler.address),
                 error,
             )
+            incarnation = office.core.incarnation
             office, ending = None, None  # half of that message may have been acted on
             dialler.avoid()
             await asyncio.sleep(BAD_PAYLOAD_SECONDS)
         else:
+            incarnation = office.core.incarnation
             on_trial = on_trial and not office.core.generation  # a later `Office` starts at 0
         if office is not None and (other := office.other_text):
             _log.warning(OTHER_TEXT if options.reread == "changes" else "Adding the whole folder.")
@@ -374,8 +379,7 @@ class Office:
                         return None
                     self._mark = message.marks[-1:]
                     if not self.core.generation:
-                        self.learner.snapshot.note_accepted(self.dialler.options.job_folder)
-                        end_early_reading(self.dialler.options)
+                        self._note_accepted()
                     self.dialler.served()
                     self._say(f"Training with {self.dialler.address}.")
                 case m.Redirect(address):
@@ -399,6 +403,13 @@ class Office:
                 case m.Ended(ending):
                     return ending
             self._carry_out(self.core.receive(message), channel)
+
+    def _note_accepted(self) -> None:
+        """The office asked for one reread. It is not done again when the job is resumed."""
+        options = self.dialler.options
+        self.learner.snapshot.note_accepted(options.job_folder)
+        end_early_reading(options)
+        self.dialler.options = dataclasses.replace(options, reread="")
 
     def _say(self, text: str) -> None:
         self.dialler.commentary.say(text, gap=RECONNECT_NEWS_SECONDS)

@@ -79,7 +79,8 @@ class Directory:
             denial = t.Deny(claim.link, "it has other text", False, account=self.accounts[client])
             self.core.emit(ToShard(server, denial))
             return
-        self._issued += 1
+        # A recovery can lose generations, in which an older process got a higher number.
+        self._issued = max(self._issued, self._newest_alive[client]) + 1
         self.owners[client] = server
         account = self._open_account(client, hello)
         self.lost_text.discard(client)
@@ -155,6 +156,8 @@ class Directory:
         has_other_data = self._has_other_text(claim) and not hello.may_reread
         if hello.model != self.model:
             reason = "this office has another base model than the servers. Give it the job's model."
+        elif 0 < hello.incarnation < self._newest_alive.get(client, 0):
+            reason = SUPERSEDED
         elif has_other_data and known and not known.rebuildable:
             self.lost_text.add(client)
             reason = (
@@ -164,8 +167,6 @@ class Directory:
             )
         elif has_other_data:
             reason = OTHER_DATA
-        elif 0 < hello.incarnation < self._newest_alive.get(client, 0):
-            reason = SUPERSEDED
         elif now >= barred_until:
             return None
         elif self._offences[client] >= MOST_OFFENCES:
