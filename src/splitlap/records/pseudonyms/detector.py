@@ -154,7 +154,7 @@ def windows(text: str) -> Iterator[tuple[int, str]]:
 
 @lru_cache(maxsize=1)  # a run prepares many offices in one process
 def load_tagger(folder: Path | None) -> Tagger:
-    read, probe = load_reader(folder), torch.from_numpy(np.load(PROBE))
+    read, probe = load_reader(folder), torch.from_numpy(np.load(PROBE)).double()
 
     def tag(window: str) -> list[Tag]:
         found = read(window)
@@ -244,6 +244,7 @@ def _from_hub() -> Path:
 
 def _load_model(folder: Path) -> Any:
     from safetensors.torch import load_file
+    from torch.ao.nn.quantized.dynamic import Linear as Quantised
     from torch.ao.quantization import per_channel_dynamic_qconfig, quantize_dynamic
     from transformers import BertConfig, BertForTokenClassification
 
@@ -256,6 +257,14 @@ def _load_model(folder: Path) -> Any:
     with warnings.catch_warnings(action="ignore"):  # torch means to move this to another package
         # Eight bits are twice as quick on a processor with only AVX2.
         quantize_dynamic(model.bert, {torch.nn.Linear: per_channel_dynamic_qconfig}, inplace=True)
+    # Products of integers are exact. All else differs between processors in its last bit, which
+    # rounding to eight bits would magnify. In double precision that bit is rounded off first.
+    for module in model.modules():
+        if isinstance(module, torch.nn.LayerNorm | torch.nn.Linear):
+            module.double().register_forward_pre_hook(lambda _, given: given[0].double())
+        elif isinstance(module, Quantised):
+            module.register_forward_pre_hook(lambda _, given: given[0].float())
+            module.register_forward_hook(lambda _, __, made: made.double())
     return model
 
 
