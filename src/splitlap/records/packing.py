@@ -55,12 +55,18 @@ class Spool:
                 yield tokens.astype(np.uint64) | np.uint64(self._first_owner + document) << OWNER
 
 
-def split_held_out(hashes: NDArray[np.uint64], lengths: Indices) -> tuple[Indices, Indices]:
-    """The documents to train on and those to hold out. Copies of a document stay together."""
+def split_held_out(
+    hashes: NDArray[np.uint64], lengths: Indices, earlier: int = 0
+) -> tuple[Indices, Indices]:
+    """The documents to train on and those to hold out. Copies of a document stay together.
+
+    Text that is added to `earlier` tokens gives only its share, so a few new notes are all learnt.
+    """
     _, group = np.unique(hashes, return_inverse=True)
     sizes = np.bincount(group, weights=lengths)
     share = HELD_OUT_SHARE * sizes.sum()
-    room, shortest = min(share, HELD_OUT_CAP), sizes.min()
+    cap = HELD_OUT_CAP * (sizes.sum() / (sizes.sum() + earlier) if earlier else 1)
+    room, shortest = min(share, cap), sizes.min()
     held = np.zeros(len(sizes), bool)
     for candidate, size in enumerate(sizes):
         if room < shortest:
@@ -68,7 +74,7 @@ def split_held_out(hashes: NDArray[np.uint64], lengths: Indices) -> tuple[Indice
         if size <= room:
             held[candidate] = True
             room -= size
-    if len(sizes) > 1 and not held.any() and shortest <= max(share, HELD_OUT_CAP):
+    if len(sizes) > 1 and not (earlier or held.any()) and shortest <= max(share, HELD_OUT_CAP):
         held[sizes.argmin()] = True
     order = np.argsort(group, kind="stable")
     return order[~held[group[order]]], order[held[group[order]]]

@@ -20,7 +20,11 @@ PASSAGE = re.compile(r".+?(?:[.?!:][\"'\u201d)]?\n|\n(?=[> ]*\n)|\Z)(?:[> ]*\n)*
 LINE = re.compile(r".+?(?:\n|\Z)(?:[> ]*\n)*", re.DOTALL)
 FEWEST_CHARACTERS = 40  # shorter ones, such as headings, give a document its shape
 FEWEST_ENTRIES = 4  # fewer wrapped lines may all begin with a capital by chance
-WORD = re.compile(r"\w+")
+# With the signs that change what a figure says.
+WORD_OR_SIGN = re.compile(
+    r"\w+(?:(?<=\d)[.,]\d\w*)*|[$£€¥%=≤≥]|(?<!\w)[-\u2212+](?=[$£€¥]?\d)|[<>](?==?\s*[$£€¥]?\d)"
+)
+QUOTED = re.compile(r"^[> ]+", re.M)
 NAME_BYTES = 8  # of the digest of its file's name, which ends a short piece's
 
 
@@ -120,8 +124,8 @@ def _passages(text: str, file: str) -> Iterator[tuple[Piece, list[Piece]]]:
     name = _name(file)
 
     def piece(part: str, is_wrapped: bool = False) -> Piece:
-        """Case, wrapping, punctuation and the marks of a quotation make no difference."""
-        plain = " ".join(WORD.findall(part.casefold()))
+        """Case, wrapping, other punctuation and the marks of a quotation make no difference."""
+        plain = " ".join(WORD_OR_SIGN.findall(QUOTED.sub("", part.casefold())))
         is_short = len(plain) < FEWEST_CHARACTERS  # and so the same only within one file
         key = f"\n{plain}".encode()
         if may_recur := is_short or is_wrapped:

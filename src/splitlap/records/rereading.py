@@ -3,7 +3,8 @@
 1. A passage that is no longer anywhere in the folder is erased from the sequences that hold it. A
    chat goes whole. A micro-batch with nothing left is withdrawn. A file that cannot be read today
    counts as holding what it held.
-2. A passage or an answer that the job has never had goes into a new segment, at the end.
+2. A passage or an answer that the job has never had goes into a new segment, at the end, or
+   is held out.
 3. All else stays in its place, learnt or not. So nothing here depends on the ledger, and a rollback
    cannot make anything be learnt twice.
 
@@ -13,10 +14,10 @@ been learnt, even one that is not in the folder today, so it adds nothing for th
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Container, Iterator
+from collections.abc import Container, Iterable, Iterator
 from dataclasses import dataclass
 from functools import cache
-from itertools import compress
+from itertools import chain, compress
 
 import numpy as np
 from msgspec.structs import replace
@@ -38,8 +39,14 @@ class Earlier:
     contents: Contents
     sequences: Tokens | None  # None if they are lost
 
-    def copy(self, present: Container[bytes], writer: Writer, tokeniser: Tokeniser) -> Manifest:
-        """Writes the sequences without the documents and pieces that are not `present`."""
+    def copy(
+        self, present: Container[bytes], writer: Writer, tokeniser: Tokeniser, held: Iterable[Owned]
+    ) -> Manifest:
+        """Writes the sequences without the documents and pieces that are not `present`.
+
+        `held` joins the held-out text. Scores that saw none of what is added would count only what
+        it costs the rest, and choose a checkpoint from before it.
+        """
         old = self.manifest
         if self.sequences is None:
             return old
@@ -63,7 +70,10 @@ class Earlier:
                 yield _without(owned, erased[row], tokeniser) if row in erased else owned
 
         training, held_out, *later = (
-            replace(writer.add_part(rows(part)), lost=part.lost)
+            replace(
+                writer.add_part(chain(rows(part), held if part is old.held_out else ())),
+                lost=part.lost,
+            )
             for part in (old.training, old.held_out, *old.later)
         )
         return replace(old, training=training, held_out=held_out, later=tuple(later))

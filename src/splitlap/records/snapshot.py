@@ -358,13 +358,14 @@ class _Reading:
                 spool = packing.Spool(tokens, encoded, len(contents.sources) + 1)
             if not (self.entries or earlier):
                 raise NoUsableText(self.data, report)
-            before = earlier and earlier.copy(present, writer, self.tokeniser)
-            # Later segments hold nothing out, so that the loss is always measured on the same text.
-            split = self._split(hold_out=not earlier or earlier.sequences is None)
-            length = recipe.sequence_length
-            training, held_out = (
-                writer.add_part(packing.pack(spool, part, length, self.tokeniser)) for part in split
+            kept = earlier.sequences if earlier else None
+            rows, held = (
+                packing.pack(spool, part, recipe.sequence_length, self.tokeniser)
+                for part in self._split(0 if kept is None else max(1, kept.size))
             )
+            # If the earlier sequences are copied, they take all of `held` with them.
+            before = earlier and earlier.copy(present, writer, self.tokeniser, held)
+            training, held_out = writer.add_part(rows), writer.add_part(held)
         contents.sources += [
             Source(e.digest, e.is_chat, list(e.pieces), e.answers) for e in self.entries
         ]
@@ -385,13 +386,13 @@ class _Reading:
                 self.entries.append(entry)
                 yield passage
 
-    def _split(self, hold_out: bool) -> tuple[packing.Indices, packing.Indices]:
+    def _split(self, earlier_tokens: int) -> tuple[packing.Indices, packing.Indices]:
         """By the original text alone, so that pseudonyms do not change what is held out."""
-        if not (hold_out and self.entries):
-            return np.arange(len(self.entries)), np.arange(0)
+        if not self.entries:
+            return np.arange(0), np.arange(0)
         hashes = np.array([int.from_bytes(entry.digest[:8]) for entry in self.entries], np.uint64)
         sizes = np.array([entry.size // BYTES_A_TOKEN for entry in self.entries])
-        return packing.split_held_out(hashes, sizes)
+        return packing.split_held_out(hashes, sizes, earlier_tokens)
 
 
 @contextmanager

@@ -303,6 +303,39 @@ def test_a_renamed_file_is_known_by_its_lines_and_a_new_form_is_not(office, vers
     assert folder.marks(snapshots[-1], first) == kept
 
 
+@pytest.mark.parametrize(
+    ("old", "new"),
+    [("-1,200", "1,200"), ("$45", "£45"), ("< 3", "> 3"), ("1.250", "1,250"), ("5%", "5")],
+)
+def test_a_corrected_sign_replaces_its_line(office, old, new):
+    folder, line = (
+        Folder(office, KEEP_NAMES, 1),
+        "The figure that we agreed on Monday is {} in all.",
+    )
+    folder.job = office.job
+    for figure in old, new:
+        (folder.data / "a.txt").write_text(line.format(figure))
+        snapshot = folder.open(reread="changes")
+    assert office.texts(snapshot, held_out=[False]) == [line.format(new)]
+
+
+def test_a_share_of_much_added_text_is_held_out_too(office):
+    def note(kind, number):
+        return f"The {kind} note number {number} is about the roof and its repair."
+
+    folder = Folder(office, KEEP_NAMES, 1)
+    notes, snapshots = [], []
+    for kind, count in ("first", 40), ("second", 3), ("third", 60):
+        notes += [note(kind, number) for number in range(count)]
+        folder.data = office.write(notes)
+        snapshots.append(folder.open(reread="changes"))
+    first, few, many = (office.texts(each, held_out=[True]) for each in snapshots)
+    assert first == few == many[: len(first)] and "".join(many).count("third") in (2, 3)
+    assert "".join(office.texts(snapshots[-1])).count("number") == len(notes)
+    for seq in snapshots[1].account(EPOCHS).due(EPOCHS):
+        assert folder.text(snapshots[1], seq) == folder.text(snapshots[2], seq)
+
+
 def test_a_reread_follows_the_choice_of_columns(folder):
     folder.write(a="#$")
     (folder.data / "log.csv").write_text(
