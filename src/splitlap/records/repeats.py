@@ -24,6 +24,7 @@ FEWEST_ENTRIES = 4  # fewer wrapped lines may all begin with a capital by chance
 WORD_OR_SIGN = re.compile(
     r"\w+(?:(?<=\d)[.,]\d\w*)*|[$£€¥%=≤≥]|(?<!\w)[-\u2212+](?=[$£€¥]?\d)|[<>](?==?\s*[$£€¥]?\d)"
 )
+WORD = re.compile(r"\w+")
 QUOTED = re.compile(r"^[> ]+", re.M)
 NAME_BYTES = 8  # of the digest of its file's name, which ends a short piece's
 
@@ -126,7 +127,8 @@ def _passages(text: str, file: str) -> Iterator[tuple[Piece, list[Piece]]]:
     def piece(part: str, is_wrapped: bool = False) -> Piece:
         """Case, wrapping, other punctuation and the marks of a quotation make no difference."""
         plain = " ".join(WORD_OR_SIGN.findall(QUOTED.sub("", part.casefold())))
-        is_short = len(plain) < FEWEST_CHARACTERS  # and so the same only within one file
+        # A short one is the same only within one file.
+        is_short = len(" ".join(WORD.findall(plain))) < FEWEST_CHARACTERS
         key = f"\n{plain}".encode()
         if may_recur := is_short or is_wrapped:
             earlier[key] += 1
