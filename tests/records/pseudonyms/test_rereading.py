@@ -114,6 +114,47 @@ def test_only_the_new_answer_of_a_longer_chat_is_added(office):
     assert folder.marks(folder.open(reread="changes")) == Counter("#%&" * EPOCHS)
 
 
+LONG = "The deposit must be returned within thirty days #"
+
+
+@pytest.mark.parametrize(
+    ("versions", "due"),
+    [
+        ([["Hepl|a?|#|b?|$"], ["Help|a?|#|b?|$"]], ""),
+        ([["S|a?|#|b?|$"], ["S|a?|-#|b?|$"]], ""),
+        ([["S|a?|-#|b?|$"], ["S|a?|#|b?|$"]], "#"),
+        ([["S|Venn?|#|b?|$"], ["S|She?|#|b?|$"]], ""),
+        ([[f"S|Venn?|{LONG}"], [f"S|She?|{LONG}"]], ""),
+        ([["S|a?|#|b?|$"], ["S|a?|%|b?|$|c?|$"]], "%$"),
+        ([["S|a?|#|b?|$"], ["T|a?|#|b?|%"], ["U|a?|#|b?|%|c?|&"]], "&"),
+        ([["S|a?|#", "S|a?|#|b?|$"], ["T|a?|#", "T|a?|#|b?|$"]], ""),
+        # These are new chats.
+        ([["S|a?|#"], ["S|b?|#"]], "#"),
+        ([["S|a?|#"], ["S|a?|#", "T|a?|#"]], "##"),
+        ([["Note 1|Kind?|#", "Note 2|Kind?|#"], ["Note 3|Kind?|#"]], "#"),
+        ([[f"S|a?|{LONG}", f"S|b?|{LONG}"], [f"S|c?|{LONG}"]], "#"),
+    ],
+)
+def test_the_unchanged_answers_of_an_edited_chat_wait_for_the_next_job(office, versions, due):
+    def chat(written):
+        """A system prompt, and then questions and answers. "-" gives one no weight."""
+        turns = zip(["system", *["user", "assistant"] * 3], written.split("|"), strict=False)
+        return {
+            "messages": [
+                {"role": role, "content": text.lstrip("-"), "weight": int(text[0] != "-")}
+                for role, text in turns
+            ]
+        }
+
+    folder = Folder(office, KEEP_NAMES, 1)
+    folder.data, folder.job = office.write([]), office.job
+    (folder.data / "held.txt").write_text("Held.")
+    for chats in versions:
+        office.write(map(chat, chats))
+        snapshot = folder.open(reread="changes")
+    assert folder.marks(snapshot) == Counter(due * EPOCHS)
+
+
 @pytest.mark.parametrize("case", ["has its manifest", "lost all", "learnt nothing", "a stranger"])
 def test_an_office_that_lost_its_snapshot_and_a_file_teaches_nothing_twice(folder, case):
     folder.write(**dict(zip("abcdefgh", "#$%&*+;=", strict=True)))
@@ -260,6 +301,39 @@ def test_a_renamed_file_is_known_by_its_lines_and_a_new_form_is_not(office, vers
     assert folder.marks(snapshots[-1], last - first) == Counter(added * EPOCHS)
     kept = Counter("".join(versions[0].values()) * EPOCHS) - Counter(gone * EPOCHS)
     assert folder.marks(snapshots[-1], first) == kept
+
+
+@pytest.mark.parametrize(
+    ("old", "new"),
+    [("-1,200", "1,200"), ("$45", "£45"), ("< 3", "> 3"), ("1.250", "1,250"), ("5%", "5")],
+)
+def test_a_corrected_sign_replaces_its_line(office, old, new):
+    folder, line = (
+        Folder(office, KEEP_NAMES, 1),
+        "The figure that we agreed on Monday is {} in all.",
+    )
+    folder.job = office.job
+    for figure in old, new:
+        (folder.data / "a.txt").write_text(line.format(figure))
+        snapshot = folder.open(reread="changes")
+    assert office.texts(snapshot, held_out=[False]) == [line.format(new)]
+
+
+def test_a_share_of_much_added_text_is_held_out_too(office):
+    def note(kind, number):
+        return f"The {kind} note number {number} is about the roof and its repair."
+
+    folder = Folder(office, KEEP_NAMES, 1)
+    notes, snapshots = [], []
+    for kind, count in ("first", 40), ("second", 3), ("third", 60):
+        notes += [note(kind, number) for number in range(count)]
+        folder.data = office.write(notes)
+        snapshots.append(folder.open(reread="changes"))
+    first, few, many = (office.texts(each, held_out=[True]) for each in snapshots)
+    assert first == few == many[: len(first)] and "".join(many).count("third") in (2, 3)
+    assert "".join(office.texts(snapshots[-1])).count("number") == len(notes)
+    for seq in snapshots[1].account(EPOCHS).due(EPOCHS):
+        assert folder.text(snapshots[1], seq) == folder.text(snapshots[2], seq)
 
 
 def test_a_reread_follows_the_choice_of_columns(folder):
