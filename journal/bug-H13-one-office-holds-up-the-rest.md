@@ -12,6 +12,6 @@
 With K of 1 and 4, ten timings each gave at most 6.5 s before this change. Shortening the patience only while the budget was full did not cure the small budget.
 
 **Still open.** An office that hangs before its first result on a connection gets its whole patience, 31 s in sync mode. That is the test's third case. A slow box's first pass looks the same, and five
-such cuts end an office. Left to try: go by the speed that it measured when it introduced itself. Large tensors also add their time on a slow link to either patience.
+such cuts end an office. The speed in an office's introduction is no guide: it is measured only if the cut is to be chosen, and a first pass also warms up. One early cut that does not count was rejected on paper, since it would cut off a healthy slow box in every generation, to save 20 s after a rare hang. Left to try: a timed pass before each `Hello`. Large tensors also add their time on a slow link to either patience.
 
 **Cost.** An office that stalls for 10 s while its server has no other work sends its trips again.

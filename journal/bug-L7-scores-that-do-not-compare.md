@@ -4,7 +4,7 @@
 
 **Cause.** Any offices in common made a median, and none in common counted as no rise. The best's table of scores also mixed those of several checkpoints.
 
-**Fix.** The rules at the top of `protocol/evaluation.py`. A checkpoint's table has only its own scores, and says among how many offices they were drawn. Offices that cannot compare with the best have a rival, which is kept too. Another number of tokens means other text, and drops the old score. At the end, late offices compare with the base. A rise must exceed what chance gives on so few tokens. A minority's overflow stays out of the reported loss. The full scores that release 0.1.0 kept of its best become its table at the first evaluation.
+**Fix.** The rules at the top of `protocol/evaluation.py`. A checkpoint's table has only its own scores. Offices that cannot compare with the best have a rival, which is kept too. Another number of tokens means other text, and drops the old score. At the end, late offices compare with the base. A rise must exceed what chance gives on so few tokens. A minority's overflow stays out of the reported loss. The full scores that release 0.1.0 kept of its best are its table.
 
 **Tried.** The first fix kept one table, and took any four offices as enough. The independent retest broke it five ways:
 
@@ -20,4 +20,15 @@ Shifting the other offices' old scores by the sample's change was rejected on pa
 
 **Tests.** `tests/protocol/test_verdicts.py` has each case. In the first cases, the first office no longer ends the job, the best stays exportable, and a new `held_out_batches` costs nothing. Their set-up needs `--keep-names`, and a lone office now stops at half of its text. The case of the new office no longer makes the model worse, since the rate is cut to its share. The upgraded job keeps its best and goes back to it, and its curve is right. The retest's five cases each gave the right ending and export in one run. In the first, the export's loss in stock `transformers` went from 1.67 to 1.21.
 
-**Cost and limits.** Room for one more checkpoint. While most offices are away, no rise ends a job of under 32, and if it ends so, the notice says what the few found. A reported loss is that of the offices that scored the last checkpoint, however few.
+**Leads from a reading of that fix.**
+
+| lead | outcome | test |
+|---|---|---|
+| Dismissed offices count as voters. | They must, since the model has their text and is theirs too. Leaving them out was tried: it is the case of four offices of nine again, in which five were dismissed. Revoked ones have no say, and no longer keep a new best from being chosen. | `test_revoked_offices_have_no_say_but_dismissed_ones_that_trained_do` |
+| An old rise survived `held_out_batches = 0`, and discarded all later training at the export. | With scoring off, a rise counts only for the checkpoint that had it. | `test_an_old_rise_does_not_discard_what_was_trained_with_scoring_off` |
+| One office's overflow enters the reported loss. | Only if most of those that scored have one. | `test_one_offices_overflow_is_left_out_of_the_reported_loss` |
+| Long prompts turn scoring off. | Not reproduced. A chat that does not fit is left out and named, and one that fits always has its answer. | |
+
+**Cost.** Room for one more checkpoint. A reported loss is that of the offices that scored the last checkpoint, however few.
+
+**Still open.** No rise ends a job while most offices are away. It does once they are back (`test_a_ruin_ends_the_job_once_most_offices_are_back`). If the job ends or stops first, the last checkpoint is handed over with a notice, and `resume` asks again. `test_a_ruin_is_not_handed_over_while_most_offices_are_away` is expected to fail. Letting the few decide was tried, and ended healthy jobs, as the table shows: their scores cannot tell a ruin from their own overfitting, and in `test_the_first_office_to_join_is_not_the_whole_median` not even a loss far above the base's can. Left to try: hold the export back until most have scored, or have the servers score a public text.

@@ -4,8 +4,6 @@
 
 **Cause.** A sample may not end a job, so the leader dropped its scores and asked all offices at the next commit. If nobody answered, nothing was left of the rise.
 
-**Fix.** The history keeps the scores, with `by_sample` set. Such a rise ends no job early, even after a regrouping, but it chooses the best for the export and the notice until enough offices overrule it. The first case now ends as diverged, and `export` exits 2. Five offices are no longer sampled, so only the tests reach the new rule.
+**Fix.** There is [no sample](bug-sample-speaks-for-the-job.md) now, and so no recount. A rise that most offices see counts at once.
 
-**Cost.** One more field in `record.json`, which older records lack and need not have.
-
-**Tests.** `test_a_ruin_that_a_sample_saw_counts_if_too_few_answer_the_recount` and `test_only_the_recount_ends_the_job`, in `tests/protocol/test_sampled_scores.py`.
+**Tests.** `test_a_rise_is_put_to_all_offices` and `test_a_rise_still_counts_if_nobody_is_there_to_score_the_last_checkpoint`.
