@@ -43,6 +43,8 @@ and on real nodes `test_of_offices_with_short_answers_only_the_one_with_wrong_la
 | Random labels, once [packed chats](bug-packed-chats-copy-answers.md) were kept apart too | 100% | 100% | 100% |
 | Shifted labels, likewise | | 100% | |
 
-We did not find why that one run missed. The job has about 70 rare rows and 100 updates, and a control had missed in part before.
+W1's own case still gave 100% at each of three seeds, with none of its 7,602 honest trips a run declined.
+
+We did not find why the run in bold missed. The job has about 70 rare rows and 100 updates, and a control had missed in part before.
 
 **Cost.** A field in `Hello` and in the snapshot. With no refresh, a sweep of the head for the answers' last tokens. A fault that spoils only the inside of a short answer still passes, as false text does.
