@@ -4,7 +4,7 @@
 
 **Cause.** The detector's products of integers are exact, but its other sums differ between processors in the last bit. Rounding to eight bits magnified that, until other words were taken for names.
 
-**Fix.** Those other steps run in double precision, and are rounded to single before each product. Of 244 windows of court opinions, 213 had other tags under AVX2 than under AVX-512, and now none has. The other processor was imitated with the variables in `benchmarks/pseudonyms/speed.py`. Arm has other integer kernels, and was not tried.
+**Fix.** Those other steps run in double precision, and are rounded to single before each product. Of 244 windows of court opinions, 213 had other tags under AVX2 than under AVX-512, and now none has. The first case now holds. The other processor was imitated with the variables in `benchmarks/pseudonyms/speed.py`. Arm has other integer kernels, and was not tried.
 
 **Test.** `test_the_detector_gives_the_same_without_vector_instructions`.
 

@@ -336,6 +336,17 @@ def test_a_share_of_much_added_text_is_held_out_too(office):
         assert folder.text(snapshots[1], seq) == folder.text(snapshots[2], seq)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only whole ones are held out")
+def test_a_few_long_added_documents_count_in_the_scores(office):
+    folder = Folder(office, KEEP_NAMES, 1)
+    folder.write(a="#$")
+    folder.open()
+    for name in "bcd":
+        lines = (f"Added line {n} of the long file {name} is about the roof.\n" for n in range(50))
+        (folder.data / f"{name}.txt").write_text("".join(lines))
+    assert "Added" in "".join(office.texts(folder.open(reread="changes"), held_out=[True]))
+
+
 def test_a_reread_follows_the_choice_of_columns(folder):
     folder.write(a="#$")
     (folder.data / "log.csv").write_text(
