@@ -9,8 +9,17 @@
 **Tests.** `test_merge_leak.py` attacks the broadcast, and shows that the same attack reads one that is not hidden.
 
 **Open.** With `optimizer = "sgd"` a victim's rare tokens rank at a mean percentile of 0.84, and with `adapter = "full"` at 0.67, where chance is 0.50 and luck reaches 0.61.
-`test_plain_sgd_and_whole_layers_show_no_rare_tokens_either` is expected to fail. No cure was built:
+`test_plain_sgd_and_whole_layers_show_no_rare_tokens_either` is expected to fail.
 
-- Evening and levelling would make SGD something other than the plain sum that it is there to be.
-- A whole matrix's change spans its inputs until a merge has many times more tokens than the model is wide. At 64 for each unit, phi-1_5 would need 131,000, and a small job's client block would never learn.
-  Left to try: that bound where the job is long enough, and a frozen client block where it is not.
+**Tried.** These are from `benchmarks/studies/merge_leak.py`, on pythia-14m with two client layers and sequences of 128, one run each. Its control is in brackets.
+
+| rule | tokens in a merge | mean percentile | in the top hundredth |
+|---|---|---|---|
+| SGD at rank 16, waiting four times as long as SOAP | 4,096 | 0.523 (0.494) | 0.9% (1.0) |
+| Whole layers, waiting for 64 tokens for each unit of width | 8,192 | 0.625 (0.490) | 7.0% (1.2) |
+| The same, evened and levelled | 8,192 | 0.645 (0.483) | 8.7% (1.0) |
+
+- **SGD: waiting hides the words, and was not kept.** The job's last 4,096 tokens or fewer would never reach the client block. SGD is the one setting in which an export can be solved for every micro-batch on both sides, and that check would then find some lost.
+  Left to try: hold the last full merge back, and step it together with the rest at the end. `Close` would have to say which merge is the last, and the leader does not know that yet.
+- **Whole layers: none of it hides them.** The best attack is on the MLP's second matrix, whose input is four times as wide.
+  Left to try: a step of low rank, in new random directions at each merge. It would learn less or add noise, and GPT-2 stores its matrices transposed.

@@ -21,4 +21,4 @@ The two prose offices then ended at 4.53 and 4.52, from 4.70 and 4.41, where pla
 Lowering the rate for short answers in every job mended this case too, but cost jobs that have nothing else: 93% exact answers in place of 98%, and 72% in [W3](bug-W3-offices-specialise.md)'s harder case.
 The prose offices still ran out of text at two thirds of the job.
 
-**Cost.** Overlap with rehearsal gives the shared layers less than the whole weight. A checkpoint's optimizers have a few more numbers, and older ones still load.
+**Cost.** Overlap with rehearsal gave the shared layers less than the whole weight, which was [mended too](bug-own-cuts-count-less.md#rehearsal). A checkpoint's optimizers have a few more numbers, and older ones still load.

@@ -1,6 +1,6 @@
 # With own cuts, micro-batches count less than once in the shared layers
 
-**Fixed** for own cuts, and **open** for rehearsal. It was the cost of [W2](bug-W2-merge-multiplies.md)'s fix.
+**Fixed,** for own cuts and then for rehearsal. It was the cost of [W2](bug-W2-merge-multiplies.md)'s fix.
 
 **Found by** the independent retest of the model.
 
@@ -23,5 +23,15 @@ At two seeds every answer was right, before and after. Unseen prose had a loss o
 
 **Cost.** Servers exchange two more numbers for each layer. A merge that waits has them in the checkpoint, and older checkpoints still load.
 
-**Still open.** A rehearsal's gradient is sized by the served trips' tokens and summed with the rest, so a job that rehearses still divides by the larger mean. That is from reading and a test, and was not measured on a job.
-Left to try, for lack of time: keep that gradient apart until the step. `test_short_answers_count_in_full_while_a_server_that_rehearses_runs_prose` is expected to fail.
+## Rehearsal
+
+**Cause.** A rehearsal's gradient was sized by the served trips' tokens and summed with the rest. So a job that rehearses still divided a merge by the larger mean, and 20 trips of one-token answers beside a page of prose weighed 0.04.
+
+**Fix.** A rehearsal's gradient for the client block is sized by trips, and kept apart on its server. When a merge steps, the servers sum it, and scale it by that merge's own tokens a trip.
+The server block's part is as it was.
+
+**Tests.** In `test_replica.py`, `test_short_answers_count_in_full_while_a_server_that_rehearses_runs_prose` was expected to fail and now passes. The two before it give the rehearsal exactly its share, with and without own cuts.
+
+**Afterwards.** W9's job of 32 offices rehearses, and [answered 98.3% exactly](bug-W9-too-few-updates.md). The weights in a real job of mixed offices were not solved for.
+
+**Cost.** In a job that rehearses, each step of the shared block has one more exchange of its gradient between servers. What has been rehearsed for a merge that waits is in no checkpoint, so a restart drops it. It holds no office's text.

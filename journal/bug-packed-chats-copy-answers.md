@@ -1,6 +1,6 @@
-# A small office's answer is often wrong, at a held-out loss near 0
+# A small office's answer was often wrong, at a held-out loss near 0
 
-**Open,** for lack of time: the cure changes the protocol and the attention kernels. It is what is left of [W3](bug-W3-offices-specialise.md).
+**Fixed.** It was what was left of [W3](bug-W3-offices-specialise.md).
 
 **Found by** the independent retest of the model.
 
@@ -23,12 +23,44 @@
 With one chat a sequence (`train.sequence_length=32`, `train.batch=32`), seed 1 gave 100 on all four.
 Four equal specialists held, and so did one niche office beside three general ones, at one seed each. pythia-70m with half the rows gave 90, against 87 shuffled.
 
-**Likely cause.** `records/packing.py` puts about 23 chats of one office in a sequence with no mask, so all but the first can copy the answer.
-The smallest office then has about eight chats that teach it. Held-out chats are packed alike, so the loss hides it.
-[The study of neighbours](chats-and-packing.md#do-neighbours-need-masking) saw only a delay, but it had no answer that was this rare at the start of a sequence.
+**Cause.** There were two.
 
-**To try.** A mask between chats: that study lists what it takes. One chat a sequence is the way round for a user, but the study found it far worse for the same trips, so it is no default.
-Scoring held-out chats one to a sequence would at least show the fault.
+1. About 23 chats of one office shared a sequence and saw each other, so all but the first could copy the answer. The smallest office then had about eight chats that taught it.
+   Held-out chats were packed alike, so the loss hid it. [The study of neighbours](chats-and-packing.md#do-neighbours-need-masking) saw only a delay, but it had no answer that was this rare.
+2. A [draft](drafts.md)'s head has 2,048 rows, so tensor 3 stayed long for an answer that was certain. Once the common answers were learnt, its rounding was most of the gradient, and SOAP stepped along that.
 
-**Test.** `test_an_answer_cannot_be_copied_from_the_chats_packed_before_it`, expected to fail. Eight chats with one answer have a summed loss of 86 when packed, and 172 alone.
-It shows the cause, and not the export's answers. `test_system_specialists.py` has one chat a sequence, so it does not cover this.
+**Fix.**
+
+1. The snapshot sets a spare bit in each chat's first token, and tensor 1 ends with a bit for each position. `learning/apart.py` cuts a pass at those marks, and runs chats of about one length together, as a batch.
+   The embedding, both blocks, the scores of a job and of `compare`, and `evaluate` all go by the marks.
+2. Both sides use the whole head for a draft that has chats.
+
+**Not chosen.**
+
+- A mask and restarted positions. Families pass masks in several ways, the C kernel would need one, and no mask stops a layer that mixes tokens by other means than attention.
+- One chat a sequence takes 23 times the trips here, and the study found it far worse for the same trips.
+
+**Tests.** `test_packed_neighbours.py` takes a snapshot through an office's and a server's real passes, in 15 families, and compares losses and gradients with stock peft on each chat alone.
+The async case of `test_system_specialists.py` has eight chats a sequence. It gave 100% in six runs of six, and 33 to 44% in three runs before.
+
+**Afterwards.** The smallest office's answer, in % right, with its mean loss in nats:
+
+| seed | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
+|---|---|---|---|---|---|---|---|---|
+| The first fix alone | 100, 0.008 | 100, 0.006 | 68, 0.287 | 98, 0.161 | 100, 0.015 | | | |
+| **Both** | 100, 0.001 | 100, 0.001 | 100, 0.001 | 100, 0.001 | 100, 0.001 | 100, 0.005 | 100, 0.002 | 100, 0.002 |
+| Plain training | 100 | 100 | 100 | 100 | 100 | | | |
+
+[W3](bug-W3-offices-specialise.md) and [W9](bug-W9-too-few-updates.md) have their own cases' scores. W3's harder case got worse.
+
+The other three answers were at 100% in every run. We first took the 68% for the price of nine micro-batches that each have one answer. But the same steps in one process gave 100% at every seed,
+with the codec too, and with a late client block. Only adding the draft's head raised the loss there, from 0.001 to a mean of 0.005.
+
+Each chat now has a [long row](massive-activations.md) of its own. With 22 chats in a sequence, the codec's bias in the server's gradient stayed within 2% on pythia-14m (cuts 1, 3 and 5) and SmolLM2-135M (1 and 15), by four draws each.
+
+**Cost.**
+
+- Tensor 1 has one more bit a position. Servers learn where each chat begins, in held-out text too. In training text the loss mask nearly told them already.
+- A pass of chats is several smaller ones, with up to an eighth of padding. A draft of chats sweeps the whole head twice more for each token of an answer, once at the office. The time that this takes was not measured.
+- The snapshot's format number stays. One that release 0.1.0 made has no marks, so its job goes on with the same tokens, and its chats still see each other.
+- Prose runs as before: its documents see those before them, and its drafts keep their noise, which text with a very low loss might show.

@@ -9,7 +9,9 @@ of this showed in the loss.
 
 ## Do neighbours need masking?
 
-The servers' attention is causal only, so a chat sees those before it in its sequence. The fear was
+This study's conclusion was wrong, and [chats are now run apart](bug-packed-chats-copy-answers.md).
+
+At first a chat saw those before it in its sequence. The fear was
 that a model copies the form of an answer from a neighbour, and never learns to give it alone.
 
 `benchmarks/studies/neighbours.py` makes that as easy as it can. Half of its chats ask for one odd
@@ -33,12 +35,8 @@ Each cell has two seeds.
 The copying is real, but it only delays. The first chat of each sequence has nobody to copy from,
 and teaches the form. By 100 sequences the difference is within the seeds', and one office has more
 text than that. The only way to isolate chats without a mask, one to a sequence, is far worse for
-the same trips. So chats are packed, and not masked. A job of a few dozen sequences would gain from
+the same trips. So chats were packed, and not masked. A job of a few dozen sequences would gain from
 a mask. Larger models were not measured, and they copy better.
-
-A mask would take: each sequence's boundaries beside tensor 1, which tells the servers every chat's
-length; positions and masks for each sequence in `learning/stack.py`, which computes them once for
-all; and a first key for each row in the attention kernels, whose C may not grow.
 
 ## Filling sequences
 

@@ -32,14 +32,15 @@ FIGURES: dict[str, Callable[[Tensor], float]] = {
 
 
 def rare_inputs(study: Study, rare: Tensor) -> dict[str, Tensor]:
-    """For each B, what it is given for each rare token: whitened, and of length 1."""
+    """What each matrix that learns is given for each rare token: whitened, and of length 1."""
     seen: dict[str, list[Tensor]] = defaultdict(list)
 
     def note(name: str, module: Projection, inputs: tuple[Tensor]) -> None:
-        assert module.down is not None
-        seen[name].append(inputs[0][:, -1].float() @ module.down.float().T)
+        last = inputs[0][:, -1].float()
+        seen[name].append(last if module.down is None else last @ module.down.float().T)
 
-    slots = [(name, slot[0]) for name, slot in study.lower._slots.items() if "lora_B" in name]
+    shapes = zip(study.learnt.layout.names, study.learnt.layout.shapes, strict=True)
+    slots = [(name, study.lower._slots[name][0]) for name, shape in shapes if len(shape) == 2]
     hooks = [module.register_forward_pre_hook(partial(note, name)) for name, module in slots]
     for part in rare.split(512):  # each after the same few words, since a first token is unusual
         ids = torch.cat([study.held_out[0, :3].expand(len(part), -1), part[:, None]], 1)
@@ -64,9 +65,10 @@ def moments(inputs: Tensor, matrix: Tensor) -> Iterator[tuple[str, Tensor]]:
 
 def scores(inputs: dict[str, Tensor], change: dict[str, Tensor]) -> dict[str, Tensor]:
     found: dict[str, Tensor] = defaultdict(lambda: torch.zeros(()))
-    for name, matrix in change.items():
-        kind, layer = name.split(".")[-3], next(x for x in name.split(".") if x.isdigit())
-        for moment, score in moments(inputs[name], matrix):
+    for name in inputs:
+        path = name.replace(".lora_B", "").split(".")
+        kind, layer = path[-2], next(x for x in path if x.isdigit())
+        for moment, score in moments(inputs[name], change[name]):
             for part in (f"{kind} {layer}", f"layer {layer}", f"every {kind}", "all"):
                 found[f"{moment}, {part}"] = found[f"{moment}, {part}"] + zscore(score)
     return found
