@@ -456,3 +456,29 @@ def test_the_wait_for_offices_after_a_resume_does_not_spend_the_limit():
     for now in range(63):
         leader.poll(now)
     assert (leader.seconds, leader.finished) == (10, False)
+
+
+HELD_OUT_CHANGED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no score compares")
+
+
+@pytest.mark.parametrize("held_out", ["same", pytest.param("other", marks=HELD_OUT_CHANGED)])
+def test_a_reread_in_mid_job_does_not_hide_a_ruin(held_out):
+    leader = leader_with(History(), 0, "a")
+    said = replace(hello(), per_epoch=9, held_out_digest="same")
+    leader.from_shard("server", Claim("a", 0, said), 0)
+    for number, loss in enumerate([9, 2]):
+        evaluate(leader, number, a=loss)
+    leader.from_shard("server", Release("a", leader.directory.accounts["a"]), 0)
+    said = replace(said, rereads=Rereads(("more",)), held_out_digest=held_out)
+    leader.from_shard("server", Claim("a", 1, said), 0)
+    leader.poll(0)
+    evaluate(leader, 2, a=4)
+    assert (leader.has_diverged, leader.history.best_checkpoint) == (True, 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like any other ruin")
+def test_offices_that_come_back_after_anothers_turn_do_not_end_the_job():
+    leader = leader_with(scored(History(), 0, 4, **at(3, "abcd")), 0, "abcd")
+    evaluate(leader, 1, a=1)
+    evaluate(leader, 2, **at(4, "bcd"))
+    assert not leader.has_diverged

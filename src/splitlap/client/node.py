@@ -323,6 +323,7 @@ class Office:
                 may_reread=bool(self.dialler.options.reread),
                 known_answer=self.learner.block.known_answer,
                 stops=self.learner.snapshot.manifest.stops,
+                held_out_digest=self.learner.snapshot.held_out_digest,
             )
         )
         reporter = asyncio.create_task(self._keep_reporting(channel))

@@ -82,6 +82,7 @@ class History(Struct, frozen=True):
     first: Scores = {}
     latest: Scores = {}
     best: Scores = {}
+    texts: dict[str, str] = {}  # the digest of what each office scored
     latest_is_open: bool = False  # it was scored on the way, or by few, so an ending asks again
     judged: int = -1  # the last checkpoint that enough offices could compare with the best
     rise: float = 0
@@ -132,6 +133,7 @@ class History(Struct, frozen=True):
             first=_but(self.first, gone),
             latest=_but(self.latest, gone),
             best=_but(self.best, gone),
+            texts=_but(self.texts, gone),
             ratios=_but(self.ratios, gone),
             rival=self.rival and self.rival.without(gone),
             gathered=replace(self.gathered, scores=_but(self.gathered.scores, gone)),

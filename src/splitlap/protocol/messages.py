@@ -57,6 +57,7 @@ class Hello(Message, frozen=True):
     may_reread: bool = False  # if its text is not what the ledger has, it wants that account
     # The tokens that end its answers, if each has one.
     stops: Annotated[tuple[Number, ...], Meta(max_length=256)] = ()
+    held_out_digest: Digest = ""
 
 
 class Want(Message, frozen=True):

@@ -80,9 +80,15 @@ class Evaluator:
             self._stage, self.due_at = None, now
 
     def forget(self, client: str) -> None:
+        """After a reread, unless that left its held-out text as it was."""
+        if (text := self.history.texts.get(client)) and text == self._text_of(client):
+            return
         self.history = self.history.without(client)
         self._caught_up.discard(client)
         self._outdated.add(client)
+
+    def _text_of(self, client: str) -> str:
+        return self.directory.held_out_digests.get(client, "")
 
     def note_release(self, client: str, now: float) -> None:
         self._asked.discard(client)
@@ -213,6 +219,8 @@ class Evaluator:
     def _gather(self, record: Record, part: t.Scored, now: float) -> None:
         if not self._outdated.isdisjoint(part.scores):
             return
+        texts = {client: self._text_of(client) for client in part.scores}
+        self.history = replace(self.history, texts=self.history.texts | texts)
         if self._catching_up and self.history.began_untrained:
             self.history = self.history.with_first(part.scores)
         else:
