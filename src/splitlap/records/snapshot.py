@@ -97,7 +97,7 @@ class Snapshot:
         self.held_out = -(-len(self._held) // self.recipe.micro_batch)
         rows, width = manifest.rows, self.recipe.sequence_length + 1
         self.rows = np.frombuffer(self._content, "<u4", rows * width).reshape(rows, width)
-        self.held_out_digest = hashlib.sha256(self.rows[self._held]).hexdigest()[:16]
+        self.held_out_digest = hashlib.sha256(self.rows[self._held].tobytes()).hexdigest()[:16]
 
     @classmethod
     def load(cls, node_dir: Path) -> "Snapshot":
