@@ -4,15 +4,25 @@
 
 **Cause.** Between merges, which followed the clock, each office's own copy of the client block learnt to tell the servers its answer. The export had a mean of those copies that the server block had never met.
 
-**Fix.** In 0.2.0 the servers step the shared block on summed gradients, [every few versions](merges.md). An office's own steps are a twentieth as long, and each merge undoes them. That was kept.
+**Fix.** In 0.2.0 the servers step the shared block on summed gradients, [every few versions](merges.md). An office's own steps were a twentieth as long, and each merge undoes them. They are now shorter still.
 
 **Test.** `test_system_specialists.py` is the harder case, in which 40% of the key words are random. It gave 100% in three runs. With whole own steps and no merges between checkpoints, as released, it gave 34%.
-It has since been put in lockstep, with a fixed merge period, so that a machine's load changes only the rounding. The rows and the bar of 80% are the same. It gives 100%, and 33% with the release's rule.
-So no test now runs this task in overlap.
+It was then put in lockstep, with a fixed merge period, so that a machine's load changes only the rounding. The rows and the bar of 80% are the same. It gives 100%, and 33% with the release's rule.
+A second case runs in overlap, with packed chats.
 
 **Afterwards.** The first case needed pseudonyms off, and the export asked through its chat template. Without the template it gave 0 to 100%, which shows nothing about this bug.
 With the template it gave 100% at each of three seeds, and in sync mode.
-The harder case, at 4,000 rows an office and sequences of 512, gave 89, 89, 93 and 99% in four runs, where plain training on sequences of 128 gives 100%. The likely reason is that a sequence then holds 22 rows with one answer,
-so all but the first can [copy it from a neighbour](chats-and-packing.md#do-neighbours-need-masking). At most eight rows a sequence gave 98% in one run, which is within that spread, so it was not kept. Offices of unequal size [fare worse](bug-packed-chats-copy-answers.md). Left to try: a mask between chats.
+The harder case, at 4,000 rows an office and sequences of 512, gave 89, 89, 93 and 99% in four runs, where plain training on sequences of 128 gives 100%. A sequence then holds 22 rows with one answer, which [copied it from each other](bug-packed-chats-copy-answers.md).
+
+**Own steps, again.** With chats run apart, the first case still gave 100% at three seeds, but the harder one fell to 75, 75 and 81%. The same steps in one process, with no own copies, gave 100%.
+Copying had hidden what was left of the first cause: a twentieth of a step still told the servers an office's answer.
+
+| an own step's share of the rate | right, % | held-out loss; the least possible is about 0.47 |
+|---|---|---|
+| A twentieth | 75, 75, 81 | 0.600 in the last |
+| **A two-hundredth** | 100, 100 (seeds 1 and 2) | 0.492, 0.501 |
+| None, which the design does not allow | 100 | 0.485 |
+
+`test_an_offices_own_step_is_short_and_turns_with_the_gradient` holds the share. No quick test shows its effect: the case takes 100 s. The effect on prose was not measured, nor were the other cases run again.
 
 **Cost.** Lockstep waits one more round trip for each merge.

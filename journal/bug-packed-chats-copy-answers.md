@@ -51,7 +51,7 @@ The async case of `test_system_specialists.py` has eight chats a sequence. It ga
 | **Both** | 100, 0.001 | 100, 0.001 | 100, 0.001 | 100, 0.001 | 100, 0.001 | 100, 0.005 | 100, 0.002 | 100, 0.002 |
 | Plain training | 100 | 100 | 100 | 100 | 100 | | | |
 
-[W3](bug-W3-offices-specialise.md) and [W9](bug-W9-too-few-updates.md) have their own cases' scores. W3's harder case got worse.
+[W3](bug-W3-offices-specialise.md) and [W9](bug-W9-too-few-updates.md) have their own cases' scores. W3's harder case got worse, until an office's own steps were shortened. The runs here are from before that.
 
 The other three answers were at 100% in every run. We first took the 68% for the price of nine micro-batches that each have one answer. But the same steps in one process gave 100% at every seed,
 with the codec too, and with a late client block. Only adding the draft's head raised the loss there, from 0.001 to a mean of 0.005.
