@@ -260,6 +260,7 @@ def test_the_shared_rule_is_what_the_journal_describes():
 
 
 def test_a_torch_optimizer_steps_as_it_would_alone_and_resumes(monkeypatch):
+    parts.correction("refresh")  # cached, so that the stand-in loads only the optimizer
     monkeypatch.setattr(parts, "load", lambda kind, name: torch.optim.AdamW)
     layout, weights = Layout(("up",), ((6, 4),)), torch.randn(24)
     theirs = torch.optim.AdamW([reference := weights.clone()])
