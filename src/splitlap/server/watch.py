@@ -84,10 +84,11 @@ class Witness:
             copy = None
         self._written = self._latest = copy
         self.record: RegistryCopy | None = None  # the latest with its strays, written or not
-        self._newest = Commit()
+        self.newest = Commit()
+        self._revision, self._noted_at = 0, -math.inf
         self._endpoints: tuple[str, ...] = ()
         if copy:
-            self._newest = copy.commit
+            self.newest = copy.commit
             self._endpoints = copy.endpoints if copy.invite == self._invite else ()
             server.roster.remember(copy.members.values())
         self._learnt_at = -LEARN_SECONDS
@@ -119,6 +120,7 @@ class Witness:
             return read_job(self.registry)
 
     def read_commit(self) -> tuple[Commit, int]:
+        asked_at = time.monotonic()
         commit, revision = self._read_any_commit()
         if (commit.job, commit.turn) != (self.registry.job, self._turn):  # away and back counts too
             raise JobChanged
@@ -127,7 +129,7 @@ class Witness:
             if [x.commit.position for x in now] != [x.commit.position for x in self.other_jobs]:
                 raise JobChanged
             self._resumed_at = commit.resumed_at
-        self.note_commit(commit)
+        self.note_commit(commit, revision, asked_at)
         return commit, revision
 
     def _read_any_commit(self, jobs: Sequence[KeptJob] = ()) -> tuple[Commit, int]:
@@ -135,7 +137,7 @@ class Witness:
         registry = self._server.registry
         if (owner := registry.get(keys.OWNER_KEY)) and owner.value.decode() != self._cluster:
             raise RegistryUnavailable("it now belongs to another cluster")
-        seen = self._newest  # before the read, so that a commit made meanwhile is no alarm
+        seen = self.newest  # before the read, so that a commit made meanwhile is no alarm
         commit, revision = read_commit(registry)
         if commit.position < seen.position:
             self._warn(seen)
@@ -158,16 +160,18 @@ class Witness:
         word = msgspec.json.encode(ahead).decode()
         self._server.registry.hold(AHEAD_LEASES + self._server.name, word, AHEAD_SECONDS)
 
-    def note_commit(self, commit: Commit) -> None:
+    def note_commit(self, commit: Commit, revision: int, asked_at: float) -> None:
+        """Revisions order only calls that overlapped, since a new registry counts afresh."""
         with self._noting:
-            if commit.position >= self._newest.position:
-                self._newest = commit
+            is_overtaken = asked_at <= self._noted_at and revision < self._revision
+            if commit.position >= self.newest.position and not is_overtaken:
+                self.newest, self._revision, self._noted_at = commit, revision, time.monotonic()
 
     def keep(self, job: Job, roster: RosterView, dismissed: frozenset[str]) -> None:
         """Returns at once."""
         self._latest = RegistryCopy(
             cluster=self._cluster,
-            commit=self._newest,
+            commit=self.newest,
             job=job,
             members=roster.members,
             dismissed=dismissed,
@@ -235,6 +239,9 @@ class Watch:
             0,
         )  # as this server last read it to change it
         self._threads = ThreadPoolExecutor(3, "registry")
+        self._looks = ThreadPoolExecutor(1, "registry-look")  # so that none undoes a later one
+        self._looked_from = -math.inf  # when the last one that succeeded began
+        self._showing = threading.Lock()
         self._disk = ThreadPoolExecutor(1, "registry-copy")  # a slow disk delays nothing else
         self._unpublished: dict[str, bytes] = {}
         self._published: dict[str, bytes] = {}
@@ -245,7 +252,14 @@ class Watch:
         self._first_look()
 
     async def look(self) -> None:
-        await asyncio.wrap_future(self._threads.submit(self._look))
+        """Afterwards the view is at least as new as this call."""
+        asked_at = time.monotonic()
+
+        def unless_done_since() -> None:
+            if self._looked_from <= asked_at:
+                self._look()
+
+        await asyncio.wrap_future(self._looks.submit(unless_done_since))
 
     async def confirmed_commit(self) -> Commit:
         """Read now. Raises `RegistryUnavailable`, also if this process's job is not current."""
@@ -320,7 +334,7 @@ class Watch:
 
     async def swap(self, commit: Commit, unless: Callable[[], bool] = lambda: False) -> None:
         """The commit. It fails if anyone else has changed the record since this server last did."""
-        commit = commit.after(self.own_commit)
+        commit, asked_at = commit.after(self.own_commit), time.monotonic()
         try:
             while True:
                 try:
@@ -336,10 +350,9 @@ class Watch:
             self.unwritten = ""
         if revision is None:
             return
-        self.own_commit = self.commit = commit
-        self._own_revision = revision
-        self._witness.note_commit(commit)
-        self._witness.keep(self.job, self.roster, self.dismissed)
+        self.own_commit, self._own_revision = commit, revision
+        self._witness.note_commit(commit, revision, asked_at)
+        self._show_commit()
         self.publish(keys.HEAD_FILE, commit)
 
     async def end(self, job: Job, commit: Commit, final: Status) -> None:
@@ -401,15 +414,15 @@ class Watch:
             raise UserError(self.server.roster.objection(identity))
 
     def _look(self) -> None:
+        began = time.monotonic()
         try:
             self._witness.learn_endpoints()
-            commit = self._witness.read_commit()[0]  # first, lest it write to another's registry
+            self._witness.read_commit()  # first, lest it write to another's registry
             name = self.server.name
             place = self.registry.hold(keys.ALIVE_LEASES + name, self._place, ALIVE_SECONDS)
             if place != self._place:
                 raise NameTaken(f"{name!r} also runs in {printable(place)}. Stop one of the two.")
-            job = self._witness.read_job()
-            self.commit, self.job, self.roster = commit, job, self.server.roster.read()
+            self.job, self.roster = self._witness.read_job(), self.server.roster.read()
             self.dismissed = keys.read_dismissed(self.registry)
             self.not_awaited = self.dismissed | self._expired()
             self.stop_requested = self.registry.get(keys.STOP_KEY) is not None
@@ -419,8 +432,14 @@ class Watch:
         except RegistryUnavailable as error:
             self.obstacle = f"Nothing is being saved: the registry cannot be used ({error})."
             raise
-        self.obstacle, self.seen_at = "", time.monotonic()
-        self._witness.keep(self.job, self.roster, self.dismissed)
+        self._show_commit()
+        self.obstacle, self.seen_at, self._looked_from = "", time.monotonic(), began
+
+    def _show_commit(self) -> None:
+        """The newest, which need not be the one that the caller has read or written."""
+        with self._showing:
+            self.commit = self._witness.newest
+            self._witness.keep(self.job, self.roster, self.dismissed)
 
     def _expired(self) -> set[str]:
         """The offices that cannot come without a new invite."""

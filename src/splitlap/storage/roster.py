@@ -138,6 +138,7 @@ class Roster:
         )
 
     def read(self) -> RosterView:
+        doubted = set(self._doubted)  # a later doubt may be of a change that this read misses
         marker = self._registry.get(_CHANGES)
         seen, seen_at, view = self._scanned
         if marker != seen or time.monotonic() - seen_at > _RESCAN_SECONDS:
@@ -147,8 +148,13 @@ class Roster:
                 with ThreadPoolExecutor(_WRITERS) as writers:
                     list(writers.map(self._write_back, forgotten))
                 self._mark_change()
-            self._scanned = (marker, time.monotonic(), view)
-        self._doubted = set()
+            with self._learning:
+                if self._known == view.members:
+                    self._scanned = (marker, time.monotonic(), view)
+                else:  # another thread has learnt more meanwhile
+                    view = RosterView(dict(sorted(self._known.items())))
+                    self._scanned = (None, -_RESCAN_SECONDS, view)
+        self._doubted -= doubted
         return view
 
     def doubt(self, told: Iterable[Member]) -> set[str]:
@@ -168,8 +174,9 @@ class Roster:
     def remember(self, members: Iterable[Member]) -> dict[str, Member]:
         """Merges in another copy of this roster, which the next `read` passes on."""
         known = self._learn(members)
-        if known != self._scanned[2].members:
-            self._scanned = (None, -_RESCAN_SECONDS, self._scanned[2])
+        with self._learning:
+            if known != self._scanned[2].members:
+                self._scanned = (None, -_RESCAN_SECONDS, self._scanned[2])
         return known
 
     def last_read(self) -> RosterView:
