@@ -21,7 +21,15 @@ from splitlap.protocol.status import Status
 from splitlap.server.enrol import open_server
 from splitlap.server.watch import GenerationOver, JobChanged, Watch
 from splitlap.storage.checkpoints import CheckpointStore, seal
-from splitlap.storage.commit import HEAD_KEY, Commit, Kept, read_commit, read_dismissed, read_job
+from splitlap.storage.commit import (
+    HEAD_KEY,
+    Commit,
+    Kept,
+    Verdict,
+    read_commit,
+    read_dismissed,
+    read_job,
+)
 from splitlap.storage.files import encode_sealed, read_sealed
 from splitlap.storage.jobs import JobRegistry, add_job, job_folder, move_on
 from splitlap.storage.registry import RegistrySettings, RegistryUnavailable
@@ -334,6 +342,24 @@ def test_a_backup_keeps_what_it_had_of_a_job_whose_servers_are_away(cluster, mon
     lose(cluster)
     recovered(BACKUP)
     assert read_dismissed(JobRegistry(cluster.shared, "1")) == {"office"}
+
+
+@pytest.mark.parametrize("has_moved_on", [False, True])
+def test_a_backup_that_cannot_get_the_best_checkpoint_says_so_and_keeps_the_last_best(
+    cluster, monkeypatch, has_moved_on
+):
+    commit(cluster, first := write(S0, 1))
+    back_up(monkeypatch, S0)
+    best, last = write(S1, 4), write(S0, 9)
+    commit(cluster, best, last, verdict=Verdict(last.reference, 4, 9, 9), final=ENDED)
+    if has_moved_on:
+        next_job(cluster, 2)
+    with pytest.raises(UserError, match="checkpoint 4 of job 1"):
+        back_up(monkeypatch, S0)
+    assert control.kept_checkpoints(BACKUP, 1) == [1, 9]
+    assert Folders([BACKUP]).files(first.reference) and Folders([BACKUP]).files(last.reference)
+    back_up(monkeypatch, S0, S1)
+    assert control.kept_checkpoints(BACKUP, 1) == [4, 9]
 
 
 def test_a_backup_can_be_restored_into_a_registry_that_outlived_the_servers(cluster, monkeypatch):

@@ -1,5 +1,7 @@
 import contextlib
+import errno
 import hashlib
+import itertools
 import json
 import os
 from pathlib import Path
@@ -144,6 +146,26 @@ def test_every_file_and_folder_is_synced_and_the_name_last(store, tmp_path, monk
     before_the_name = [tmp_path, store.path(REFERENCE), *store.path(REFERENCE).iterdir()]
     assert {(path.stat().st_ino, False) for path in before_the_name} <= set(synced)
     assert synced[-1] == (store.folder.stat().st_ino, True)
+
+
+def test_after_any_failed_sync_no_copy_counts_and_the_next_write_syncs_all(tmp_path, monkeypatch):
+    def fsync(file):
+        synced.append(os.readlink(f"/proc/self/fd/{file}"))
+        if len(synced) == failing:
+            raise OSError(errno.EIO, "Input/output error")
+
+    monkeypatch.setattr(os, "fsync", fsync)
+    for failing in itertools.count(1):
+        (folder := tmp_path / str(failing)).mkdir()
+        store, synced = CheckpointStore(folder / "checkpoints"), []
+        with contextlib.suppress(OSError):
+            store.write(REFERENCE, FILES)
+            assert len(synced) == failing - 1 > len(FILES)
+            break
+        assert not store.names()
+        store.write(REFERENCE, FILES)
+        del synced[failing - 1]
+        assert {str(folder), str(store.folder)} <= set(synced) and store.has(REFERENCE)
 
 
 def test_pruning_spares_the_kept_and_what_may_yet_commit(store):

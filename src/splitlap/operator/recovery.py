@@ -61,10 +61,10 @@ def back_up(folder: Path, out: Path) -> Commit:
                 raise UserError(f"the backup in {out} is newer than the registry. {keys.RECOVER}")
             if not others:
                 choose(commit.checkpoints, None, folder)
-            commit = _with_copies(folder, out, commit, earlier)
-            if not (missing := _missing(out, commit)):
+            whole, commit = commit, _with_copies(folder, out, commit, earlier)
+            if not _missing(out, whole, _wanted):
                 break
-        else:
+        if missing := _missing(out, commit):
             raise UserError(
                 f"no good copy of checkpoint {missing[-1].number} can be reached. Start the "
                 "servers that hold it, and run this again."
@@ -91,6 +91,13 @@ def back_up(folder: Path, out: Path) -> Commit:
                 f"no good copy of job {job_number(lacking[-1])}'s model can be reached. {out} has "
                 "all else, and what it had of that job. Start the servers, and run this again."
             )
+        for each in whole, *(other.commit for other in others):
+            for reference in _missing(out, each, _wanted):
+                raise UserError(
+                    f"no good copy of checkpoint {reference.number} of job {job_number(each.job)} "
+                    f"can be reached. {out} has the job's model, and the older checkpoints that it "
+                    "had. Start the servers, and run this again."
+                )
     return commit
 
 
@@ -101,14 +108,14 @@ def _store(out: Path, commit: Commit) -> CheckpointStore:
 def _with_copies(folder: Path, out: Path, commit: Commit, earlier: RegistryCopy | None) -> Commit:
     """Copies the best checkpoint, the oldest, and the job's own.
 
-    Those last stay listed even if they cannot be had, and so then does all that `earlier` listed.
+    Those last stay listed even if they cannot be had. If any cannot, so does all that `earlier`
+    listed.
     """
     own = [x for x in commit.checkpoints if x.reference in _needed(commit)]
-    best = [x for x in commit.checkpoints if x.reference.number == commit.best]
-    # In a job of release 0.1.0, the oldest may be the best.
-    wanted = {*own, *best, *commit.checkpoints[:1]}
+    # The oldest first, since it is the next to be pruned.
+    wanted = [x for x in commit.checkpoints if x.reference in _wanted(commit)]
     kept = {each for each in wanted if _fetch(folder, each, _store(out, commit))}
-    if earlier and not kept.issuperset(own):
+    if earlier and own and len(kept) < len(wanted):
         before = [x.commit for x in earlier.jobs if x.commit.job == commit.job]
         kept |= {
             each
@@ -128,8 +135,16 @@ def _needed(commit: Commit) -> list[Reference]:
     return [each for each in (commit.start, commit.preferred, commit.newest) if each]
 
 
-def _missing(out: Path, commit: Commit) -> list[Reference]:
-    return [each for each in dict.fromkeys(_needed(commit)) if not _store(out, commit).has(each)]
+def _wanted(commit: Commit) -> list[Reference]:
+    """In a job of release 0.1.0, the oldest may be the best."""
+    kept = [each.reference for each in commit.checkpoints]
+    return [*kept[:1], *(each for each in kept if each.number == commit.best), *_needed(commit)]
+
+
+def _missing(
+    out: Path, commit: Commit, among: Callable[[Commit], list[Reference]] = _needed
+) -> list[Reference]:
+    return [each for each in dict.fromkeys(among(commit)) if not _store(out, commit).has(each)]
 
 
 def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None) -> Commit:

@@ -51,9 +51,7 @@ class ServerIdentity:
 
     async def ask_peer(self, address: str, endpoints: bool = False) -> peers.TellKnown:
         """It is empty if that server does not answer."""
-        request, seconds = peers.AskKnown(endpoints), peers.CENSUS_SECONDS
-        told = await peers.ask(address, self.credentials, request, seconds, peers.KNOWN_PATH)
-        return told if isinstance(told, peers.TellKnown) else peers.TellKnown([], ())
+        return await peers.ask_known(address, self.credentials, endpoints)
 
     async def ask_endpoints(self) -> list[str]:
         answers = await asyncio.gather(*(self.ask_peer(at, True) for at in self.first_peers))
@@ -61,13 +59,8 @@ class ServerIdentity:
 
     def heard_endpoints(self, by_address: dict[str, peers.TellKnown]) -> list[str]:
         """etcd's members, by the word of those servers and of callers, unless they are revoked."""
-        by_source = by_address | self.overheard
-        members = [*self.roster.remember(()).values()]
-        members += [member for told in by_source.values() for member in told.members]
-        claims = {each for member in members for each in member.revocations}
-        signed = [each for each in claims if each.is_signed_by(self.credentials.root)]
-        revoked = {source for each in signed for source in (each.address, each.serial)}
-        return [x for at, told in by_source.items() if at not in revoked for x in told.endpoints]
+        members = self.roster.remember(()).values()
+        return peers.believed_endpoints(by_address | self.overheard, members, self.credentials)
 
     async def has_its_address(self) -> bool:
         return (await self.ask_peer(self.address)).process == self.sightings.process
@@ -144,7 +137,7 @@ async def serve(
             channel.send(Servers(list(roster.servers.values()), roster.revocations))
         elif channel.path == peers.KNOCK_PATH and channel.peer.role == "server":
             await peers.answer_knock(channel)
-        elif channel.path == peers.KNOWN_PATH and channel.peer.role == "server":
+        elif channel.path == peers.KNOWN_PATH and channel.peer.role in ("server", "operator"):
             await _tell_known(channel, server)
         elif channel.peer.role == "invite" or channel.path == ENROL_PATH:
             await _serve_enrolment(channel, server)

@@ -104,7 +104,7 @@ class TellCopies(Message, frozen=True):
 
 
 class AskKnown(Message, frozen=True):
-    """From a server that cannot reach the registry."""
+    """From a server or an operator that cannot reach the registry."""
 
     endpoints: bool
 
@@ -182,6 +182,22 @@ async def ask(
                 channel.send(request)
                 return await Reader(channel).receive()
     return None
+
+
+async def ask_known(address: str, credentials: Credentials, endpoints: bool) -> TellKnown:
+    told = await ask(address, credentials, AskKnown(endpoints), CENSUS_SECONDS, KNOWN_PATH)
+    return told if isinstance(told, TellKnown) else TellKnown([], ())
+
+
+def believed_endpoints(
+    by_source: Mapping[str, TellKnown], known: Iterable[Member], credentials: Credentials
+) -> list[str]:
+    """A source is an address or a serial. One that anybody shows as revoked is passed over."""
+    members = [*known, *(member for told in by_source.values() for member in told.members)]
+    claims = {each for member in members for each in member.revocations}
+    signed = [each for each in claims if each.is_signed_by(credentials.root)]
+    revoked = {source for each in signed for source in (each.address, each.serial)}
+    return [x for at, told in by_source.items() if at not in revoked for x in told.endpoints]
 
 
 async def tell(addresses: Iterable[str], credentials: Credentials, news: TellKnown) -> None:

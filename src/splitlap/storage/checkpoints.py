@@ -102,9 +102,10 @@ class CheckpointStore:
             make_folder(self.folder)
             for leftover in self.folder.glob(f"{PARTIAL}*"):  # of a crash
                 shutil.rmtree(leftover, ignore_errors=True)
-            if not self.has(reference):
+            if self.has(reference):
+                sync_folder(self.folder)
+            else:
                 self._publish(self.path(reference), files)
-            sync_folder(self.folder)
 
     def read(self, reference: Reference) -> dict[str, bytes]:
         copy = self.path(reference)
@@ -160,6 +161,10 @@ class CheckpointStore:
             for name, data in files.items():
                 write_file(partial / name, data)
             partial.rename(copy)
+            sync_folder(self.folder)
+        except OSError:
+            shutil.rmtree(copy, ignore_errors=True)  # or it would count as durably stored
+            raise
         finally:
             shutil.rmtree(partial, ignore_errors=True)
 

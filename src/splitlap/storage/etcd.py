@@ -13,7 +13,8 @@ from typing import Any
 
 from msgspec import Struct
 
-from splitlap.storage.etcd_gateway import Gateway
+from splitlap.storage.commit import JOB_KEY, OWNER_KEY
+from splitlap.storage.etcd_gateway import MEMBER_LIST, Gateway
 from splitlap.storage.registry import Entry, RegistrySettings, RegistryUnavailable
 
 RECEIPT_SECONDS = 60
@@ -63,8 +64,10 @@ class MemberList(Struct):
 
 class EtcdRegistry:
     def __init__(self, settings: RegistrySettings) -> None:
-        self._gateway = Gateway(settings)
         self._entries = f"{settings.prefix}entries/".encode()
+        # Only `init` and `recover` make these. Release 0.1.0 named no owner.
+        marks = [self._entries + key.encode() for key in (OWNER_KEY, JOB_KEY)]
+        self._gateway = Gateway(settings, marks)
         self._leases = f"{settings.prefix}leases/".encode()
         self._receipts = f"{settings.prefix}receipts/".encode()
 
@@ -137,11 +140,14 @@ class EtcdRegistry:
         if known:
             self._gateway.use(known)
         with contextlib.suppress(RegistryUnavailable):
-            self._gateway.use([url for member in self.members() for url in member.urls])
+            urls = [url for member in self.members() for url in member.urls]
+            if self._gateway.has_met_empty:  # the real members may only be out of reach
+                urls += self._gateway.endpoints
+            self._gateway.use(urls)
         return self._gateway.endpoints
 
     def members(self) -> list[EtcdMember]:
-        return self._gateway.call("cluster/member/list", {}, MemberList, check_quorum=True).members
+        return self._gateway.call(MEMBER_LIST, {}, MemberList, check_quorum=True).members
 
     def _read(self, name: bytes) -> Pair | None:
         return next(iter(self._call("kv/range", key=name).kvs), None)

@@ -1,12 +1,14 @@
 """Calls to etcd's JSON gateway, each tried on one member after another."""
 
 import http.client
+import math
 import os
 import select
 import ssl
 import time
 from collections import defaultdict
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from ipaddress import ip_address
 from typing import Any, TypeVar
@@ -25,14 +27,44 @@ MEMBER_SECONDS = 2
 SLOW_SECONDS = 0.4  # for one call. To take the leader's lease and renew it takes six.
 SHUNNED_SECONDS = 30
 IDLE_SECONDS = 5
+UNRIVALLED_SECONDS = 5
 ANSWER_LIMIT = 256 << 20
 ANY_READ = msgspec.json.encode({"key": b"\0"})
+MEMBER_LIST = "cluster/member/list"  # a member answers it with no quorum
+FAILURES = OSError, http.client.HTTPException, msgspec.DecodeError
+
+
+class _Origin(msgspec.Struct, frozen=True):
+    cluster_id: int = 0
+    member_id: int = 0
+    revision: int = 0
+
+
+class _Member(msgspec.Struct, rename={"id": "ID"}):
+    id: int = 0
+
+
+class _Reply(msgspec.Struct):
+    """Of any method. A stream's is wrapped in `result`."""
+
+    header: _Origin = _Origin()
+    result: "_Reply | None" = None
+    count: int = 0
+    members: list[_Member] = []
+
+
+def _decode(reply: bytes, kind: type[Answer]) -> Answer:
+    # Not strict, because the gateway writes 64-bit numbers as strings.
+    return msgspec.json.decode(reply, type=kind, strict=False)
 
 
 class Gateway:
     """A call has its connection to itself, and a fork never takes up its parent's."""
 
-    def __init__(self, settings: RegistrySettings) -> None:
+    def __init__(self, settings: RegistrySettings, marks: Sequence[bytes] = ()) -> None:
+        """An etcd that has none of the keys `marks` is empty."""
+        self._marks, self._home = marks, _Origin()  # the last answer of one that is not
+        self._unrivalled = "", -math.inf  # an empty one's endpoint, and until when
         self.endpoints = self._given = settings.endpoints
         self._tls_given = bool(settings.ca or settings.certificate)
         self._tls = _tls_context(settings)
@@ -65,19 +97,58 @@ class Gateway:
             try:
                 if check_quorum:
                     self._post(endpoint, "kv/range", ANY_READ)
-                began = time.monotonic()
+                began, home = time.monotonic(), self._home
                 reply = self._post(endpoint, method, body)
-                # Not strict, because the gateway writes 64-bit numbers as strings.
-                decoded = msgspec.json.decode(reply, type=answer, strict=False)
-            except (OSError, http.client.HTTPException, msgspec.DecodeError) as error:
+                seconds, decoded = time.monotonic() - began, _decode(reply, answer)
+                self._require_no_stray(endpoint, _decode(reply, _Reply), home)
+            except FAILURES as error:
                 problems.append(f"{endpoint}: {error}")
                 self._slow[endpoint] = MEMBER_SECONDS, time.monotonic()
             else:
-                seconds = time.monotonic() - began
                 self._slow[endpoint] = seconds * (seconds > SLOW_SECONDS), time.monotonic()
                 self._first = endpoint
                 return decoded
         raise RegistryUnavailable(f"no etcd member answered ({'; '.join(problems)})")
+
+    @property
+    def has_met_empty(self) -> bool:
+        """Whether a recent answer may have come from an empty etcd."""
+        return time.monotonic() < self._unrivalled[1] + UNRIVALLED_SECONDS
+
+    def _require_no_stray(self, endpoint: str, reply: _Reply, home: _Origin) -> None:
+        """A member that lost its disk may come back as an etcd of its own, with a quorum of one.
+
+        It has the old id if it founded the real one. An empty etcd is also how a recovery begins,
+        so it counts for as long as no other answers.
+        """
+        origin = (reply.result or reply).header
+        if origin.cluster_id == home.cluster_id and origin.revision >= home.revision:
+            self._home = origin
+            return
+        for key in self._marks:
+            if (mark := self._ask(endpoint, "kv/range", key=key, count_only=True)).count:
+                self._home = mark.header
+                return
+        if endpoint == self._unrivalled[0] and time.monotonic() < self._unrivalled[1]:
+            return
+        listed = self._ask(endpoint, MEMBER_LIST).members
+        fellows = {(origin.cluster_id, each.id) for each in listed}
+        others = [each for each in self.endpoints if each != endpoint]
+        with ThreadPoolExecutor(len(others) + 1) as threads:
+            for other, theirs in zip(others, threads.map(self._origin_of, others), strict=True):
+                if theirs and (theirs.cluster_id, theirs.member_id) not in fellows:
+                    raise http.client.HTTPException(
+                        f"it is empty, and belongs to another etcd than {other}"
+                    )
+        self._unrivalled = endpoint, time.monotonic() + UNRIVALLED_SECONDS
+
+    def _origin_of(self, endpoint: str) -> _Origin | None:
+        with suppress(*FAILURES):
+            return self._ask(endpoint, MEMBER_LIST).header
+        return None
+
+    def _ask(self, endpoint: str, method: str, **request: Any) -> _Reply:
+        return _decode(self._post(endpoint, method, msgspec.json.encode(request)), _Reply)
 
     def _in_order(self) -> list[str]:
         """The member that answered last, unless it was slow and another may be quicker."""

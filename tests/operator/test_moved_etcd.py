@@ -1,0 +1,135 @@
+"""The addresses of etcd that a node knows lead nowhere, or to another etcd."""
+
+import asyncio
+import shutil
+import time
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+from ports import reserved_address
+
+from splitlap.errors import UserError
+from splitlap.job import Job, Model
+from splitlap.lab.etcd import LocalEtcd
+from splitlap.lab.network.base import loopback_hosts
+from splitlap.operator import control
+from splitlap.operator.cluster import init_cluster
+from splitlap.server import peers
+from splitlap.server.enrol import open_server, serve
+from splitlap.storage import etcd_gateway
+from splitlap.storage.commit import JOB_KEY
+from splitlap.storage.registry import RegistryUnavailable, open_registry
+from splitlap.wire.sockets import split_address
+
+JOB, CLUSTER = Job(Model("m")), Path("cluster")
+
+
+@pytest.fixture(autouse=True)
+def in_own_folder(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+
+def until(call):
+    while True:
+        try:
+            if result := call():
+                return result
+        except RegistryUnavailable:
+            pass
+        time.sleep(0.05)
+
+
+def change_flags(etcd, member, *flags):
+    """Of two flags with one name, etcd takes the last."""
+    command = etcd.command
+    etcd.command = lambda each: [*command(each), *(flags if each == member else ())]
+
+
+def alone(etcd):
+    change_flags(etcd, 0, "--initial-cluster=member-0=unix://peer:0")
+
+
+def grow(etcd):
+    """From member 0 alone. The others join one by one, so the id is that of the first."""
+    alone(etcd)
+    etcd.start(0)
+    etcd.wait_until_ready()
+    gateway = etcd_gateway.Gateway(etcd.settings)
+    for member in 1, 2:
+        request = {"peerURLs": [f"unix://peer:{member}"]}
+        until(lambda request=request: gateway.call("cluster/member/add", request, dict))
+        members = ",".join(f"member-{each}=unix://peer:{each}" for each in range(member + 1))
+        flags = f"--initial-cluster={members}", "--initial-cluster-state=existing"
+        change_flags(etcd, member, *flags)
+        etcd.start(member)
+        until(lambda member=member: not at(etcd, member).get("any"))
+
+
+def at(etcd, member):
+    return open_registry(replace(etcd.settings, endpoints=(etcd.settings.endpoints[member],)))
+
+
+@pytest.mark.parametrize("was_founder", [False, True])
+def test_a_member_that_returns_as_an_empty_etcd_of_its_own_is_passed_over(
+    tmp_path, monkeypatch, request, was_founder
+):
+    monkeypatch.setattr(etcd_gateway, "UNRIVALLED_SECONDS", 0.2)
+    monkeypatch.setattr(etcd_gateway, "MEMBER_SECONDS", 60)
+    etcd = LocalEtcd(tmp_path / "etcd", list(loopback_hosts("abc").values()))
+    request.addfinalizer(etcd.stop)
+    for member in range(3):  # or it waits 5 s before each addition
+        change_flags(etcd, member, "--strict-reconfig-check=false")
+    grow(etcd) if was_founder else etcd.start()
+    init_cluster(CLUSTER, JOB, etcd.settings)
+    running = at(etcd, 0)
+    until(lambda: len(running.learn_endpoints()) == 3)
+    etcd.stop(0)
+    shutil.rmtree(etcd.folder / "member-0")
+    alone(etcd)
+    change_flags(etcd, 0, "--listen-peer-urls=unix://apart:0")
+    etcd.start(0)
+    until(lambda: not at(etcd, 0).get(JOB_KEY) and at(etcd, 1).get(JOB_KEY))
+
+    assert running.get(JOB_KEY) and control.current_job(CLUSTER) == JOB
+    etcd.stop(2)
+    monkeypatch.setattr(etcd_gateway, "MEMBER_SECONDS", 3)
+    with pytest.raises(RegistryUnavailable, match="another etcd"):  # and no quorum is left
+        running.get(JOB_KEY)
+    etcd.stop(1)
+    assert running.get(JOB_KEY) is None  # as when a recovery begins
+    assert {*running.learn_endpoints()} == {*etcd.settings.endpoints}
+    etcd.start(1)
+    etcd.start(2)
+    until(lambda: running.get(JOB_KEY))
+
+
+@pytest.mark.parametrize("is_revoked", [False, True])
+def test_the_operator_learns_from_a_server_where_etcd_has_gone(tmp_path, monkeypatch, is_revoked):
+    for deadline in "CENSUS_SECONDS", "SILENCE_SECONDS":
+        monkeypatch.setattr(peers, deadline, 60)
+    with LocalEtcd(tmp_path / "etcd", list(loopback_hosts("a").values())) as etcd:
+        cluster = init_cluster(CLUSTER, JOB, etcd.settings)
+        cluster.invite_server("s0", reserved_address(), Path("s0"))
+        server = open_server(Path("s0"))
+        server.roster.read()
+        if is_revoked:
+            cluster.revoke("s0")
+        etcd.stop()
+        moved = (f"{etcd.settings.endpoints[0].rpartition(':')[0]}:23799",)
+        etcd.settings = replace(etcd.settings, endpoints=moved)
+        etcd.start()
+        server.registry.learn_endpoints(moved)
+
+        async def beside_the_server():
+            host, port = split_address(server.address)
+            with closing(await serve(server, host, port, pytest.fail, lambda _: 60)):
+                await asyncio.to_thread(control.read_status, CLUSTER)
+
+        if is_revoked:
+            with pytest.raises(UserError, match="did not answer"):
+                asyncio.run(beside_the_server())
+        else:
+            asyncio.run(beside_the_server())
+            assert control.current_job(CLUSTER) == JOB  # with the server gone
