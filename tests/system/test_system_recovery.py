@@ -148,8 +148,10 @@ def test_damaged_copies_are_repaired_and_with_no_good_one_the_job_stops(lab):
     assert audit_folder(lab.out).broken == {"saved"}
 
 
-@pytest.mark.parametrize("optimizer", ["adam", "soap"])
-@pytest.mark.parametrize("rate", [5, 100])  # the loss rises; the tensors overflow
+# SOAP's damping grows with its rate, so at 5 it still learns. At a million the tensors overflow.
+@pytest.mark.parametrize(
+    ("optimizer", "rate"), [("adam", 5), ("adam", 100), ("adam", 1e6), ("soap", 1e3)]
+)
 def test_a_job_that_diverges_stops_at_its_best_checkpoint(lab, rate, optimizer):
     lab.write_notes(offices=3, notes=6)
     good = lab.complete(lab.job("train.learning_rate=1e-2", f"train.optimizer={optimizer}"))
@@ -158,8 +160,6 @@ def test_a_job_that_diverges_stops_at_its_best_checkpoint(lab, rate, optimizer):
     model = exported.read_bytes()
 
     wild = ["train.epochs=2", f"train.learning_rate={rate}", "checkpoint.every_versions=5"]
-    if (optimizer, rate) == ("soap", 5):  # its falling rate mends most: test_system_verdicts.py
-        wild.append("train.schedule=constant")
     summary = lab.run(lab.job(*wild))
     assert (summary.ending, summary.succeeded) == ("diverged", False)
     assert str(good.checkpoint) in summary.notice
