@@ -1,6 +1,7 @@
 """Which checkpoint a recovery goes on from, and who is a member afterwards."""
 
 import asyncio
+import itertools
 import shutil
 from contextlib import suppress
 from pathlib import Path
@@ -289,6 +290,35 @@ def test_a_crash_in_the_middle_of_submit_loses_neither_job(cluster, monkeypatch,
     jobs = control.list_jobs(Path("cluster"))
     assert [(job_number(each.commit.job), each.job.seed) for each in jobs] == [(1, 7), (2, 2)]
     assert jobs[0].commit.checkpoints == (first,)
+
+
+@pytest.mark.parametrize("number", [None, 1])
+def test_a_recovery_that_is_cut_short_and_run_again_keeps_the_jobs_settings(cluster, number):
+    held = replace(JOB, clients=replace(JOB.clients, fetch="approved"))
+    cluster.registry.put("job", msgspec.json.encode(held))  # later than the checkpoint's
+    commit(cluster, write(S0, 1), final=ENDED)
+    look(S0)
+
+    def failing(write, left):
+        def until_none_is_left(*arguments):
+            if next(left) < 1:
+                raise RegistryUnavailable("cut")
+            return write(*arguments)
+
+        return until_none_is_left
+
+    for writes in itertools.count():
+        lose(cluster)
+        first, left, is_whole = Cluster.open(Path("cluster")), itertools.count(writes, -1), False
+        for name in "put", "swap", "delete":
+            setattr(first.shared, name, failing(getattr(first.shared, name), left))
+        with suppress(UserError):
+            is_whole = recover(first, [S0], number)
+        recovered(S0, number=number)
+        assert read_job(cluster.registry) == held
+        if is_whole:
+            break
+    assert writes > 3
 
 
 def test_a_leader_of_the_last_job_can_commit_nothing(cluster):

@@ -41,6 +41,7 @@ from splitlap.storage.registry_copy import REGISTRY_FILE, RegistryCopy, write_co
 from splitlap.storage.roster import Roster
 
 BACKUP_TRIES = 5
+PENDING_JOB_KEY = "pending-job"  # what a recovery that is cut short was about to store
 TAKEN_BACK = "A recovery took it back, and it shows no figures until it is resumed."
 
 
@@ -224,13 +225,14 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
             shared.delete(keys.ENDED_KEYS + each_rival.job)
         cluster.refresh()
         # Servers wait until the job is there and the commit is new, so what is wrong comes last.
-        if job_before and job != job_before:
-            registry.put(keys.JOB_KEY, msgspec.json.encode(job))
+        if job != job_before:
+            registry.put(keys.JOB_KEY if job_before else PENDING_JOB_KEY, msgspec.json.encode(job))
         if swap_commit(registry, revision, commit) is None:
             raise UserError("the job has just saved, so its registry works and needs no recovery.")
         registry.delete(keys.STOP_KEY)
         if not job_before:
             registry.put(keys.JOB_KEY, msgspec.json.encode(job))
+        registry.delete(PENDING_JOB_KEY)
     return commit
 
 
@@ -375,8 +377,9 @@ def _job(
 ) -> Job:
     """As it was last set, which may be after the checkpoint."""
     if start is None or (known.newest and _number(start) <= known.newest.number):
-        if current.recency == known.recency and registry.get(keys.JOB_KEY):
-            return read_job(registry)
+        stored = registry.get(keys.JOB_KEY) or registry.get(PENDING_JOB_KEY)
+        if stored and current.recency == known.recency:
+            return msgspec.json.decode(stored.value, type=Job)
         for copy in folders.copies.values():
             if copy.commit == known:
                 return copy.job
