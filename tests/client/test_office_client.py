@@ -6,14 +6,14 @@ import logging
 import math
 from contextlib import asynccontextmanager
 from dataclasses import replace
-from time import mktime, sleep
+from time import mktime, monotonic, sleep
 from unittest.mock import Mock
 
 import msgspec
 import pytest
 import torch
 
-from splitlap.client import commentary, dialler, node, requests
+from splitlap.client import commentary, dialler, learner, node, requests
 from splitlap.client.hours import Hours
 from splitlap.errors import UserError
 from splitlap.learning.model import describe
@@ -257,6 +257,28 @@ def test_an_office_that_is_stuck_in_a_step_asks_for_no_more(site, caplog, monkey
     monkeypatch.setattr(node.Learner, "carry_out", stuck)
     assert with_servers(site, script, lambda: node.run_client(site.options)) == "limit"
     assert said == [False, True]
+
+
+def test_an_office_says_how_long_it_computes_and_counts_a_step_that_was_slow(site, monkeypatch):
+    """Or a slow box would be cut off as hung before its first result, on every connection."""
+
+    def slow(*_):
+        ahead[0] += 1000
+
+    async def script(channel, hello):
+        said.append(hello.compute_seconds)
+        if hello.incarnation:
+            channel.send(m.Ended("limit"))
+            return await asyncio.Event().wait()
+        for message in (*welcome(site, hello, 0)[:2], m.Redirect(site.addresses[0])):
+            channel.send(message)
+        await asyncio.Event().wait()
+
+    said, ahead = [], [0]
+    monkeypatch.setattr(learner, "time", Mock(monotonic=lambda: monotonic() + ahead[0]))
+    monkeypatch.setattr(node.Learner, "_carry_out", slow)
+    assert with_servers(site, script, lambda: node.run_client(site.options)) == "limit"
+    assert 0 < said[0] < 1000 <= said[1]
 
 
 def test_the_certificate_is_renewed_during_a_long_connection(site, monkeypatch):

@@ -54,18 +54,20 @@ def longest_wait(world, since, **fields):
     [
         pytest.param(job(mode="sync"), 6.3, id="in lockstep"),
         pytest.param(job(4, batch=4), 5, id="with a small budget"),
-        pytest.param(
-            job(mode="sync"),
-            1.5,
-            id="before its first result",
-            marks=still_open("it cannot be told from a slow box"),
-        ),
+        pytest.param(job(mode="sync"), 1.5, id="before its first result"),
     ],
 )
 def test_all_wait_about_ten_seconds_for_an_office_that_hangs(settings, at):
     hang = (Fault("hoard", at, 100),)
     world = World(Scenario(settings, offices(*[9999] * 4), 1, hang, LARGE_BLOCK))
     assert longest_wait(run(world, at + 35), at) < 14
+
+
+def test_a_slow_boxs_first_trip_is_not_taken_for_a_hang():
+    slow = OfficeSpec("client-2", 9999, held_out=0, compute=20)
+    world = run(World(Scenario(job(mode="sync"), (*offices(9999, 9999), slow), 1)), 70)
+    assert updates(world, client="client-2")
+    assert not updates(world, event="expel")
 
 
 def test_a_large_offices_pause_does_not_stop_the_small_ones():

@@ -17,6 +17,7 @@ from splitlap.job import Job
 from splitlap.learning.blocks import NO_LOSS, ClientBlock
 from splitlap.learning.layout import Learnt
 from splitlap.learning.optimizer import OwnSteps
+from splitlap.learning.speed import made_up_tokens
 from splitlap.learning.stack import Graph
 from splitlap.protocol import client as c
 from splitlap.protocol import messages as m
@@ -67,6 +68,8 @@ class Learner:
         self.codec, self._held_out_codec = Codec(job, block.width), held_out_codec(job, block.width)
         self.size = block.layout.size
         self.busy_seconds = 0.0
+        self.trip_seconds = 0.0  # with each kind of work as long as it last took
+        self._last_seconds: dict[type, float] = {}
         self.shared = torch.zeros(self.size)
         self._kept: dict[BlockId, Tensor] = {}
         self._learnt = Learnt(block.layout, job)
@@ -92,8 +95,24 @@ class Learner:
         try:
             return self._carry_out(work)
         finally:
+            seconds = self._note_time(type(work), began)
             if isinstance(work, Effect):
-                self.busy_seconds += time.monotonic() - began
+                self.busy_seconds += seconds
+
+    def time_a_trip(self) -> None:
+        """On made-up tokens, so that even the first real one has a usual time."""
+        tokens, began = made_up_tokens(self.job), time.monotonic()
+        activation, tape = self.block.forward(self.weights, tokens, torch.zeros_like(tokens).bool())
+        began += self._note_time(c.Forward, began)
+        self.block.answer(activation, tokens, False)
+        began += self._note_time(c.Loss, began)
+        self.block.backward(tape, activation)
+        self._note_time(c.Backward, began)
+
+    def _note_time(self, kind: type, began: float) -> float:
+        self._last_seconds[kind] = time.monotonic() - began
+        self.trip_seconds = sum(self._last_seconds.values())
+        return self._last_seconds[kind]
 
     def _carry_out(self, work: Effect | m.Evaluate | m.HeldOutOutput) -> m.Message | None:
         match work:

@@ -324,6 +324,7 @@ class Office:
                 known_answer=self.learner.block.known_answer,
                 stops=self.learner.snapshot.manifest.stops,
                 held_out_digest=self.learner.snapshot.held_out_digest,
+                compute_seconds=self.learner.trip_seconds,
             )
         )
         reporter = asyncio.create_task(self._keep_reporting(channel))

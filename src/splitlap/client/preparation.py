@@ -179,9 +179,11 @@ def prepare(options: OfficeOptions, settings: Settings, other: Account | None = 
     folder, job = base_model(options, settings), settings.job
     snapshot = office_snapshot(options, folder, job, other=other)
     block = ClientBlock(folder, job)
+    learner = Learner(job, block, snapshot)
     with blaming("model"):
         require_unchanged(settings.model, folder)
-    return Learner(job, block, snapshot)
+        learner.time_a_trip()
+    return learner
 
 
 def _is_hub_name(name: str) -> bool:

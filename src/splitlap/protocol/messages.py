@@ -14,7 +14,7 @@ from splitlap.job import FIRST_JOB, Job, JobId
 from splitlap.profiles import OfficeProfile
 from splitlap.protocol.ledger import Account, BlockId, Rereads
 from splitlap.protocol.ranges import Ranges
-from splitlap.protocol.status import ClientLoad, Ending
+from splitlap.protocol.status import ClientLoad, Ending, Seconds
 
 Number = Annotated[int, Meta(ge=0, le=2**56)]
 Digest = Annotated[str, Meta(max_length=128)]
@@ -58,6 +58,7 @@ class Hello(Message, frozen=True):
     # The tokens that end its answers, if each has one.
     stops: Annotated[tuple[Number, ...], Meta(max_length=256)] = ()
     held_out_digest: Digest = ""
+    compute_seconds: Seconds = 0  # for a trip, so that a hang can be told from a slow box
 
 
 class Want(Message, frozen=True):

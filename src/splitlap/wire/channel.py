@@ -20,6 +20,8 @@ from websockets.protocol import Protocol, State
 from splitlap.wire.credentials import Identity
 from splitlap.wire.meter import LinkMeter
 from splitlap.wire.pipe import Pipe
+from splitlap.wire.sharing import Share
+from splitlap.wire.sockets import bbr_available
 from splitlap.wire.tls import ChannelClosed, TlsStream
 
 __all__ = ["PIECE_BYTES", "Channel", "ChannelClosed", "Terms"]
@@ -52,6 +54,7 @@ class Terms:
     silence: float
     peer_silence: float
     bytes_per_second: float = math.inf  # each end holds its own sending to this
+    shares_link: bool = False  # with an office's other traffic
 
 
 class Channel:
@@ -67,6 +70,7 @@ class Channel:
         self._terms = terms
         self._loop = asyncio.get_running_loop()
         self._meter = LinkMeter(stream.handshake_rtt)
+        self._share = Share() if terms.shares_link and bbr_available() else None
 
         self._outbox: deque[tuple[memoryview, Callable[[], None] | None]] = deque()
         self._offset = 0  # into the first message of the outbox
@@ -347,6 +351,8 @@ class Channel:
             self._stream.close(ChannelClosed(reason))
             return
         self._ticker = self._next_tick(now)
+        if self._share:
+            self._share.enforce(self._stream.transport.get_extra_info("socket"), now)
         # News waits a little for a message to travel with.
         patience = self._heartbeat - self._tick_seconds / 2  # ticks come a little early or late
         if self._meter.has_news:

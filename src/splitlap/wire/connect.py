@@ -113,7 +113,8 @@ async def _call(
                 raise ChannelClosed(reason, refused=True, release=_release(response.headers))
             raise ChannelClosed(reason, refused=response.status_code == HTTPStatus.FORBIDDEN)
         peer_silence = _number(response.headers, _SILENCE)
-        return opening, Terms(peer, path, silence, peer_silence, rate)
+        is_office = credentials.identity.role == "client"
+        return opening, Terms(peer, path, silence, peer_silence, rate, is_office)
     except BaseException:
         stream.close(ChannelClosed("the handshake failed"))
         raise

@@ -191,7 +191,8 @@ class Office:
             self._address = self.rng.choice(self.tier.servers)
             self.process.after(self.rng.uniform(0.2, 1), self._dial)
             return
-        hello = replace(self.core.hello(), may_reread=self._text.digest == LOST)
+        is_lost, seconds = self._text.digest == LOST, 3 * self.spec.compute
+        hello = replace(self.core.hello(), may_reread=is_lost, compute_seconds=seconds)
         self.connection.send(self.connection.up, hello)
         if self.rng.random() < 0.5:
             self._hello = hello

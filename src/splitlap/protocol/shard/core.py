@@ -222,6 +222,7 @@ class Shard(Core):
             admit.lead,
             starting=bool(self.pipeline.bound),
             stops=hello.stops,
+            announced_seconds=hello.compute_seconds,
             block=self.feed.best_of(hello),
         )
         session.kept.extend(hello.kept)

@@ -50,6 +50,7 @@ class Session:
     lead: float = 0  # over the data plan's clock, as a share of it, when its last session ended
     starting: bool = False  # until its first Result: after a regrouping, each gets one trip first
     stops: tuple[int, ...] = ()  # the tokens that end its answers
+    announced_seconds: float = 0  # of its own computing for a trip, until it reports its load
     confirmed: bool = False
     ended: bool = False
     wanted: int = 0
@@ -144,10 +145,9 @@ class Session:
         return LEAST_STALL_SECONDS + 3 * self.turnaround
 
     def short_patience(self, allowed: float) -> float:
-        """While all others may be waiting for it. Before its first result, it may be slow."""
-        if self.used <= len(self.trips):
-            return allowed
-        usual = self.stall_seconds + self.window * self.load.compute_seconds
+        """While all others may be waiting for it."""
+        computing = self.load.compute_seconds or self.announced_seconds
+        usual = self.stall_seconds + self.window * computing
         return min(allowed, max(SHORT_PATIENCE_SECONDS, allowed / 3, 2 * usual))
 
     def grant(self, base: Base) -> None:
