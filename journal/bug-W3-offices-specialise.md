@@ -8,7 +8,7 @@
 
 **Test.** `test_system_specialists.py` is the harder case, in which 40% of the key words are random. It gave 100% in three runs. With whole own steps and no merges between checkpoints, as released, it gave 34%.
 It was then put in lockstep, with a fixed merge period, so that a machine's load changes only the rounding. The rows and the bar of 80% are the same. It gives 100%, and 33% with the release's rule.
-A second case runs in overlap, with packed chats.
+A second case runs in overlap, with packed chats, and the first workload is back as a third.
 
 **Afterwards.** The first case needed pseudonyms off, and the export asked through its chat template. Without the template it gave 0 to 100%, which shows nothing about this bug.
 With the template it gave 100% at each of three seeds, and in sync mode.

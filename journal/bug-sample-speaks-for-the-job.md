@@ -12,7 +12,7 @@
 |---|---|
 | A commit no longer ends an evaluation's queue. | Its head would be a sample again. |
 | Evaluations take at most a quarter of the time, and a thirtieth if that gives 15 points. | It bounds the cost. |
-| The first cut waits 15 s at most for the base's score. After a rollback, the rest score the base. | With 400 offices that score can take minutes. |
+| The first cut waits 5 s at most for the base's score. After a rollback, the rest score the base. | With 400 offices that score can take minutes. |
 | A stop is saved without waiting for an evaluation. An office that is to move trains on until it has scored, and one on a slow server leaves at once. | The same. |
 | Offices that are not most of the job speak for it only if they are 16 and a third of it. | Any 16 did, even of 400. A third leaves a verdict to offices that work in shifts, at the risk that one shift's text is unlike the others'. |
 

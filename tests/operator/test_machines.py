@@ -88,8 +88,6 @@ def test_a_server_that_lost_its_disk_finds_etcd_after_its_members_have_changed(
     tmp_path, monkeypatch, lost, running
 ):
     """The first server's invite lists no other, so it has to be called."""
-    for deadline in "CENSUS_SECONDS", "SILENCE_SECONDS":
-        monkeypatch.setattr(peers, deadline, 60)
     monkeypatch.setattr(absentees, "TELL_SECONDS", 0.2 if lost == "s0" else 600)
     monkeypatch.setattr(absentees, "LISTEN_SECONDS", 2)
     with LocalEtcd(tmp_path / "etcd", list(loopback_hosts("a").values())) as etcd:

@@ -99,7 +99,7 @@ def test_a_slow_servers_gradients_are_of_the_weights_that_they_are_applied_to(mo
         simulate(overloaded("refresh"))
     except Violation as violation:
         pytest.fail(str(violation))
-    assert not any(outdated)
+    assert outdated and not any(outdated)
 
 
 def test_the_referee_notices_a_drop_from_a_servers_own_queue(monkeypatch):

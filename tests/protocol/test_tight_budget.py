@@ -43,6 +43,7 @@ def scores(monkeypatch):
 def test_all_offices_take_turns_to_score_while_training_goes_on(scores):
     job = make_job(train(), budget_trips=8, every_seconds=5)
     result = simulate(Scenario(job, offices(*[10] * 24, held_out=8), 2))
+    assert events(result, "commit")[0]["time"] < 8
     assert events(result, "apply")[0]["time"] < events(result, "evaluate")[0]["time"] / 2
     assert len(set(scores[0][:24])) == len(set(scores[0][24:])) == 24 == len(scores[0]) / 2
     assert result.status.loss_after is not None

@@ -12,10 +12,14 @@ from splitlap.learning.model_files import resolve_model
 CUES = {"north": "snow", "south": "sand", "east": "rice", "west": "gold"}
 OTHER_WORDS = ["map", "road", "town", "wind", "bird", "ship", "hill", "tree", "lake", "farm"]
 ROWS, MISLEADING = 300, 0.4
-# Neither a batch nor a merge follows the clock, so runs differ only in their rounding.
-LOCKSTEP = "train.mode=sync", "train.sequence_length=16", "train.batch=8"
-# Eight chats with one answer share a sequence.
-OVERLAPPED_AND_PACKED = "train.mode=async", "train.sequence_length=128", "train.batch=2"
+ONE_A_SEQUENCE = "train.sequence_length=16", "train.batch=8"
+EIGHT_A_SEQUENCE = "train.sequence_length=128", "train.batch=2"
+OFF_THE_CLOCK = "train.merge_every=2", "checkpoint.every_versions=50"
+MODES = {
+    "default": (*ONE_A_SEQUENCE, "checkpoint.every_seconds=30"),
+    "sync": (*ONE_A_SEQUENCE, *OFF_THE_CLOCK, "train.mode=sync"),
+    "packed": (*EIGHT_A_SEQUENCE, *OFF_THE_CLOCK, "train.mode=async"),
+}
 
 
 def question(draws, cue):
@@ -24,7 +28,7 @@ def question(draws, cue):
     return " ".join(words) + "?"
 
 
-@pytest.mark.parametrize("mode", [LOCKSTEP, OVERLAPPED_AND_PACKED], ids=["sync", "async"])
+@pytest.mark.parametrize("mode", MODES)
 def test_the_export_goes_by_the_question_though_each_office_has_one_answer(lab, mode):
     """Some cues mislead, so it always pays an office's own layers to give its answer away."""
     draws, lab.model = random.Random(0), resolve_model("EleutherAI/pythia-14m")
@@ -36,8 +40,7 @@ def test_the_export_goes_by_the_question_though_each_office_has_one_answer(lab, 
         )
         rows = ({"prompt": question(draws, each), "completion": answer} for each in cues)
         (lab.data / answer / "rows.jsonl").write_text("\n".join(map(json.dumps, rows)))
-    settings = "train.held_out_batches=0", "train.merge_every=2", "checkpoint.every_versions=50"
-    lab.complete(lab.job(*mode, *settings, "local.servers=1"))
+    lab.complete(lab.job(*MODES[mode], "train.held_out_batches=0", "local.servers=1"))
 
     model = AutoModelForCausalLM.from_pretrained(lab.out / "model", dtype=torch.float32)
     tokenizer, right = AutoTokenizer.from_pretrained(lab.out / "model"), 0

@@ -148,6 +148,7 @@ def test_every_point_of_the_curve_is_that_checkpoints_loss_in_stock_transformers
     ids, labels = (
         torch.cat([torch.tensor(x) for x in each]) for each in zip(*batches, strict=True)
     )
+    assert len(summary.losses) > 1
     for point in summary.losses[1:]:
         out = str(lab.folder / f"model-{point.checkpoint}")
         assert main(["export", str(lab.out), "--out", out, f"--checkpoint={point.checkpoint}"]) == 0
