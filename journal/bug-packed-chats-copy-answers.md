@@ -41,7 +41,7 @@ Four equal specialists held, and so did one niche office beside three general on
 - One chat a sequence takes 23 times the trips here, and the study found it far worse for the same trips.
 
 **Tests.** `test_packed_neighbours.py` takes a snapshot through an office's and a server's real passes, in 15 families, and compares losses and gradients with stock peft on each chat alone.
-The async case of `test_system_specialists.py` has eight chats a sequence. It gave 100% in six runs of six, and 33 to 44% in three runs before.
+The packed case of `test_system_specialists.py` has eight chats a sequence. It gave 100% in six runs of six, and 33 to 44% in three runs before.
 
 **Afterwards.** The smallest office's answer, in % right, with its mean loss in nats:
 

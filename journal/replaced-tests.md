@@ -36,3 +36,28 @@ only a rise within chance is handed over, that the export is of that checkpoint,
 
 - `test_screening.py` and `test_operator_can_read.py` drew the codec's rotations and random labels with no seed.
 - `tests/lab/test_run.py` gave a whole run 60 s to start training. Only pytest's limit applies now.
+
+## The second check: commits f351233 to 3c78b36
+
+The simulator and its referee did not change.
+
+| Test | Why it changed | Verdict |
+|---|---|---|
+| `test_tight_budget.py` | Scoring by a sample is gone, and its bound of 8 s on the first save went with it. | Weaker: that save came after 14.9 s. The bound is back, and [the product meets it](bug-first-save-waits-for-base.md). |
+| `test_system_specialists.py` | It was put in lockstep, and then gained a packed case, both with a fixed merge period. | Weaker: no case had the default period. The first workload is back as a third case, with the same bar. |
+| `test_a_server_that_lost_its_disk...` | Two deadlines of 5 and 6 s became 60 s. | Weaker. The real ones are back. It now starts as a server does, which tries again, so a busy machine cannot fail it. |
+| `test_few_sit_out...` | If d cannot reach c, now c sits out and not d. | Right. The old tie went by name, and kept the server that could not be reached. |
+| `test_apart.py` | pytest's limit is 900 s. | Accepted. It guards against hangs, and the job's faults and assertions are the same. |
+| `test_the_caller_gets_its_own_network_back_unchanged` | Files that earlier tests left may close meanwhile. | Accepted. Leaks are now found by name and not by number. It would miss a lab that closed a caller's file. |
+| `test_restore.py` | Its servers import torch before the story's limit starts. | As strict: the same limit, fault and assertions. |
+| `test_plan.py` | The plan counts what times a link, so one link has 19 ms and is not timed, and one test subtracts 12 probes. | Right, with the same tolerances. The former xfail expected 2 MiB for tensors of one byte, which no office sends. Its successor is within 1%, both ways. |
+| `test_protocol_conduct.py` | The line removed in 81277f3 was an xfail mark. | Stricter. It now also asserts that it saw a pass. |
+| `test_offices_that_were_away_do_not_take_the_base...` | Seven of twelve score, where a sample of four did. | Right. There are no samples, and four that were alone gave no verdict in the old code either. |
+| The other tests of scores | Brief scores are gone, and absent offices are taken to gain in proportion. | As strict. |
+| `test_base_identity.py`, a former xfail | It expected the old weights' output. Now the pass must fail. | As strict: no wrong output counts, at an office or a server. |
+| The former xfails of older pairs, renamed files, PDF filters and the first server's disk | Fixed. | As strict or stricter, each with its old case. |
+| `test_holding_up.py`, an xfail | It tries two start times. | Stricter. The bug is still open. |
+| `test_optimizer.py`, `test_codec.py`, `test_rehearsal.py`, `test_replica.py`, `test_recovery.py`, `test_office_client.py` | A shorter own step, a mask in tensor 1, sums for each layer, a fuller backup, and a process that keeps its number. | As strict. Each pins the new exact value. |
+
+Of the new tests, none is triggered by a delay or depends on unseeded numbers. `test_every_point_of_the_curve...` could
+have passed with an empty curve, and now cannot.

@@ -143,7 +143,8 @@ def test_a_job_of_ten_minutes_has_ten_points_however_slow_its_scoring():
 def test_the_first_save_does_not_wait_long_for_an_offices_score():
     job, silent = make_job(train(), every_seconds=5), (Fault("skip_scoring", 0.55, 100),)
     result = simulate(Scenario(job, offices(*[400] * 4, held_out=8, rtt=0.3), 1, silent))
-    assert 10 < events(result, "commit")[0]["time"] < 20
+    assert events(result, "commit")[0]["time"] < 8
+    assert 10 < events(result, "evaluate")[0]["time"] < 20
 
 
 def test_an_office_is_sent_no_block_that_it_holds():
