@@ -37,7 +37,7 @@ only a rise within chance is handed over, that the export is of that checkpoint,
 - `test_screening.py` and `test_operator_can_read.py` drew the codec's rotations and random labels with no seed.
 - `tests/lab/test_run.py` gave a whole run 60 s to start training. Only pytest's limit applies now.
 
-## The second check: commits f351233 to 3c78b36
+## The second check: commits f351233 to 3c78b36, and 2cbbb6a
 
 The simulator and its referee did not change.
 
@@ -46,6 +46,7 @@ The simulator and its referee did not change.
 | `test_tight_budget.py` | Scoring by a sample is gone, and its bound of 8 s on the first save went with it. | Weaker: that save came after 14.9 s. The bound is back, and [the product meets it](bug-first-save-waits-for-base.md). |
 | `test_system_specialists.py` | It was put in lockstep, and then gained a packed case, both with a fixed merge period. | Weaker: no case had the default period. The first workload is back as a third case, with the same bar. |
 | `test_a_server_that_lost_its_disk...` | Two deadlines of 5 and 6 s became 60 s. | Weaker. The real ones are back. It now starts as a server does, which tries again, so a busy machine cannot fail it. |
+| `test_a_job_that_diverges_stops_at_its_best_checkpoint` | SOAP at 5 ended below its best, and at 100 too near the limit. SOAP at 1,000 and Adam at a million took their places. | Right, with the same assertions. SOAP at 100 is now a case of `test_a_blow_up_that_a_falling_rate...`. No test has SOAP at a constant 5. |
 | `test_few_sit_out...` | If d cannot reach c, now c sits out and not d. | Right. The old tie went by name, and kept the server that could not be reached. |
 | `test_apart.py` | pytest's limit is 900 s. | Accepted. It guards against hangs, and the job's faults and assertions are the same. |
 | `test_the_caller_gets_its_own_network_back_unchanged` | Files that earlier tests left may close meanwhile. | Accepted. Leaks are now found by name and not by number. It would miss a lab that closed a caller's file. |
@@ -61,3 +62,11 @@ The simulator and its referee did not change.
 
 Of the new tests, none is triggered by a delay or depends on unseeded numbers. `test_every_point_of_the_curve...` could
 have passed with an empty curve, and now cannot.
+
+The specialists' packed case failed during this check, and was left as it is. On one core, with a bar of 80:
+
+| an office's own step, as a share of the rate | right, % |
+|---|---|
+| 0.05, before 3bd03d6 | 100, 100, 100, 100 |
+| 0.015 | 100, 100, 100, 100 |
+| 0.005, from 3bd03d6 | **50**, **25**, 100, **75**, 80 |

@@ -74,13 +74,14 @@ def test_offices_that_return_late_do_not_hide_a_ruin(lab):
     assert (summary.ending, summary.checkpoint) == ("diverged", good.checkpoint)
 
 
-def test_a_blow_up_that_a_falling_rate_mends_in_part_is_not_what_is_handed_over(lab):
+@pytest.mark.parametrize("rate", [5, 100])
+def test_a_blow_up_that_a_falling_rate_mends_in_part_is_not_what_is_handed_over(lab, rate):
     lab.write_notes(offices=3, notes=6)
     good = lab.complete(lab.job("train.learning_rate=1e-2", "train.optimizer=soap"))
     (exported,) = (lab.out / "model").glob("*.safetensors")
     model = exported.read_bytes()
 
-    wild = ["train.epochs=2", "train.learning_rate=5", "checkpoint.every_versions=5"]
+    wild = ["train.epochs=2", f"train.learning_rate={rate}", "checkpoint.every_versions=5"]
     summary = lab.run(lab.job(*wild))
     commit = last_commit(lab.out)
     handed, history = commit.preferred.number, commit.verdict.history
