@@ -209,7 +209,8 @@ def test_a_bad_payload_is_named_and_the_office_starts_afresh(site, caplog):
     assert with_servers(site, in_turn(bad, ended), lambda: node.run_client(site.options)) == "limit"
     assert "sent something unusable" in caplog.text
     # It is the same process, but does not claim to hold the block that it could not read.
-    assert hellos[1] == msgspec.structs.replace(hellos[0], incarnation=1)
+    timed = hellos[1].compute_seconds
+    assert hellos[1] == msgspec.structs.replace(hellos[0], incarnation=1, compute_seconds=timed)
 
 
 def test_a_resume_makes_no_second_reread_and_no_new_process(site, monkeypatch):
