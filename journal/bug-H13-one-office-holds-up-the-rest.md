@@ -11,7 +11,9 @@
 
 With K of 1 and 4, ten timings each gave at most 6.5 s before this change. Shortening the patience only while the budget was full did not cure the small budget.
 
-**Still open.** An office that hangs before its first result on a connection gets its whole patience, 31 s in sync mode. That is the test's third case. A slow box's first pass looks the same, and five
-such cuts end an office. The speed in an office's introduction is no guide: it is measured only if the cut is to be chosen, and a first pass also warms up. One early cut that does not count was rejected on paper, since it would cut off a healthy slow box in every generation, to save 20 s after a rare hang. Left to try: a timed pass before each `Hello`. Large tensors also add their time on a slow link to either patience.
+**Before the first result.** An office that hung then got its whole patience, since a slow box's first pass looked the same. Now an office times one trip on made-up tokens as it loads its layers, and each `Hello`
+says how long it computes, with each kind of work as long as it last took. So the short patience holds from the start, and a box that was cut off for a slow step gets longer next time.
+On real nodes (pythia-14m, three offices, sync, one made to hang in its first pass) the others waited 31.5 s, and now wait 11.3. The tests are the third case above, `test_a_slow_boxs_first_trip_is_not_taken_for_a_hang` and
+`test_an_office_says_how_long_it_computes_and_counts_a_step_that_was_slow`. Large tensors still add their time on a slow link.
 
-**Cost.** An office that stalls for 10 s while its server has no other work sends its trips again.
+**Cost.** An office that stalls for 10 s while its server has no other work sends its trips again. An office starts one trip's computing later, and `Hello` has one more field.

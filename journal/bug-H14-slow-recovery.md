@@ -10,7 +10,15 @@ where a minute was promised. `test_offices_train_within_a_minute_of_their_server
 
 No limit can hold while that server must compute them. It accepts before anyone knows that it will slow, and needs two round trips' worth to keep its links full. The wait is that work times the slowdown.
 
-- Having the office hang up, or the server hand its trips back, would end the wait at once. Both drop accepted trips for overload, which the brief forbids, and which was [a bug](bug-W5-overloaded-server-drops.md). We did not build it.
+Two cures were tried in the simulator, with 24 offices, three servers and trips of 0.7 s. Each range is of three moments of slowing, and gives the seconds until the last office has left.
+
+| | 300 ms, a tenth | 300 ms, a twentieth | 2 s, a twentieth | cost |
+|---|---|---|---|---|
+| As it is | 16-24 | 24-48 | 108-143 | |
+| A server accepts only what its links carry | 19-24 | 40-45 | 91-102 | 14 to 25% of a healthy tier's speed |
+| It hands its trips back when its offices are to move | 2 | 2 | 2-5 | 2 to 11 accepted trips dropped |
+
+- The first does not reach a minute. The second drops accepted trips for overload, which the brief forbids, and which was [a bug](bug-W5-overloaded-server-drops.md). Neither was kept.
 - Left to try: move a session with its trips. The new server would take the stored tensors within its own budget, and the office would keep its flights across the connection. That changes both protocols, and there was no time to test it.
 
 **Two leads.** Offices were [moved to a server that they could not reach](bug-moved-to-an-unreachable-server.md), which is fixed.

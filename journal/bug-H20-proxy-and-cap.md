@@ -9,7 +9,4 @@ is off (`test_the_cap_of_an_office_covers_its_downloads`). Getting everything fr
 
 **Cost.** With a cap, downloads are as slow as it says. Each connection has the cap to itself, and a download's first megabytes may fill the kernel's buffer faster.
 
-**Not checked.** Training was seen to starve an office's other uploads. The pacer that was blamed [is gone](what-stays.md), and without it a rival upload got 44 to 55% of the link in
-[the study](transport.md). That needs an idle machine, and was not run again. It is in the README's known issues.
-No quick test that fails every time is possible: the share is a race between two of the kernel's congestion controls in real time, which the simulator does not model, and the last measure showed no starving.
-Left to try: a rival upload beside a real office on a shallow and on a deep queue, on an idle machine.
+Training also [starved an office's other uploads](bug-H20-starved-uploads.md).

@@ -11,5 +11,11 @@
 | An office overstates its text | **Open** | `test_an_office_that_overstates_its_text_does_not_hold_the_others_back` |
 
 **The open one.** The data plan makes all offices end together, so one that claims a billion micro-batches leaves the others about two each. In the simulator it made 99 updates
-to their 2. No cure was built. A really large office looks the same, and is meant to set the pace: letting the others finish early is how one office took over the model.
-The operator sees its size in `status`, and can revoke it. Left to try: let no claim count for more than all the others' together, times a stated factor, and refuse a larger office with the reason.
+to their 2. A really large office looks the same, and is meant to set the pace: letting the others finish early is how one office took over the model.
+
+**Tried:** pacing the others as if no office had more than four times all their text together. In the simulator they then made 12 updates to its 47, and not 2 to 48. It was not kept:
+
+- With honest offices of 1,000 and 50 micro-batches, the small one ran dry at 23% of the job, and not at 96%. Running dry early [halved the gain](data-plan.md) of real jobs. Any factor does that to the honest jobs beyond it, and refusing such an office ends them.
+- The false claim still kept the job from ending, and its rate from falling. The others only spent their text in a mix that the operator would not want.
+
+So only the operator can bound a claim. `status` shows its size, `revoke` removes it, and a limit paces the others without it (`test_a_limit_bounds_what_an_overstated_text_costs_the_others`).

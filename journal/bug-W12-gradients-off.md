@@ -40,7 +40,20 @@ In the simulator, one run each, for the 120 s after one server slows:
 | 24, 3, 16 | 0.7 | 10x | 297 | 278 | 33 s, 41 s |
 | 24, 3, 16 | 0.04 | 30x | 5,830 | 4,259 | 47 s, 50 s |
 
-Each run had 7 to 49 inexact gradients before, and has none now. Of 237 drawn seeds with a server slowed 4 to 30 times, none failed.
+The first 30 s show it more. These are the healthy servers' updates at 516f320 and now, for two seeds, with round trips of 300 ms:
+
+| offices, servers, batch | seconds a trip | slowed | before | now |
+|---|---|---|---|---|
+| 24, 3, 16 | 0.04 | 10x | 1,300; 1,376 | 1,176; 1,195 |
+| 24, 3, 4 | 0.04 | 10x | 1,282; 1,260 | 638; 656 |
+| 32, 8, 16 | 0.08 | 10x | 1,984; 2,017 | 1,249; 1,239 |
+| 24, 3, 16 | 0.7 | 10x | 82; 83 | 59; 81 |
+| 64, 8, 64 | 0.7 | 10x | 278; 291 | 261; 274 |
+| 24, 3, 16 | 0.04 | 30x | 1,477; 1,500 | 428; 471 |
+
+Letting them overfill the version that waits brought the second and last rows back to 1,309 and 1,488. But there were no more versions, and batches of 4 and 16 grew to 29 and 85. That spends text on fewer steps to save time, and was not kept.
+
+Each run of the first table had 7 to 49 inexact gradients before, and has none now. Of 237 drawn seeds with a server slowed 4 to 30 times, none failed.
 On real nodes (pythia-14m, 9 offices, 3 servers, two shared cores, 70 s, one slowed at 15 s) both saved 395 micro-batches, and the slow server sat out at 54 s and not at 44. That audit was clean.
 `slow-shard` has not been run again. It had [little to spare](slow-server.md) with a slow leader.
 

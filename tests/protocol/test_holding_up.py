@@ -91,6 +91,12 @@ def test_an_office_that_overstates_its_text_does_not_hold_the_others_back():
     assert len(updates(world, client="client-1")) > len(updates(world, client="client-0")) / 10
 
 
+def test_a_limit_bounds_what_an_overstated_text_costs_the_others():
+    world = World(Scenario(job(batch=4, window=2, max_seconds=40), offices(2**30, 40, 40)))
+    assert world.run().status.ending == "limit"
+    assert len(updates(world, client="client-1")) == 40
+
+
 @still_open("an office moves only when the trips that were accepted have ended")
 def test_offices_train_within_a_minute_of_their_server_slowing_to_a_twentieth():
     scenario = Scenario(job(batch=16), offices(*[9999] * 24, rtt=2), 3, server_compute=0.35)
