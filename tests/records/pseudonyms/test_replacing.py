@@ -146,6 +146,47 @@ def test_a_listed_name_goes_whatever_it_resembles_or_stands_beside(replace, name
 
 
 @pytest.mark.parametrize(
+    ("listed", "marked"),
+    [
+        ("Tom Brady", "The boy was excluded under [Brady], who ran the school."),
+        ("Terry Okwu", "We told [Terry] stop calling."),
+        ("Ada Okwu", "We saw [Okwu]. Code is on the door."),
+        ("Ada Okwu", "It is exhibit [Okwu]-1."),
+        ("Jo Page", "10:00 [Page] County Court hearing"),
+        ("Jo King", "[King] rang about King v. Burwell, 576 U.S. 473."),
+        ("Okwu", "It was upheld in [Okwu] v Acme (2020) EWCA Civ 12."),
+        ("April Okwu", "It was paid on day 2 [April Okwu] says."),
+        ("Sam Washington", "It is for [Washington] to sign."),
+    ],
+)
+def test_no_term_or_court_shields_a_listed_name(replace, listed, marked):
+    before, name, after = re.split(r"[][]", marked)
+    pattern = rf"{re.escape(before)}(?!{name.split()[0]})[\w ]+{re.escape(after)}"
+    assert re.fullmatch(pattern, replace(before + name + after, listed=[listed]))
+
+
+def test_a_listed_firm_or_council_leaves_the_law_its_words(replace):
+    text = "The Human Rights Act applies in the Leeds County Court and the Central Family Court."
+    listed = ["Human Rights Watch", "Kent County Council", "Family Dollar"]
+    assert replace(text, listed=listed) == text
+
+
+@pytest.mark.parametrize("body", ["County Court", "Employment Tribunal", "Equality Act"])
+@pytest.mark.parametrize(
+    "name",
+    ["Maria Gonzalez", "Priya Raghunathan", "Ana de Souza", "Ann T. Jordan", "Mark Green"],
+)
+def test_a_full_name_before_an_institution_goes(replace, name, body):
+    result = replace(f"10:00 {name} {body} hearing")
+    assert re.fullmatch(rf"10:00 .+ {body} hearing", result)
+    assert set(name.split()).isdisjoint(result.split())
+
+
+def test_a_title_shows_that_the_word_before_a_court_is_a_name(replace):
+    assert "Gonzalez" not in replace("10:00 Mrs Gonzalez County Court hearing")
+
+
+@pytest.mark.parametrize(
     "foreign",
     [
         "El cliente no ha pagado la renta desde marzo. ",

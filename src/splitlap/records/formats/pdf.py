@@ -2,8 +2,8 @@
 
 A letter is concealed if the drawn page is blank where it stands, if an opaque shape or picture is
 laid over it, or if a line or a redaction mark crosses it. Drawing the page catches white text,
-clipping and marker pen on a scan. The shapes catch a box that has a label on it. The invisible
-text of a recognised scan has ink behind it, so it stays.
+clipping and marker pen on a scan. The shapes and annotations catch a box that has a label on it.
+The invisible text of a recognised scan has ink behind it, so it stays.
 
 A line with a letter that its font does not name is left out and reported, never guessed.
 """
@@ -112,7 +112,8 @@ def _page(document: Any, index: int, problems: list[str]) -> Page:
     page = document[index]
     try:
         page.set_rotation(0)  # the letters tell which way is up
-        marks, drawn = Marks(page), _Drawn(page)
+        marks = Marks(page)
+        drawn = _Drawn(page, marks.is_annotated)
         groups = list(_closed_up(_spelt(page, marks)))
         fields = list(pdf_marks.fields(page, document.formenv, marks))
         if not (fields or raw.FPDFPage_CountObjects(page)):
@@ -170,11 +171,15 @@ def _with_bullet(row: list[Word]) -> list[Word]:
 
 
 class _Drawn:
-    def __init__(self, page: Any) -> None:
+    def __init__(self, page: Any, is_annotated: bool) -> None:
         self._frame = page.get_bbox()
         self._scale = PIXELS / max(page.get_size())
         bitmap = page.render(self._scale, may_draw_forms=False, rev_byteorder=True)
         self._pixels = np.array(bitmap.to_numpy()[..., :3].transpose(2, 0, 1), order="C")
+        self._annotations = pdf_marks.annotations_mask(page, self._scale) if is_annotated else None
+
+    def is_under_annotation(self, box: Box) -> bool:
+        return self._annotations is not None and self._annotations.hides(box)
 
     def is_blank(self, box: Box) -> bool:
         area = self._area(box)
@@ -210,6 +215,7 @@ def _shown(group: list[Letter], marks: Marks, drawn: _Drawn) -> list[Letter]:
     near = marks.near(pdf_marks.union(boxes))
     hidden = [
         pdf_marks.conceals(near, x.box, x.origin, x.run)
+        or drawn.is_under_annotation(x.box)
         or (x.text.isalnum() and not run.recognised and drawn.is_blank(x.box))
         for x in group
     ]

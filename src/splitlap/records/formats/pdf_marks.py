@@ -3,6 +3,7 @@
 import ctypes
 import math
 from collections.abc import Callable, Iterator
+from itertools import pairwise
 from typing import Any, Literal, NamedTuple
 
 import numpy as np
@@ -21,6 +22,8 @@ STRIP = 5  # points
 CLEAR = np.zeros((1, 1), bool)
 TEXT = raw.FPDF_PAGEOBJ_TEXT
 STRUCK_BY = (raw.FPDF_ANNOT_STRIKEOUT, raw.FPDF_ANNOT_REDACT)
+MOSTLY = 0.9
+NEVER_COVERS = (raw.FPDF_ANNOT_LINK, raw.FPDF_ANNOT_POPUP, raw.FPDF_ANNOT_TEXT)
 UNSEEN = raw.FPDF_ANNOT_FLAG_HIDDEN | raw.FPDF_ANNOT_FLAG_NOVIEW
 PASSWORD_FIELD = 1 << 13
 
@@ -40,6 +43,30 @@ class Mark(NamedTuple):
     box: Box
     order: float  # it covers what was drawn before it
     kind: Literal["cover", "dark cover", "picture", "line"] = "cover"
+    corners: tuple[tuple[float, float], ...] = ()  # of a tilted box, which does not fill `box`
+
+
+class Mask(NamedTuple):
+    """Which pixels of something are opaque."""
+
+    opaque: Any
+    bounds: Box
+    matrix: Any  # takes them to the page
+
+    def hides(self, box: Box) -> bool:
+        a, b, c, d, e, f = self.matrix.get()
+        left, bottom, right, top = self.bounds
+        if not (scale := a * d - b * c) or not _area(self.bounds):
+            return False
+        x, y = np.linspace(box[0], box[2], 9) - e, np.linspace(box[1], box[3], 5)[:, None] - f
+        across = ((d * x - c * y) / scale - left) / (right - left)
+        down = (top - (a * y - b * x) / scale) / (top - bottom)
+        inside = (across >= 0) & (across < 1) & (down >= 0) & (down < 1)
+        rows, columns = self.opaque.shape
+        under = self.opaque[
+            (down[inside] * rows).astype(int), (across[inside] * columns).astype(int)
+        ]
+        return bool(under.sum() > MOSTLY * inside.size)
 
 
 class Picture(NamedTuple):
@@ -47,6 +74,7 @@ class Picture(NamedTuple):
     order: int
     covers: bool  # it is opaque, and was drawn after some text
     fills_page: bool
+    mask: Mask | None  # if only a part of it covers
 
 
 class Marks:
@@ -70,6 +98,7 @@ class Marks:
                 self._add_picture(page, item, matrix, order)
             elif kind == raw.FPDF_PAGEOBJ_PATH:
                 self._add_shape(item, matrix, order)
+        self.is_annotated = False
         for annotation in _annotations(page):
             self._add_annotation(annotation)
         self._boxes = np.array([mark.box for mark in self._marks]).reshape(-1, 4).T
@@ -95,8 +124,13 @@ class Marks:
         pile = [
             p for p in self._pictures if p.box[0] <= x <= p.box[2] and p.box[1] <= y <= p.box[3]
         ]
+        # At least as wide as it is tall, since a scan's letters may be a layer of their own.
+        up = (box[3] - box[1]) / 4
+        across = max((box[2] - box[0]) / 4, 2 * up)
+        middle = x - across, y - up, x + across, y + up
         for at, picture in reversed(list(enumerate(pile))):
-            if picture.covers and (at or (picture.fills_page and not run.unseen)):
+            is_extra = at or (picture.fills_page and not run.unseen)
+            if is_extra and (picture.covers or (picture.mask and picture.mask.hides(middle))):
                 return picture.order if picture.order > run.order else None
         return None
 
@@ -107,13 +141,15 @@ class Marks:
         shown = clipped if _area(clipped) else box
         opaque = _opaque(page, item) if self.order else CLEAR
         covers = bool(opaque.mean() * _area(box) > 0.9 * _area(shown))
-        self._pictures.append(Picture(shown, order, covers, fills_page := share > 0.8))
+        bounds = _bounds(item, pdfium.PdfMatrix())
+        mask = Mask(opaque, bounds, matrix) if opaque.any() and not covers else None
+        self._pictures.append(Picture(shown, order, covers, fills_page := share > 0.8, mask))
         if fills_page:  # a scan may be laid over its own recognised text
             self.scan = order
         elif covers:
             self._marks.append(Mark(shown, order, "picture"))
         else:
-            parts = _solid_parts(opaque, _bounds(item, pdfium.PdfMatrix()), matrix)
+            parts = _solid_parts(opaque, bounds, matrix)
             self._marks += [Mark(part, order, "picture") for part in parts]
 
     def _add_shape(self, item: Any, matrix: Any, order: int) -> None:
@@ -136,9 +172,14 @@ class Marks:
             elif thickness < 1 or (opaque and _is_box(points) and not _nested(figures)):
                 kind: Any = "dark cover" if opaque and is_dark(item) else "cover"
                 self._marks.append(Mark(_clipped(item, box, matrix), order, kind))
+            elif opaque and len(figures) == 1 and _is_tilted_box(points):
+                self._marks.append(
+                    Mark(_clipped(item, box, matrix), order, "cover", (*points[:4],))
+                )
 
     def _add_annotation(self, annotation: Any) -> None:
         kind = raw.FPDFAnnot_GetSubtype(annotation)
+        self.is_annotated |= kind not in NEVER_COVERS
         if kind in STRUCK_BY:
             quad, boxes = raw.FS_QUADPOINTSF(), []
             for at in range(raw.FPDFAnnot_CountAttachmentPoints(annotation)):
@@ -152,13 +193,33 @@ class Marks:
             if abs(start.y - end.y) < 2 * THICKEST_LINE:
                 box = union([(point.x, point.y, point.x, point.y) for point in (start, end)])
                 self._marks.append(Mark(box, math.inf, "line"))
+        elif kind == raw.FPDF_ANNOT_FREETEXT and not raw.FPDFAnnot_HasKey(annotation, b"AP"):
+            if raw.FPDFAnnot_HasKey(annotation, b"C"):  # a viewer fills it, though PDFium does not
+                self._marks.append(Mark(_rectangle(annotation), MOST_OBJECTS))
+
+
+def annotations_mask(page: Any, scale: float) -> Mask:
+    """Where annotations look the same on black as on white, as a highlighter does not."""
+    items = [raw.FPDFPage_GetObject(page, at) for at in range(raw.FPDFPage_CountObjects(page))]
+    for item in items:
+        raw.FPDFPageObj_SetIsActive(item, False)
+    black, white = (
+        page.render(scale, may_draw_forms=False, fill_color=(*[level] * 3, 255))
+        for level in (0, 255)
+    )
+    for item in items:
+        raw.FPDFPageObj_SetIsActive(item, True)
+    through = white.to_numpy()[..., :3].astype(np.int16) - black.to_numpy()[..., :3]
+    return Mask((through < 25).all(2), page.get_bbox(), pdfium.PdfMatrix())
 
 
 def conceals(near: list[Mark], box: Box, origin: tuple[float, float], run: Run) -> bool:
     """Whether the letter in `box` is covered, is dark on a dark shape, or is struck out."""
     x, y = (box[0] + box[2]) / 2, (box[1] + box[3]) / 2
     behind = None
-    for (left, bottom, right, top), order, kind in near:
+    for (left, bottom, right, top), order, kind, corners in near:
+        if corners and not _encloses(corners, x, y):
+            continue
         if kind == "line":
             if 45 < run.angle % 180 < 135:
                 height = (origin[0] - (left + right) / 2) * math.sin(math.radians(run.angle))
@@ -255,6 +316,17 @@ def _is_box(points: list[tuple[float, float]]) -> bool:
     edges = zip(points, [*points[1:], points[0]], strict=True)
     area = abs(sum(x0 * y1 - x1 * y0 for (x0, y0), (x1, y1) in edges)) / 2
     return area > 0.9 * (right - left) * (top - bottom)
+
+
+def _is_tilted_box(points: list[tuple[float, float]]) -> bool:
+    if len(points) < 4 or any(point != points[0] for point in points[4:]):
+        return False
+    return all(abs(a + c - b - d) < 2 for a, b, c, d in zip(*points[:4], strict=True))
+
+
+def _encloses(corners: tuple[tuple[float, float], ...], x: float, y: float) -> bool:
+    edges = pairwise((*corners, corners[0]))
+    return len({(x1 - x0) * (y - y0) > (y1 - y0) * (x - x0) for (x0, y0), (x1, y1) in edges}) == 1
 
 
 def _nested(figures: list[list[tuple[float, float]]]) -> bool:

@@ -31,7 +31,8 @@ NATIONALITIES = ("ish", "an", "ans", "ese", "ic", "ch", "i", "im", "ims")
 FORMS_AND_WORDS = ("limited", "incorporated", "corporation", "co")
 FORMS_OF_ADDRESS = frozenset({"mr", "mrs", "ms", "mx"})
 NOT_IN_NAMES = words.ROLES | words.LEGAL
-FREE, CITED, TAKEN, INSTITUTION = range(4)
+NOT_IN_PEOPLE = words.NEVER | words.TRADES | words.PUBLIC_BODIES | words.PUBLIC_NAMES | words.LEGAL
+FREE, CITED, TAKEN, INNOCENT, INSTITUTION = range(5)
 
 
 @dataclass
@@ -40,6 +41,7 @@ class Known:
 
     words: dict[str, Kind] = field(default_factory=dict)
     phrases: dict[tuple[str, ...], Kind] = field(default_factory=dict)
+    listed: set[str] = field(default_factory=set)  # those words that surely name a listed party
 
 
 @dataclass(slots=True)
@@ -102,6 +104,7 @@ def find(texts: list[str], tags: list[dict[int, Tag]], known: Known) -> list[lis
     no_capitals = not any(word.stands_out for word in everything)
     for string in strings:
         _mark_listed(string, known)
+        _mark_before_institutions(string)
         for word in string:
             if word.may_be_name and not word.kind:
                 titled = _is_titled(word)
@@ -122,7 +125,8 @@ def find(texts: list[str], tags: list[dict[int, Tag]], known: Known) -> list[lis
         found = {word.key: word.kind for word in everything if word.kind}
         found |= {word.key: word.kind for word in everything if word.kind is Kind.PERSON}
         for word in everything:
-            kind = found.get(word.key) or (word.key not in cited and known.words.get(word.key))
+            is_cited = word.key in cited and word.key not in known.listed
+            kind = found.get(word.key) or (not is_cited and known.words.get(word.key))
             if kind is Kind.PERSON and word.state == INSTITUTION and not is_common(word.key):
                 word.state = FREE
             if kind and word.may_be_name and (word.kind or _is_same_name(word, kind, casual)):
@@ -152,9 +156,9 @@ def _read(text: str, tags: dict[int, Tag], previous: str) -> tuple[list[Span], l
     take(patterns.birth_answer(previous, plain))
     protect(authorities.cited_cases(text), CITED)
     take(patterns.matches(patterns.LABELLED, plain))
-    protect((match.span() for match in patterns.INNOCENT.finditer(plain)), TAKEN)
+    protect((match.span() for match in patterns.INNOCENT.finditer(plain)), INNOCENT)
     take(patterns.matches(patterns.LIKELY, plain))
-    protect(authorities.laws_and_terms(text), TAKEN)
+    protect(authorities.laws_and_terms(text), INNOCENT)
     protect(authorities.institutions(text), INSTITUTION)
     string: list[Word] = []
     for match in words.WORD.finditer(text):
@@ -166,9 +170,19 @@ def _read(text: str, tags: dict[int, Tag], previous: str) -> tuple[list[Span], l
 
 
 def _mark_listed(string: list[Word], known: Known) -> None:
-    """A listed party's whole name goes even from a citation: that case is the office's own."""
+    """No court, term of art or country shields a listed name, whatever the detector says.
+
+    A whole name goes even from a citation: that case is the office's own.
+    """
+    for word in string:
+        alone = word.state == CITED and (word.key,) in known.phrases
+        if word.key in known.listed and (alone or word.state not in (CITED, TAKEN)):
+            # Family Dollar, as a party, must not cost the Family Court its name.
+            named = word.capital and (word.state == FREE or alone or is_known_name(word.key))
+            if word.key not in MOSTLY_WORDS and (named or not is_common(word.key)):
+                word.state, word.kind = FREE, known.words[word.key]
     keys = [word.key for word in string]
-    for length in {len(phrase) for phrase in known.phrases}:
+    for length in {len(phrase) for phrase in known.phrases} - {1}:
         for at in range(len(keys) - length + 1):
             if kind := known.phrases.get(tuple(keys[at : at + length])):
                 for word in string[at : at + length]:
@@ -177,6 +191,41 @@ def _mark_listed(string: list[Word], known: Known) -> None:
                     named = kind is Kind.PERSON and word.capital and not title
                     if word.state != TAKEN and (surname or named or is_distinctive(word.key, kind)):
                         word.kind = kind
+
+
+def _mark_before_institutions(string: list[Word]) -> None:
+    """The detector takes "Maria Gonzalez County Court" for one name. A court has one of its own."""
+    for run in _runs_of_names(string):
+        names = [word for word in run if len(word.key) > 1 and word.key not in words.PARTICLES]
+        if not (names and any(word.state == INSTITUTION for word in run)):
+            continue
+        parts = 1 + sum(" " in word.gap for word in run[1:])
+        led = run[0].follows(words.PLACE_WORDS | words.DETERMINERS)
+        placed = all(word.is_geography or (led and word.tag.place >= LIKELY) for word in names)
+        tagged = any(word.tag.person >= LIKELY for word in run)
+        if tagged or _is_titled(run[0]) or (parts > 1 and not placed):
+            for word in run:
+                word.state, word.kind = FREE, word.kind or Kind.PERSON
+
+
+def _runs_of_names(string: list[Word]) -> Iterator[list[Word]]:
+    """Neighbours in one line that could each be part of a person's name."""
+    run: list[Word] = []
+    for word in string:
+        key = word.key
+        initial = len(key) == 1 and word.capital and word.gap != "."
+        name = word.capital and key not in NOT_IN_PEOPLE and len(key) > 1
+        name = name and (is_known_name(key) or not (is_common(key) or key in words.regions()))
+        fits = word.state in (FREE, INSTITUTION) and (name or initial or key in words.PARTICLES)
+        gaps = AFTER_SHORT_FORM if run and len(run[-1].key) == 1 else JOINED
+        joined = (gaps.fullmatch(word.gap) or JOINED.fullmatch(word.gap)) and "\n" not in word.gap
+        if run and not (fits and joined):
+            yield run
+            run = []
+        if fits:
+            run.append(word)
+    if run:
+        yield run
 
 
 def is_distinctive(key: str, kind: Kind) -> bool:

@@ -75,7 +75,7 @@ CERTAIN = [
             (?P<BIRTH>{PART_OF_DATE})""",
         rf"""(?<![\w$£€.,/-])(?P<NUMBER>\d{{1,5}}[a-z]?(?:-\d{{1,4}})?),?\ 
             (?P<STREET>{STREET_WORD}(?:\ {STREET_WORD}){{0,2}}?)\ (?:{STREET})\b""",
-        rf"""(?<![\w$£€.,/-])(?!{YEAR})(?P<NUMBER>\d{{1,5}}[a-z]?),?\ 
+        rf"""(?<![\w$£€.,/-])(?<!\d:)(?!{YEAR})(?P<NUMBER>\d{{1,5}}[a-z]?),?\ 
             (?P<STREET>{STREET_WORD}(?:\ (?={CAPITALISED}){STREET_WORD})??)
             \ (?:{MAYBE_STREET})\b""",
         rf"""(?<![\w$£€.,/-])(?!{YEAR})(?P<NUMBER>\d{{1,5}})

@@ -8,6 +8,7 @@ import hmac
 from bisect import bisect_left, bisect_right
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import replace
 
 from splitlap.records.pseudonyms import words
 from splitlap.records.pseudonyms.detector import Detector
@@ -35,7 +36,7 @@ class Pseudonymiser:
                     tag = tags.get(match.start())
                     votes[key] += 2 if tag and tag.person >= LIKELY else -1
         recurring = {key: Kind.PERSON for key, vote in votes.items() if vote >= 0}
-        self._known = Known(recurring | self._known.words, self._known.phrases)
+        self._known = replace(self._known, words=recurring | self._known.words)
 
     def spans(self, texts: list[str]) -> list[list[Span]]:
         return find(texts, [self._detector.tags(text) for text in texts], self._known)
@@ -72,6 +73,11 @@ def known_names(lines: Iterable[str]) -> Known:
         kind = Kind.ORGANISATION if firm else Kind.PERSON
         own = [key for key in keys if len(key) > 1 and is_distinctive(key, kind)]
         known.words |= {key: known.words.get(key, kind) for key in own}
-        if len(keys) > 1:
+        # The words of Acme Home Services or Kent County Council are mostly not theirs alone.
+        person = kind is Kind.PERSON and words.PUBLIC_BODIES.isdisjoint(keys)
+        known.listed.update(
+            key for key in own if person or not (words.is_common(key) or key in words.regions())
+        )
+        if keys:
             known.phrases[keys] = kind
     return known
