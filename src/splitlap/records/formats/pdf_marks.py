@@ -193,8 +193,9 @@ class Marks:
             if abs(start.y - end.y) < 2 * THICKEST_LINE:
                 box = union([(point.x, point.y, point.x, point.y) for point in (start, end)])
                 self._marks.append(Mark(box, math.inf, "line"))
-        elif kind == raw.FPDF_ANNOT_FREETEXT and not raw.FPDFAnnot_HasKey(annotation, b"AP"):
-            if raw.FPDFAnnot_HasKey(annotation, b"C"):  # a viewer fills it, though PDFium does not
+        elif kind == raw.FPDF_ANNOT_FREETEXT:
+            is_drawn, has_colour = (raw.FPDFAnnot_HasKey(annotation, key) for key in (b"AP", b"C"))
+            if has_colour and not is_drawn:  # a viewer fills it, though PDFium does not
                 self._marks.append(Mark(_rectangle(annotation), MOST_OBJECTS))
 
 
