@@ -544,6 +544,32 @@ def test_a_backup_can_be_restored_into_a_registry_that_has_moved_to_the_next_job
     back_up(monkeypatch, S0)
 
 
+@pytest.mark.parametrize(
+    ("at_the_end", "afterwards"),  # the best, the start and the model
+    [
+        pytest.param((8, 8, 8), (8, 8, 8), id="diverged"),
+        pytest.param((8, 20, 8), (8, 19, 8), id="overfitted"),
+        pytest.param((18, 18, 18), (8, 8, 8), id="its best is lost"),
+        pytest.param((0, 0, 0), (0, 0, 0), id="nothing beat the base"),
+        pytest.param((20, 20, 20), (8, 19, 19), id="still improving"),
+    ],
+)
+def test_an_earlier_job_that_is_taken_back_keeps_its_verdict(
+    cluster, monkeypatch, at_the_end, afterwards
+):
+    kept = {number: write(S0, number) for number in (1, 8, 18, 19, 20)}
+    *before, last = kept.values()
+    commit(cluster, *before, verdict=Verdict(kept[19].reference, 8, 19, 19))
+    back_up(monkeypatch, S0)
+    commit(cluster, *before, last, verdict=Verdict(last.reference, *at_the_end), final=ENDED)
+    next_job(cluster, 2)
+    recovered(BACKUP, number=19)
+    job = control.list_jobs(Path("cluster"))[0].commit
+    assert (job.best, *(x.number if x else 0 for x in (job.start, job.preferred))) == afterwards
+    back_up(monkeypatch, BACKUP)
+    assert not job.best or Folders([BACKUP]).files(kept[job.best].reference)
+
+
 def test_a_running_server_learns_what_a_recovery_gives_back_to_an_earlier_job(cluster):
     commit(cluster, last := write(S1, 8), final=ENDED)
     look(S1)

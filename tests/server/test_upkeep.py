@@ -4,6 +4,7 @@ import asyncio
 import shutil
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
+from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
 import msgspec
@@ -18,10 +19,12 @@ from splitlap.client.dialler import FROM_SERVER, OfficeOptions
 from splitlap.client.node import Office, _lasting
 from splitlap.errors import UserError
 from splitlap.job import Job, Model
+from splitlap.operator import holdings
 from splitlap.operator.cluster import init_cluster
 from splitlap.operator.monitoring.fleet import with_fleet
 from splitlap.operator.recovery import recover
 from splitlap.protocol import messages as m
+from splitlap.protocol.generation import REGISTRY_SILENCE_SECONDS
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.shard.effects import ToClient
 from splitlap.protocol.status import Status
@@ -39,9 +42,10 @@ from splitlap.storage.events import BackgroundLog
 from splitlap.storage.files import locked
 from splitlap.storage.jobs import add_job, move_on
 from splitlap.storage.ownership import store_of
-from splitlap.storage.registry import RegistrySettings, RegistryUnavailable
+from splitlap.storage.registry import RegistrySettings, RegistryUnavailable, open_registry
 from splitlap.storage.registry_copy import read_copy, write_copy
 from splitlap.wire.channel import ChannelClosed
+from splitlap.wire.revocation import Revocation
 from splitlap.wire.sockets import split_address
 
 JOB, CLUSTER = Job(Model("m")), Path("cluster")
@@ -652,6 +656,50 @@ def test_the_operator_tells_a_server_that_is_cut_off(story, monkeypatch, command
             assert all(x.closed for x in tier.nodes["a"]._channels if x.peer.role == "client")
         with pytest.raises(ChannelClosed):
             await dialler.greet(dialler.home)
+
+
+@pytest.mark.parametrize("command", ["revoke cluster office", "invite cluster office --replace"])
+@pytest.mark.parametrize(("is_silent", "is_running"), [(True, True), (True, False), (False, True)])
+def test_the_operator_outwaits_a_server_that_cannot_be_told(
+    story, monkeypatch, command, is_silent, is_running
+):
+    slept = []
+    monkeypatch.setattr(holdings, "time", SimpleNamespace(monotonic=lambda: 0, sleep=slept.append))
+
+    @story
+    async def _(tier):
+        await tier.start("a", "b")
+        tier.office()
+        tier.save(1, "ab", running=is_running)
+        if is_silent:
+            tier.stop("b")
+        assert await tier.run(command) == 0
+        assert (sum(slept) > REGISTRY_SILENCE_SECONDS) == (is_silent and is_running)
+
+
+@pytest.mark.parametrize(
+    "command",
+    ["revoke cluster a --now", "invite cluster a --replace --server {}"],
+)
+def test_a_server_with_its_own_copy_of_the_registry_is_told_of_its_revocation(story, command):
+    @story
+    async def _(tier):
+        await tier.start("a")
+        node = tier.nodes["a"]
+        copy = open_registry(RegistrySettings(path="copy.sqlite"))
+        for key, entry in tier.cluster.shared.scan("").items():
+            copy.put(key, entry.value)
+        node.watch.server.roster._registry = copy
+        identity = node.watch.server.credentials.identity
+        forged = Revocation.signed(node.watch.server.credentials.authority, identity.serial, "")
+        claim = replace(node.watch.roster.members["a"], revocations=(forged,))
+        node.watch.hear("another's serial", peers.TellKnown([claim], ()))
+        await node.watch.look()
+        assert node.watch.roster.allows(identity)
+        assert await tier.run(command.format(reserved_address())) == 0
+        await node.watch.look()
+        assert not node.watch.roster.allows(identity)
+        assert (await node.watch.settled_record()).members["a"].state == "revoked"
 
 
 @pytest.mark.parametrize("recovers", [True, False])

@@ -1,20 +1,26 @@
 """Which servers have the kept checkpoints: for `status`, and so that `revoke` strands none."""
 
 import asyncio
+import time
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 
 from splitlap.errors import UserError
 from splitlap.job import job_number
 from splitlap.operator.cluster import CLUSTER_FILE, Cluster, reaching_registry
 from splitlap.operator.control import require_current
 from splitlap.operator.folders import listed
+from splitlap.protocol.generation import REGISTRY_SILENCE_SECONDS
 from splitlap.protocol.replication import COPIES
 from splitlap.server import peers
 from splitlap.storage.checkpoints import Reference, copy_name
-from splitlap.storage.commit import Commit
+from splitlap.storage.commit import Commit, read_commit
+from splitlap.storage.etcd_gateway import MEMBER_SECONDS
 from splitlap.storage.files import locked
+from splitlap.storage.registry import RegistryUnavailable
 
 MOVE_SECONDS = 1800.0  # for one server to get one checkpoint
+SLACK_SECONDS = 4.0  # for the rest of a server's look at the registry, and the gap to its next
 
 
 def shortage(cluster: Cluster, servers: Mapping[str, str], alive: set[str]) -> str:
@@ -94,10 +100,27 @@ def _only_strays(cluster: Cluster, name: str) -> list[int]:
 
 
 def announce(cluster: Cluster, names: Sequence[str]) -> None:
-    """That their invites have ended. A server that has just lost the registry is still training."""
-    roster = cluster.roster.last_read()
-    news = peers.TellKnown([roster.members[name] for name in names], ())
-    asyncio.run(peers.tell(roster.servers.values(), cluster.credentials, news))
+    """That their invites have ended. Returns once no server is training those offices.
+
+    A server that has just lost the registry goes on for a while, so a silent one is outwaited.
+    """
+    roster, began = cluster.roster.last_read(), time.monotonic()
+    ended = [roster.members[name] for name in names]
+    left = {each.address for member in ended for each in member.revocations if each.address}
+    news, addresses = peers.TellKnown(ended, ()), {*roster.servers.values(), *left}
+    if asyncio.run(peers.tell(addresses, cluster.credentials, news)):
+        return
+    if any(each.role == "client" for each in ended) and _may_be_training(cluster):
+        # It leaves only once a look has failed, which takes two tries of each member.
+        failing = 2 * MEMBER_SECONDS * len(cluster.settings.endpoints)
+        until = began + max(REGISTRY_SILENCE_SECONDS, failing) + SLACK_SECONDS
+        time.sleep(max(0, until - time.monotonic()))
+
+
+def _may_be_training(cluster: Cluster) -> bool:
+    with suppress(RegistryUnavailable):
+        return read_commit(cluster.shared)[0].running
+    return True
 
 
 def before_replacing(cluster: Cluster, name: str) -> list[str]:

@@ -309,6 +309,7 @@ def _go_back(
         if is_whole and each.commit.job not in behind:
             return each
         now = back(replace(each.commit, checkpoints=folders.listed(each.commit)))
+        now = now.judged_by([each.commit, *folders.histories(now.job)])  # nobody scores it again
         if now.newest != each.commit.newest:
             mode, last = each.job.train.mode, now.gone_back_to[-1]
             final = Status(mode=mode, ending="stopped", checkpoint=last, notice=TAKEN_BACK)

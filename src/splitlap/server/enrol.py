@@ -143,6 +143,8 @@ async def serve(
             await _serve_enrolment(channel, server)
         else:
             await handler(channel)
+            if channel.path == peers.NEWS_PATH and channel.peer.role == "operator":
+                channel.send(peers.TellKnown([], ()))  # it has acted on the news
 
     def patience(peer: Identity) -> float:
         return HANDSHAKE_SECONDS if peer.role == "invite" else silence(peer)

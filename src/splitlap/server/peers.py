@@ -200,9 +200,10 @@ def believed_endpoints(
     return [x for at, told in by_source.items() if at not in revoked for x in told.endpoints]
 
 
-async def tell(addresses: Iterable[str], credentials: Credentials, news: TellKnown) -> None:
-    """Returns once each has acted on it and hung up, or has had its time."""
-    await asyncio.gather(*(ask(x, credentials, news, CENSUS_SECONDS, NEWS_PATH) for x in addresses))
+async def tell(addresses: Iterable[str], credentials: Credentials, news: TellKnown) -> bool:
+    """Whether each has acted on it in time."""
+    telling = (ask(at, credentials, news, CENSUS_SECONDS, NEWS_PATH) for at in addresses)
+    return None not in await asyncio.gather(*telling)
 
 
 async def ask_copies(

@@ -299,8 +299,18 @@ class Watch:
             )
 
     def hear(self, serial: str, news: TellKnown) -> None:
-        """From another server. All of etcd's members may have changed while this one was paused."""
-        if self.obstacle:
+        """From another server, or the operator."""
+        name, credentials = self.server.name, self.server.credentials
+        # Its own registry may be a copy that the operator cannot write to.
+        signed = tuple(
+            each
+            for member in news.members
+            for each in member.revocations
+            if each.serial == credentials.identity.serial and each.is_signed_by(credentials.root)
+        )
+        if signed:
+            self.server.roster.remember([replace(self.roster.members[name], revocations=signed)])
+        if self.obstacle:  # all of etcd's members may have changed while this one was paused
             self.server.overheard[serial] = news
             self._witness.told_endpoints = self.server.heard_endpoints({})
 

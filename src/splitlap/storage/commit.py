@@ -147,6 +147,30 @@ class Commit(Struct, frozen=True, kw_only=True):
             gone_back_to=(*self.gone_back_to, number),
         )
 
+    def judged_by(self, records: Iterable["Commit"]) -> "Commit":
+        """After `gone_back`: with what earlier records, the latest first, say of what is left."""
+        judged = [(each, each._verdict) for each in records if each._verdict]
+        left = {each.reference for each in self.checkpoints}
+
+        def is_left(record: Commit, number: int) -> bool:
+            theirs = {each.reference for each in record.checkpoints}
+            return not number or any(each.number == number for each in theirs & left)
+
+        best = next((v.best for record, v in judged if is_left(record, v.best)), None)
+        if best is None or self.newest is None:
+            return self
+        last = self.newest.number
+        for record, verdict in judged:
+            # It has seen the last one, and prefers none that came later.
+            if verdict.preferred <= last < record.next_checkpoint:
+                preferred = verdict.preferred if is_left(record, verdict.preferred) else best
+                if verdict.start == preferred or verdict.start == last:
+                    start, history = verdict.start, verdict.history
+                else:  # after a divergence, both are the best
+                    start, history = preferred if verdict.start < last else last, None
+                return replace(self, verdict=Verdict(self.newest, best, start, preferred, history))
+        return replace(self, verdict=Verdict(self.newest, best, last, last))
+
     def descends_from(self, earlier: "Commit", checkpoint: Reference | None = None) -> bool:
         """Whether it is known to have come by way of that one of `earlier`, or of its newest."""
         checkpoint = checkpoint or earlier.newest
