@@ -21,47 +21,55 @@ DIGEST_BYTES = 12
 
 class Answer(NamedTuple):
     piece: bytes
-    alone: bytes  # a second "Yes" in a chat differs from the first
+    said: bytes
     clues: tuple[bytes, ...]
+    asked: bytes = b""  # the messages since the answer before it
 
 
 def answers(chat: Chat) -> Iterator[tuple[int, Answer]]:
     """Those that are learnt, each after its place among the messages."""
-    so_far, exchange = hashlib.sha256(msgspec.json.encode(chat.tools)), b""
-    earlier: Counter[bytes] = Counter()
+    so_far, asked = hashlib.sha256(msgspec.json.encode(chat.tools)), b""
     for at, message in enumerate(chat.messages):
         so_far.update(msgspec.json.encode(message))
         said = msgspec.json.encode(replace(message, weight=1))
-        exchange += said * (message.role != "system")
         if message.role != "assistant":
+            asked += said * (message.role != "system")
             continue
-        earlier[said] += 1
-        alone = _digest(b"%d" % earlier[said] + said)
-        clues = _digest(exchange), *[alone] * (len(message.content) >= SHORTEST_CLUE)
-        exchange = b""
+        alone = _digest(said)
+        clues = _digest(asked + said), *[alone] * (len(message.content) >= SHORTEST_CLUE)
         if message.learnt:
-            yield at, Answer(so_far.digest()[:DIGEST_BYTES], alone, clues)
+            yield at, Answer(so_far.digest()[:DIGEST_BYTES], alone, clues, _digest(asked))
+        asked = b""
 
 
 class EditedChats:
     def __init__(self, taught: Iterable[tuple[Sequence[Answer], bool]] = ()) -> None:
         """Takes the answers that each earlier chat taught, and whether it is gone."""
         pieces: dict[bytes, set[bytes]] = defaultdict(set)
-        gone: dict[bytes, list[set[bytes]]] = defaultdict(list)
+        gone: dict[bytes, list[Sequence[Answer]]] = defaultdict(list)
         for own, is_gone in taught:
-            alone = {answer.alone for answer in own}
             for answer in own:
                 for clue in answer.clues:
                     pieces[clue].add(answer.piece)
-                    gone[clue] += [alone] * is_gone
+                    gone[clue] += [own] * is_gone
         self._gone = {clue: chats for clue, chats in gone.items() if len(pieces[clue]) == 1}
 
-    def unchanged(self, own: Iterable[Answer]) -> set[bytes]:
-        """What the chat's earlier versions taught, as `Answer.alone`."""
+    def unchanged(self, own: Sequence[Answer]) -> set[Answer]:
+        """Those that the chat's earlier versions taught, to the same question or a reworded one."""
         chats = (
             chat for answer in own for clue in answer.clues for chat in self._gone.get(clue, ())
         )
-        return set().union(*chats)
+        old = set[Answer]().union(*chats)
+        exchanges = Counter((each.asked, each.said) for each in old)
+        then, now = ({each.asked for each in chat} for chat in (old, own))
+        exchanges.update((b"", each.said) for each in old if each.asked not in now)
+        found = set()
+        for answer in own:
+            exchange = answer.asked * (answer.asked in then), answer.said
+            if exchanges[exchange]:
+                exchanges[exchange] -= 1
+                found.add(answer)
+        return found
 
 
 def _digest(content: bytes) -> bytes:

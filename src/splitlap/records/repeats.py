@@ -6,8 +6,8 @@ such as a log, is one long passage that changes with each entry.
 
 import hashlib
 import re
-from collections import Counter
-from collections.abc import Collection, Iterator
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Iterator
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -36,16 +36,47 @@ class Piece(NamedTuple):
     lines: int
     may_recur: bool
     passage: bytes = b""  # of which it is one line among several
+    setting: bytes = b""  # if it is short: a digest of it, its file and the line before it
 
     @property
     def digests(self) -> set[bytes]:
         return {self.digest, self.passage or self.digest}
 
 
+class Settings:
+    """Knows a form's "Yes" by the question above it, so that correcting one moves no other."""
+
+    def __init__(self, earlier: Iterable[Piece] = ()) -> None:
+        self._digests: dict[bytes, set[bytes]] = defaultdict(set)
+        for piece in earlier:
+            if piece.setting:
+                self._digests[piece.setting].add(piece.digest)
+
+    def recognised(self, equal: list[Piece]) -> list[Piece]:
+        """Equal lines, numbered in order, with the numbers that they had before."""
+        had: dict[bytes, int] = {}
+        for at, piece in enumerate(equal):
+            known = self._digests.get(piece.setting, set())
+            own = [piece.digest] * (piece.digest in known and piece.digest not in had)
+            if free := own or sorted(known.difference(had))[:1]:
+                had[free[0]] = at
+        spare = (piece.digest for piece in equal if piece.digest not in had)
+        digests = {at: digest for digest, at in had.items()}
+        return [x._replace(digest=digests.get(at) or next(spare)) for at, x in enumerate(equal)]
+
+
+NO_SETTINGS = Settings()
+
+
 class Repeats:
-    def __init__(self, seen: Collection[bytes] = (), edited: EditedChats | None = None) -> None:
+    def __init__(
+        self,
+        seen: Collection[bytes] = (),
+        edited: EditedChats | None = None,
+        settings: Settings = NO_SETTINGS,
+    ) -> None:
         """`seen` has the digests of earlier segments' pieces."""
-        self.dropped = 0
+        self.dropped, self._settings = 0, settings
         self._seen, self._edited = set(seen), edited or EditedChats()
 
     def new_part(self, document: Document, file: str) -> Document:
@@ -58,17 +89,15 @@ class Repeats:
     def new_answers(self, chat: Chat) -> tuple[Chat, list[Answer]]:
         """An answer that was seen is still read, but not learnt."""
         own = dict(answers(chat))
-        unchanged = self._edited.unchanged(own.values())
-        old = {
-            at for at, each in own.items() if each.piece in self._seen or each.alone in unchanged
-        }
+        unchanged = self._edited.unchanged(list(own.values()))
+        old = {at for at, each in own.items() if each.piece in self._seen or each in unchanged}
         new = [each for at, each in own.items() if at not in old]
         turns = (replace(m, weight=0) if at in old else m for at, m in enumerate(chat.messages))
         return Chat(()) if old and not new else Chat(tuple(turns), chat.tools), new
 
     def new_lines(self, text: str, file: str) -> Iterator[Piece | None]:
         """For each of `lines_of(text)`, its piece if it is new."""
-        for whole, pieces in _passages(text, file):
+        for whole, pieces in _passages(text, file, self._settings):
             new = [piece if self._seen.isdisjoint(piece.digests) else None for piece in pieces]
             self._seen.update(each.digest for each in (whole, *pieces) if not each.may_recur)
             self.dropped += not any(new)
@@ -97,11 +126,11 @@ def new_stretches(
     return stretches, kept
 
 
-def digests_of(document: Document, file: str) -> set[bytes]:
+def digests_of(document: Document, file: str, settings: Settings = NO_SETTINGS) -> set[bytes]:
     """Of all its pieces."""
     if not isinstance(document, Text):
         return {answer.piece for _, answer in answers(document)}
-    pieces = (piece for _, own in _passages(document.text, file) for piece in own)
+    pieces = (piece for _, own in _passages(document.text, file, settings) for piece in own)
     return {digest for piece in pieces for digest in piece.digests}
 
 
@@ -120,30 +149,39 @@ def _name(file: str) -> bytes:
     return hashlib.sha256(file.encode()).digest()[:NAME_BYTES]
 
 
-def _passages(text: str, file: str) -> Iterator[tuple[Piece, list[Piece]]]:
-    earlier: Counter[bytes] = Counter()
-    name = _name(file)
+def _passages(text: str, file: str, settings: Settings) -> Iterator[tuple[Piece, list[Piece]]]:
+    name, above = _name(file), b""
+    equal: dict[bytes, list[Piece]] = defaultdict(list)
 
-    def piece(part: str, is_wrapped: bool = False) -> Piece:
+    def add(part: str, is_line: bool = True, is_wrapped: bool = False) -> tuple[bytes, int]:
         """Case, wrapping, other punctuation and the marks of a quotation make no difference."""
+        nonlocal above
         plain = " ".join(WORD_OR_SIGN.findall(QUOTED.sub("", part.casefold())))
         # A short one is the same only within one file.
         is_short = len(" ".join(WORD.findall(plain))) < FEWEST_CHARACTERS
-        key = f"\n{plain}".encode()
-        if may_recur := is_short or is_wrapped:
-            earlier[key] += 1
-            key += b"\n%d" % earlier[key] * (earlier[key] > 1)  # a second "No" is a new line
-        digest = hashlib.sha256(key).digest()[:DIGEST_BYTES] + name * is_short
-        return Piece(digest, part.count("\n"), may_recur)
+        key, may_recur = f"\n{plain}".encode(), is_short or is_wrapped
+        group = equal[kind := key + b"\n" * may_recur]
+        number = b"\n%d" % (len(group) + 1) if may_recur and group else b""  # a second "No" is new
+        digest = hashlib.sha256(key + number).digest()[:DIGEST_BYTES] + name * is_short
+        setting = hashlib.sha256(name + above + key).digest()[:NAME_BYTES] if is_short else b""
+        group.append(Piece(digest, part.count("\n"), may_recur, setting=setting))
+        above = key if is_line else above
+        return kind, len(group) - 1
 
+    places = []
     for passage in PASSAGE.findall(text):
-        whole, lines = piece(passage), LINE.findall(passage)
-        if len(lines) == 1:
-            yield whole, [whole]
-        else:
+        lines = LINE.findall(passage)
+        whole, own = add(passage, is_line=len(lines) == 1), []
+        if len(lines) > 1:
             is_wrapped = _is_wrapped(lines)
-            pieces = (piece(line, is_wrapped or "\t" in line) for line in lines)  # or a table's row
-            yield whole, [each._replace(passage=whole.digest) for each in pieces]
+            own = [
+                add(line, True, is_wrapped or "\t" in line) for line in lines
+            ]  # or a table's row
+        places.append([whole, *own])
+    known = {k: settings.recognised(x) if x[0].setting else x for k, x in equal.items()}
+    for place in places:
+        first, *pieces = (known[kind][at] for kind, at in place)
+        yield first, [each._replace(passage=first.digest) for each in pieces] or [first]
 
 
 def _is_wrapped(lines: list[str]) -> bool:

@@ -25,7 +25,7 @@ from splitlap.records.contents import Contents
 from splitlap.records.documents import Chat, Document, Text, Unusable, strings, with_strings
 from splitlap.records.edited_chats import Answer, EditedChats
 from splitlap.records.pseudonyms.options import Privacy, listed_names
-from splitlap.records.repeats import Piece, Repeats, digests_of, lines_of, new_stretches
+from splitlap.records.repeats import Piece, Repeats, Settings, digests_of, lines_of, new_stretches
 from splitlap.records.report import Report
 
 NOT_ENGLISH = (
@@ -69,6 +69,7 @@ class Segment:
         self.replaced: Counter[tuple[str, str]] = Counter()  # by kind and original
         self.held: dict[str, set[bytes]] = {}  # by file: the digests of its documents and pieces
         digests, usable = set(), []
+        settings = Settings(piece for source in earlier.sources for piece in source.pieces)
         for file, place, document in found:
             digest = hashlib.sha256(msgspec.json.encode(document)).digest()
             entry = Entry(digest, file, place, isinstance(document, Chat))
@@ -80,7 +81,7 @@ class Segment:
                 report.repeats += digest in digests
                 usable += [self._write(entry, document)] if digest not in digests else []
             digests.add(digest)
-            pieces = digests_of(document, self._first_name(file))
+            pieces = digests_of(document, self._first_name(file), settings)
             self.held.setdefault(file, set()).update({digest}, pieces)
         earlier.follow_edits(self.held)
         self._whole = hashlib.sha256(b"".join(sorted(digests))).digest()
@@ -94,7 +95,7 @@ class Segment:
             if not piece.may_recur or source.digest not in digests or digest == piece.passage
         }
         chats = ((x.answers, x.digest not in digests or not x.pieces) for x in earlier.sources)
-        repeats = Repeats(seen | earlier.withdrawn, EditedChats(chats))
+        repeats = Repeats(seen | earlier.withdrawn, EditedChats(chats), settings)
         self._searched: list[Entry] = []  # for names that recur
         self._entries: list[Entry] = []
         # The lowest digests are held out. They come last, so that a repeat is trained on once.

@@ -1,0 +1,58 @@
+"""A reread of one corrected answer among several that read alike."""
+
+import re
+
+import pytest
+from test_rereading import KEEP_NAMES, Folder
+
+from splitlap.records.documents import Chat, Message
+from splitlap.records.edited_chats import EditedChats, answers
+from splitlap.records.repeats import Repeats
+
+
+@pytest.fixture
+def folder(office):
+    return Folder(office, KEEP_NAMES, 1)
+
+
+@pytest.mark.parametrize(
+    ("versions", "due"),
+    [
+        (["a?|#|b?|$", "a?|$|b?|$"], ["a?$"]),
+        (["a?|#|b?|$|c?|%", "a?|$|b?|#|c?|%"], ["a?$", "b?#"]),
+        (["a?|#|b?|$", "c?|$|a?|#|b?|$"], ["c?$"]),
+        (["a?|#|b?|#|c?|$", "b?|#|c?|$|d?|#|e?|#"], ["e?#"]),  # d could be a, reworded
+        (["a?|#|a?|#|b?|$", "a?|#|a?|#|a?|#|b?|$"], ["a?#"]),
+    ],
+)
+def test_only_the_changed_exchanges_of_a_chat_are_added(versions, due):
+    def chat(written):
+        turns = zip(["user", "assistant"] * 4, written.split("|"), strict=False)
+        return Chat(tuple(Message(role, text) for role, text in turns))
+
+    old, new = map(chat, versions)
+    taught = [answer for _, answer in answers(old)]
+    part, _ = Repeats([x.piece for x in taught], EditedChats([(taught, True)])).new_answers(new)
+    exchanges = zip(part.messages[::2], part.messages[1::2], strict=True)
+    assert [q.content + a.content for q, a in exchanges if a.learnt] == due
+
+
+@pytest.mark.parametrize("gap", ["\n", "\n\n"])
+@pytest.mark.parametrize(
+    ("versions", "stays", "added"),
+    [
+        (["a?|Yes|b?|Yes", "a?|No|b?|Yes"], "a? b? Yes", "No"),
+        (["a?|Yes|b?|Yes", "b?|Yes"], "b? Yes", ""),
+        (["a?|No|b?|Yes", "a?|Yes|b?|Yes"], "a? b? Yes", "Yes"),
+        (["a?|Yes|b?|Yes", "a?|No|b?|Yes", "a?|No|b?|Yes|c?|Aye"], "a? b? Yes", "No c? Aye"),
+        (["a?|Yes|b?|Yes", "c?|Yes|b?|Yes"], "Yes b? Yes", "c?"),
+    ],
+)
+def test_the_corrected_line_of_a_form_is_the_one_that_goes(folder, gap, versions, stays, added):
+    (folder.data / "held.txt").write_text("Held.")
+    for lines in versions:
+        (folder.data / "form.txt").write_text(gap.join(["Form.", *lines.split("|"), "End."]))
+        snapshot = folder.open(reread="changes")
+    texts = [x.learnt for x in snapshot.sequences(folder.office.model) if not x.held_out]
+    first, *later = (" ".join(re.findall(r"\w\?|Yes|No|Aye", text)) for text in texts)
+    assert (first, " ".join(later)) == (stays, added)
