@@ -53,6 +53,7 @@ class Contents(msgspec.Struct):
     mounts: set[str] = field(default_factory=set)  # folders of those files
     columns: tuple[str, ...] = ()
     first_names: dict[str, str] = field(default_factory=dict)  # of files that were renamed
+    first_names_before: dict[str, str] = field(default_factory=dict)  # this reading's renames
 
     def first_name(self, file: str) -> str:
         """Short lines are known by it."""
@@ -62,6 +63,7 @@ class Contents(msgspec.Struct):
         now = {(name, stamp.digest) for name, stamp in files.items()}
         then = {(name, stamp.digest) for name, stamp in self.files.items()}
         gone = {digest: self.first_name(name) for name, digest in sorted(then - now)}
+        self.first_names_before = dict(self.first_names)
         self.first_names |= {name: gone[digest] for name, digest in now - then if digest in gone}
 
     def follow_edits(self, held: dict[str, set[bytes]]) -> None:
@@ -70,7 +72,8 @@ class Contents(msgspec.Struct):
         It must keep most of those that no other file had, since a form's labels prove nothing.
         """
         then = {name: in_any_file(digests) for name, digests in self.held.items()}
-        by_first_name = {self.first_name(name): name for name in then}
+        first_names = {old: self.first_names_before.get(old, old) for old in then}
+        by_first_name = {first: old for old, first in first_names.items()}
         lost, new = dict(then), {}
         for name, digests in held.items():
             old, lines = by_first_name.get(self.first_name(name)), in_any_file(digests)
@@ -80,7 +83,7 @@ class Contents(msgspec.Struct):
                 new[name] = lines
         holders = Counter(line for lines in then.values() for line in lines)
         owner = {line: old for old in lost for line in then[old] if holders[line] == 1}
-        own, first_names = Counter(owner.values()), {old: self.first_name(old) for old in lost}
+        own = Counter(owner.values())
         shared = Counter((owner[x], name) for name in new for x in new[name] if x in owner)
         for (old, name), count in sorted(shared.items(), key=lambda pair: (-pair[1], pair)):
             is_free = old in lost and name in new

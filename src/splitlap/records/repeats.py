@@ -174,9 +174,7 @@ def _passages(text: str, file: str, settings: Settings) -> Iterator[tuple[Piece,
         whole, own = add(passage, is_line=len(lines) == 1), []
         if len(lines) > 1:
             is_wrapped = _is_wrapped(lines)
-            own = [
-                add(line, True, is_wrapped or "\t" in line) for line in lines
-            ]  # or a table's row
+            own = [add(x, is_wrapped=is_wrapped or "\t" in x) for x in lines]  # or a table's row
         places.append([whole, *own])
     known = {k: settings.recognised(x) if x[0].setting else x for k, x in equal.items()}
     for place in places:

@@ -1,9 +1,10 @@
 """A reread of one corrected answer among several that read alike."""
 
 import re
+from collections import Counter
 
 import pytest
-from test_rereading import KEEP_NAMES, Folder
+from test_rereading import EPOCHS, KEEP_NAMES, Folder
 
 from splitlap.records.documents import Chat, Message
 from splitlap.records.edited_chats import EditedChats, answers
@@ -56,3 +57,22 @@ def test_the_corrected_line_of_a_form_is_the_one_that_goes(folder, gap, versions
     texts = [x.learnt for x in snapshot.sequences(folder.office.model) if not x.held_out]
     first, *later = (" ".join(re.findall(r"\w\?|Yes|No|Aye", text)) for text in texts)
     assert (first, " ".join(later)) == (stays, added)
+
+
+@pytest.mark.parametrize("names", ["bcd", "bac"])
+def test_files_that_take_each_others_names_keep_their_lines(folder, names):
+    (folder.data / "held.txt").write_text("Held.")
+    forms = [f"Form {n}.\nSent {n}.\nPaid {n} {mark}\nEnd {n}.\n" for n, mark in enumerate("#$%")]
+    for version in ["abc", names, None]:
+        if version:
+            for old in folder.data.glob("?.txt"):
+                old.unlink()
+            files = [folder.data / f"{name}.txt" for name in version]
+        else:
+            forms = [f"{form}Seen {mark}\n" for form, mark in zip(forms, "&*+", strict=True)]
+        for file, form in zip(files, forms, strict=True):
+            file.write_text(form)
+        snapshot = folder.open(reread="changes")
+    first = range(snapshot.per_epoch * EPOCHS)
+    assert folder.marks(snapshot, first) == Counter("#$%" * EPOCHS)
+    assert folder.marks(snapshot) == Counter("#$%&*+" * EPOCHS)
