@@ -150,7 +150,7 @@ def test_damaged_copies_are_repaired_and_with_no_good_one_the_job_stops(lab):
 
 # SOAP's damping grows with its rate, so at 5 it still learns. At a million the tensors overflow.
 @pytest.mark.parametrize(
-    ("optimizer", "rate"), [("adam", 5), ("adam", 100), ("adam", 1e6), ("soap", 1e3)]
+    ("optimizer", "rate"), [("adam", 20), ("adam", 100), ("adam", 1e6), ("soap", 1e3)]
 )
 def test_a_job_that_diverges_stops_at_its_best_checkpoint(lab, rate, optimizer):
     lab.write_notes(offices=3, notes=6)

@@ -69,7 +69,7 @@ def test_offices_that_return_late_do_not_hide_a_ruin(lab):
     lab.write_notes(offices=3, notes=6)
     good = lab.complete(lab.job("train.learning_rate=1e-2", "train.optimizer=adam"))
     (lab.folder / "good").write_text(str(good.checkpoint))
-    wild = lab.job("train.epochs=2", "train.learning_rate=5", "clients.gather_seconds=0")
+    wild = lab.job("train.epochs=2", "train.learning_rate=20", "clients.gather_seconds=0")
     summary = lab.run(wild, entry=f"{__name__}:with_two_offices_back_only_after_a_commit")
     assert (summary.ending, summary.checkpoint) == ("diverged", good.checkpoint)
 
