@@ -41,6 +41,7 @@ from splitlap.storage.registry_copy import REGISTRY_FILE, RegistryCopy, write_co
 from splitlap.storage.roster import Roster
 
 BACKUP_TRIES = 5
+PENDING_JOB_KEY = "pending-job"  # what a recovery that is cut short was about to store
 TAKEN_BACK = "A recovery took it back, and it shows no figures until it is resumed."
 
 
@@ -61,10 +62,10 @@ def back_up(folder: Path, out: Path) -> Commit:
                 raise UserError(f"the backup in {out} is newer than the registry. {keys.RECOVER}")
             if not others:
                 choose(commit.checkpoints, None, folder)
-            commit = _with_copies(folder, out, commit, earlier)
-            if not (missing := _missing(out, commit)):
+            whole, commit = commit, _with_copies(folder, out, commit, earlier)
+            if not _missing(out, whole, _wanted):
                 break
-        else:
+        if missing := _missing(out, commit):
             raise UserError(
                 f"no good copy of checkpoint {missing[-1].number} can be reached. Start the "
                 "servers that hold it, and run this again."
@@ -91,6 +92,13 @@ def back_up(folder: Path, out: Path) -> Commit:
                 f"no good copy of job {job_number(lacking[-1])}'s model can be reached. {out} has "
                 "all else, and what it had of that job. Start the servers, and run this again."
             )
+        for each in whole, *(other.commit for other in others):
+            for reference in _missing(out, each, _wanted):
+                raise UserError(
+                    f"no good copy of checkpoint {reference.number} of job {job_number(each.job)} "
+                    f"can be reached. {out} has the job's model, and the older checkpoints that it "
+                    "had. Start the servers, and run this again."
+                )
     return commit
 
 
@@ -101,14 +109,14 @@ def _store(out: Path, commit: Commit) -> CheckpointStore:
 def _with_copies(folder: Path, out: Path, commit: Commit, earlier: RegistryCopy | None) -> Commit:
     """Copies the best checkpoint, the oldest, and the job's own.
 
-    Those last stay listed even if they cannot be had, and so then does all that `earlier` listed.
+    Those last stay listed even if they cannot be had. If any cannot, so does all that `earlier`
+    listed.
     """
     own = [x for x in commit.checkpoints if x.reference in _needed(commit)]
-    best = [x for x in commit.checkpoints if x.reference.number == commit.best]
-    # In a job of release 0.1.0, the oldest may be the best.
-    wanted = {*own, *best, *commit.checkpoints[:1]}
+    # The oldest first, since it is the next to be pruned.
+    wanted = [x for x in commit.checkpoints if x.reference in _wanted(commit)]
     kept = {each for each in wanted if _fetch(folder, each, _store(out, commit))}
-    if earlier and not kept.issuperset(own):
+    if earlier and own and len(kept) < len(wanted):
         before = [x.commit for x in earlier.jobs if x.commit.job == commit.job]
         kept |= {
             each
@@ -128,8 +136,16 @@ def _needed(commit: Commit) -> list[Reference]:
     return [each for each in (commit.start, commit.preferred, commit.newest) if each]
 
 
-def _missing(out: Path, commit: Commit) -> list[Reference]:
-    return [each for each in dict.fromkeys(_needed(commit)) if not _store(out, commit).has(each)]
+def _wanted(commit: Commit) -> list[Reference]:
+    """In a job of release 0.1.0, the oldest may be the best."""
+    kept = [each.reference for each in commit.checkpoints]
+    return [*kept[:1], *(each for each in kept if each.number == commit.best), *_needed(commit)]
+
+
+def _missing(
+    out: Path, commit: Commit, among: Callable[[Commit], list[Reference]] = _needed
+) -> list[Reference]:
+    return [each for each in dict.fromkeys(among(commit)) if not _store(out, commit).has(each)]
 
 
 def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None) -> Commit:
@@ -209,13 +225,14 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
             shared.delete(keys.ENDED_KEYS + each_rival.job)
         cluster.refresh()
         # Servers wait until the job is there and the commit is new, so what is wrong comes last.
-        if job_before and job != job_before:
-            registry.put(keys.JOB_KEY, msgspec.json.encode(job))
+        if job != job_before:
+            registry.put(keys.JOB_KEY if job_before else PENDING_JOB_KEY, msgspec.json.encode(job))
         if swap_commit(registry, revision, commit) is None:
             raise UserError("the job has just saved, so its registry works and needs no recovery.")
         registry.delete(keys.STOP_KEY)
         if not job_before:
             registry.put(keys.JOB_KEY, msgspec.json.encode(job))
+        registry.delete(PENDING_JOB_KEY)
     return commit
 
 
@@ -360,8 +377,9 @@ def _job(
 ) -> Job:
     """As it was last set, which may be after the checkpoint."""
     if start is None or (known.newest and _number(start) <= known.newest.number):
-        if current.recency == known.recency and registry.get(keys.JOB_KEY):
-            return read_job(registry)
+        stored = registry.get(keys.JOB_KEY) or registry.get(PENDING_JOB_KEY)
+        if stored and current.recency == known.recency:
+            return msgspec.json.decode(stored.value, type=Job)
         for copy in folders.copies.values():
             if copy.commit == known:
                 return copy.job
