@@ -162,6 +162,31 @@ def test_the_text_is_that_of_the_first_start(site, monkeypatch, caplog, waits_fo
     assert ("1 file added (late.txt)" in caplog.text) != stay
 
 
+@pytest.mark.parametrize("next_job", [False, True])
+def test_a_reread_after_the_end_is_of_the_folder_at_its_start(site, monkeypatch, next_job):
+    real, data, seen = node._connect, site.options.data, []
+
+    async def connect_later(dialler, *more):
+        channel, settings = await real(dialler, *more)
+        if (data / "late.txt").exists():
+            return channel, msgspec.structs.replace(settings, id="2") if next_job else settings
+        await asyncio.to_thread(dialler.options.early.take)
+        (data / "late.txt").write_text("Filed while the office was waiting.")
+        return channel, msgspec.structs.replace(settings, ending="complete")
+
+    def session(office, channel):
+        seen.extend(office.learner.snapshot.report.read)
+        raise ZeroDivisionError
+
+    monkeypatch.setattr(node, "_connect", connect_later)
+    monkeypatch.setattr(node, "WAIT_SECONDS", 0)
+    monkeypatch.setattr(node.Office, "session", session)
+    options = replace(site.options, stay=True, reread="changes")
+    with pytest.raises(ZeroDivisionError):
+        with_servers(site, in_turn([]), lambda: node.run_client(options))
+    assert seen and ("late.txt" in seen) == next_job
+
+
 def test_a_second_copy_that_stays_does_not_push_out_the_first_again(site):
     script, options = in_turn([m.Refused(SUPERSEDED)]), replace(site.options, stay=True)
     with pytest.raises(UserError, match="Run only one"):

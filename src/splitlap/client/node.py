@@ -83,11 +83,14 @@ async def run_client(options: OfficeOptions) -> Ending:
     with occupy(options.folder), reading_at_once(options) as options:
         dialler, compute = await Dialler.open(options), executor("compute", options.cores)
         just_ended = None  # a server may take a moment to hear of it
+        first_job = None  # a reread that was asked for waits for it, as it was read at the start
         while True:
             channel, settings = await _connect(dialler)
+            if settings.id != (first_job := first_job or settings.id):
+                end_early_reading(options)
             if options.stay and (settings.ending in LAST_ENDINGS or settings.id == just_ended):
                 just_ended = None
-                end_early_reading(options)
+                _end_unless_rereading(dialler.options)
                 await _stand_by(dialler, channel, "The job has ended. Waiting for the next.")
                 continue
             dialler.turn_to(settings.id)
@@ -109,8 +112,13 @@ async def run_client(options: OfficeOptions) -> Ending:
                 if not (options.stay and may_pass) or isinstance(error, TurnedAway):
                     raise
                 await _sit_out_job(dialler, error)
-            end_early_reading(options)
+            _end_unless_rereading(dialler.options)
             gc.collect()  # the model's memory, which the box may not need for months
+
+
+def _end_unless_rereading(options: OfficeOptions) -> None:
+    if not options.reread:
+        end_early_reading(options)
 
 
 async def _connect(dialler: Dialler, to_train: bool = True) -> tuple[Channel, m.Settings]:

@@ -14,13 +14,13 @@ from typing import NamedTuple
 import msgspec
 from msgspec import field
 
-from splitlap.records.edited_chats import Answer
+from splitlap.records.edited_chats import DIGEST_BYTES, Answer
 from splitlap.records.folder import NO_TEXT, ONLY_QUOTES, list_files
 from splitlap.records.formats.found import CONCEALED
 from splitlap.records.formats.mail import DELETED
 from splitlap.records.formats.readers import reader
 from splitlap.records.layouts import BAD_ANSWER, NO_ANSWER
-from splitlap.records.repeats import Piece, in_any_file, moved
+from splitlap.records.repeats import Piece, in_any_file, moved, name_digest
 from splitlap.records.report import PLACES_NAMED, Report
 from splitlap.text import counted
 
@@ -63,8 +63,12 @@ class Contents(msgspec.Struct):
         now = {(name, stamp.digest) for name, stamp in files.items()}
         then = {(name, stamp.digest) for name, stamp in self.files.items()}
         gone = {digest: self.first_name(name) for name, digest in sorted(then - now)}
+        # Of equal files only one was taught. When that goes, a copy takes its place.
+        taught = {piece.digest[DIGEST_BYTES:] for each in self.sources for piece in each.pieces}
+        copies = {x for x in now & then if name_digest(self.first_name(x[0])) not in taught}
+        arrived = (now - then) | copies
         self.first_names_before = dict(self.first_names)
-        self.first_names |= {name: gone[digest] for name, digest in now - then if digest in gone}
+        self.first_names |= {name: gone[digest] for name, digest in arrived if digest in gone}
 
     def follow_edits(self, held: dict[str, set[bytes]]) -> None:
         """Knows a file that was renamed and edited by its lines, and corrects them in `held`.

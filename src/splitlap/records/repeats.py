@@ -20,9 +20,10 @@ PASSAGE = re.compile(r".+?(?:[.?!:][\"'\u201d)]?\n|\n(?=[> ]*\n)|\Z)(?:[> ]*\n)*
 LINE = re.compile(r".+?(?:\n|\Z)(?:[> ]*\n)*", re.DOTALL)
 FEWEST_CHARACTERS = 40  # shorter ones, such as headings, give a document its shape
 FEWEST_ENTRIES = 4  # fewer wrapped lines may all begin with a capital by chance
-# With the signs that change what a figure says.
+# With the signs that change what a figure says, and symbols such as a form's ticks.
 WORD_OR_SIGN = re.compile(
-    r"\w+(?:(?<=\d)[.,]\d\w*)*|[$£€¥%=≤≥]|(?<!\w)[-\u2212+](?=[$£€¥]?\d)|[<>](?==?\s*[$£€¥]?\d)"
+    r"\w+(?:(?<=\d)[.,]\d\w*)*|(?<!\w)[-\u2013\u2212+](?=[$£€¥]?\d)|[<>](?==?\s*[$£€¥]?\d)"
+    r"|[$%=£-¥°±\xd7÷\u20a0-\u2bff\ue000-\uf8ff\U0001f000-\U0001faff]"
 )
 WORD = re.compile(r"\w+")
 QUOTED = re.compile(r"^[> ]+", re.M)
@@ -141,16 +142,16 @@ def in_any_file(digests: set[bytes]) -> set[bytes]:
 
 def moved(digests: set[bytes], old: str, new: str) -> set[bytes]:
     """As they would be in the file `new`."""
-    then, now = _name(old), _name(new)
+    then, now = name_digest(old), name_digest(new)
     return {x[:DIGEST_BYTES] + now if x[DIGEST_BYTES:] == then else x for x in digests}
 
 
-def _name(file: str) -> bytes:
+def name_digest(file: str) -> bytes:
     return hashlib.sha256(file.encode()).digest()[:NAME_BYTES]
 
 
 def _passages(text: str, file: str, settings: Settings) -> Iterator[tuple[Piece, list[Piece]]]:
-    name, above = _name(file), b""
+    name, above = name_digest(file), b""
     equal: dict[bytes, list[Piece]] = defaultdict(list)
 
     def add(part: str, is_line: bool = True, is_wrapped: bool = False) -> tuple[bytes, int]:

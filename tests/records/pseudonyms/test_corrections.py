@@ -76,3 +76,23 @@ def test_files_that_take_each_others_names_keep_their_lines(folder, names):
     first = range(snapshot.per_epoch * EPOCHS)
     assert folder.marks(snapshot, first) == Counter("#$%" * EPOCHS)
     assert folder.marks(snapshot) == Counter("#$%&*+" * EPOCHS)
+
+
+@pytest.mark.parametrize("names", [["a", "ab", "b"], ["ab", "b"], ["ab", "a"]])
+def test_a_copy_takes_the_place_of_a_file_that_goes(folder, names):
+    (folder.data / "held.txt").write_text("Held.")
+    for version, added in [*((each, "") for each in names), (names[-1], "Seen $\n")]:
+        for old in folder.data.glob("?.txt"):
+            old.unlink()
+        for name in version:
+            (folder.data / f"{name}.txt").write_text(f"Form.\nSent.\nPaid #\nEnd.\n{added}")
+        snapshot = folder.open(reread="changes")
+    assert folder.marks(snapshot, range(snapshot.per_epoch * EPOCHS)) == Counter("#" * EPOCHS)
+    assert folder.marks(snapshot) == Counter("#$" * EPOCHS)
+
+
+@pytest.mark.parametrize("signs", ["☒☐", "✓✗", "=≠", "₹£", "\u2013+", "\uf0fe\uf0a8"])
+def test_lines_that_differ_in_a_symbol_are_no_repeats(signs):
+    repeats, line = Repeats(), "{}5 The client admits the debt, and agrees to judgment.\n"
+    assert all(all(repeats.new_lines(line.format(sign), "")) for sign in signs)
+    assert not any(repeats.new_lines(line.format(signs[0]).upper(), ""))
