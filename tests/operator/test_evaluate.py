@@ -16,10 +16,11 @@ from splitlap.learning.base import Base
 from splitlap.learning.builtin import write_builtin_model
 from splitlap.learning.export import export
 from splitlap.learning.model import initial_weights
-from splitlap.operator.evaluate import bare_pairs, evaluation
+from splitlap.operator.evaluate import bare_pairs, evaluation, split
 from splitlap.operator.evaluate.instructions import instructions
+from splitlap.protocol.ledger import Account, Record, Rereads
 from splitlap.records.pseudonyms import detector
-from splitlap.records.pseudonyms.options import KEEP_NAMES
+from splitlap.records.pseudonyms.options import KEEP_NAMES, PSEUDONYMS
 from splitlap.records.snapshot import open_snapshot
 
 NOTE = "We met Orla Venkatrell, who said <script>alert(1)</script> and would not sign the lease."
@@ -120,15 +121,39 @@ def test_no_instruction_is_followed_by_repeating_it_or_by_silence():
         assert each.kind == "reading" or not each.is_followed(each.prompt), each.prompt
 
 
+def export_of_an_office(site, folder, privacy=KEEP_NAMES, older_split=False):
+    base = site / "base"
+    job = Job(Model(str(base)), train=Train(sequence_length=96, micro_batch=2), seed=5)
+    write_case_notes(folder / "notes", offices=1, notes=3, seed=1)
+    text = open_snapshot(folder / "notes", folder / "node", base, job, 1, privacy=privacy)
+    weights, out = initial_weights(base, job), folder / "model"
+    export(base, job, *weights, out, older_split=older_split, snapshots=(text.digest,))
+
+
+def has_held_out_loss(folder, *more):
+    assert evaluate(folder, folder / "out", *more, model="model") == 0
+    result = json.loads((folder / "out/evaluation.json").read_text())
+    assert (result["held_out_loss"] is None) == (split.NOTE in result["files"])
+    return result["held_out_loss"] is not None
+
+
 @pytest.mark.parametrize("older_split", [False, True])
 def test_no_text_is_called_held_out_if_the_first_release_chose_it(site, tmp_path, older_split):
-    job = Job(Model(str(site / "base")), train=Train(sequence_length=96))
-    weights = initial_weights(site / "base", job)
-    export(site / "base", job, *weights, tmp_path / "model", older_split=older_split)
-    write_case_notes(tmp_path / "notes", offices=1, notes=3, seed=1)
-    assert evaluate(tmp_path, tmp_path / "out", "--keep-names", model="model") == 0
-    result = json.loads((tmp_path / "out/evaluation.json").read_text())
-    assert (result["held_out_loss"] is None) == older_split
+    export_of_an_office(site, tmp_path, older_split=older_split)
+    assert has_held_out_loss(tmp_path, "--keep-names") != older_split
+
+
+@pytest.mark.parametrize("privacy", [KEEP_NAMES, PSEUDONYMS], ids=["names", "pseudonyms"])
+def test_no_text_is_called_held_out_once_the_folder_has_changed(site, tmp_path, privacy):
+    export_of_an_office(site, tmp_path, privacy)
+    assert has_held_out_loss(tmp_path)
+    (tmp_path / "notes/new.txt").write_text("The landlord has now returned the deposit in full.")
+    assert not has_held_out_loss(tmp_path)
+
+
+def test_an_export_has_no_snapshot_of_an_office_that_reread():
+    reread = Account("second", 3, rereads=Rereads(("later",)))
+    assert Record(accounts={"a": Account("first", 3), "b": reread}).snapshots == {"a": "first"}
 
 
 @pytest.mark.parametrize("layout", ["{}\n{}", "User: {}\nAssistant: {}"])

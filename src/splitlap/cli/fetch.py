@@ -57,6 +57,7 @@ def run(arguments: argparse.Namespace) -> int:
         weights.steps,
         weights.older_split,
         with_base=base.parent.name == FILES_FOLDER,  # an office that leaves deletes its state
+        snapshots=weights.snapshots,
     )
     print(f"Wrote the model, as of checkpoint {weights.checkpoint}, to {arguments.out}.")
     return 0

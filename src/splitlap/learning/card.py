@@ -55,6 +55,7 @@ class Provenance(msgspec.Struct, frozen=True):
     steps: dict[str, int]
     settings: dict[str, Any]
     older_split: bool = False  # release 0.1.0 chose the held-out text, so `evaluate` cannot find it
+    snapshots: tuple[str, ...] = ()  # digests of the offices' text, where it was never reread
 
 
 def settings_of(job: Job) -> dict[str, Any]:

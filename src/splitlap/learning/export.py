@@ -33,6 +33,7 @@ def export(
     steps: dict[str, int] | None = None,
     older_split: bool = False,
     with_base: bool = False,
+    snapshots: tuple[str, ...] = (),
 ) -> None:
     """A PEFT adapter, or a whole fp32 model if `merged` or the job trained in full.
 
@@ -56,6 +57,7 @@ def export(
         steps or {},
         settings_of(job),
         older_split,
+        snapshots,
     )
     try:
         with export_folder(out) as place, stock.quiet():

@@ -411,6 +411,7 @@ def export_checkpoint(
         record.number,
         record.steps,
         record.older_split,
+        snapshots=tuple(sorted(record.snapshots.values())),
     )
     return record.number
 

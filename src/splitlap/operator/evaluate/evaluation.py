@@ -21,7 +21,7 @@ from splitlap.learning.answering import continuations
 from splitlap.learning.card import Provenance, read_provenance
 from splitlap.learning.model_files import is_model, require_whole, resolve_model
 from splitlap.learning.tokenizer import ModelTokenizer, Refused, is_assistant
-from splitlap.operator.evaluate import bare_pairs, recall
+from splitlap.operator.evaluate import bare_pairs, recall, split
 from splitlap.operator.evaluate.instructions import ANSWER_TOKENS, instructions
 from splitlap.operator.pages import require_own_report
 from splitlap.records.pseudonyms.options import KEEP_NAMES, PSEUDONYMS, Privacy
@@ -129,10 +129,10 @@ def evaluate(request: Request, say: Callable[[str], object] = lambda _: None) ->
     def load_export() -> Any:
         return _load(base, request.model) if is_adapter else _load(request.model)
 
-    knows_split, bare = facts is not None and not facts.older_split, None
+    bare = None
     with scratch:
         say("Reading the files, and finding their names.")
-        if not knows_split:
+        if facts is None or facts.older_split:
             with stock.quiet():
                 bare = bare_pairs.tokenizer_if_better(
                     tokenizer, load_export, request.data, request.columns, job, Path(scratch.name)
@@ -146,6 +146,15 @@ def evaluate(request: Request, say: Callable[[str], object] = lambda _: None) ->
             job,
             privacy=KEEP_NAMES,
             columns=request.columns,
+        )
+        knows_split = split.is_an_offices(
+            snapshot,
+            facts,
+            base,
+            request.data,
+            request.columns,
+            request.privacy,
+            Path(scratch.name),
         )
         sequences = _sample(snapshot, request.tokens, taught, knows_split)
         names = recall.find_names(sequences, taught, request.privacy, Path(scratch.name))
@@ -171,11 +180,14 @@ def evaluate(request: Request, say: Callable[[str], object] = lambda _: None) ->
         gc.collect()  # an office has room for one model
         say("Asking the base model.")
         both = Both(results(_load(base)), tuned)
+    notes = [bare_pairs.NOTE] * bool(bare) + [split.NOTE] * (not knows_split)
+    if not knows_split:
+        say(split.NOTE)
     return Evaluation(
         model=str(request.model),
         base_model=name,
         data=str(request.data),
-        files="\n".join(snapshot.report.lines(most_names=10) + [bare_pairs.NOTE] * bool(bare)),
+        files="\n".join(snapshot.report.lines(most_names=10) + notes),
         held_out_loss=_loss(both, sequences, True) if snapshot.held_out and knows_split else None,
         other_loss=_loss(both, sequences, False),
         prompts=list(map(Answers, both.base.prompts, tuned.prompts, prompts)),

@@ -1,0 +1,57 @@
+"""Whether the job held out the documents that a folder's reading holds out today.
+
+Which those are depends on every document's text, so any edit can change them. The export has the
+digest of each office's snapshot, and only that office's files give the same one again.
+"""
+
+from collections.abc import Sequence
+from pathlib import Path
+
+import msgspec
+
+from splitlap.job import Job, Model, Train
+from splitlap.learning.card import Provenance
+from splitlap.records.pseudonyms.options import KEEP_NAMES, Privacy
+from splitlap.records.report import NoUsableText
+from splitlap.records.snapshot import Snapshot, open_snapshot
+from splitlap.records.snapshot_file import Part
+
+NOTE = (
+    "No document is called held out, since any may have been trained on. That takes an office's "
+    "folder as the job first read it, never reread, with the same --names, --keep-names and --column."
+)
+
+
+def is_an_offices(
+    today: Snapshot,
+    facts: Provenance | None,
+    base: Path,
+    data: Path,
+    columns: Sequence[str],
+    privacy: Privacy,
+    scratch: Path,
+) -> bool:
+    if facts is None or facts.older_split or not facts.snapshots:
+        return False
+    shape = {key: facts.settings[f"train.{key}"] for key in ("sequence_length", "micro_batch")}
+    train = msgspec.convert(shape, Train)
+    job = Job(Model(facts.base_model), train=train, seed=facts.settings["seed"])
+    for each in [KEEP_NAMES] + [privacy] * (not privacy.keep_names):  # the quick one first
+        try:
+            theirs = open_snapshot(
+                data, scratch / "office", base, job, privacy=each, columns=columns, keep=False
+            )
+        except NoUsableText:
+            return False
+        if theirs.digest in facts.snapshots:
+            # Pseudonyms leave foreign text out, which can move the split.
+            trained = _documents(theirs, theirs.manifest.training)
+            return trained.isdisjoint(_documents(today, today.manifest.held_out))
+    return False
+
+
+def _documents(snapshot: Snapshot, part: Part) -> set[bytes]:
+    sources, spans = snapshot.manifest.read_contents().sources, snapshot.manifest.owners()
+    rows = spans[:, 1] // (snapshot.recipe.sequence_length + 1)
+    owners = spans[(rows >= part.start) & (rows < part.start + part.sequences), 0]
+    return {sources[owner - 1].digest for owner in set(owners.tolist())}
