@@ -7,4 +7,4 @@
 **Fix.** An export records that (`older_split`), and for such an export, or one with no `training.json`, no text is called held out. The old rule cannot be repeated, since it hashed
 the tokens that the old readers gave.
 
-**Test.** `test_no_text_is_called_held_out_if_the_first_release_chose_it`. The first case's script reads `held_out_loss`, which is now null. **Cost.** A trailing field in `Weights`.
+**Test.** `test_no_text_is_called_held_out_if_the_first_release_chose_it`. The first case's script reads `held_out_loss`, which is now null. **Cost.** A trailing field in `Weights`. See also [edited folders](bug-evaluate-after-an-edit.md).

@@ -16,6 +16,12 @@ Tesseract recognised 36 imitated scans. Under a second copy of their own picture
 
 **Cost.** Roughly placed text is left out and named if its scan lies on another picture, such as a blank background.
 
-**Still open.** A picture with words in the same places passes, such as the same page with one word changed (`test_a_word_is_left_out_under_a_picture_that_changes_only_that_word`, expected to fail). Only recognising it again would tell.
+**Second fix.** A copy with words in the same places passed, such as the page with one word changed. Now the page is also drawn without the copy. If what lies beneath is the scan, a word goes where the two differ.
+On two imitated scans of 347 words, at 9 and 12 points, all 31 changed words went from each. Unchanged copies lost none as JPEG or at two thirds of the resolution, and one word in black and white.
+The limit of 0.3 was chosen on those pages and is narrow: 0.4 kept 22 of the changed small words, and 0.22 lost up to 89 unchanged ones. No real scan was tried.
+
+**Its cost.** A copy that lies 1.3 points off its scan loses the whole page, which the report names. Such a page is drawn twice.
+
+**Still open.** A picture that was edited in place, with no scan beneath it, passes (a case of `test_a_word_is_left_out_under_a_picture_that_changes_only_that_word`, expected to fail). Only recognising it again would tell.
 
 **Tests.** `test_a_scans_recognised_text_is_left_out_under_another_pages_picture` and those after it, in `tests/records/test_learnt_by_mistake.py`.

@@ -144,10 +144,14 @@ def test_a_picture_over_part_of_a_scan_costs_only_that_part(size):
     assert text == "The rent is due." and ("page 1", CONCEALED) in problems
 
 
-@still_learnt
-def test_a_word_is_left_out_under_a_picture_that_changes_only_that_word():
-    page = picture(OFFER) + b"3 Tr " + OFFER + picture(words(b"The public offer stands"))
-    assert "SECRET" not in read_back("a.pdf", pdf(page))[0]
+@pytest.mark.parametrize(
+    "is_scan_kept", [True, pytest.param(False, marks=still_learnt)], ids=["laid on", "in its place"]
+)
+def test_a_word_is_left_out_under_a_picture_that_changes_only_that_word(is_scan_kept):
+    scan = picture(OFFER) * is_scan_kept
+    page = scan + b"3 Tr " + OFFER + picture(words(b"The public offer stands"))
+    text, problems = read_back("a.pdf", pdf(page))
+    assert text == "The offer stands" and ("page 1", CONCEALED) in problems
 
 
 def test_roughly_placed_recognised_text_stays_under_its_only_picture():

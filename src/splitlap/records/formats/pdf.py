@@ -21,6 +21,7 @@ from typing import IO, Any, NamedTuple
 
 import numpy as np
 import pypdfium2 as pdfium
+from numpy.lib.stride_tricks import sliding_window_view
 from pypdfium2 import raw
 
 from splitlap.records.documents import Unusable
@@ -47,6 +48,7 @@ PIXELS = 1400  # along the longer side of a drawn page
 STAMP_WORDS = 30  # a scan may bear this many words, besides those in its margins
 SPACE_INK = 0.45  # the most that a scan has between its words, as a share of what it has on them
 COVER_INK = 0.2  # the same for a picture on another, which is seldom the scan
+CHANGED_PIXELS, CHANGED_INK = 4, 0.3  # two copies of a word differ by less
 WIDEST_SPACING = 3  # between the words of a spaced heading, in letters' sizes
 UNMAPPED = "has text in fonts that do not map to letters; run text recognition (OCR) on it"
 PENNED = "has a scanned page, and any words that a pen crosses out there are learnt; check it"
@@ -118,13 +120,13 @@ def _page(document: Any, index: int, problems: list[str]) -> Page:
         fields = list(pdf_marks.fields(page, document.formenv, marks))
         if not (fields or raw.FPDFPage_CountObjects(page)):
             problems.append(EMPTY)
-        frame = page.get_bbox()
+        frame, uncovered = page.get_bbox(), _uncovered(groups, page, marks, drawn)
     finally:
         page.close()
     angles = Counter(letter.run.angle for group in groups for letter in group)
     angle = max(angles, key=angles.__getitem__, default=0)
     words = [_field(text, _turn_box(box, angle)) for text, box in fields]
-    if len(uncovered := _uncovered(groups, marks, drawn)) < len(groups):
+    if len(uncovered) < len(groups):
         problems.append(CONCEALED)
     groups = uncovered
     turned = 0
@@ -171,7 +173,7 @@ def _with_bullet(row: list[Word]) -> list[Word]:
 
 
 class _Drawn:
-    def __init__(self, page: Any, is_annotated: bool) -> None:
+    def __init__(self, page: Any, is_annotated: bool = False) -> None:
         self._frame = page.get_bbox()
         self._scale = PIXELS / max(page.get_size())
         bitmap = page.render(self._scale, may_draw_forms=False, rev_byteorder=True)
@@ -194,6 +196,18 @@ class _Drawn:
         """How far it is from the colour of the paper, on average."""
         area = self._area(box)
         return float(np.abs(area - self._paper).mean()) if area.size else 0
+
+    def differs(self, other: "_Drawn", box: Box) -> bool:
+        """Whether one has ink where the other has none within a pixel."""
+        one, two = self._area(box).mean(0), other._area(box).mean(0)
+        if min(one.shape) < 3:
+            return False
+        one, two = (x / max(np.ptp(x), LEAST_CONTRAST) for x in (one - one.max(), two - two.max()))
+        alone = sum(
+            (sliding_window_view(b, (3, 3)).min((2, 3)) - a[1:-1, 1:-1] > CHANGED_INK).sum()
+            for a, b in ((one, two), (two, one))
+        )
+        return bool(alone >= CHANGED_PIXELS)
 
     @cached_property
     def _paper(self) -> Any:
@@ -234,14 +248,26 @@ def _shown(group: list[Letter], marks: Marks, drawn: _Drawn) -> list[Letter]:
     return kept
 
 
-def _uncovered(groups: list[list[Letter]], marks: Marks, drawn: _Drawn) -> list[list[Letter]]:
+def _uncovered(
+    groups: list[list[Letter]], page: Any, marks: Marks, drawn: _Drawn
+) -> list[list[Letter]]:
     """Without the words under each picture that does not show them."""
-    lids = [marks.lid(pdf_marks.union([x.cell for x in group]), group[0].run) for group in groups]
+    cells = [pdf_marks.union([x.cell for x in group]) for group in groups]
+    lids = [marks.lid(cell, group[0].run) for cell, group in zip(cells, groups, strict=True)]
     under = defaultdict(list)
     for lid, group in zip(lids, groups, strict=True):
         under[lid].append(group)
     shown = {lid for lid in under if lid is None or _is_scan_of(under[lid], drawn)}
-    return [group for lid, group in zip(lids, groups, strict=True) if lid in shown]
+    # A copy that lies on the scan shows a word only where it looks like the scan.
+    copies = {lid for lid in shown if lid is not None and under[lid][0][0].run.unseen}
+    with pdf_marks.undrawn([marks.picture_objects[lid] for lid in copies]):
+        beneath = _Drawn(page) if copies else drawn
+    copies = {lid for lid in copies if _is_scan_of(under[lid], beneath)}
+    return [
+        group
+        for lid, group, cell in zip(lids, groups, cells, strict=True)
+        if lid in shown and not (lid in copies and drawn.differs(beneath, cell))
+    ]
 
 
 def _is_scan_of(groups: list[list[Letter]], drawn: _Drawn) -> bool:

@@ -3,6 +3,7 @@
 import ctypes
 import math
 from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from itertools import pairwise
 from typing import Any, Literal, NamedTuple
 
@@ -85,6 +86,7 @@ class Marks:
         self.pictured = 0.0
         self.scan = -1  # the order of the last picture that fills the page
         self._pictures: list[Picture] = []
+        self.picture_objects: dict[int, Any] = {}  # by order
         self.outlines = 0  # shapes with many corners, as letters have
         self._marks: list[Mark] = []
         self._area = math.prod(page.get_size())
@@ -135,7 +137,7 @@ class Marks:
         return None
 
     def _add_picture(self, page: Any, item: Any, matrix: Any, order: int) -> None:
-        box = _bounds(item, matrix)
+        box, self.picture_objects[order] = _bounds(item, matrix), item
         self.pictured += (share := _area(box) / self._area)
         clipped = _clipped(item, box, matrix)
         shown = clipped if _area(clipped) else box
@@ -199,17 +201,25 @@ class Marks:
                 self._marks.append(Mark(_rectangle(annotation), MOST_OBJECTS))
 
 
+@contextmanager
+def undrawn(items: list[Any]) -> Iterator[None]:
+    for item in items:
+        raw.FPDFPageObj_SetIsActive(item, False)
+    try:
+        yield
+    finally:
+        for item in items:
+            raw.FPDFPageObj_SetIsActive(item, True)
+
+
 def annotations_mask(page: Any, scale: float) -> Mask:
     """Where annotations look the same on black as on white, as a highlighter does not."""
     items = [raw.FPDFPage_GetObject(page, at) for at in range(raw.FPDFPage_CountObjects(page))]
-    for item in items:
-        raw.FPDFPageObj_SetIsActive(item, False)
-    black, white = (
-        page.render(scale, may_draw_forms=False, fill_color=(*[level] * 3, 255))
-        for level in (0, 255)
-    )
-    for item in items:
-        raw.FPDFPageObj_SetIsActive(item, True)
+    with undrawn(items):
+        black, white = (
+            page.render(scale, may_draw_forms=False, fill_color=(*[level] * 3, 255))
+            for level in (0, 255)
+        )
     through = white.to_numpy()[..., :3].astype(np.int16) - black.to_numpy()[..., :3]
     return Mask((through < 25).all(2), page.get_bbox(), pdfium.PdfMatrix())
 
