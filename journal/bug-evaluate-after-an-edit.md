@@ -9,6 +9,6 @@
 **Rejected.** Sending a digest of the held-out documents as written would let the operator test guesses at their names. A flag for rereads alone misses an edit that was never reread.
 
 **Cost.** `held_out_loss` is null for an office that reread, for a folder that is no office's, and for an export without the field, until it is exported again. Under pseudonyms the detector reads the whole folder, whether or not it matches.
-There is a trailing field in `Weights`, which holds only the fetching office's digest, and one in `training.json`.
+`training.json` has a new field. A fetched one holds only that office's digest, from its state folder.
 
-**Tests.** `test_no_text_is_called_held_out_once_the_folder_has_changed` and the one after it, in `tests/operator/test_evaluate.py`.
+**Tests.** `test_no_text_is_called_held_out_once_the_folder_has_changed` in `tests/operator/test_evaluate.py`, and a check of the fetched digest in `tests/client/test_office_commands.py`.

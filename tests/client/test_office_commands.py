@@ -20,7 +20,7 @@ from splitlap.learning.builtin import write_builtin_model
 from splitlap.learning.card import read_provenance
 from splitlap.operator.control import read_status, resume
 from splitlap.records import snapshot
-from splitlap.records.snapshot import SNAPSHOT
+from splitlap.records.snapshot import SNAPSHOT, Snapshot
 from splitlap.wire.sockets import split_address
 
 
@@ -98,6 +98,7 @@ def test_an_office_checks_trains_fetches_and_leaves(site, capsys, caplog):
 
         assert main(site.words("fetch", "--out", str(out))) == 0
         assert read_provenance(out).steps == {"office": read_status(site.cluster.folder).saved}
+        assert read_provenance(out).snapshots == (Snapshot.load(site.options.folder).digest,)
         trained = dict(AutoPeftModelForCausalLM.from_pretrained(out).named_parameters())
         assert all(tensor.any() for name, tensor in trained.items() if "lora_B" in name)
 

@@ -18,7 +18,6 @@ from splitlap.learning.export import export
 from splitlap.learning.model import initial_weights
 from splitlap.operator.evaluate import bare_pairs, evaluation, split
 from splitlap.operator.evaluate.instructions import instructions
-from splitlap.protocol.ledger import Account, Record, Rereads
 from splitlap.records.pseudonyms import detector
 from splitlap.records.pseudonyms.options import KEEP_NAMES, PSEUDONYMS
 from splitlap.records.snapshot import open_snapshot
@@ -149,11 +148,6 @@ def test_no_text_is_called_held_out_once_the_folder_has_changed(site, tmp_path, 
     assert has_held_out_loss(tmp_path)
     (tmp_path / "notes/new.txt").write_text("The landlord has now returned the deposit in full.")
     assert not has_held_out_loss(tmp_path)
-
-
-def test_an_export_has_no_snapshot_of_an_office_that_reread():
-    reread = Account("second", 3, rereads=Rereads(("later",)))
-    assert Record(accounts={"a": Account("first", 3), "b": reread}).snapshots == {"a": "first"}
 
 
 @pytest.mark.parametrize("layout", ["{}\n{}", "User: {}\nAssistant: {}"])

@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+from pathlib import Path
 
 import torch
 from msgspec.structs import replace
@@ -15,7 +16,11 @@ from splitlap.errors import UserError
 from splitlap.learning.export import export
 from splitlap.learning.model import describe
 from splitlap.learning.threads import use_cores
+from splitlap.records.snapshot import ACCEPTED
+from splitlap.records.snapshot_file import Manifest
 from splitlap.storage.contents import read_weights
+from splitlap.storage.files import read_sealed
+from splitlap.storage.jobs import job_folder
 from splitlap.wire.transfer import FILES_FOLDER
 
 HEADER_BYTES = 2**18  # and the steps of 2,000 offices
@@ -57,7 +62,16 @@ def run(arguments: argparse.Namespace) -> int:
         weights.steps,
         weights.older_split,
         with_base=base.parent.name == FILES_FOLDER,  # an office that leaves deletes its state
-        snapshots=weights.snapshots,
+        snapshots=_own_snapshot(job_folder(options.folder, settings.id)),
     )
     print(f"Wrote the model, as of checkpoint {weights.checkpoint}, to {arguments.out}.")
     return 0
+
+
+def _own_snapshot(job_dir: Path) -> tuple[str, ...]:
+    """The digest of the text that the servers accepted, unless it has been reread."""
+    try:
+        manifest = read_sealed(job_dir / ACCEPTED, Manifest)
+    except (OSError, ValueError):
+        return ()
+    return () if manifest.rereads else (manifest.digest,)

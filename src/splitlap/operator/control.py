@@ -411,7 +411,9 @@ def export_checkpoint(
         record.number,
         record.steps,
         record.older_split,
-        snapshots=tuple(sorted(record.snapshots.values())),
+        snapshots=tuple(
+            sorted(x.digest for x in record.accounts.values() if not x.rereads.digests)
+        ),
     )
     return record.number
 

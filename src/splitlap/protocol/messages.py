@@ -279,7 +279,6 @@ class Weights(Message, frozen=True):
     payload: bytes
     steps: dict[str, int] = {}  # with the last piece. Other offices are numbered, not named
     older_split: bool = False  # as in `Record`
-    snapshots: tuple[str, ...] = ()  # the same, but only this office's
 
 
 FromClient = (

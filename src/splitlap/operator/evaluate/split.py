@@ -18,7 +18,8 @@ from splitlap.records.snapshot_file import Part
 
 NOTE = (
     "No document is called held out, since any may have been trained on. That takes an office's "
-    "folder as the job first read it, never reread, with the same --names, --keep-names and --column."
+    "folder as the job first read it, never reread, with the same --names, --keep-names and "
+    "--column."
 )
 
 
