@@ -1,10 +1,13 @@
 """Which checkpoint a recovery goes on from, and who is a member afterwards."""
 
 import asyncio
+import fcntl
 import itertools
+import os
 import shutil
 from contextlib import suppress
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
@@ -21,7 +24,7 @@ from splitlap.operator.recovery import recover
 from splitlap.protocol.status import Status
 from splitlap.server.enrol import open_server
 from splitlap.server.watch import GenerationOver, JobChanged, Watch
-from splitlap.storage.checkpoints import CheckpointStore, seal
+from splitlap.storage.checkpoints import CheckpointStore, copy_name, seal
 from splitlap.storage.commit import (
     HEAD_KEY,
     Commit,
@@ -38,6 +41,7 @@ from splitlap.storage.registry_copy import read_copy
 from splitlap.wire.credentials import Identity
 
 JOB = Job(Model("m"), seed=7)
+HELD = replace(JOB, clients=replace(JOB.clients, fetch="approved"))
 S0, S1, BACKUP = Path("s0"), Path("s1"), Path("backup")
 
 
@@ -246,7 +250,7 @@ def test_a_damaged_copy_of_the_registry_is_left_out_and_written_anew(cluster, ca
     lose(cluster)
     assert steps(recovered(S0)) == [(1, 1)] and "s0/registry.json is damaged" in caplog.text
     look(S0)
-    assert read_copy(S0).job == JOB
+    assert read_copy(S0).job == HELD  # the damaged record may have held its model back
 
 
 def test_no_flipped_bit_changes_what_a_sealed_file_says(tmp_path):
@@ -294,8 +298,7 @@ def test_a_crash_in_the_middle_of_submit_loses_neither_job(cluster, monkeypatch,
 
 @pytest.mark.parametrize("number", [None, 1])
 def test_a_recovery_that_is_cut_short_and_run_again_keeps_the_jobs_settings(cluster, number):
-    held = replace(JOB, clients=replace(JOB.clients, fetch="approved"))
-    cluster.registry.put("job", msgspec.json.encode(held))  # later than the checkpoint's
+    cluster.registry.put("job", msgspec.json.encode(HELD))  # later than the checkpoint's
     commit(cluster, write(S0, 1), final=ENDED)
     look(S0)
 
@@ -315,7 +318,7 @@ def test_a_recovery_that_is_cut_short_and_run_again_keeps_the_jobs_settings(clus
         with suppress(UserError):
             is_whole = recover(first, [S0], number)
         recovered(S0, number=number)
-        assert read_job(cluster.registry) == held
+        assert read_job(cluster.registry) == HELD
         if is_whole:
             break
     assert writes > 3
@@ -761,3 +764,152 @@ def test_every_step_back_is_recorded_for_the_audit(cluster):
         save(cluster, S0, 3), look(S0)
         recovered(S0, number=number)
     assert control.last_commit(Path("cluster")).gone_back_to == (2, 5)
+
+
+@pytest.mark.parametrize("has_moved_on", [False, True])
+def test_a_returning_servers_later_work_does_not_lift_a_hold(cluster, has_moved_on):
+    commit(cluster, write(S0, 1), final=ENDED), look(S0)
+    commit(cluster, newest := write(S1, 9), final=ENDED), look(S1)
+    lose(cluster)
+    recovered(S0)
+    cluster.registry.put("job", msgspec.json.encode(HELD))
+    if has_moved_on:
+        next_job(cluster, 2)
+    recovered(S0, S1)
+    first, *later = control.list_jobs(Path("cluster"))
+    assert (first.commit.newest, first.job) == (newest.reference, HELD)
+    assert all(each.job.clients == JOB.clients for each in later)
+
+
+@pytest.mark.parametrize("has_other_record", [False, True])
+def test_a_model_is_held_if_the_only_record_of_its_settings_is_damaged(
+    cluster, capsys, has_other_record
+):
+    commit(cluster, write(S0, 1), final=ENDED), look(S0), look(S1)
+    (S0 / "registry.json").write_text("{")
+    lose(cluster)
+    assert main(["recover", "cluster", "--from", "s0", *["s1"] * has_other_record]) == 0
+    assert read_job(cluster.registry) == (JOB if has_other_record else HELD)
+    assert ("splitlap approve" in capsys.readouterr().out) != has_other_record
+
+
+@pytest.mark.parametrize("where", ["current", "ended", "a folder"])
+def test_a_rival_of_an_earlier_job_is_not_dropped_unasked(cluster, where):
+    commit(cluster, write(S0, 1), final=ENDED), look(S0)
+    for seed in 2, 3, 4:
+        next_job(cluster, seed), save(cluster, S1, 2)
+    look(S1)
+    lose(cluster)
+    recovered(S0)
+    next_job(cluster, 5), save(cluster, S0, 1)
+    if where == "ended":
+        next_job(cluster, 6)
+    look(S0)
+    if where == "a folder":
+        lose(cluster)
+    folders = [S1, S0] if where == "a folder" else [S1]
+    with pytest.raises(UserError, match="two jobs numbered 2"):
+        recovered(*folders)
+    for number in 2, None:
+        recovered(*folders, number=number)
+        assert [each.job.seed for each in control.list_jobs(Path("cluster"))] == [7, 2, 3, 4]
+
+
+def test_what_the_registrys_current_job_saved_stays_when_a_later_job_returns(cluster):
+    save(cluster, S0, 1), look(S0)
+    next_job(cluster, 2), save(cluster, S1, 1), look(S1)
+    lose(cluster)
+    recovered(S0)
+    kept = save(cluster, S0, 5)
+    recovered(S1)
+    first, _ = control.list_jobs(Path("cluster"))
+    assert (first.commit.checkpoints, first.commit.final.ending) == (kept, "stopped")
+
+
+@pytest.mark.parametrize("ending", ["revoke", "invite"])
+def test_a_server_with_later_work_exits_once_its_invite_has_ended(cluster, ending):
+    commit(cluster, write(S0, 1)), look(S0)
+    commit(cluster, write(S1, 9)), look(S1)
+    server = open_server(Path("s1.invite"))
+    lose(cluster)
+    recovered(S0)
+    if ending == "revoke":
+        cluster.revoke("s1")
+    else:
+        cluster.invite_server("s1", reserved_address(), Path("new.invite"))
+    with pytest.raises(UserError, match="new invite"):
+        Watch(server, S1)
+    assert control.kept_checkpoints(Path("cluster")) == [1]
+
+
+def test_a_returning_servers_later_job_can_be_given_up(cluster, monkeypatch):
+    monkeypatch.setattr("splitlap.server.watch.AHEAD_SECONDS", 600)
+    commit(cluster, first := write(S0, 1), final=ENDED), look(S0)
+    next_job(cluster, 2)
+    (later,) = save(cluster, S1, 1)
+    look(S1)
+    lose(cluster)
+    recovered(S0)
+    with pytest.raises(RegistryUnavailable):
+        look(S1)
+    with pytest.raises(UserError, match="gone on to job 2"):
+        recovered(S0)
+    assert recovered(S0, number=1) == look(S1).commit.checkpoints == (first,)
+    assert look(S1).record.strays == (later.reference,)
+
+
+@pytest.mark.parametrize("up", [["s0"], ["s0", "s1"]])
+def test_a_job_is_not_taken_back_to_what_no_server_has(cluster, monkeypatch, up):
+    commit(cluster, first := write(S0, 4))
+    back_up(monkeypatch, S0)
+    commit(cluster, last := write(S0, 27), final=ENDED)
+    held = {copy_name(last.reference)}
+    census = AsyncMock(side_effect=lambda *_: dict.fromkeys(up, held))
+    monkeypatch.setattr(recovery.peers, "census", census)
+    if len(up) == 2:
+        with pytest.raises(UserError, match=f"copy checkpoints/{copy_name(first.reference)} to"):
+            recovered(BACKUP, number=4)
+        assert control.kept_checkpoints(Path("cluster")) == [27]
+        held.add(copy_name(first.reference))
+    assert recovered(BACKUP, number=4) == (first,)
+
+
+def test_a_recovery_that_is_refused_takes_no_earlier_job_back(cluster, monkeypatch):
+    save(cluster, S0, 1)
+    back_up(monkeypatch, S0)
+    earlier = save(cluster, S1, 3)
+    next_job(cluster, 2)
+    monkeypatch.setattr(recovery, "_restore_dismissals", lambda *_: save(cluster, S1, 1))
+    with pytest.raises(UserError, match="needs no recovery"):
+        recovered(BACKUP, number=1)
+    assert control.list_jobs(Path("cluster"))[0].commit.checkpoints == earlier
+
+
+def test_a_backup_that_fails_leaves_the_earlier_ones_model_as_it_was(cluster, monkeypatch):
+    commit(cluster, first := write(S0, 1))
+    back_up(monkeypatch, S0)
+    best, ruined = write(S1, 8), write(S0, 20)
+    commit(cluster, best, ruined, verdict=Verdict(ruined.reference, 8, 8, 8), final=ENDED)
+    with pytest.raises(UserError, match="checkpoint 8"):
+        back_up(monkeypatch, S0)
+    assert control.last_commit(BACKUP).preferred == first.reference
+    back_up(monkeypatch, S1)  # it has kept what it had fetched
+    assert control.last_commit(BACKUP).preferred == best.reference
+    assert Folders([BACKUP]).files(ruined.reference)
+    assert {each.name for each in BACKUP.iterdir()} == {"checkpoints", "registry.json"}
+
+
+def test_a_backup_has_its_folder_to_itself(cluster, monkeypatch):
+    commit(cluster, write(S0, 1))
+    back_up(monkeypatch, S0)
+    commit(cluster, write(S0, 2))
+
+    def fetch(_, reference):
+        other = os.open(BACKUP, os.O_RDONLY)
+        with pytest.raises(BlockingIOError):
+            fcntl.flock(other, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        os.close(other)
+        return Folders([S0]).files(reference)
+
+    monkeypatch.setattr(recovery, "fetch_copy", fetch)
+    assert recovery.back_up(Path("cluster"), BACKUP).newest.number == 2

@@ -9,6 +9,8 @@ from splitlap.job import job_number
 from splitlap.operator.cluster import Cluster, reaching_registry
 from splitlap.operator.control import cluster_folder
 from splitlap.operator.recovery import recover
+from splitlap.storage.commit import APPROVED_KEY, read_job
+from splitlap.storage.jobs import JobRegistry
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -29,6 +31,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_etcd_arguments(parser, "Only to move the cluster to another etcd. Stop the servers first.")
 
 
+def _is_held(registry: JobRegistry) -> bool:
+    """An approval is lost with the registry."""
+    return read_job(registry).clients.fetch == "approved" and not registry.get(APPROVED_KEY)
+
+
 def run(arguments: argparse.Namespace) -> int:
     moved_to = etcd_settings(arguments)
     cluster = Cluster.open(cluster_folder(arguments.cluster), moved_to)
@@ -37,7 +44,8 @@ def run(arguments: argparse.Namespace) -> int:
         cluster.keep_settings()
     with reaching_registry():
         roster = cluster.roster.read()
-        *earlier, _ = cluster.commits()
+        *earlier, _ = commits = cluster.commits()
+        held = [each.job for each in commits if _is_held(JobRegistry(cluster.shared, each.job))]
     number = commit.start.number if commit.start else 0
     print(
         f"The registry is at checkpoint {number}, with {len(roster.servers)} servers and "
@@ -46,6 +54,8 @@ def run(arguments: argparse.Namespace) -> int:
     for each in earlier:
         if arguments.checkpoint is not None and each.recovered_at == commit.recovered_at:
             print(f"Job {job_number(each.job)} now ends at checkpoint {each.gone_back_to[-1]}.")
+    for name in held:
+        print(f"Job {job_number(name)}'s model is held until `splitlap approve`.")
     if moved_to or not roster.servers:
         print("Invite each server again, and start it with the folder that it had.")
     if commit.final is not None:

@@ -40,6 +40,7 @@ def is_server_folder(folder: Path) -> bool:
 class Folders:
     def __init__(self, folders: Sequence[Path]) -> None:
         self.copies: dict[Path, RegistryCopy] = {}
+        self.has_damaged_record = False
         self._commits: list[Commit] = []
         self._stores: list[CheckpointStore] = []
         self._found: list[tuple[Commit, set[Reference]]] = []  # each folder's, of each job
@@ -151,6 +152,7 @@ class Folders:
             self._commits.append(copy.commit)
             records = {each.commit.job: each.commit for each in copy.jobs}
         else:
+            self.has_damaged_record |= (folder / REGISTRY_FILE).exists()
             records = {job: _head(folder, job) for job in stores}
             self._commits += records.values()
         for job in stores | records:

@@ -1,8 +1,12 @@
 """Backs up a running job, and rebuilds a registry from servers' folders or from a backup."""
 
 import asyncio
+import itertools
+import shutil
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
+from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -26,21 +30,24 @@ from splitlap.storage.commit import (
     read_job,
     swap_commit,
 )
+from splitlap.storage.files import locked, make_folder
 from splitlap.storage.jobs import (
     JOBS,
     JobRegistry,
     KeptJob,
-    job_folder,
     keep_ended,
     lacking_work,
     other_jobs,
 )
-from splitlap.storage.ownership import backup_strays
+from splitlap.storage.ownership import backup_strays, store_of
 from splitlap.storage.registry import Registry
 from splitlap.storage.registry_copy import REGISTRY_FILE, RegistryCopy, write_copy
 from splitlap.storage.roster import Roster
 
 BACKUP_TRIES = 5
+INCOMING = (
+    ".incoming"  # in a backup: a copy that its record does not list would pass for the newest
+)
 PENDING_JOB_KEY = "pending-job"  # what a recovery that is cut short was about to store
 TAKEN_BACK = "A recovery took it back, and it shows no figures until it is resumed."
 
@@ -50,8 +57,10 @@ def back_up(folder: Path, out: Path) -> Commit:
 
     An earlier backup in `out` stays whole until the new one is.
     """
-    with open_cluster(folder) as cluster, writing(out):
+    with open_cluster(folder) as cluster, writing(out), ExitStack() as held:
         require_current(cluster)
+        make_folder(out)
+        held.enter_context(locked(out))  # or each of two would prune what the other has written
         earlier = _earlier_backup(out, cluster)
         for _ in range(BACKUP_TRIES):  # a checkpoint may be pruned before it is asked for
             commit = read_commit(cluster.shared)[0]
@@ -83,7 +92,11 @@ def back_up(folder: Path, out: Path) -> Commit:
             ),
         )
         copy = replace(copy, strays=backup_strays(out, earlier, copy))
+        for job in copy.jobs:
+            for kept in job.commit.checkpoints:
+                _store(out, job.commit).take(kept.reference, _store(out / INCOMING, job.commit))
         write_copy(out, copy)
+        shutil.rmtree(out / INCOMING, ignore_errors=True)
         for job in copy.jobs:
             listed_here = [each.reference for each in job.commit.checkpoints]
             _store(out, job.commit).prune(listed_here, strays=copy.strays)
@@ -103,7 +116,7 @@ def back_up(folder: Path, out: Path) -> Commit:
 
 
 def _store(out: Path, commit: Commit) -> CheckpointStore:
-    return CheckpointStore(job_folder(out, commit.job) / keys.CHECKPOINTS_FOLDER)
+    return store_of(out, commit.job)
 
 
 def _with_copies(folder: Path, out: Path, commit: Commit, earlier: RegistryCopy | None) -> Commit:
@@ -115,7 +128,7 @@ def _with_copies(folder: Path, out: Path, commit: Commit, earlier: RegistryCopy 
     own = [x for x in commit.checkpoints if x.reference in _needed(commit)]
     # The oldest first, since it is the next to be pruned.
     wanted = [x for x in commit.checkpoints if x.reference in _wanted(commit)]
-    kept = {each for each in wanted if _fetch(folder, each, _store(out, commit))}
+    kept = {each for each in wanted if _fetch(folder, out, commit, each.reference)}
     if earlier and own and len(kept) < len(wanted):
         before = [x.commit for x in earlier.jobs if x.commit.job == commit.job]
         kept |= {
@@ -145,7 +158,11 @@ def _wanted(commit: Commit) -> list[Reference]:
 def _missing(
     out: Path, commit: Commit, among: Callable[[Commit], list[Reference]] = _needed
 ) -> list[Reference]:
-    return [each for each in dict.fromkeys(among(commit)) if not _store(out, commit).has(each)]
+    return [each for each in dict.fromkeys(among(commit)) if not _has(out, commit, each)]
+
+
+def _has(out: Path, commit: Commit, reference: Reference) -> bool:
+    return any(_store(each, commit).has(reference) for each in (out, out / INCOMING))
 
 
 def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None) -> Commit:
@@ -169,40 +186,50 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
         words = sorted(read_ahead(shared, known).values(), key=lambda each: each.position)
         ahead = [each for each in words if not each.is_earlier]
         for each in ahead:
-            if (each.job, each.position[:2]) != (known.job, known.position[:2]):
+            if number is None and (each.job, each.position[:2]) != (known.job, known.position[:2]):
                 raise UserError(
                     f"a server has gone on to job {job_number(each.job)} as it is now, and these "
-                    "folders have not. Add a new copy of a server's folder."
+                    "folders have not. Add a new copy of a server's folder, or give that work up "
+                    "with --checkpoint N."
                 )
-        rivals = [
-            each
-            for each in (current, *(x.commit for x in other_jobs(shared, current.job)))
-            if each.job != known.job and job_number(each.job) == job_number(known.job)
-        ]
-        if number is None and any(each.checkpoints for each in rivals):
+        ahead = [each for each in ahead if each.job == known.job]
+        stored = _stored_jobs(shared, current)
+        others, rivals = _other_jobs(stored, folders, known)
+        for rival in (each for each in rivals if each.checkpoints and number is None):
             raise UserError(
-                f"the folders and the registry have two jobs numbered {job_number(known.job)}, "
-                "and only one can stay. `--checkpoint N` goes on with the folders'. To keep the "
-                "registry's, move those folders away from their servers. Both can be exported."
+                f"the folders and the registry have two jobs numbered {job_number(rival.job)}, "
+                "and only one can stay. `--checkpoint N` goes on with whichever is furthest on. To "
+                "keep the other, leave out that one's folders, and move them away from their "
+                "servers. Both can be exported."
             )
         told = [kept for each in ahead for kept in each.newest]
         safe = folders.safe(known, told)
         for copy in folders.copies.values():
             cluster.roster.remember(copy.members.values())
-        others = _other_jobs(shared, folders, known.job)
         based = replace(known, checkpoints=(*safe,)).after(known)
         ended_at = {each.commit.job: each.commit.position for each in others}
         behind = {x.job for x in words if x.position > ended_at.get(x.job, x.position)}
         if number is None:
             _require_newest(folders, based, others, behind)
         else:
-            is_left = _is_left(cluster, folders)
-            based, others = _go_back(folders, based, others, behind, number, is_left)
+            servers = cluster.roster.servers()
+            census = asyncio.run(peers.census(servers, cluster.credentials))
+            based, others = _go_back(folders, based, others, behind, number, census)
+            if based.newest and census and census.keys() == servers.keys():
+                _require_on_a_server(based.newest, based.job, census)
         start = based.checkpoints[-1] if based.checkpoints else None
         files = (folders.files(start.reference) if start else None) or {}
         job_before = read_job(registry) if registry.get(keys.JOB_KEY) else None
         latest = ahead[-1] if ahead and ahead[-1].settings else None
         job = (latest and latest.settings) or _job(registry, folders, current, known, start, files)
+        settings = [
+            *((x.commit.job, x.job) for x in stored),
+            *((x.commit.job, x.job) for copy in folders.copies.values() for x in copy.jobs),
+            *((x.job, x.settings) for x in words if x.settings),
+        ]
+        with_hold = partial(_with_any_hold, sources=settings, is_blind=folders.has_damaged_record)
+        job = with_hold(job, known.job)
+        others = [replace(x, job=with_hold(x.job, x.commit.job)) for x in others]
 
         seen = [each.reference for each in [*safe, *told]]
         # What has been used of both counters, whoever used it.
@@ -228,6 +255,10 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
         if job != job_before:
             registry.put(keys.JOB_KEY if job_before else PENDING_JOB_KEY, msgspec.json.encode(job))
         if swap_commit(registry, revision, commit) is None:
+            taken_back = [x.commit for x in others if x.commit.recovered_at > known.recovered_at]
+            given_up = {each.job for each in (*rivals, *taken_back)} - {current.job}
+            for was in (each.commit for each in stored if each.commit.job in given_up):
+                shared.put(keys.ENDED_KEYS + was.job, msgspec.json.encode(was))
             raise UserError("the job has just saved, so its registry works and needs no recovery.")
         registry.delete(keys.STOP_KEY)
         if not job_before:
@@ -247,14 +278,51 @@ def _require_no_strangers(cluster: Cluster, folders: Folders) -> None:
             )
 
 
-def _other_jobs(shared: Registry, folders: Folders, current: str) -> list[KeptJob]:
-    """The newest of each. A job that a recovery left out may have lost its number to another."""
-    by_number = {job_number(each.commit.job): each for each in other_jobs(shared, current)}
-    for each in sorted(folders.jobs().values(), key=lambda x: x.commit.recency, reverse=True):
-        ours = by_number.setdefault(number := job_number(each.commit.job), each).commit
-        if ours.job == each.commit.job and ours.recency < each.commit.recency:
-            by_number[number] = each
-    return [each for number, each in by_number.items() if number != job_number(current)]
+def _other_jobs(
+    stored: Sequence[KeptJob], folders: Folders, known: Commit
+) -> tuple[list[KeptJob], list[Commit]]:
+    """The newest of each job but `known`, and the rivals that lose their numbers to them.
+
+    A job that a recovery left out may have lost its number to another. The history that is
+    furthest on then counts. The current job comes last in each.
+    """
+    recorded = list(folders.jobs().values())
+    histories = filter(None, [stored, *(copy.jobs for copy in folders.copies.values())])
+    by_recency = sorted(histories, key=lambda jobs: jobs[-1].commit.recency, reverse=True)
+    ids = {job_number(known.job): known.job}
+    for each in itertools.chain(*by_recency, recorded):
+        ids.setdefault(job_number(each.commit.job), each.commit.job)
+    others = []
+    for job in (ids[number] for number in sorted(ids) if ids[number] != known.job):
+        its = (each for each in (*stored, *recorded) if each.commit.job == job)
+        kept = max(its, key=lambda each: each.commit.recency)
+        if (commit := kept.commit).final is None:  # it was current, in a history that ends here
+            last = commit.start.number if commit.start else 0
+            final = Status(mode=kept.job.train.mode, ending="stopped", checkpoint=last)
+            kept = replace(kept, commit=replace(commit, final=final))
+        others.append(kept)
+    not_given_up = (
+        each
+        for jobs in by_recency
+        if jobs is stored or jobs[-1].commit.recovered_at == known.recovered_at
+        for each in jobs
+    )
+    return others, [x.commit for x in not_given_up if x.commit.job not in ids.values()]
+
+
+def _stored_jobs(shared: Registry, current: Commit) -> list[KeptJob]:
+    """The current one comes last. A registry that is lost has none."""
+    jobs, own = list(other_jobs(shared, current.job)), JobRegistry(shared, current.job)
+    if own.get(keys.JOB_KEY):
+        jobs.append(KeptJob(current, read_job(own), keys.read_dismissed(own)))
+    return jobs
+
+
+def _with_any_hold(job: Job, name: str, sources: Sequence[tuple[str, Job]], is_blind: bool) -> Job:
+    """Nothing dates a setting, and a model that has been fetched cannot be called back."""
+    said = [each.clients.fetch for of, each in sources if of == name]
+    is_held = "approved" in said or (is_blind and not said)
+    return replace(job, clients=replace(job.clients, fetch="approved")) if is_held else job
 
 
 def _restore_dismissals(
@@ -276,14 +344,20 @@ def _restore_dismissals(
 def _restore_other_jobs(shared: Registry, others: Sequence[KeptJob]) -> None:
     for kept in others:
         ended = JobRegistry(shared, kept.commit.job, current=False)
-        if read_commit(ended)[0].recency < kept.commit.recency:
+        if not ended.get(keys.JOB_KEY) or read_job(ended) != kept.job:
             ended.put(keys.JOB_KEY, msgspec.json.encode(kept.job))
+        if read_commit(ended)[0].recency < kept.commit.recency:
             keep_ended(shared, kept.commit)
 
 
-def _is_left(cluster: Cluster, folders: Folders) -> Callable[[Reference], bool]:
-    census = asyncio.run(peers.census(cluster.roster.servers(), cluster.credentials))
-    return lambda reference: folders.know_of(reference) or bool(peers.having(census, reference))
+def _require_on_a_server(start: Reference, job: str, census: Mapping[str, frozenset[str]]) -> None:
+    """`census` is of all servers. They take checkpoints only from each other."""
+    if not peers.having(census, start):
+        path = store_of(Path(), job).path(start)
+        raise UserError(
+            f"no server has checkpoint {start.number}, so the job could not go on from it. Stop "
+            f"the job, copy {path} to the same place in a server's folder, and run this again."
+        )
 
 
 def _go_back(
@@ -292,10 +366,13 @@ def _go_back(
     others: Sequence[KeptJob],
     behind: set[str],
     number: int,
-    is_left: Callable[[Reference], bool],
+    census: Mapping[str, frozenset[str]],
 ) -> tuple[Commit, list[KeptJob]]:
     """`number` is a checkpoint of the current job, or if none is here, an earlier job's last."""
     at = max(time.time(), commit.recovered_at + 1)
+
+    def is_left(reference: Reference) -> bool:
+        return folders.know_of(reference) or bool(peers.having(census, reference))
 
     def back(job: Commit, to: Kept | None = None, history: Commit | None = None) -> Commit:
         for each in [history] if history else [job, *folders.histories(job.job)]:
@@ -399,9 +476,9 @@ def _earlier_backup(out: Path, cluster: Cluster) -> RegistryCopy | None:
     return copy
 
 
-def _fetch(folder: Path, kept: Kept, store: CheckpointStore) -> bool:
-    if store.has(kept.reference):
+def _fetch(folder: Path, out: Path, commit: Commit, reference: Reference) -> bool:
+    if _has(out, commit, reference):
         return True
-    if files := fetch_copy(folder, kept.reference):
-        store.write(kept.reference, files)
+    if files := fetch_copy(folder, reference):
+        _store(out / INCOMING, commit).write(reference, files)
     return bool(files)

@@ -153,6 +153,8 @@ class Witness:
 
     def _warn(self, seen: Commit, is_earlier: bool = False) -> None:
         """Every server then waits, and the operator's commands name this one."""
+        if ending := self._server.roster.ending(self._server.credentials.identity):
+            raise UserError(ending)  # its later work is given up
         ahead = Ahead(seen.position, seen.checkpoints[-1:], seen.job, is_earlier=is_earlier)
         for each in self._latest.jobs if self._latest else ():
             if each.commit.job == seen.job:

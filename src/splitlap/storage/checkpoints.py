@@ -107,6 +107,15 @@ class CheckpointStore:
             else:
                 self._publish(self.path(reference), files)
 
+    def take(self, reference: Reference, source: "CheckpointStore") -> None:
+        """Moves a good copy here from a store on the same disk, if that has one."""
+        if source.has(reference):
+            with self._changing:
+                make_folder(self.folder)
+                shutil.rmtree(self.path(reference), ignore_errors=True)  # a damaged one
+                source.path(reference).rename(self.path(reference))
+                sync_folder(self.folder)
+
     def read(self, reference: Reference) -> dict[str, bytes]:
         copy = self.path(reference)
         try:

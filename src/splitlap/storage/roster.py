@@ -201,7 +201,8 @@ class Roster:
     def ending(self, identity: Identity) -> str | None:
         """Like `objection`, but only if this very invite has ended, which nothing can undo."""
         member = self._get(_role(identity), identity.name)[0]
-        return _objection(member, identity) if member and member.serial == identity.serial else None
+        serials = [member.serial, *(x.serial for x in member.revocations)] if member else []
+        return _objection(member, identity) if identity.serial in serials else None
 
     def claim(self, identity: Identity, key: str) -> str | None:
         """Spends an invite on `key`, or returns why not. The same key may ask again."""
