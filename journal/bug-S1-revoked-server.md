@@ -15,7 +15,10 @@ A signed list of the good servers was rejected: an old copy of the operator's fo
 
 **Tests.** `tests/client/test_revoked_servers.py`. Two assertions in `test_enrolment.py` required that one server's list replace the office's, and were changed.
 
-**Still open.** An office that reaches no other server cannot be told (`test_an_office_that_reaches_no_other_server_refuses_it_too`). The first case is that one: its
+`revoke` and `invite --replace` also send the signed revocation to the server itself, which then exits whatever its own etcd says
+(`test_a_server_with_its_own_copy_of_the_registry_is_told_of_its_revocation`). A sole server with a copy of etcd still trained 20 s after `revoke`, and now stops within 1 s. The command can take 5 s longer if that address is silent.
+
+**Still open,** for a server that is down or out of the operator's reach at that moment, or has been altered. An office that reaches no other server cannot be told (`test_an_office_that_reaches_no_other_server_refuses_it_too`). The first case is that one: its
 cluster has one server, so it still fails. Nothing that reaches the office differs from a cluster with no revocation, so the only cure is a signature of the root's that expires. That needs the operator's
 key online, and stops all training when it is not. Two revoked servers that answer first can also delay the news, a minute at a time.
 

@@ -25,5 +25,9 @@ write to etcd through it. The test is `test_a_server_that_is_cut_off_hears_of_a_
 That left a server that reaches no other which can read etcd, such as the only one. So `revoke` and `invite --replace` now tell every server themselves
 (`test_the_operator_tells_a_server_that_is_cut_off`). They wait up to 5 s for a silent one. With real programs, the server accepted its last micro-batch 10.7 s after `revoke` had exited, and now accepts none.
 
-**Still open, with no fix.** A server that hears from none of the three cannot know, and trains the office for up to 12 s. The first test's
+Servers now acknowledge that word. If one does not while a job runs, the command waits until that server must have left its generation: 16 s, and 4 s more for each address of etcd beyond three
+(`test_the_operator_outwaits_a_server_that_cannot_be_told`). With the only server cut from etcd and the operator, its last micro-batch came 10.5 s after `revoke` had exited, and now 4.8 s before.
+The cost is that wait, also for a server that is merely down.
+
+**Still open, with no fix.** A server that hears from none of the three cannot know, and trains the office for up to 12 s while the command waits. The first test's
 second case is expected to fail. Only a shorter limit would help, and that would undo unsaved work at every election in etcd.

@@ -19,9 +19,10 @@ from splitlap.client.dialler import FROM_SERVER, OfficeOptions
 from splitlap.client.node import Office, _lasting
 from splitlap.errors import UserError
 from splitlap.job import Job, Model
+from splitlap.learning.model_files import ADAPTER_FILES, adapter_digest
 from splitlap.operator import holdings
 from splitlap.operator.cluster import init_cluster
-from splitlap.operator.monitoring.fleet import with_fleet
+from splitlap.operator.monitoring.fleet import joined, with_fleet
 from splitlap.operator.recovery import recover
 from splitlap.protocol import messages as m
 from splitlap.protocol.generation import REGISTRY_SILENCE_SECONDS
@@ -36,7 +37,7 @@ from splitlap.server.member import Member
 from splitlap.server.poller import first_of
 from splitlap.server.supplies import Supplies
 from splitlap.storage.checkpoints import RECORD_FILE, seal
-from splitlap.storage.commit import ALIVE_LEASES, HEAD_KEY, Commit, Kept, read_commit
+from splitlap.storage.commit import ALIVE_LEASES, HEAD_KEY, WANTS_LEASES, Commit, Kept, read_commit
 from splitlap.storage.contents import WEIGHTS_FILE
 from splitlap.storage.events import BackgroundLog
 from splitlap.storage.files import locked
@@ -44,6 +45,7 @@ from splitlap.storage.jobs import add_job, move_on
 from splitlap.storage.ownership import store_of
 from splitlap.storage.registry import RegistrySettings, RegistryUnavailable, open_registry
 from splitlap.storage.registry_copy import read_copy, write_copy
+from splitlap.storage.sightings import read_sightings
 from splitlap.wire.channel import ChannelClosed
 from splitlap.wire.revocation import Revocation
 from splitlap.wire.sockets import split_address
@@ -700,6 +702,32 @@ def test_a_server_with_its_own_copy_of_the_registry_is_told_of_its_revocation(st
         await node.watch.look()
         assert not node.watch.roster.allows(identity)
         assert (await node.watch.settled_record()).members["a"].state == "revoked"
+
+
+def test_a_server_with_no_room_for_a_jobs_model_stays_up_and_says_so(story, monkeypatch):
+    Path("adapter").mkdir()
+    for name in ADAPTER_FILES:
+        Path("adapter", name).write_text("any")
+    digest = adapter_digest(Path("adapter"))
+
+    @story
+    async def _(tier):
+        await tier.start("a", "b")
+        assert await tier.nodes["b"]._supplies._find(digest, Path("adapter"))
+        (obstacle := Path("a/files")).touch()
+        server, told = tier.nodes["a"].watch.server, []
+
+        def hold(key, *more, real=server.registry.hold):
+            if key.startswith(WANTS_LEASES) and not told:  # after its first try
+                server.sightings.write()
+                members, seen = server.roster.read().members, read_sightings(server.registry)
+                told.append(joined(ENDED, members, seen, {"a"}, 0).servers[0].why)
+                obstacle.unlink()
+            return real(key, *more)
+
+        monkeypatch.setattr(server.registry, "hold", hold)
+        await tier.nodes["a"]._supplies._ask_around(digest, "adapter")
+        assert adapter_digest(Path("a/files", digest)) == digest and "cannot write" in told[0]
 
 
 @pytest.mark.parametrize("recovers", [True, False])

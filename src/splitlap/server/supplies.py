@@ -44,6 +44,7 @@ class Supplies:
         self._found: dict[str, Path] = {}
         self._listings: dict[str, t.Listing] = {}
         self._busy: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._problem = ""  # with the last transfer
         self.model = watch.commit.model
         if not self.model:  # the first server to lead will name it
             folder = base_folder(watch.job, given)
@@ -154,5 +155,19 @@ class Supplies:
         async with self._busy[key]:
             if key in self._found:
                 return await t.decline(channel)
-            await t.receive_folder(channel, self._kept / key, partial(has_digest, key))
+            try:
+                await t.receive_folder(channel, self._kept / key, partial(has_digest, key))
+            except UserError as error:  # it stays up, for its copies of earlier jobs
+                self._note(str(error))
+                raise ChannelClosed(str(error)) from error
+            self._note("")
             self._found[key] = self._kept / key
+
+    def _note(self, problem: str) -> None:
+        if problem != self._problem:
+            self._problem, server = problem, self._watch.server
+            server.sightings.note(
+                server.name, event="failed" if problem else "came", reason=problem
+            )
+            if problem:
+                _log.warning("Waiting, since it %s", problem)

@@ -140,7 +140,8 @@ def _explain_server(server: ServerStatus, member: Member, is_alive: bool, now: f
     if member.state != "active":
         server.state = "revoked"
     elif is_alive:
-        server.state, server.why = "idle", f"Refused: {seen.reason}" * (seen.event == "refused")
+        why = {"refused": f"Refused: {seen.reason}", "failed": f"It {seen.reason}"}
+        server.state, server.why = "idle", why.get(seen.event, "")
     elif seen.event == "starting" and now < seen.at + LONGEST_START_SECONDS:
         server.state = "starting"
     elif server.seen or server.load.budget_bytes:

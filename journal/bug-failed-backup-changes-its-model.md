@@ -1,0 +1,13 @@
+# A backup that failed changed what the earlier one exports, and two could run at once
+
+**Found by** two leads of the third independent test of the operator's tools.
+
+**Showed as** a backup that got a diverged job's last checkpoint but not its best, and exited 2. `export backup` then gave that last one. Two backups to one folder could each prune what the other had fetched, or remove its draft.
+
+**Cause.** Copies went straight into `checkpoints/`, where one that is newer than the record counts as saved. The folder had no lock.
+
+**Fix.** Copies wait in `.incoming`, and move in just before the record is written. A later run uses those that are there. A backup locks its folder, and a second waits.
+
+**Tests.** `test_a_backup_that_fails_leaves_the_earlier_ones_model_as_it_was` and `test_a_backup_has_its_folder_to_itself`.
+
+**Cost.** One more read of each new copy. A crash between the move and the record still leaves the newer checkpoints as the default.
