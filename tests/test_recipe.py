@@ -69,6 +69,19 @@ def test_a_short_job_that_only_the_offices_learn_keeps_few_trips_in_flight():
     assert window(frozen, trips=4e3) <= 3 < window(trips=4e3) == window(frozen, trips=4e6)
 
 
+def test_in_a_short_job_no_offices_window_fills_versions_in_a_row():
+    """Six in a row, of 36 each, left specialists' answers unlearnt."""
+
+    def window(*settings, offices=4, trips=36):
+        facts = Facts(*PYTHIA, (OfficeProfile(trips),) * offices, (UNMEASURED,))
+        return resolve(make_job(*settings), facts).train.window
+
+    assert (window("train.batch=2"), window(trips=50)) == (2, 3)
+    full = window(trips=3600)
+    assert 6 <= full == window(offices=1) == window(offices=400) == window("train.epochs=100")
+    assert window("train.window=6") == 6
+
+
 @pytest.mark.parametrize("mode", ["async", "sync"])
 def test_the_batch_follows_the_tokens_and_not_the_offices_or_servers(mode):
     def job(*settings, offices):

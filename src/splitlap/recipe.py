@@ -3,7 +3,8 @@
 They trade against each other, so each is derived from those before it:
 
 1. Tensor 2 gets fewer bits where links are the limit, since a refresh cancels its error.
-2. The window keeps the largest office's link full at those bits, and K makes room for it.
+2. The window keeps the largest office's link full at those bits, and K makes room for it. In a
+   short job it is shorter, so that the offices' text stays mixed.
 3. The rank and the batch follow the job's tokens, as far as they have been scored. A larger batch
    learns less, so it never grows for the sake of the offices or the servers.
 4. The rate falls with the rank, the versions and the noise.
@@ -30,6 +31,7 @@ WAITING_SECONDS = 0.3  # of a trip, for its turn at the server
 LEAST_PACE = 0.1  # seconds between one office's trips: below this, links are not the limit
 WINDOW_HEADROOM, LEAST_WINDOW, MOST_STALENESS = 1.5, 4, 32
 FLIGHT_SHARE = 0.008  # of a job's trips that may be in flight, if only the offices' layers learn
+FEWEST_TURNS = 16  # windows in the largest office's text
 OVERTAKEN = 1.5  # results come back out of order, so an age can be this many windows
 RESENDING_BYTES = 2**18  # a tensor this long often loses a packet, and so takes a round trip more
 BURST_HEADROOM = 0.5  # more for such tensors, since all those behind that packet then come at once
@@ -113,8 +115,12 @@ def _window(job: Job, facts: Facts) -> int:
     may_grow = job.train.max_staleness is None and job.train.refreshes
     bound = MOST_STALENESS if may_grow else job.train.bound
     window = min(max(LEAST_WINDOW, ceil(needed)), fitting, ceil(bound / OVERTAKEN) + 1)
+    trips = _tokens(job, facts) / _trip_tokens(job) / _active_offices(job, facts)
+    # A window often arrives in one piece, and versions in a row then chase one office's answers.
+    if len(facts.offices) > 1:
+        batch = job.train.batch or _batch(job, facts)
+        window = min(window, max(2, batch, int(trips / FEWEST_TURNS)))
     if depth := _depth(job, facts):  # no refresh mends the shared block's gradients
-        trips = _tokens(job, facts) / _trip_tokens(job) / _active_offices(job, facts)
         window = min(window, max(2, round(FLIGHT_SHARE * trips / depth**2)))
     return max(1, min(window, MOST_WINDOW))
 
