@@ -10,10 +10,12 @@ from splitlap.lab.simulator.referee import Referee
 from splitlap.lab.simulator.scenario import TOKENS, Fault, OfficeSpec, Scenario, make_job
 from splitlap.lab.simulator.world import World, simulate
 from splitlap.protocol.evaluation import Candidate, History, Sums
+from splitlap.protocol.leader.checkpointing import OpenCheckpoint
 from splitlap.protocol.leader.core import Leader
-from splitlap.protocol.leader.effects import ToShard
+from splitlap.protocol.leader.effects import Finish, ToShard
+from splitlap.protocol.leader.evaluator import MOST_TRIES
 from splitlap.protocol.leader.overview import overview
-from splitlap.protocol.ledger import Account, Record, Rereads
+from splitlap.protocol.ledger import ADDED_FROM, Account, Record, Rereads
 from splitlap.protocol.messages import Score
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.status import LossPoint
@@ -306,15 +308,24 @@ def leader_with(history, number, roster, **keys):
     return leader
 
 
-def evaluate(leader, number, **losses):
-    """Only these offices are there."""
+def evaluate(leader, number, best=None, **losses):
+    """Only these offices are there. `best` has their losses on that, if they are asked again."""
     leader.directory.owners = dict.fromkeys(losses, "server")
     leader.directory.scorers.update(losses)
     leader.measures.count_absence(losses, 1)
     leader.measures.record = replace(leader.measures.record, number=number)
     assert leader.evaluator.score(leader.measures.record, 0)
-    for part in Scored({x: Sums(300 * loss, 300) for x, loss in losses.items()}), Scored():
-        leader.from_shard("server", part, 0)
+    for each in filter(None, [best, losses]):
+        (*_, order) = (x.message for x in leader.take_effects() if isinstance(x, ToShard))
+        assert order.best == (leader.history.best_checkpoint if each is best else 0)
+        for part in Scored({x: Sums(300 * loss, 300) for x, loss in each.items()}), Scored():
+            leader.from_shard("server", part, 0)
+
+
+def train_up_to(leader, **steps):
+    accounts = {x: Account("digest", 9, *[Ranges.below(n)] * 2) for x, n in steps.items()}
+    record = leader.measures.record
+    leader.measures.record = replace(record, accounts=record.accounts | accounts)
 
 
 def five_offices_with_a_best():
@@ -331,11 +342,57 @@ def test_revoked_offices_have_no_say_but_dismissed_ones_that_trained_do(roster, 
     assert (leader.has_diverged, leader.history.best_checkpoint) == (diverged, best)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a few may only have overfitted")
 def test_a_ruin_is_not_handed_over_while_most_offices_are_away():
     leader = five_offices_with_a_best()
     evaluate(leader, 2, a=12, b=12)
     assert leader.history.better_than(2) == 1
+    assert scored(leader.history, 3, 5).better_than(3) == 1  # nor once all have left
+    leader.finished = True
+    assert "checkpoint 1, by 9.00, so that one is handed over" in overview(leader, 0, 0).notice
+    assert leader.history.back_at_best().better_than(4) is None
+    evaluate(leader, 3, a=3.1, b=3.1)
+    assert leader.history.better_than(3) is None
+
+
+@pytest.mark.parametrize(
+    ("scorers", "steps", "handed_over"),
+    [
+        ("abcde", at(5, "abcde"), 1),
+        ("abcde", at(5, "cde"), None),
+        ("ab", at(5, "ab"), 1),
+        ("ab", at(5, "abcde"), None),
+    ],
+)
+def test_a_few_offices_cannot_give_up_the_turn_that_the_others_had(scorers, steps, handed_over):
+    leader = leader_with(scored(History(), 0, 5, **at(9, scorers)), 0, "abcde")
+    evaluate(leader, 1, **at(3, scorers))
+    train_up_to(leader, **steps)
+    evaluate(leader, 2, a=4, b=4)
+    assert leader.history.better_than(2) == handed_over
+
+
+@pytest.mark.parametrize(("asked", "ending"), [("stopped", "stopped"), ("incomplete", "diverged")])
+def test_a_ruin_from_the_start_is_not_handed_over_while_most_offices_are_away(asked, ending):
+    leader = leader_with(scored(History(), 0, 5, **at(3, "abcde")), 0, "abcde")
+    evaluate(leader, 1, a=12, b=12)
+    leader.now, leader.evaluator.scored_last = 100, 1
+    leader._wrap_up(asked)
+    (finish,) = (each for each in leader.take_effects() if isinstance(each, Finish))
+    assert (finish.ending, finish.preferred) == (ending, 0)
+    assert "base model" in overview(leader, 0, 0).notice
+
+
+@pytest.mark.parametrize("there", [{}, {"a": 3.1}])
+def test_a_checkpoint_that_only_counts_absences_keeps_the_verdict_on_its_weights(there):
+    leader = five_offices_with_a_best()
+    evaluate(leader, 2, **at(3.14, "abcde"))
+    for number in 3, 4:
+        cut = OpenCheckpoint(number, 0, 0, 0, leader.measures.record.accounts, 0)
+        leader.measures.record = cut.assemble(1, leader.measures, leader.history)
+    if there:
+        evaluate(leader, 4, **there)
+    leader.finished = True
+    assert "Checkpoint 1 has a lower held-out loss" in overview(leader, 0, 0).notice
 
 
 def test_a_ruin_ends_the_job_once_most_offices_are_back():
@@ -458,11 +515,11 @@ def test_the_wait_for_offices_after_a_resume_does_not_spend_the_limit():
     assert (leader.seconds, leader.finished) == (10, False)
 
 
-HELD_OUT_CHANGED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no score compares")
-
-
-@pytest.mark.parametrize("held_out", ["same", pytest.param("other", marks=HELD_OUT_CHANGED)])
-def test_a_reread_in_mid_job_does_not_hide_a_ruin(held_out):
+@pytest.mark.parametrize(
+    ("held_out", "best", "verdict"),
+    [("same", None, (True, 1)), ("other", {"a": 2}, (True, 1)), ("harder", {"a": 5}, (False, 2))],
+)
+def test_a_reread_in_mid_job_does_not_hide_a_ruin(held_out, best, verdict):
     leader = leader_with(History(), 0, "a")
     said = replace(hello(), per_epoch=9, held_out_digest="same")
     leader.from_shard("server", Claim("a", 0, said), 0)
@@ -472,13 +529,54 @@ def test_a_reread_in_mid_job_does_not_hide_a_ruin(held_out):
     said = replace(said, rereads=Rereads(("more",)), held_out_digest=held_out)
     leader.from_shard("server", Claim("a", 1, said), 0)
     leader.poll(0)
-    evaluate(leader, 2, a=4)
-    assert (leader.has_diverged, leader.history.best_checkpoint) == (True, 1)
+    evaluate(leader, 2, best, a=4)
+    assert (leader.has_diverged, leader.history.best_checkpoint) == verdict
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like any other ruin")
-def test_offices_that_come_back_after_anothers_turn_do_not_end_the_job():
+@pytest.mark.parametrize("last", [False, True])
+def test_a_best_that_no_server_can_load_holds_up_no_score(last):
+    history = scored(scored(History(), 0, 1, a=9), 1, 1, a=2).without("a")
+    leader = leader_with(history.with_first({"a": Sums(2700, 300)}), 2, "a")
+    leader.directory.owners["a"] = "server"
+    leader.directory.scorers.add("a")
+    asked = []
+    while leader.evaluator.score(leader.measures.record, 0, last):
+        (order,) = (x.message for x in leader.take_effects() if isinstance(x, ToShard))
+        asked.append(order.best)
+        for part in [Scored({"a": Sums(300, 300)})] * (not order.best) + [Scored()]:
+            leader.from_shard("server", part, 0)
+    assert asked == [1] * MOST_TRIES + [0]
+
+
+@pytest.mark.parametrize(("loss", "diverged"), [(2, False), (4, True)])
+def test_offices_that_come_back_after_anothers_turn_do_not_end_the_job(loss, diverged):
+    """Unless their own turn does not mend it."""
     leader = leader_with(scored(History(), 0, 4, **at(3, "abcd")), 0, "abcd")
+    train_up_to(leader, a=5, **at(0, "bcd"))
     evaluate(leader, 1, a=1)
     evaluate(leader, 2, **at(4, "bcd"))
     assert not leader.has_diverged
+    assert not leader_with(leader.history, 2, "abcd").has_diverged  # after a regrouping
+    train_up_to(leader, **at(4, "bcd"))
+    evaluate(leader, 3, **at(loss, "bcd"))
+    assert leader.has_diverged == diverged
+
+
+def test_offices_with_no_work_left_can_end_a_job_that_another_ruins():
+    leader = leader_with(scored(History(), 0, 4, **at(9, "abcd")), 0, "abcd")
+    train_up_to(leader, **at(9, "bcd"))
+    evaluate(leader, 1, **at(2, "abcd"))
+    train_up_to(leader, a=5)
+    evaluate(leader, 2, **at(4, "bcd"))
+    assert leader.has_diverged
+
+
+@pytest.mark.parametrize(("loss", "handed_over"), [(2.14, None), (2.2, 1)])
+def test_a_slight_rise_does_not_give_up_text_that_a_reread_added(loss, handed_over):
+    leader = leader_with(scored(History(), 0, 2, a=9, b=9), 0, "ab")
+    evaluate(leader, 1, a=2, b=2)
+    accounts = leader.measures.record.accounts
+    learnt = Ranges.of([0, ADDED_FROM])
+    accounts["a"] = Account("digest", 9, learnt, learnt, rereads=Rereads(("more",), 1))
+    evaluate(leader, 2, a=loss, b=loss)
+    assert leader.history.better_than(2) == handed_over

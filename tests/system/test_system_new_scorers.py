@@ -1,6 +1,11 @@
 """A finished model is still the yardstick when the offices have changed."""
 
+import pytest
+from altered_nodes import folder_of, with_no_deadlines
+
 from splitlap.lab.notes import write_case_notes
+from splitlap.protocol.evaluation import History
+from splitlap.protocol.leader.evaluator import Evaluator
 
 
 def test_new_offices_do_not_hide_the_ruin_of_a_finished_model(lab):
@@ -12,3 +17,32 @@ def test_new_offices_do_not_hide_the_ruin_of_a_finished_model(lab):
     wild = lab.job("train.epochs=2", "train.learning_rate=5", "checkpoint.every_seconds=1000")
     summary = lab.run(wild, entry="altered_nodes:with_no_deadlines")
     assert (summary.ending, summary.checkpoint) == ("diverged", good.checkpoint)
+
+
+def with_a_reread_after_each_score(words):
+    """The leader forgets every score, as it does when an office's held-out text has changed."""
+    real = Evaluator._conclude
+
+    def conclude(self, record, now):
+        real(self, record, now)
+        if record.trained and not (self._order.last or self.history.diverged):
+            for client in self.measures.roster:
+                self.history = self.history.without(client)
+
+    def with_best_scores(self, scores, real=History.with_best_scores):
+        with (folder_of(words).parents[2] / "rescored").open("a") as file:
+            file.writelines(f"{self.best_checkpoint} {each.mean}\n" for each in scores.values())
+        return real(self, scores)
+
+    Evaluator._conclude, History.with_best_scores = conclude, with_best_scores
+    return with_no_deadlines(words)
+
+
+def test_offices_score_the_kept_best_again_after_a_reread(lab):
+    lab.write_notes(offices=1, notes=8)
+    job = lab.job("train.epochs=3", "local.servers=2", "checkpoint.every_seconds=1000")
+    summary = lab.complete(job, entry=f"{__name__}:with_a_reread_after_each_score")
+    number, loss = (lab.folder / "rescored").read_text().split()[:2]
+    (before,) = (each.loss for each in summary.losses if each.checkpoint == int(number))
+    assert float(loss) == pytest.approx(before, abs=0.01)  # held-out tensors are rounded at random
+    assert all(abs(x.loss - before) > 0.03 for x in summary.losses if x.checkpoint != int(number))

@@ -9,9 +9,12 @@ ever compared with its own earlier one.
 3. It counts as worse only if both evaluations spoke for the job, and most of those who tell agree.
 4. Offices come and go, so the best of those that cannot compare is kept too, as the rival. The two
    change places when the offices that are there can judge by the rival.
+5. A model forgets offices while others train. So a rise ends a job early only if those who see it
+   have kept up with the rest since the best.
+6. Too few to end a job can still have the best handed over, unless that gives up others' work.
 """
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from math import sqrt
 from statistics import median_high, median_low
 from typing import NamedTuple, TypeVar
@@ -28,6 +31,8 @@ CHANCE_NATS = 2  # over the root of the tokens scored: what neighbouring checkpo
 ABSURD_NATS = 1000  # no loss, but an office's word that its numbers overflowed
 FEWEST_AGREEING = 3  # offices, unless fewer are most of the job's
 MANY_OFFICES, SHIFTS = 16, 3  # so many speak for the job, if they are one shift of it
+KEEPING_UP = 0.5  # of the pace at which all offices get through their work
+NEARLY_ALL = 0.8  # of the steps since the best
 LEAST_LOSS = 1e-9  # to divide by
 MOST_POINTS = 500
 
@@ -54,6 +59,8 @@ class Candidate(Struct, frozen=True):
     saved: int = 0
     steps: dict[str, int] = {}
     scores: Scores = {}
+    added: int = 0  # micro-batches from rereads that it has learnt, each counted once
+    left: dict[str, int] = {}  # the micro-batches that the job still expects of each office
 
     def speaks_for(self, voters: int) -> bool:
         return len(self.scores) >= min(voters // 2 + 1, max(MANY_OFFICES, voters / SHIFTS))
@@ -64,10 +71,23 @@ class Candidate(Struct, frozen=True):
     def without(self, clients: set[str]) -> "Candidate":
         return replace(self, scores=_but(self.scores, clients))
 
+    def worse_for(self, before: "Candidate", nats: float) -> set[str]:
+        both = before.scores.keys() & self.scores.keys()
+        return {x for x in both if self.scores[x].mean - before.scores[x].mean > nats}
+
+    def steps_since(self, before: "Candidate", offices: Collection[str]) -> int:
+        return sum(max(0, self.steps.get(x, 0) - before.steps.get(x, 0)) for x in offices)
+
+    def has_kept_up(self, before: "Candidate", offices: Collection[str]) -> bool:
+        own, total = self.steps_since(before, offices), self.steps_since(before, self.steps)
+        own_work = own + sum(self.left.get(x, 0) for x in offices)
+        return own * (total + sum(self.left.values())) >= KEEPING_UP * total * own_work
+
 
 class Rise(NamedTuple):
     nats: float  # at least this much, at most of the offices that can tell
-    chance: float  # what so few tokens could show for no reason
+    chance: float  # what the scores could show though the model is no worse
+    is_early: bool  # they have yet to catch up
 
 
 class Gathered(Struct, frozen=True):
@@ -87,31 +107,38 @@ class History(Struct, frozen=True):
     judged: int = -1  # the last checkpoint that enough offices could compare with the best
     rise: float = 0
     chance: float = 0
-    doubt: float = 0  # the latest one's rise, if too few could
+    is_early: bool = False  # those who saw that rise had yet to catch up
+    doubt: float = 0  # the latest rise, if too few could
+    heeds_doubt: bool = False
     ratios: dict[str, float] = {}  # each office's loss over the curve, when it last scored
     best_checkpoint: int = 0
     best_saved: int = 0  # its micro-batches and tokens
     best_tokens: int = 0
     best_steps: dict[str, int] = {}
+    best_added: int = 0
+    best_lacks: tuple[str, ...] = ()  # its scorers whose held-out text has changed since
     rival: Candidate | None = None
     latest_checkpoint: int = -1
     points: tuple[LossPoint, ...] = ()
     gathered: Gathered = Gathered()
 
     def with_best(self, best: Candidate) -> "History":
+        lacks = self.best_lacks if best.number == self.best_checkpoint else ()
         return replace(
             self,
+            best_lacks=tuple(each for each in lacks if each not in best.scores),
             best_checkpoint=best.number,
             best_saved=best.saved,
             best_tokens=best.tokens,
             best_steps=best.steps,
+            best_added=best.added,
             best=best.scores,
         )
 
     @property
     def _best(self) -> Candidate:
         figures = self.best_tokens, 0, self.best_saved, self.best_steps
-        return Candidate(self.best_checkpoint, *figures, self.best)
+        return Candidate(self.best_checkpoint, *figures, self.best, self.best_added)
 
     @property
     def to_keep(self) -> set[int]:
@@ -123,13 +150,18 @@ class History(Struct, frozen=True):
         rival = self.rival if self.rival and self.rival.number in kept else None
         if self.best_checkpoint in kept:
             return replace(self, rival=rival)
-        return replace(self.with_best(start), rival=rival, rise=0, latest_checkpoint=-1)
+        history = self.with_best(start)._undoubted()
+        return replace(history, rival=rival, rise=0, latest_checkpoint=-1)
+
+    def _undoubted(self) -> "History":
+        return replace(self, doubt=0, heeds_doubt=False)
 
     def without(self, client: str) -> "History":
         """Its held-out text may have changed, so no later score can be set against these."""
-        gone = {client}
+        gone, had_scored = {client}, bool(self.best_checkpoint and client in self.best)
         return replace(
             self,
+            best_lacks=self.best_lacks + (client,) * had_scored,
             first=_but(self.first, gone),
             latest=_but(self.latest, gone),
             best=_but(self.best, gone),
@@ -153,6 +185,14 @@ class History(Struct, frozen=True):
     def with_first(self, scores: Scores) -> "History":
         return replace(self, first=self.first | _sane(scores))
 
+    def with_best_scores(self, scores: Scores) -> "History":
+        return self.with_best(replace(self._best, scores=self.best | _sane(scores)))
+
+    def owes_best(self, present: set[str], voters: int) -> set[str]:
+        """Who must score the best again, since too few of those present could compare with it."""
+        known = self._best.without(self.best.keys() - present)
+        return set() if known.speaks_for(voters) else present.intersection(self.best_lacks)
+
     def with_base(self, scores: Scores) -> "History":
         """For a job whose weights before training nobody had scored."""
         if not (scores := _sane(scores)):
@@ -171,12 +211,12 @@ class History(Struct, frozen=True):
             latest={},
             latest_checkpoint=scored.number,
             latest_is_open=is_open,
-            doubt=0,
             gathered=Gathered(),
         )
         if not scored.scores:
             return history
-        history = history._on_same_text(scored.scores)._against_base()._judged(scored, voters)
+        history = history._undoubted()._on_same_text(scored.scores)
+        history = history._against_base()._judged(scored, voters)
         scores = _reported(scored.scores)
         points, loss = self.points, history._on_curve(scores)
         if loss is not None:
@@ -199,7 +239,7 @@ class History(Struct, frozen=True):
         rival = self.rival if self.rival and self.rival.number < self.best_checkpoint else None
         history = replace(self, latest={}, latest_checkpoint=-1, rise=0, rival=rival)
         ratios = _ratios(self.best, points[-1].loss) if points else {}
-        return replace(history, points=points, ratios=ratios)
+        return replace(history._undoubted(), points=points, ratios=ratios)
 
     def _on_same_text(self, scores: Scores) -> "History":
         """Another number of tokens is other text, as after a change of `held_out_batches`."""
@@ -224,7 +264,8 @@ class History(Struct, frozen=True):
         return self.with_best(base) if rise and rise.nats > rise.chance else self
 
     def _judged(self, scored: Candidate, voters: int) -> "History":
-        best, rival, new = self._best, self.rival, replace(scored, scores=_sane(scored.scores))
+        best, rival = self._best, self.rival
+        new = replace(scored, scores=_sane(scored.scores), left={})
         if not (best.number or best.scores) or scored.number == best.number:
             history = self.with_best(new if scored.number != best.number else best.joined_by(new))
             return replace(history, rise=0)
@@ -257,12 +298,18 @@ class History(Struct, frozen=True):
             return replace(history.with_best(new), rival=rival, judged=new.number, rise=0)
         if rise is not None:
             history = replace(history, rival=rival, judged=new.number)
-            return replace(history, rise=rise.nats, chance=rise.chance)
+            return replace(history, rise=rise.nats, chance=rise.chance, is_early=rise.is_early)
         if rival and rival.number == new.number:
             rival = rival.joined_by(new)
         elif rival is None or len(new.scores) > len(rival.scores):
             rival = new
-        return replace(history, rival=rival, doubt=median_low(rises or [0]))
+        doubt = median_low(rises or [0])
+        heeds = (
+            doubt > FINAL_NATS
+            and doubt > _chance(best, scored)
+            and _may_go_back(best, scored, voters)
+        )
+        return replace(history, rival=rival, doubt=doubt, heeds_doubt=heeds)
 
     def _on_curve(self, scores: Scores) -> float | None:
         """Exact while the same offices score. Any that are away are taken to gain in proportion."""
@@ -278,18 +325,37 @@ class History(Struct, frozen=True):
 
     @property
     def diverged(self) -> bool:
+        return self._is_far_worse and not self.is_early
+
+    @property
+    def may_have_diverged(self) -> bool:
+        return self._is_far_worse and self.is_early
+
+    @property
+    def _is_far_worse(self) -> bool:
         return self.rise > max(DIVERGED_NATS, 2 * self.chance)
 
     def ends_badly(self, checkpoint: int) -> bool:
         """A falling rate can hide most of a blow-up, and still leave a model far from the best."""
-        return self.judged == checkpoint and self.rise > max(FINAL_NATS, self.chance)
+        is_worse = self.judged >= checkpoint and self.rise > max(FINAL_NATS, self.chance)
+        return is_worse or self.has_no_model(checkpoint)
+
+    def has_no_model(self, checkpoint: int) -> bool:
+        """Too few scored it to judge it, but they find it ruined, and none has beaten the base."""
+        return self.better_than(checkpoint) == 0 and self.doubt > DIVERGED_NATS and self.heeds_doubt
 
     def better_than(self, checkpoint: int) -> int | None:
-        """The best checkpoint, if it is clearly better. 0 is the base model."""
-        if self.judged != checkpoint and self.batches == 0:
-            return None  # scoring is off, so nothing could ever have cleared an old rise
-        least = CLEAR_NATS if self.judged == checkpoint else FINAL_NATS  # later steps mend a little
-        return self.best_checkpoint if self.rise > max(least, self.chance) else None
+        """The best, if it is clearly better than the weights that this checkpoint first had.
+
+        0 is the base model.
+        """
+        if self.judged >= checkpoint:
+            is_worse = self.rise > max(CLEAR_NATS, self.chance)
+        elif self.batches == 0:
+            is_worse = False  # scoring is off, so nothing could ever have cleared an old rise
+        else:  # later steps mend a little
+            is_worse = self.heeds_doubt or self.rise > max(FINAL_NATS, self.chance)
+        return self.best_checkpoint if is_worse else None
 
     def loss_of(self, checkpoint: int) -> float | None:
         return next((each.loss for each in self.points if each.checkpoint == checkpoint), None)
@@ -375,5 +441,19 @@ def _rise(before: Candidate, after: Candidate, voters: int) -> Rise | None:
     agreeing = max(len(rises) // 2 + 1, _most_of(voters))
     if len(rises) < agreeing or not (before.speaks_for(voters) and after.speaks_for(voters)):
         return None
+    has_kept_up = after.has_kept_up(before, after.worse_for(before, DIVERGED_NATS))
+    return Rise(rises[agreeing - 1], _chance(before, after), not has_kept_up)
+
+
+def _chance(before: Candidate, after: Candidate) -> float:
     tokens = sum(each.tokens for name, each in after.scores.items() if name in before.scores)
-    return Rise(rises[agreeing - 1], CHANCE_NATS / sqrt(tokens))
+    # The scores show what added text costs the rest, and may show nothing of its own gain.
+    return max(CHANCE_NATS / sqrt(tokens), FINAL_NATS if after.added > before.added else 0)
+
+
+def _may_go_back(best: Candidate, after: Candidate, voters: int) -> bool:
+    """On the word of a few. Their own best may only be from before the others' turn."""
+    few = after.worse_for(best, FINAL_NATS)
+    if best.speaks_for(voters):
+        return after.has_kept_up(best, few)
+    return after.steps_since(best, few) >= NEARLY_ALL * after.steps_since(best, after.steps)

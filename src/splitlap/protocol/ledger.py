@@ -14,6 +14,7 @@ from splitlap.protocol.ranges import Ranges
 
 BlockId = tuple[int, int]  # a shared client block: the generation that made it, and its merges
 UNTRAINED: BlockId = (0, 0)
+BEST: BlockId = (0, -1)  # that of the best checkpoint, when an office scores it again
 ADDED_FROM, MOST_ADDED = 2**48, 2**30
 MOST_REREADS = 500  # so that a Hello stays small
 
@@ -86,6 +87,7 @@ class Record(Struct, frozen=True, kw_only=True):
     accounts: dict[str, Account] = {}
     merged: dict[str, Ranges] = {}  # what the client block took in since the checkpoint before
     absent_seconds: dict[str, float] = {}
+    same_as: int = 0  # the checkpoint that first had these weights, if this one took in no work
     history: History = field(default_factory=History)
 
     @property
@@ -104,8 +106,21 @@ class Record(Struct, frozen=True, kw_only=True):
         return self.number * any(each.server_set.edges for each in self.accounts.values())
 
     @property
+    def weights_from(self) -> int:
+        return self.same_as or self.number
+
+    @property
+    def work(self) -> dict[str, tuple[Ranges, Ranges]]:
+        """What each block has taken in."""
+        trained = (each for each in self.accounts.items() if each[1].server_set.edges)
+        return {client: (each.server_set, each.client_set) for client, each in trained}
+
+    @property
     def candidate(self) -> Candidate:
-        return Candidate(self.trained, self.tokens_saved, self.seconds, self.saved, self.steps)
+        first_epoch = Ranges((ADDED_FROM, ADDED_FROM + MOST_ADDED))
+        added = sum(len(account.saved & first_epoch) for account in self.accounts.values())
+        figures = self.tokens_saved, self.seconds, self.saved, self.steps
+        return Candidate(self.trained, *figures, added=added)
 
     @property
     def steps(self) -> dict[str, int]:

@@ -11,7 +11,7 @@
 import os
 from array import array
 from collections.abc import Iterable, Iterator
-from itertools import chain
+from itertools import chain, islice
 from typing import IO
 
 import numpy as np
@@ -46,6 +46,10 @@ class Spool:
         self._file, self._bounds, self._firsts = file, bounds, firsts
         self.is_chat = np.frombuffer(chats, bool)
 
+    def tokens(self, documents: Indices) -> int:
+        bounds, firsts = self._bounds, self._firsts
+        return sum(bounds[firsts[each + 1]] - bounds[firsts[each]] for each in documents)
+
     def read(self, documents: Indices) -> Iterator[Owned]:
         """Each piece of prose, and each example of a chat."""
         for document in documents:
@@ -65,8 +69,7 @@ def split_held_out(
     _, group = np.unique(hashes, return_inverse=True)
     sizes = np.bincount(group, weights=lengths)
     share = HELD_OUT_SHARE * sizes.sum()
-    cap = HELD_OUT_CAP * (sizes.sum() / (sizes.sum() + earlier) if earlier else 1)
-    room, shortest = min(share, cap), sizes.min()
+    room, shortest = _held_out_room(sizes.sum(), earlier), sizes.min()
     held = np.zeros(len(sizes), bool)
     for candidate, size in enumerate(sizes):
         if room < shortest:
@@ -78,6 +81,27 @@ def split_held_out(
         held[sizes.argmin()] = True
     order = np.argsort(group, kind="stable")
     return order[~held[group[order]]], order[held[group[order]]]
+
+
+def _held_out_room(tokens: float, earlier: int) -> float:
+    cap = HELD_OUT_CAP * (tokens / (tokens + earlier) if earlier else 1)
+    return min(HELD_OUT_SHARE * tokens, cap)
+
+
+def pack_both(
+    spool: Spool, split: tuple[Indices, Indices], earlier: int, length: int, tokeniser: Tokeniser
+) -> tuple[Iterator[Owned], Iterator[Owned]]:
+    """The sequences to train on and to hold out. Of added text, read the latter first.
+
+    If that has too few documents to give its share, its first sequences make up the rest. No others
+    could: a document's tokens must stay in order in the file, where held-out text comes before it.
+    """
+    rows, held = (pack(spool, part, length, tokeniser) for part in split)
+    if not earlier:
+        return rows, held
+    learnt, unseen = map(spool.tokens, split)
+    lacking = max(0, _held_out_room(learnt + unseen, earlier) - unseen)
+    return rows, chain(held, islice(rows, int(lacking // length)))
 
 
 def pack(spool: Spool, documents: Indices, length: int, tokeniser: Tokeniser) -> Iterator[Owned]:

@@ -360,9 +360,9 @@ class _Reading:
             if not (self.entries or earlier):
                 raise NoUsableText(self.data, report)
             kept = earlier.sequences if earlier else None
-            rows, held = (
-                packing.pack(spool, part, recipe.sequence_length, self.tokeniser)
-                for part in self._split(0 if kept is None else max(1, kept.size))
+            had = 0 if kept is None else max(1, kept.size)
+            rows, held = packing.pack_both(
+                spool, self._split(had), had, recipe.sequence_length, self.tokeniser
             )
             # If the earlier sequences are copied, they take all of `held` with them.
             before = earlier and earlier.copy(present, writer, self.tokeniser, held)

@@ -5,7 +5,6 @@ import gc
 import logging
 import time
 from collections.abc import Awaitable, Callable
-from functools import partial
 from pathlib import Path
 
 import torch
@@ -82,7 +81,9 @@ class Engine:
         collective: Collective,
         log: EventLog,
         to_leader: Callable[[Message], None],
+        earlier: Callable[[int], Awaitable[Contents | None]],
     ) -> Member:
+        """`earlier` loads a kept checkpoint, by its number."""
         job, record = begin.job, start.record
         if begin.generation != self._took_part_in + 1:
             self.lanes.forget_pace()  # it was paused or slow then, and may not be now
@@ -90,8 +91,7 @@ class Engine:
         replica = await asyncio.to_thread(
             Replica, self.shape.server, job, collective, start.server, start.optimizer
         )
-        untrained = partial(self.starting_point, job, None)
-        member = Member(begin, start, self.sizes, replica, self.lanes, log, to_leader, untrained)
+        member = Member(begin, start, self.sizes, replica, self.lanes, log, to_leader, earlier)
         log.write(
             "resume",
             begin.generation,

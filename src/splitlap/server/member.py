@@ -66,18 +66,15 @@ class Member:
         lanes: Lanes,
         log: EventLog,
         to_leader: Callable[[m.Message], None],
-        untrained: Callable[[], Awaitable[Contents]],
+        earlier: Callable[[int], Awaitable[Contents | None]],
     ) -> None:
         self.generation, self.job, self._marks = begin.generation, begin.job, begin.marks
         self.sizes, self.replica, self.lanes = sizes, replica, lanes
         self._learnt = Learnt(start.layouts[0], begin.job)
         self._learnt_size, self._cut_of = self._learnt.layout.size, cache(begin.job.cut_of)
         self.costs = sizes.costs(self._learnt_size, lanes.count)
-        self.log, self.to_leader, self._untrained = log, to_leader, untrained
-        codec = sizes.codec
-        block = (codec.encode_block if start.record.number else codec.encode_untrained)(
-            start.client
-        )
+        self.log, self.to_leader, self._earlier = log, to_leader, earlier
+        block = self._whole_block(start)
         self.shard = Shard(
             begin.job, self.costs, begin.generation, start.record, block, begin.members
         )
@@ -150,17 +147,23 @@ class Member:
             cut, self.at_cut = self.at_cut.result(), None
             self._saved_weights = self._for_passes(cut.client, cut.weights)
         elif isinstance(message, t.StartEvaluation) and message.latecomers:
-            self.poller.spawn(self._score_untrained(message))
+            self.poller.spawn(self._score_earlier(message))
             return
         elif isinstance(message, t.StartEvaluation):
             self._scored_weights = self._saved_weights
         self.shard.from_leader(cast(t.ToShardMessage, message), time.monotonic())
         self.poller.soon()
 
-    async def _score_untrained(self, order: t.StartEvaluation) -> None:
-        start = await self._untrained()
+    def _whole_block(self, saved: Contents) -> bytes:
+        codec = self.sizes.codec
+        return (codec.encode_block if saved.record.number else codec.encode_untrained)(saved.client)
+
+    async def _score_earlier(self, order: t.StartEvaluation) -> None:
+        if (start := await self._earlier(order.best)) is None:
+            self.to_leader(t.Scored())
+            return
         self._scored_weights = self._for_passes(start.client, start.server.to(self.replica.weights))
-        self.shard.start_scoring(order, self.sizes.codec.encode_untrained(start.client))
+        self.shard.start_scoring(order, self._whole_block(start))
         self.poller.soon()
 
     def report(self, wire_bytes: int, rss_bytes: int) -> ServerLoad:

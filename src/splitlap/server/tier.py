@@ -428,6 +428,17 @@ class Tier:
         self.copies.remember(reference, start, without_tensors(files))
         return start
 
+    async def _earlier(self, begin: Begin, number: int) -> Contents | None:
+        """0 is the weights before training. None if no good copy is to be had."""
+        if not number:
+            return await self._engine.starting_point(begin.job, None)
+        for reference in (each.reference for each in self.watch.commit.checkpoints):
+            if reference.number == number:
+                search = await self.copies.find(reference, self.sources(reference, begin.members))
+                if search.files:
+                    return await self._engine.starting_point(begin.job, search.files)
+        return None
+
     async def _take_part(self, leader: str, begin: Begin, start: Contents) -> Member:
         engine, to_leader = self._engine, partial(self._to_leader, leader)
         await engine.load(begin.job)
@@ -440,7 +451,8 @@ class Tier:
             self._poller.now()
             raise
         self._cleanup.enter_context(closing(met))
-        member = self.member = await engine.member(begin, start, met, self.log, to_leader)
+        earlier = partial(self._earlier, begin)
+        member = self.member = await engine.member(begin, start, met, self.log, to_leader, earlier)
         self._cleanup.callback(member.close)
         self._spawn(member.poller.failure())
         self.other_addresses = {*begin.members.values()} - {begin.members[self.name]}

@@ -1,6 +1,7 @@
 """A reread erases what is gone and adds what is new, and no number changes its meaning."""
 
 import os
+import re
 import shutil
 from collections import Counter
 from pathlib import Path
@@ -336,7 +337,6 @@ def test_a_share_of_much_added_text_is_held_out_too(office):
         assert folder.text(snapshots[1], seq) == folder.text(snapshots[2], seq)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only whole ones are held out")
 def test_a_few_long_added_documents_count_in_the_scores(office):
     folder = Folder(office, KEEP_NAMES, 1)
     folder.write(a="#$")
@@ -344,7 +344,16 @@ def test_a_few_long_added_documents_count_in_the_scores(office):
     for name in "bcd":
         lines = (f"Added line {n} of the long file {name} is about the roof.\n" for n in range(50))
         (folder.data / f"{name}.txt").write_text("".join(lines))
-    assert "Added" in "".join(office.texts(folder.open(reread="changes"), held_out=[True]))
+    snapshot = folder.open(reread="changes")
+    held, learnt = ("".join(office.texts(snapshot, held_out=[each])) for each in (True, False))
+    assert "Added" in held and len(held[held.index("Added") :]) <= 0.05 * len(held + learnt)
+
+    for name in "bcd":  # the lines of a document that was divided are still told apart
+        lines = (folder.data / f"{name}.txt").read_text().splitlines(keepends=True)
+        (folder.data / f"{name}.txt").write_text("".join(lines[1::2]))
+    snapshot = folder.open(reread="changes")
+    left = "".join(each.learnt for each in snapshot.sequences(office.model))
+    assert sorted(map(int, re.findall(r"line (\d+) of", left))) == sorted([*range(1, 50, 2)] * 3)
 
 
 def test_a_reread_follows_the_choice_of_columns(folder):

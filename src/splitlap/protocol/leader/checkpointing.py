@@ -3,6 +3,8 @@
 from dataclasses import dataclass, field
 from math import inf
 
+from msgspec.structs import replace
+
 from splitlap.job import MOST_KEPT, Checkpoint
 from splitlap.protocol.evaluation import History
 from splitlap.protocol.leader.measures import Measures
@@ -50,6 +52,8 @@ class OpenCheckpoint:
             absent_seconds=measures.attendance.save(merged),
             history=history,
         )
+        if self.record.work == measures.record.work:
+            self.record = replace(self.record, same_as=measures.record.weights_from)
         return self.record
 
 

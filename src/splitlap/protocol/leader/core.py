@@ -326,7 +326,8 @@ class Leader(Core):
         self._send_plan(admitting, collecting)
         if collecting and batching.total("uncollected"):
             return
-        if idle and can_cut and not has_work and self.directory.suspects:
+        is_unsure = self.directory.suspects or self.history.may_have_diverged
+        if idle and can_cut and not has_work and is_unsure:
             # Perhaps the model is ruined, and no later checkpoint will come to show it.
             self.evaluator.score(self.measures.record, now)
         oldest = batching.oldest_unmerged()
@@ -463,7 +464,8 @@ class Leader(Core):
         if ending == "regroup" or not (
             self._awaits_offices() or self.evaluator.score_last(record, self.now)
         ):
-            if ending not in ("regroup", "stopped") and self.history.ends_badly(record.number):
+            is_bad = self.history.ends_badly(record.weights_from)
+            if is_bad and ending not in ("regroup", "stopped"):
                 self.evaluator.loss_rose, ending = True, "diverged"
             self._finish(ending)
 
@@ -477,7 +479,9 @@ class Leader(Core):
             best = history.best_checkpoint
             self.emit(Finish(ending, history.back_at_best(), best, best))
         else:
-            self.emit(Finish(ending, history, last, history.better_than(last) or last, wait))
+            weights = self.measures.record.weights_from
+            preferred = 0 if history.has_no_model(weights) else history.better_than(weights) or last
+            self.emit(Finish(ending, history, last, preferred, wait))
 
     def _broadcast(self, message: Message) -> None:
         for server in self.servers:

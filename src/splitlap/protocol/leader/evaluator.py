@@ -11,7 +11,7 @@ from splitlap.protocol.effects import Core
 from splitlap.protocol.leader.directory import Directory
 from splitlap.protocol.leader.effects import KeepScores, ToShard
 from splitlap.protocol.leader.measures import Measures
-from splitlap.protocol.ledger import Record
+from splitlap.protocol.ledger import Record, unsent
 
 LEAST_EVALUATION_GAP_SECONDS = 45
 POINTS_A_JOB = 15  # at the least, if checkpoints come often enough
@@ -40,6 +40,7 @@ class Evaluator:
         self._catching_up = False  # at the end, offices that missed the start score the base
         self._caught_up: set[str] = set()  # who has been asked to
         self._has_retried_base = False
+        self._asked_for_best: set[str] = set()  # since the last evaluation
         self.scored_last = -1  # the checkpoint that this generation has judged as the last
         self._tries: Counter[tuple[int, str]] = Counter()  # by checkpoint and office
         self._asked: set[str] = set()  # in this round, and on the connection that each has now
@@ -85,6 +86,7 @@ class Evaluator:
             return
         self.history = self.history.without(client)
         self._caught_up.discard(client)
+        self._asked_for_best.discard(client)
         self._outdated.add(client)
 
     def _text_of(self, client: str) -> str:
@@ -124,6 +126,9 @@ class Evaluator:
         if self.scoring is None and not last and self._owes_base(newest):
             self._has_retried_base = True
             self._begin(Record(), t.StartEvaluation(), now)
+        elif self.scoring is None and (owing := self._owe_best(last)):
+            self._asked_for_best |= owing
+            self._begin(Record(), t.StartEvaluation(last, best=history.best_checkpoint), now)
         elif self.scoring is None:
             self._begin(newest, t.StartEvaluation(last, history.befores if last else {}), now)
         return True
@@ -134,15 +139,18 @@ class Evaluator:
         can_score = self.history.batches and self._present() and not self._has_retried_base
         return is_unscored and bool(newest.trained and can_score)
 
+    def _owe_best(self, last: bool) -> set[str]:
+        return self.history.owes_best(self._present(), self._voters(last)) - self._asked_for_best
+
     def _present(self) -> set[str]:
         """The offices that can score now."""
         return self.directory.scorers & self.directory.owners.keys()
 
-    def _voters(self) -> int:
+    def _voters(self, last: bool) -> int:
         """Those that have never come have a say only while the job may yet hear it."""
         directory, measures = self.directory, self.measures
         came = directory.accounts.keys()
-        offices = measures.roster & came if self._order.last else measures.remaining(came)
+        offices = measures.roster & came if last else measures.remaining(came)
         return len(offices - (directory.answered - directory.scorers))
 
     def _begin(self, record: Record, order: t.StartEvaluation, now: float) -> None:
@@ -155,11 +163,13 @@ class Evaluator:
         if record.trained != self.measures.record.trained:
             order = replace(order, latecomers=tuple(sorted(self._present())))
         self._awaited, self._outdated, self._asked = set(self.servers), set(), self._present()
-        self._tries.update((record.trained, client) for client in self._asked)
+        self._tries.update((order.best or record.trained, client) for client in self._asked)
         for server in self.servers:
             self.core.emit(ToShard(server, order))
 
     def _done(self, record: Record) -> frozenset[str]:
+        if self._order.best:
+            return frozenset(self._present().difference(self.history.best_lacks))
         befores = self.history.befores if self._catching_up else {}
         return frozenset({*self.history.gathered_for(record.trained), *befores})
 
@@ -178,10 +188,11 @@ class Evaluator:
         is_newest = record.number == self.measures.record.number
         is_needed = not record.trained or (is_newest and (order.last or self.is_at_scored_start))
         if is_needed and self.history.batches:
-            too_few = 2 * len(done) <= self._voters()
+            too_few = 2 * len(done) <= self._voters(order.last)
             missing = self._present() - done - (set() if too_few else self._asked)
-            if any(self._tries[record.trained, client] < MOST_TRIES for client in missing):
-                if order.last and not self._catching_up:
+            number = order.best or record.trained
+            if any(self._tries[number, client] < MOST_TRIES for client in missing):
+                if order.last and not (self._catching_up or order.best):
                     self.scoring = None  # `score_last` asks next, for the base first
                 else:
                     self._ask(record)
@@ -195,6 +206,10 @@ class Evaluator:
 
     def _conclude(self, record: Record, now: float) -> None:
         self.scoring, scores = None, self.history.gathered_for(record.trained)
+        if self._order.best:
+            if not self._order.last:  # else `score_last` asks next
+                self.score(self.measures.record, now)
+            return
         if self._catching_up:
             self._catching_up = False
             if not self.history.began_untrained:
@@ -202,9 +217,13 @@ class Evaluator:
             return
         if self._order.last:
             self.scored_last = record.trained
-        is_open = not self._order.last or 2 * len(scores) <= self._voters()
-        scored = replace(record.candidate, scores=scores)
-        history = self.history.with_scores(scored, self._voters(), is_open)
+        self._asked_for_best.clear()
+        voters, epochs = self._voters(self._order.last), self.measures.job.train.epochs
+        is_open = not self._order.last or 2 * len(scores) <= voters
+        expected = self.measures.remaining(()) & record.accounts.keys()
+        left = {client: len(unsent(record.accounts[client], epochs)) for client in expected}
+        scored = replace(record.candidate, scores=scores, left=left)
+        history = self.history.with_scores(scored, voters, is_open)
         self.history, self.loss_rose = history, history.diverged
         if scores and (loss := history.loss_of(scored.number)) is not None:
             self.core.log("evaluate", checkpoint=record.number, loss=loss)
@@ -221,7 +240,9 @@ class Evaluator:
             return
         texts = {client: self._text_of(client) for client in part.scores}
         self.history = replace(self.history, texts=self.history.texts | texts)
-        if self._catching_up and self.history.began_untrained:
+        if self._order.best:
+            self.history = self.history.with_best_scores(part.scores)
+        elif self._catching_up and self.history.began_untrained:
             self.history = self.history.with_first(part.scores)
         else:
             self.history = self.history.with_gathered(record.trained, part.scores)

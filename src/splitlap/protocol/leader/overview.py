@@ -141,12 +141,24 @@ def _notice(leader: Leader) -> str:
 
 def _shortfall(leader: Leader) -> str:
     history, last = leader.history, leader.measures.record.number
-    if best := history.better_than(last):
+    weights = leader.measures.record.weights_from
+    best, is_doubted = (
+        history.better_than(weights),
+        history.heeds_doubt and history.judged < weights,
+    )
+    if (best and is_doubted) or history.has_no_model(weights):
+        other, given = (f"checkpoint {best}", "that one") if best else ("the base model", "none")
+        return (
+            "Too few offices scored the last checkpoint to judge it, but those find it worse than "
+            f"{other}, by {history.doubt:.2f}, so {given} is handed over. "
+            "`export --checkpoint last` gives the last."
+        )
+    if best:
         return (
             f"Checkpoint {best} has a lower held-out loss than checkpoint {history.judged}, by "
             f"{history.rise:.2f}, so it is the one that is handed over."
         )
-    if history.doubt > FINAL_NATS and history.best_checkpoint:
+    if history.doubt > FINAL_NATS and history.best_checkpoint and history.latest:
         return (
             "Too few offices scored the last checkpoint to judge it, but those find it worse than "
             f"checkpoint {history.best_checkpoint}, which `export --checkpoint best` gives."

@@ -9,7 +9,7 @@ from splitlap.protocol import messages as m
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Core, Send
 from splitlap.protocol.evaluation import Sums
-from splitlap.protocol.ledger import UNTRAINED
+from splitlap.protocol.ledger import BEST, UNTRAINED
 from splitlap.protocol.shard.admission import Budget, Costs
 from splitlap.protocol.shard.effects import HeldOutPass, ToClient
 from splitlap.protocol.shard.feed import Feed
@@ -37,10 +37,8 @@ class Scoring:
     def needs_room(self) -> bool:
         return bool(self.due) and len(self._under_way) < self._most_under_way
 
-    def start(
-        self, sessions: Iterable[Session], order: t.StartEvaluation, untrained: bytes
-    ) -> None:
-        """`untrained` is the client block before training, if the order is for latecomers."""
+    def start(self, sessions: Iterable[Session], order: t.StartEvaluation, earlier: bytes) -> None:
+        """`earlier` is the client block to score, if the order is for latecomers."""
         able = [session for session in sessions if session.held_out]
         if order.latecomers:
             able = [session for session in able if session.client in order.latecomers]
@@ -48,7 +46,8 @@ class Scoring:
         self.due = dict.fromkeys(each for each in able if each.client not in order.done)
         for session in self.due:
             session.is_scoring = True
-        self._block = m.Block(UNTRAINED, untrained, True, False) if untrained else self.feed.saved
+        block = BEST if order.best else UNTRAINED
+        self._block = m.Block(block, earlier, True, False) if earlier else self.feed.saved
 
     def advance(self, draining: bool, now: float) -> None:
         if self._order is None:
