@@ -62,7 +62,7 @@ def the_server_half_counts_as_saved(patch):
         return Ranges.below(account.per_epoch * epochs) - account.server_set
 
     patch.setattr(ledger, "unsent", unsent)
-    patch.setattr(measures, "unsent", unsent)
+    patch.setattr(measures, "count_unsent", lambda *given: len(unsent(*given)))
 
 
 def an_activation_is_logged(patch):

@@ -436,6 +436,15 @@ def test_the_totals_keep_what_was_saved_before_the_epochs_were_lowered():
     assert (status.saved, status.micro_batches, status.clients[0].micro_batches) == (8, 8, 8)
 
 
+def test_a_leader_does_not_list_every_epoch_of_added_text_each_second(monkeypatch):
+    leader = leader_with(History(), 1, "a", epochs=100_000)
+    accounts = leader.directory.accounts
+    accounts["a"] = replace(accounts["a"], rereads=Rereads(("more",), 2))
+    monkeypatch.setattr(Account, "due", None)
+    leader.poll(1)
+    assert overview(leader, 0, 0).micro_batches == 11 * 100_000
+
+
 def test_a_finished_model_is_scored_again_before_a_reread_is_saved():
     history = scored(scored(History(), 0, 1, a=3), 1, 1, a=2)
     leader = leader_with(history, 1, "a")

@@ -53,7 +53,19 @@ class Account(Struct, frozen=True):
 
     def total(self, epochs: int) -> int:
         """With what it trained before the job's epochs were lowered."""
-        return len(self.due(epochs) | self.client_set)
+        return self.due_but(self.client_set, epochs) + len(self.client_set)
+
+    def due_but(self, done: Ranges, epochs: int) -> int:
+        """The length of `due` - `done`. Added text has a range an epoch, too many to list often."""
+
+        def below(edge: int) -> int:
+            epoch, index = divmod(max(0, edge - ADDED_FROM), MOST_ADDED)
+            added = epoch * self.rereads.added + min(index, self.rereads.added)
+            return min(edge, self.per_epoch * epochs) + min(added, epochs * self.rereads.added)
+
+        edges = (done | self.rereads.withdrawn).edges
+        gone = sum(map(below, edges[1::2])) - sum(map(below, edges[::2]))
+        return (self.per_epoch + self.rereads.added) * epochs - gone
 
     def has(self, seq: int, epochs: int) -> bool:
         epoch, index = place(self.per_epoch, seq)
@@ -159,6 +171,10 @@ def is_new(applied: Ranges, offered: Ranges) -> bool:
 def unsent(account: Account, epochs: int) -> Ranges:
     """Enforces *complete*: what is not in both blocks, retired or withdrawn is sent again."""
     return account.due(epochs) - account.saved - account.retired
+
+
+def count_unsent(account: Account, epochs: int) -> int:
+    return account.due_but(account.saved | account.retired, epochs)
 
 
 def is_fresh(computed_at: int, applied_at: int, bound: int) -> bool:

@@ -43,6 +43,8 @@ class Ranges(Struct, frozen=True, array_like=True):
         return self._combine(other, lambda mine, theirs: mine and theirs)
 
     def __sub__(self, other: "Ranges") -> "Ranges":
+        if not other.edges:
+            return self
         return self._combine(other, lambda mine, theirs: mine and not theirs)
 
     def plus(self, number: int) -> "Ranges":

@@ -11,7 +11,7 @@ from splitlap.protocol.effects import Core
 from splitlap.protocol.leader.directory import Directory
 from splitlap.protocol.leader.effects import KeepScores, ToShard
 from splitlap.protocol.leader.measures import Measures
-from splitlap.protocol.ledger import Record, unsent
+from splitlap.protocol.ledger import Record, count_unsent
 
 LEAST_EVALUATION_GAP_SECONDS = 45
 POINTS_A_JOB = 15  # at the least, if checkpoints come often enough
@@ -221,7 +221,7 @@ class Evaluator:
         voters, epochs = self._voters(self._order.last), self.measures.job.train.epochs
         is_open = not self._order.last or 2 * len(scores) <= voters
         expected = self.measures.remaining(()) & record.accounts.keys()
-        left = {client: len(unsent(record.accounts[client], epochs)) for client in expected}
+        left = {client: count_unsent(record.accounts[client], epochs) for client in expected}
         scored = replace(record.candidate, scores=scores, left=left)
         history = self.history.with_scores(scored, voters, is_open)
         self.history, self.loss_rose = history, history.diverged

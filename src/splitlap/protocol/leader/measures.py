@@ -6,7 +6,7 @@ from functools import cache
 from splitlap.job import Job
 from splitlap.protocol.leader.attendance import Attendance
 from splitlap.protocol.leader.batching import Batching
-from splitlap.protocol.ledger import Account, Record, Rereads, unsent
+from splitlap.protocol.ledger import Account, Record, Rereads, count_unsent
 from splitlap.protocol.status import Ending
 from splitlap.protocol.tier_messages import Report
 
@@ -118,7 +118,7 @@ class Measures:
         self.unfinished = {
             client
             for client in self.roster
-            if client not in saved or unsent(saved[client], epochs).edges or client in self.reread
+            if client not in saved or count_unsent(saved[client], epochs) or client in self.reread
         }
         # A client that has left counts only with what it saved.
         self.micro_batches = sum(
@@ -134,7 +134,7 @@ class Measures:
         if (account := self.accounts.get(client)) is None:
             return None
         epochs = self.job.train.epochs
-        return len(unsent(account, epochs)), max(1, account.size(epochs))
+        return count_unsent(account, epochs), max(1, account.size(epochs))
 
 
 def servers_limit(reports: Collection[Report], measures: Measures, did: bool) -> bool:
