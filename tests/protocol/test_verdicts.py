@@ -540,6 +540,7 @@ def test_a_reread_in_mid_job_does_not_hide_a_ruin(held_out, best, verdict):
     leader.poll(0)
     evaluate(leader, 2, best, a=4)
     assert (leader.has_diverged, leader.history.best_checkpoint) == verdict
+    assert leader.history.loss_of(2) == pytest.approx(2 * 4 / (best["a"] if best else 2))
 
 
 @pytest.mark.parametrize("last", [False, True])

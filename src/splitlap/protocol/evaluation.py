@@ -186,7 +186,11 @@ class History(Struct, frozen=True):
         return replace(self, first=self.first | _sane(scores))
 
     def with_best_scores(self, scores: Scores) -> "History":
-        return self.with_best(replace(self._best, scores=self.best | _sane(scores)))
+        """They also give the new text its place on the curve."""
+        history = self.with_best(replace(self._best, scores=self.best | _sane(scores)))
+        if (level := self.loss_of(self.best_checkpoint)) is None:
+            return history
+        return replace(history, ratios=self.ratios | _ratios(_sane(scores), level))
 
     def owes_best(self, present: set[str], voters: int) -> set[str]:
         """Who must score the best again, since too few of those present could compare with it."""
