@@ -54,18 +54,20 @@ def longest_wait(world, since, **fields):
     [
         pytest.param(job(mode="sync"), 6.3, id="in lockstep"),
         pytest.param(job(4, batch=4), 5, id="with a small budget"),
-        pytest.param(
-            job(mode="sync"),
-            1.5,
-            id="before its first result",
-            marks=still_open("it cannot be told from a slow box"),
-        ),
+        pytest.param(job(mode="sync"), 1.5, id="before its first result"),
     ],
 )
 def test_all_wait_about_ten_seconds_for_an_office_that_hangs(settings, at):
     hang = (Fault("hoard", at, 100),)
     world = World(Scenario(settings, offices(*[9999] * 4), 1, hang, LARGE_BLOCK))
     assert longest_wait(run(world, at + 35), at) < 14
+
+
+def test_a_slow_boxs_first_trip_is_not_taken_for_a_hang():
+    slow = OfficeSpec("client-2", 9999, held_out=0, compute=20)
+    world = run(World(Scenario(job(mode="sync"), (*offices(9999, 9999), slow), 1)), 70)
+    assert updates(world, client="client-2")
+    assert not updates(world, event="expel")
 
 
 def test_a_large_offices_pause_does_not_stop_the_small_ones():
@@ -87,6 +89,12 @@ def test_one_slow_checkpoint_does_not_put_off_the_next():
 def test_an_office_that_overstates_its_text_does_not_hold_the_others_back():
     world = run(World(Scenario(job(batch=4, window=2), offices(2**30, 200, 200))), 30)
     assert len(updates(world, client="client-1")) > len(updates(world, client="client-0")) / 10
+
+
+def test_a_limit_bounds_what_an_overstated_text_costs_the_others():
+    world = World(Scenario(job(batch=4, window=2, max_seconds=40), offices(2**30, 40, 40)))
+    assert world.run().status.ending == "limit"
+    assert len(updates(world, client="client-1")) == 40
 
 
 @still_open("an office moves only when the trips that were accepted have ended")
