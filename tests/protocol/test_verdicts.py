@@ -1,5 +1,8 @@
 """Which checkpoint is best, and who may say that a job has diverged."""
 
+from itertools import groupby
+from random import Random
+
 import pytest
 from msgspec.structs import replace
 from test_protocol_scenarios import events, hello, offices, train
@@ -9,7 +12,7 @@ from splitlap.lab.simulator.office import Learner
 from splitlap.lab.simulator.referee import Referee
 from splitlap.lab.simulator.scenario import TOKENS, Fault, OfficeSpec, Scenario, make_job
 from splitlap.lab.simulator.world import World, simulate
-from splitlap.protocol.evaluation import Candidate, History, Sums
+from splitlap.protocol.evaluation import FINAL_NATS, Candidate, History, Sums
 from splitlap.protocol.leader.checkpointing import OpenCheckpoint
 from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.leader.effects import Finish, ToShard
@@ -308,18 +311,19 @@ def leader_with(history, number, roster, **keys):
     return leader
 
 
-def evaluate(leader, number, best=None, **losses):
-    """Only these offices are there. `best` has their losses on that, if they are asked again."""
+def evaluate(leader, number, kept=None, **losses):
+    """Only these offices are there. `kept` has their losses on earlier checkpoints, if asked."""
     leader.directory.owners = dict.fromkeys(losses, "server")
     leader.directory.scorers.update(losses)
     leader.measures.count_absence(losses, 1)
     leader.measures.record = replace(leader.measures.record, number=number)
     assert leader.evaluator.score(leader.measures.record, 0)
-    for each in filter(None, [best, losses]):
+    while leader.evaluator.scoring:
         (*_, order) = (x.message for x in leader.take_effects() if isinstance(x, ToShard))
-        assert order.best == (leader.history.best_checkpoint if each is best else 0)
-        for part in Scored({x: Sums(300 * loss, 300) for x, loss in each.items()}), Scored():
-            leader.from_shard("server", part, 0)
+        answers = (kept or {}).get(order.kept, {}) if order.latecomers else losses
+        for name in answers.keys() & (order.latecomers or answers):
+            leader.from_shard("server", Scored({name: Sums(300 * answers[name], 300)}), 0)
+        leader.from_shard("server", Scored(), 0)
 
 
 def train_up_to(leader, **steps):
@@ -538,7 +542,7 @@ def test_a_reread_in_mid_job_does_not_hide_a_ruin(held_out, best, verdict):
     said = replace(said, rereads=Rereads(("more",)), held_out_digest=held_out)
     leader.from_shard("server", Claim("a", 1, said), 0)
     leader.poll(0)
-    evaluate(leader, 2, best, a=4)
+    evaluate(leader, 2, {1: best}, a=4)
     assert (leader.has_diverged, leader.history.best_checkpoint) == verdict
     assert leader.history.loss_of(2) == pytest.approx(2 * 4 / (best["a"] if best else 2))
 
@@ -552,10 +556,10 @@ def test_a_best_that_no_server_can_load_holds_up_no_score(last):
     asked = []
     while leader.evaluator.score(leader.measures.record, 0, last):
         (order,) = (x.message for x in leader.take_effects() if isinstance(x, ToShard))
-        asked.append(order.best)
-        for part in [Scored({"a": Sums(300, 300)})] * (not order.best) + [Scored()]:
+        asked.append(order.kept)
+        for part in [Scored({"a": Sums(300, 300)})] * (not order.kept) + [Scored()]:
             leader.from_shard("server", part, 0)
-    assert asked == [1] * MOST_TRIES + [0]
+    assert asked == [0] + [1] * MOST_TRIES
 
 
 @pytest.mark.parametrize(("loss", "diverged"), [(2, False), (4, True)])
@@ -590,3 +594,92 @@ def test_a_slight_rise_does_not_give_up_text_that_a_reread_added(loss, handed_ov
     accounts["a"] = Account("digest", 9, learnt, learnt, rereads=Rereads(("more",), 1))
     evaluate(leader, 2, a=loss, b=loss)
     assert leader.history.better_than(2) == handed_over
+
+
+def test_an_office_that_ends_a_job_alone_compares_it_with_the_others_best():
+    history = scored(scored(History(), 0, 4, **at(9, "abcd")), 1, 4, **at(3, "bcd"))
+    leader = leader_with(history, 1, "abcd")
+    evaluate(leader, 2, {1: {"a": 4}}, a=6)
+    assert leader.history.better_than(2) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="their text is never mixed")
+def test_offices_that_take_turns_do_not_end_the_job_on_one_groups_text():
+    night = [Fault("crash", at, 60, number) for at in (1, 121, 241) for number in (1, 2, 3)]
+    day = [Fault("crash", at, 60, 0) for at in (58, 178, 298)]
+    result = simulate(Scenario(make_job(train()), offices(*[200] * 4), 1, (*night, *day)))
+    applied = [x["client"] for x in events(result, "apply") if x["side"] == "server"]
+    turns = [len([*turn]) for _, turn in groupby(applied, "client-0".__eq__)]
+    assert max(turns[-3:]) < len(applied) / 20
+
+
+def test_an_absent_newcomer_does_not_hide_the_ruin_of_a_finished_model():
+    history = scored(scored(History(), 0, 3, **at(9, "abc")), 1, 3, **at(3, "abc"))
+    leader = leader_with(history, 1, "abcxyz")
+    evaluate(leader, 2, {1: at(3, "xy")}, **at(4, "abcxy"))
+    assert (leader.has_diverged, leader.history.best_checkpoint) == (True, 1)
+
+
+def test_a_best_that_nobody_could_score_again_is_kept_until_it_is_beaten():
+    history = scored(scored(History(), 0, 3, **at(9, "abc")), 1, 3, **at(3, "abc"))
+    leader = leader_with(history.without("a").without("b").without("c"), 1, "abc")
+    for number, loss in (2, 6), (3, 5), (4, 4.5):
+        evaluate(leader, number, **at(loss, "abc"))
+    evaluate(leader, 5, {1: at(3, "abc")}, **at(4, "abc"))
+    assert (leader.has_diverged, leader.history.best_checkpoint) == (True, 1)
+
+
+@pytest.mark.parametrize(("loss", "kept"), [(3.2, {1}), (2.9, {2})])
+def test_a_best_that_a_few_chose_is_checked_when_the_rest_score_it(loss, kept):
+    history = scored(scored(History(), 0, 7, **at(9, "abcdxyz")), 1, 7, **at(3, "abcdxyz"))
+    history = scored(history, 2, 7, **at(2, "xyz"))
+    assert (history.best_checkpoint, history.judged) == (2, 1)
+    history = scored(history, 2, 7, **at(loss, "abcd"))
+    assert (history.to_keep, history.ends_badly(2)) == (kept, loss > 3)
+
+
+def test_offices_that_hold_nothing_out_have_no_say_while_they_are_away():
+    history = scored(scored(History(), 0, 2, a=9, b=9), 1, 2, a=3, b=3)
+    leader = leader_with(history, 1, "abxyz")
+    for name in "xyz":
+        leader.from_shard("server", Claim(name, 0, replace(hello(), per_epoch=9, held_out=0)), 0)
+        leader.from_shard("server", Confirm(name, 1), 0)
+    leader = leader_with(leader.history, 1, "abxyz")
+    evaluate(leader, 2, a=6, b=6)
+    assert leader.has_diverged
+
+
+def test_a_stop_that_waits_for_its_save_spends_neither_the_limit_nor_a_grace():
+    leader = leader_with(History(), 1, "ab", max_seconds=60)
+    leader.from_shard("server", Claim("a", 0, replace(hello(), per_epoch=9)), 0)
+    leader.from_shard("server", Confirm("a", 1), 0)
+    leader.from_shard("server", Tally(results=1), 0)
+    for now in range(80):
+        if now == 10:
+            leader.request("stopped")
+        leader.poll(now)
+    assert not leader.finished
+    assert 10 <= leader.seconds <= 12 and leader.measures.attendance.away_seconds["b"] <= 12
+
+
+@pytest.mark.parametrize("seed", range(100))
+def test_a_model_that_most_offices_agreed_on_gives_way_only_to_one_as_good(seed):
+    """Offices come, go, are invited and reread, and the servers regroup. The truth is known."""
+    draw, truth, hardness = Random(seed), {0: 9.0}, dict.fromkeys("abc", 0.0)
+    history, agreed = scored(History(), 0, 3, **at(9, "abc")), 0
+    for number in range(1, 12):
+        if draw.random() < 0.2:
+            hardness |= {f"new{number}-{n}": draw.uniform(0, 3) for n in range(draw.randint(1, 5))}
+        for name in draw.sample(sorted(hardness), draw.choice([0, 0, 1, len(hardness)])):
+            history, hardness[name] = history.without(name), draw.uniform(0, 3)
+        truth[number] = truth[number - 1] + draw.choice([-0.7, -0.3, -0.01, 0.1, 0.4, 1])
+        there = draw.sample(sorted(hardness), draw.randint(1, len(hardness)))
+        losses = {n: {x: truth[n] + hardness[x] for x in there} for n in {0, *history.to_keep}}
+        leader = leader_with(history, number - 1, hardness)
+        evaluate(leader, number, losses, **{x: truth[number] + hardness[x] for x in there})
+        history = leader.history
+        assert min(truth[each] for each in {0, *history.to_keep}) <= truth[agreed] + 1e-9
+        if 2 * len(there) > len(hardness):
+            better = history.better_than(number)
+            agreed = min(agreed, number, key=truth.get)
+            assert truth[number if better is None else better] <= truth[agreed] + FINAL_NATS

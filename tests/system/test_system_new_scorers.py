@@ -29,12 +29,12 @@ def with_a_reread_after_each_score(words):
             for client in self.measures.roster:
                 self.history = self.history.without(client)
 
-    def with_best_scores(self, scores, real=History.with_best_scores):
+    def with_kept(self, number, scores, real=History.with_kept):
         with (folder_of(words).parents[2] / "rescored").open("a") as file:
-            file.writelines(f"{self.best_checkpoint} {each.mean}\n" for each in scores.values())
-        return real(self, scores)
+            file.writelines(f"{number} {each.mean}\n" for each in scores.values())
+        return real(self, number, scores)
 
-    Evaluator._conclude, History.with_best_scores = conclude, with_best_scores
+    Evaluator._conclude, History.with_kept = conclude, with_kept
     return with_no_deadlines(words)
 
 

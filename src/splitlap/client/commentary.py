@@ -4,7 +4,7 @@ import logging
 import math
 import time
 
-from splitlap.protocol.ledger import BEST, UNTRAINED
+from splitlap.protocol.ledger import EARLIER, UNTRAINED
 from splitlap.protocol.messages import Evaluate, Score
 from splitlap.text import printable
 
@@ -17,7 +17,7 @@ _log = logging.getLogger(__name__)
 
 def tell_score(order: Evaluate, score: Score) -> None:
     if score.tokens:
-        when = {UNTRAINED: "before training", BEST: "at the best checkpoint"}.get(
+        when = {UNTRAINED: "before training", EARLIER: "at an earlier checkpoint"}.get(
             order.block, "now"
         )
         before = "" if order.before is None else f", from {order.before:.4f} before training"

@@ -7,8 +7,9 @@ ever compared with its own earlier one.
 1. A checkpoint is compared with the best only by offices that scored both.
 2. It becomes the best if most of the best's scorers are there, and most of them find it no worse.
 3. It counts as worse only if both evaluations spoke for the job, and most of those who tell agree.
-4. Offices come and go, so the best of those that cannot compare is kept too, as the rival. The two
-   change places when the offices that are there can judge by the rival.
+4. Offices come and go, and their text changes. If the scores on record cannot compare, those that
+   speak for the job score the best again. A best that a few have replaced is kept, as the rival,
+   until it has been beaten so. Otherwise the rival is the best of a few that cannot compare.
 5. A model forgets offices while others train. So a rise ends a job early only if those who see it
    have kept up with the rest since the best.
 6. Too few to end a job can still have the best handed over, unless that gives up others' work.
@@ -103,6 +104,7 @@ class History(Struct, frozen=True):
     latest: Scores = {}
     best: Scores = {}
     texts: dict[str, str] = {}  # the digest of what each office scored
+    non_scorers: tuple[str, ...] = ()  # they hold nothing out
     latest_is_open: bool = False  # it was scored on the way, or by few, so an ending asks again
     judged: int = -1  # the last checkpoint that enough offices could compare with the best
     rise: float = 0
@@ -139,6 +141,10 @@ class History(Struct, frozen=True):
     def _best(self) -> Candidate:
         figures = self.best_tokens, 0, self.best_saved, self.best_steps
         return Candidate(self.best_checkpoint, *figures, self.best, self.best_added)
+
+    @property
+    def _earlier_best(self) -> Candidate | None:
+        return self.rival if self.rival and 0 < self.rival.number < self.best_checkpoint else None
 
     @property
     def to_keep(self) -> set[int]:
@@ -185,17 +191,37 @@ class History(Struct, frozen=True):
     def with_first(self, scores: Scores) -> "History":
         return replace(self, first=self.first | _sane(scores))
 
-    def with_best_scores(self, scores: Scores) -> "History":
-        """They also give the new text its place on the curve."""
-        history = self.with_best(replace(self._best, scores=self.best | _sane(scores)))
-        if (level := self.loss_of(self.best_checkpoint)) is None:
-            return history
-        return replace(history, ratios=self.ratios | _ratios(_sane(scores), level))
+    def lacking(self, scored: Candidate, voters: int) -> dict[int, set[str]]:
+        """By kept checkpoint, the offices that must score it before this one can be judged."""
+        scored = self._with_latest(scored)
+        history = self._on_same_text(scored.scores)._against_base()
+        is_unproven = self.judged < self.best_checkpoint  # it may not even beat the base
+        base, lacking = Candidate(0, scores=history.first) if is_unproven else None, {}
+        for kept in filter(None, [base, history._best, history._earlier_best]):
+            is_scorable = kept.number < scored.number and (kept.number or self.began_untrained)
+            if is_scorable and _rise(kept, scored, voters) is None:
+                lacking[kept.number] = scored.scores.keys() - kept.scores.keys()
+        if scored.speaks_for(voters):
+            return lacking
+        # Groups that never meet must not make one group's best look like the whole job's.
+        best, offices = history._best, lacking.get(history.best_checkpoint, set())
+        is_unknown = best.speaks_for(voters) and 2 * len(offices) > len(scored.scores)
+        return {best.number: offices if is_unknown else offices & set(self.best_lacks)}
 
-    def owes_best(self, present: set[str], voters: int) -> set[str]:
-        """Who must score the best again, since too few of those present could compare with it."""
-        known = self._best.without(self.best.keys() - present)
-        return set() if known.speaks_for(voters) else present.intersection(self.best_lacks)
+    def with_kept(self, number: int, scores: Scores) -> "History":
+        """More scores of the best, the rival or the base."""
+        history, more = self._on_same_text(scores), Candidate(number, scores=_sane(scores))
+        if (level := self.loss_of(number)) is not None:
+            history = replace(history, ratios=_ratios(more.scores, level) | history.ratios)
+        if not number:
+            return history.with_first(scores)
+        if history.rival and history.rival.number == number:
+            return replace(history, rival=history.rival.joined_by(more))
+        return history.with_best(history._best.joined_by(more))
+
+    def _with_latest(self, scored: Candidate) -> Candidate:
+        earlier = self.latest if scored.number == self.latest_checkpoint else {}
+        return replace(scored, scores=earlier | scored.scores)
 
     def with_base(self, scores: Scores) -> "History":
         """For a job whose weights before training nobody had scored."""
@@ -208,8 +234,7 @@ class History(Struct, frozen=True):
 
     def with_scores(self, scored: Candidate, voters: int, is_open: bool = False) -> "History":
         """`voters` is the number of the job's offices that might have scored."""
-        if scored.number == self.latest_checkpoint:
-            scored = replace(scored, scores=self.latest | scored.scores)
+        scored = self._with_latest(scored)
         history = replace(
             self,
             latest={},
@@ -270,9 +295,14 @@ class History(Struct, frozen=True):
     def _judged(self, scored: Candidate, voters: int) -> "History":
         best, rival = self._best, self.rival
         new = replace(scored, scores=_sane(scored.scores), left={})
-        if not (best.number or best.scores) or scored.number == best.number:
-            history = self.with_best(new if scored.number != best.number else best.joined_by(new))
-            return replace(history, rise=0)
+        if scored.number == best.number:
+            best, earlier = best.joined_by(new), self._earlier_best
+            joined = replace(scored, scores=best.scores | scored.scores)
+            if earlier and _rise(earlier, joined, voters):  # now enough can check the few's choice
+                return replace(self.with_best(earlier), rival=None)._judged(joined, voters)
+            return replace(self.with_best(best), rise=0)
+        if not (best.number or best.scores):
+            return replace(self.with_best(new), rise=0)
 
         history, rise = self, _rise(best, scored, voters)
         over_rival = _rise(rival, scored, voters) if rival and rival.number < new.number else None
@@ -291,13 +321,15 @@ class History(Struct, frozen=True):
                 return replace(history.with_best(new), rival=best, judged=new.number, rise=0)
             rise = base if base and base.nats > 0 else None
 
+        is_unbeaten = rival is not None and 0 < rival.number < best.number
         rises = _rises(best.scores, scored.scores)
         can_tell = len(rises) >= _most_of(min(len(best.scores), voters))
         is_no_worse = can_tell and median_high(rises) <= 0
         if is_no_worse and (rise is None or rise.nats <= 0):
             if not new.speaks_for(voters):
                 rival = best if best.speaks_for(voters) else rival
-            elif rival and (over_rival or not rival.speaks_for(voters)):
+                return replace(history.with_best(new), rival=rival, rise=0)
+            if rival and (over_rival or not (rival.speaks_for(voters) or is_unbeaten)):
                 rival = None
             return replace(history.with_best(new), rival=rival, judged=new.number, rise=0)
         if rise is not None:
@@ -305,7 +337,7 @@ class History(Struct, frozen=True):
             return replace(history, rise=rise.nats, chance=rise.chance, is_early=rise.is_early)
         if rival and rival.number == new.number:
             rival = rival.joined_by(new)
-        elif rival is None or len(new.scores) > len(rival.scores):
+        elif rival is None or (len(new.scores) > len(rival.scores) and not is_unbeaten):
             rival = new
         doubt = median_low(rises or [0])
         heeds = (

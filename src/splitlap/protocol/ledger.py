@@ -14,7 +14,7 @@ from splitlap.protocol.ranges import Ranges
 
 BlockId = tuple[int, int]  # a shared client block: the generation that made it, and its merges
 UNTRAINED: BlockId = (0, 0)
-BEST: BlockId = (0, -1)  # that of the best checkpoint, when an office scores it again
+EARLIER: BlockId = (0, -1)  # that of a kept checkpoint, which an office scores to compare with
 ADDED_FROM, MOST_ADDED = 2**48, 2**30
 MOST_REREADS = 500  # so that a Hello stays small
 

@@ -164,7 +164,7 @@ class StartEvaluation(Message, frozen=True):
     last: bool = False  # training is over, so it may have the whole budget
     before: dict[str, float] = field(default_factory=dict)  # each client's loss, for its own log
     latecomers: tuple[str, ...] = ()  # if any, only they score, and the weights before training
-    best: int = 0  # or those of this kept checkpoint
+    kept: int = 0  # or those of this kept checkpoint
     done: frozenset[str] = frozenset()  # clients whose scores an earlier generation has kept
 
 

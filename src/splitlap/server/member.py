@@ -159,7 +159,7 @@ class Member:
         return (codec.encode_block if saved.record.number else codec.encode_untrained)(saved.client)
 
     async def _score_earlier(self, order: t.StartEvaluation) -> None:
-        if (start := await self._earlier(order.best)) is None:
+        if (start := await self._earlier(order.kept)) is None:
             self.to_leader(t.Scored())
             return
         self._scored_weights = self._for_passes(start.client, start.server.to(self.replica.weights))

@@ -155,7 +155,7 @@ class Member:
             require(known, "saved", "uncommitted checkpoint {} was announced", message.checkpoint)
             self._saved = self.referee.committed[message.checkpoint]
         elif isinstance(message, t.StartEvaluation) and message.latecomers:
-            self._scored = first = self.referee.committed[message.best]
+            self._scored = first = self.referee.committed[message.kept]
             self.shard.start_scoring(message, Symbol.of(shared=Shared(first.client, first.merges)))
             self.poller.soon()
             return

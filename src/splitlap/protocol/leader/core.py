@@ -152,6 +152,7 @@ class Leader(Core):
             case t.Confirm():
                 self.directory.confirm(message, now)
                 self.placement.arrived(message.client)
+                self.evaluator.note_arrival(message.client)
             case t.Release(client, account):
                 self._note_accounts(server, {client: account})
                 self.evaluator.note_release(client, now)
@@ -247,8 +248,10 @@ class Leader(Core):
         self.measures.attendance.given_up = self.directory.given_up(self.now)
         self.measures.attendance.end_grace(self.directory.lost_text)
         paused = max(0, elapsed - LONGEST_SWEEP_SECONDS)
-        self.measures.run_clock(bool(self.directory.owners), paused)
-        self._take_attendance(elapsed - paused)
+        # A stop or a regrouping can wait long for its save, and nobody may train meanwhile.
+        is_halted = self._request and not (self.plan.admitting or self.batching.total("open_trips"))
+        self.measures.run_clock(bool(self.directory.owners) and not is_halted, paused)
+        self._take_attendance(0 if is_halted else elapsed - paused)
         self._servers_limit = servers_limit(
             self.placement.reports.values(), self.measures, self._servers_limit
         )

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Core
+from splitlap.protocol.evaluation import Candidate
 from splitlap.protocol.leader.directory import Directory
 from splitlap.protocol.leader.effects import KeepScores, ToShard
 from splitlap.protocol.leader.measures import Measures
@@ -40,7 +41,8 @@ class Evaluator:
         self._catching_up = False  # at the end, offices that missed the start score the base
         self._caught_up: set[str] = set()  # who has been asked to
         self._has_retried_base = False
-        self._asked_for_best: set[str] = set()  # since the last evaluation
+        self._kept: int | None = None  # the earlier checkpoint that this round scores, to compare
+        self._kept_tries: Counter[tuple[int, str]] = Counter()  # in this evaluation
         self.scored_last = -1  # the checkpoint that this generation has judged as the last
         self._tries: Counter[tuple[int, str]] = Counter()  # by checkpoint and office
         self._asked: set[str] = set()  # in this round, and on the connection that each has now
@@ -86,11 +88,16 @@ class Evaluator:
             return
         self.history = self.history.without(client)
         self._caught_up.discard(client)
-        self._asked_for_best.discard(client)
         self._outdated.add(client)
 
     def _text_of(self, client: str) -> str:
         return self.directory.held_out_digests.get(client, "")
+
+    def note_arrival(self, client: str) -> None:
+        """One that holds nothing out has no say, even when it is away in a later generation."""
+        known = self.history.non_scorers
+        if (client in known) == (client in self.directory.scorers):
+            self.history = replace(self.history, non_scorers=tuple(sorted({*known} ^ {client})))
 
     def note_release(self, client: str, now: float) -> None:
         self._asked.discard(client)
@@ -107,12 +114,13 @@ class Evaluator:
         return self._catching_up or self.score(newest, now, last=True)
 
     def score_start(self, start: Record, now: float) -> None:
-        """Again, if many of the offices here are new or have reread, and so could not compare."""
+        """Again, if too few judged it, or many of those here are new or have reread."""
         history, present = self.history, self._present()
         known = present & history.best.keys()
         is_same_text = self._start.history.batches in (None, history.batches)
         can_compare = is_same_text and 2 * len(known) > len(present)
-        if self.is_at_scored_start and present and not can_compare:
+        is_unjudged = history.judged < start.weights_from and present - history.latest.keys()
+        if self.is_at_scored_start and present and (is_unjudged or not can_compare):
             self._begin(start, t.StartEvaluation(), now)
         else:
             self.score(start, now)
@@ -126,9 +134,6 @@ class Evaluator:
         if self.scoring is None and not last and self._owes_base(newest):
             self._has_retried_base = True
             self._begin(Record(), t.StartEvaluation(), now)
-        elif self.scoring is None and (owing := self._owe_best(last)):
-            self._asked_for_best |= owing
-            self._begin(Record(), t.StartEvaluation(last, best=history.best_checkpoint), now)
         elif self.scoring is None:
             self._begin(newest, t.StartEvaluation(last, history.befores if last else {}), now)
         return True
@@ -139,19 +144,16 @@ class Evaluator:
         can_score = self.history.batches and self._present() and not self._has_retried_base
         return is_unscored and bool(newest.trained and can_score)
 
-    def _owe_best(self, last: bool) -> set[str]:
-        return self.history.owes_best(self._present(), self._voters(last)) - self._asked_for_best
-
     def _present(self) -> set[str]:
         """The offices that can score now."""
         return self.directory.scorers & self.directory.owners.keys()
 
-    def _voters(self, last: bool) -> int:
+    def _voters(self) -> int:
         """Those that have never come have a say only while the job may yet hear it."""
         directory, measures = self.directory, self.measures
         came = directory.accounts.keys()
-        offices = measures.roster & came if last else measures.remaining(came)
-        return len(offices - (directory.answered - directory.scorers))
+        offices = measures.roster & came if self._order.last else measures.remaining(came)
+        return len(offices - ({*directory.answered, *self.history.non_scorers} - directory.scorers))
 
     def _begin(self, record: Record, order: t.StartEvaluation, now: float) -> None:
         self.scoring, self._order, self._began_at, self._kept_at = record, order, now, now
@@ -163,13 +165,12 @@ class Evaluator:
         if record.trained != self.measures.record.trained:
             order = replace(order, latecomers=tuple(sorted(self._present())))
         self._awaited, self._outdated, self._asked = set(self.servers), set(), self._present()
-        self._tries.update((order.best or record.trained, client) for client in self._asked)
+        self._tries.update((record.trained, client) for client in self._asked)
+        self._kept = None
         for server in self.servers:
             self.core.emit(ToShard(server, order))
 
     def _done(self, record: Record) -> frozenset[str]:
-        if self._order.best:
-            return frozenset(self._present().difference(self.history.best_lacks))
         befores = self.history.befores if self._catching_up else {}
         return frozenset({*self.history.gathered_for(record.trained), *befores})
 
@@ -188,28 +189,44 @@ class Evaluator:
         is_newest = record.number == self.measures.record.number
         is_needed = not record.trained or (is_newest and (order.last or self.is_at_scored_start))
         if is_needed and self.history.batches:
-            too_few = 2 * len(done) <= self._voters(order.last)
+            too_few = 2 * len(done) <= self._voters()
             missing = self._present() - done - (set() if too_few else self._asked)
-            number = order.best or record.trained
-            if any(self._tries[number, client] < MOST_TRIES for client in missing):
-                if order.last and not (self._catching_up or order.best):
+            if any(self._tries[record.trained, client] < MOST_TRIES for client in missing):
+                if order.last and not self._catching_up:
                     self.scoring = None  # `score_last` asks next, for the base first
                 else:
                     self._ask(record)
                 return
-            is_final = order.last and not self.is_stopping
-            since = now - (LAST_RETURN_SECONDS if is_final else RETURN_SECONDS)
-            away = (self.directory.scorers & self.measures.remaining(())) - self._present() - done
-            if too_few and any(self._left_at.get(client, since) > since for client in away):
+            if too_few and self._may_return(self.directory.scorers - done, now):
                 return
-        self._conclude(record, now)
+        if not self._scores_kept(record, now):
+            self._conclude(record, now)
+
+    def _may_return(self, clients: set[str], now: float) -> bool:
+        """Whether any has only just left."""
+        is_final = self._order.last and not self.is_stopping
+        since = now - (LAST_RETURN_SECONDS if is_final else RETURN_SECONDS)
+        away = (clients & self.measures.remaining(())) - self._present()
+        return any(self._left_at.get(client, since) > since for client in away)
+
+    def _scores_kept(self, record: Record, now: float) -> bool:
+        """Whether the verdict waits for scores of a kept checkpoint. It asks for them."""
+        scored = Candidate(record.trained, scores=self.history.gathered_for(record.trained))
+        for kept, lacking in self.history.lacking(scored, self._voters()).items():
+            lacking = {each for each in lacking if self._kept_tries[kept, each] < MOST_TRIES}
+            if here := sorted(lacking & self._present()):
+                self._kept, self._awaited, self._outdated = kept, set(self.servers), set()
+                self._kept_tries.update((kept, client) for client in here)
+                order = t.StartEvaluation(self._order.last, latecomers=tuple(here), kept=kept)
+                for server in self.servers:
+                    self.core.emit(ToShard(server, order))
+                return True
+            if self._order.last and self._may_return(lacking, now):
+                return True
+        return False
 
     def _conclude(self, record: Record, now: float) -> None:
         self.scoring, scores = None, self.history.gathered_for(record.trained)
-        if self._order.best:
-            if not self._order.last:  # else `score_last` asks next
-                self.score(self.measures.record, now)
-            return
         if self._catching_up:
             self._catching_up = False
             if not self.history.began_untrained:
@@ -217,8 +234,8 @@ class Evaluator:
             return
         if self._order.last:
             self.scored_last = record.trained
-        self._asked_for_best.clear()
-        voters, epochs = self._voters(self._order.last), self.measures.job.train.epochs
+        self._kept_tries.clear()
+        voters, epochs = self._voters(), self.measures.job.train.epochs
         is_open = not self._order.last or 2 * len(scores) <= voters
         expected = self.measures.remaining(()) & record.accounts.keys()
         left = {client: count_unsent(record.accounts[client], epochs) for client in expected}
@@ -240,8 +257,8 @@ class Evaluator:
             return
         texts = {client: self._text_of(client) for client in part.scores}
         self.history = replace(self.history, texts=self.history.texts | texts)
-        if self._order.best:
-            self.history = self.history.with_best_scores(part.scores)
+        if self._kept is not None:
+            self.history = self.history.with_kept(self._kept, part.scores)
         elif self._catching_up and self.history.began_untrained:
             self.history = self.history.with_first(part.scores)
         else:

@@ -9,7 +9,7 @@ from splitlap.protocol import messages as m
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Core, Send
 from splitlap.protocol.evaluation import Sums
-from splitlap.protocol.ledger import BEST, UNTRAINED
+from splitlap.protocol.ledger import EARLIER, UNTRAINED
 from splitlap.protocol.shard.admission import Budget, Costs
 from splitlap.protocol.shard.effects import HeldOutPass, ToClient
 from splitlap.protocol.shard.feed import Feed
@@ -46,7 +46,7 @@ class Scoring:
         self.due = dict.fromkeys(each for each in able if each.client not in order.done)
         for session in self.due:
             session.is_scoring = True
-        block = BEST if order.best else UNTRAINED
+        block = EARLIER if order.kept else UNTRAINED
         self._block = m.Block(block, earlier, True, False) if earlier else self.feed.saved
 
     def advance(self, draining: bool, now: float) -> None:
