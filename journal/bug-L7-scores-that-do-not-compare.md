@@ -31,4 +31,8 @@ Shifting the other offices' old scores by the sample's change was rejected on pa
 
 **Cost.** Room for one more checkpoint. A reported loss is that of the offices that scored the last checkpoint, however few.
 
-**Still open.** No rise ends a job while most offices are away. It does once they are back (`test_a_ruin_ends_the_job_once_most_offices_are_back`). If the job ends or stops first, the last checkpoint is handed over with a notice, and `resume` asks again. `test_a_ruin_is_not_handed_over_while_most_offices_are_away` is expected to fail. Letting the few decide was tried, and ended healthy jobs, as the table shows: their scores cannot tell a ruin from their own overfitting, and in `test_the_first_office_to_join_is_not_the_whole_median` not even a loss far above the base's can. Left to try: hold the export back until most have scored, or have the servers score a public text.
+**While most offices are away.** No rise ends a job then. It does once they are back (`test_a_ruin_ends_the_job_once_most_offices_are_back`). Letting the few end it was tried, and ended healthy jobs, as the table shows. But if the job ended first, the last checkpoint was handed over, however bad.
+
+Now the few decide the hand-over alone: the best, if most of them find the last 0.15 nats worse. They must have kept up with the job since the best, or have done four fifths of that work if it was only their own best. Otherwise one group would give up another's turn. An office that never scored the job's best scores it first. If that is the base, a rise of 0.5 hands over nothing.
+
+Tests: `test_a_ruin_is_not_handed_over_while_most_offices_are_away` and the two after it. On the real programs, a finished job of five offices was extended at a rate of 0.3 with three dismissed. In stock `transformers` the export's loss went from 3.10 to 1.62, in one run each. The cost: if the few have only overfitted, or one that is alone lies, the model lacks what was trained since most offices last scored. `export --checkpoint last` has it.

@@ -4,4 +4,22 @@
 
 **Cause.** Groups that never meet are never mixed, so each turn makes the model worse for the others. Their first score after it looks like a ruin.
 
-**Still open,** and untried for lack of time. `test_offices_that_come_back_after_anothers_turn_do_not_end_the_job` is expected to fail. Left to try: let an office's rise count only once it has trained since it came back, and cap the work of one turn.
+**Fix for the ending.** A rise ends a job early only if the offices that see it have got through their work at least half as fast as the job since the best. Offices with no work left always have. Otherwise the job goes on, and is scored again when their turn ends. The hand-over is as before.
+
+**Test.** `test_offices_that_come_back_after_anothers_turn_do_not_end_the_job`, and the one after it. REALRUN
+
+**Cost.** A real ruin that only returning offices can see goes on until they have caught up.
+
+**Still open: the model favours the larger group.** Four offices on pythia-14m, each with one answer, 400 rows and 40% misleading cues. One works by day and three by night. The table has the day office's right answers from the export, in stock `transformers`, one run each. The others' were 100% unless it says otherwise.
+
+| tried | turns | right, % |
+|---|---|---|
+| All work together | | 100 |
+| The reserve as it is | 5 | 0 |
+| The whole rate for both groups | 5 | 0 |
+| A reserve of 80% of what the others have left, with the rate cut or whole | about 15 | 0, 0 |
+| The same, with the larger group at a third of the rate | about 15 | 100, but 0 for one night office |
+| A reserve of 93%, at the whole rate, two seeds | about 35 | 100, 100 |
+| The same, with four times the rows | about 35 | 20 |
+
+With no misleading cues, or two offices in each group, today's rule gave 100%. Short turns help only while each is a few steps, and a turn takes half a day. So no cap serves a job of real size, and none was kept. The likely cause is that the optimizer scales each turn's steps alike, however small its errors. `test_offices_that_take_turns_do_not_end_the_job_on_one_groups_text` is expected to fail. Left to try: add the absent group's last mean gradient to each step, which [lost to the reserve](absent-offices.md) for late offices.

@@ -10,4 +10,4 @@
 
 **Cost.** A field in `Hello`, and 16 characters for each office in `record.json`.
 
-**Still open,** for lack of time: if most offices' rereads change their held-out text in mid-job, nothing compares with the best. That is the test's second case. Left to try: have the servers load the kept best, so that those offices can score it again.
+A reread that does change the held-out text is [mended apart](bug-best-never-scored-again.md).
