@@ -4,10 +4,10 @@
 
 | case | it showed as | the export's loss in stock `transformers`, before and after |
 |---|---|---|
-| All offices reread in mid-job, which changed their held-out text. | A ruined checkpoint was "the best", and the finished model was deleted. | 6.09, RES1 |
-| The roster doubled, and one newcomer was late. | The same | 5.75, RES2 |
-| `held_out_batches` changed in mid-job. | "Complete", with no notice | 6.27, RES6 |
-| Three offices of seven chose a new best, and then all scored it. | Most found it 0.2 nats worse than the second best, and it was handed over. | RES3 |
+| All offices reread in mid-job, which changed their held-out text. | A ruined checkpoint was "the best", and the finished model was deleted. | 6.09, 3.14 |
+| The roster doubled, and one newcomer was late. | The same | 5.75, 3.24 |
+| `held_out_batches` changed in mid-job. | "Complete", with no notice | 6.27, 3.15 |
+| Three offices of seven chose a new best, and then all scored it. | Most found it 0.2 nats worse than the second best, and it was handed over. | Now the second best is handed over |
 
 **Cause.** Only a generation's start and the base could be scored again. A best whose scores no longer spoke for the job gave way to anything that beat the base, and was then dropped as a rival. More scores of the best itself were never set against the rival.
 

@@ -6,6 +6,6 @@
 
 **Fix.** The history records them when they come.
 
-**Test.** `test_offices_that_hold_nothing_out_have_no_say_while_they_are_away`. RES5
+**Test.** `test_offices_that_hold_nothing_out_have_no_say_while_they_are_away`. The first case now ends as diverged and exports 3.24, in one run.
 
 **Cost.** Their names in `record.json`. A job that an earlier version began learns them as they next connect.

@@ -6,6 +6,6 @@
 
 **Fix.** The clock and absent offices' grace stand still once a stop or a regrouping has drained its trips.
 
-**Test.** `test_a_stop_that_waits_for_its_save_spends_neither_the_limit_nor_a_grace`. RES4
+**Test.** `test_a_stop_that_waits_for_its_save_spends_neither_the_limit_nor_a_grace`. The first case now ends as stopped, and the resume trains the rest, in one run.
 
 **Cost.** None.
