@@ -14,6 +14,7 @@ from splitlap.protocol.ranges import Ranges
 
 BlockId = tuple[int, int]  # a shared client block: the generation that made it, and its merges
 UNTRAINED: BlockId = (0, 0)
+EARLIER: BlockId = (0, -1)  # that of a kept checkpoint, which an office scores to compare with
 ADDED_FROM, MOST_ADDED = 2**48, 2**30
 MOST_REREADS = 500  # so that a Hello stays small
 
@@ -52,7 +53,19 @@ class Account(Struct, frozen=True):
 
     def total(self, epochs: int) -> int:
         """With what it trained before the job's epochs were lowered."""
-        return len(self.due(epochs) | self.client_set)
+        return self.due_but(self.client_set, epochs) + len(self.client_set)
+
+    def due_but(self, done: Ranges, epochs: int) -> int:
+        """The length of `due` - `done`. Added text has a range an epoch, too many to list often."""
+
+        def below(edge: int) -> int:
+            epoch, index = divmod(max(0, edge - ADDED_FROM), MOST_ADDED)
+            added = epoch * self.rereads.added + min(index, self.rereads.added)
+            return min(edge, self.per_epoch * epochs) + min(added, epochs * self.rereads.added)
+
+        edges = (done | self.rereads.withdrawn).edges
+        gone = sum(map(below, edges[1::2])) - sum(map(below, edges[::2]))
+        return (self.per_epoch + self.rereads.added) * epochs - gone
 
     def has(self, seq: int, epochs: int) -> bool:
         epoch, index = place(self.per_epoch, seq)
@@ -86,6 +99,7 @@ class Record(Struct, frozen=True, kw_only=True):
     accounts: dict[str, Account] = {}
     merged: dict[str, Ranges] = {}  # what the client block took in since the checkpoint before
     absent_seconds: dict[str, float] = {}
+    same_as: int = 0  # the checkpoint that first had these weights, if this one took in no work
     history: History = field(default_factory=History)
 
     @property
@@ -104,8 +118,21 @@ class Record(Struct, frozen=True, kw_only=True):
         return self.number * any(each.server_set.edges for each in self.accounts.values())
 
     @property
+    def weights_from(self) -> int:
+        return self.same_as or self.number
+
+    @property
+    def work(self) -> dict[str, tuple[Ranges, Ranges]]:
+        """What each block has taken in."""
+        trained = (each for each in self.accounts.items() if each[1].server_set.edges)
+        return {client: (each.server_set, each.client_set) for client, each in trained}
+
+    @property
     def candidate(self) -> Candidate:
-        return Candidate(self.trained, self.tokens_saved, self.seconds, self.saved, self.steps)
+        first_epoch = Ranges((ADDED_FROM, ADDED_FROM + MOST_ADDED))
+        added = sum(len(account.saved & first_epoch) for account in self.accounts.values())
+        figures = self.tokens_saved, self.seconds, self.saved, self.steps
+        return Candidate(self.trained, *figures, added=added)
 
     @property
     def steps(self) -> dict[str, int]:
@@ -144,6 +171,10 @@ def is_new(applied: Ranges, offered: Ranges) -> bool:
 def unsent(account: Account, epochs: int) -> Ranges:
     """Enforces *complete*: what is not in both blocks, retired or withdrawn is sent again."""
     return account.due(epochs) - account.saved - account.retired
+
+
+def count_unsent(account: Account, epochs: int) -> int:
+    return account.due_but(account.saved | account.retired, epochs)
 
 
 def is_fresh(computed_at: int, applied_at: int, bound: int) -> bool:

@@ -152,6 +152,7 @@ class Leader(Core):
             case t.Confirm():
                 self.directory.confirm(message, now)
                 self.placement.arrived(message.client)
+                self.evaluator.note_arrival(message.client)
             case t.Release(client, account):
                 self._note_accounts(server, {client: account})
                 self.evaluator.note_release(client, now)
@@ -247,8 +248,10 @@ class Leader(Core):
         self.measures.attendance.given_up = self.directory.given_up(self.now)
         self.measures.attendance.end_grace(self.directory.lost_text)
         paused = max(0, elapsed - LONGEST_SWEEP_SECONDS)
-        self.measures.run_clock(bool(self.directory.owners), paused)
-        self._take_attendance(elapsed - paused)
+        # A stop or a regrouping can wait long for its save, and nobody may train meanwhile.
+        is_halted = self._request and not (self.plan.admitting or self.batching.total("open_trips"))
+        self.measures.run_clock(bool(self.directory.owners) and not is_halted, paused)
+        self._take_attendance(0 if is_halted else elapsed - paused)
         self._servers_limit = servers_limit(
             self.placement.reports.values(), self.measures, self._servers_limit
         )
@@ -326,7 +329,8 @@ class Leader(Core):
         self._send_plan(admitting, collecting)
         if collecting and batching.total("uncollected"):
             return
-        if idle and can_cut and not has_work and self.directory.suspects:
+        is_unsure = self.directory.suspects or self.history.may_have_diverged
+        if idle and can_cut and not has_work and is_unsure:
             # Perhaps the model is ruined, and no later checkpoint will come to show it.
             self.evaluator.score(self.measures.record, now)
         oldest = batching.oldest_unmerged()
@@ -463,7 +467,8 @@ class Leader(Core):
         if ending == "regroup" or not (
             self._awaits_offices() or self.evaluator.score_last(record, self.now)
         ):
-            if ending not in ("regroup", "stopped") and self.history.ends_badly(record.number):
+            is_bad = self.history.ends_badly(record.weights_from)
+            if is_bad and ending not in ("regroup", "stopped"):
                 self.evaluator.loss_rose, ending = True, "diverged"
             self._finish(ending)
 
@@ -477,7 +482,9 @@ class Leader(Core):
             best = history.best_checkpoint
             self.emit(Finish(ending, history.back_at_best(), best, best))
         else:
-            self.emit(Finish(ending, history, last, history.better_than(last) or last, wait))
+            weights = self.measures.record.weights_from
+            preferred = 0 if history.has_no_model(weights) else history.better_than(weights) or last
+            self.emit(Finish(ending, history, last, preferred, wait))
 
     def _broadcast(self, message: Message) -> None:
         for server in self.servers:
