@@ -1,5 +1,8 @@
 """Which checkpoint is best, and who may say that a job has diverged."""
 
+from itertools import groupby
+from random import Random
+
 import pytest
 from msgspec.structs import replace
 from test_protocol_scenarios import events, hello, offices, train
@@ -9,11 +12,13 @@ from splitlap.lab.simulator.office import Learner
 from splitlap.lab.simulator.referee import Referee
 from splitlap.lab.simulator.scenario import TOKENS, Fault, OfficeSpec, Scenario, make_job
 from splitlap.lab.simulator.world import World, simulate
-from splitlap.protocol.evaluation import Candidate, History, Sums
+from splitlap.protocol.evaluation import FINAL_NATS, Candidate, History, Sums
+from splitlap.protocol.leader.checkpointing import OpenCheckpoint
 from splitlap.protocol.leader.core import Leader
-from splitlap.protocol.leader.effects import ToShard
+from splitlap.protocol.leader.effects import Finish, ToShard
+from splitlap.protocol.leader.evaluator import MOST_TRIES
 from splitlap.protocol.leader.overview import overview
-from splitlap.protocol.ledger import Account, Record, Rereads
+from splitlap.protocol.ledger import ADDED_FROM, Account, Record, Rereads
 from splitlap.protocol.messages import Score
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.status import LossPoint
@@ -306,15 +311,25 @@ def leader_with(history, number, roster, **keys):
     return leader
 
 
-def evaluate(leader, number, **losses):
-    """Only these offices are there."""
+def evaluate(leader, number, kept=None, **losses):
+    """Only these offices are there. `kept` has their losses on earlier checkpoints, if asked."""
     leader.directory.owners = dict.fromkeys(losses, "server")
     leader.directory.scorers.update(losses)
     leader.measures.count_absence(losses, 1)
     leader.measures.record = replace(leader.measures.record, number=number)
     assert leader.evaluator.score(leader.measures.record, 0)
-    for part in Scored({x: Sums(300 * loss, 300) for x, loss in losses.items()}), Scored():
-        leader.from_shard("server", part, 0)
+    while leader.evaluator.scoring:
+        (*_, order) = (x.message for x in leader.take_effects() if isinstance(x, ToShard))
+        answers = (kept or {}).get(order.kept, {}) if order.latecomers else losses
+        for name in answers.keys() & (order.latecomers or answers):
+            leader.from_shard("server", Scored({name: Sums(300 * answers[name], 300)}), 0)
+        leader.from_shard("server", Scored(), 0)
+
+
+def train_up_to(leader, **steps):
+    accounts = {x: Account("digest", 9, *[Ranges.below(n)] * 2) for x, n in steps.items()}
+    record = leader.measures.record
+    leader.measures.record = replace(record, accounts=record.accounts | accounts)
 
 
 def five_offices_with_a_best():
@@ -331,11 +346,57 @@ def test_revoked_offices_have_no_say_but_dismissed_ones_that_trained_do(roster, 
     assert (leader.has_diverged, leader.history.best_checkpoint) == (diverged, best)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a few may only have overfitted")
 def test_a_ruin_is_not_handed_over_while_most_offices_are_away():
     leader = five_offices_with_a_best()
     evaluate(leader, 2, a=12, b=12)
     assert leader.history.better_than(2) == 1
+    assert scored(leader.history, 3, 5).better_than(3) == 1  # nor once all have left
+    leader.finished = True
+    assert "checkpoint 1, by 9.00, so that one is handed over" in overview(leader, 0, 0).notice
+    assert leader.history.back_at_best().better_than(4) is None
+    evaluate(leader, 3, a=3.1, b=3.1)
+    assert leader.history.better_than(3) is None
+
+
+@pytest.mark.parametrize(
+    ("scorers", "steps", "handed_over"),
+    [
+        ("abcde", at(5, "abcde"), 1),
+        ("abcde", at(5, "cde"), None),
+        ("ab", at(5, "ab"), 1),
+        ("ab", at(5, "abcde"), None),
+    ],
+)
+def test_a_few_offices_cannot_give_up_the_turn_that_the_others_had(scorers, steps, handed_over):
+    leader = leader_with(scored(History(), 0, 5, **at(9, scorers)), 0, "abcde")
+    evaluate(leader, 1, **at(3, scorers))
+    train_up_to(leader, **steps)
+    evaluate(leader, 2, a=4, b=4)
+    assert leader.history.better_than(2) == handed_over
+
+
+@pytest.mark.parametrize(("asked", "ending"), [("stopped", "stopped"), ("incomplete", "diverged")])
+def test_a_ruin_from_the_start_is_not_handed_over_while_most_offices_are_away(asked, ending):
+    leader = leader_with(scored(History(), 0, 5, **at(3, "abcde")), 0, "abcde")
+    evaluate(leader, 1, a=12, b=12)
+    leader.now, leader.evaluator.scored_last = 100, 1
+    leader._wrap_up(asked)
+    (finish,) = (each for each in leader.take_effects() if isinstance(each, Finish))
+    assert (finish.ending, finish.preferred) == (ending, 0)
+    assert "base model" in overview(leader, 0, 0).notice
+
+
+@pytest.mark.parametrize("there", [{}, {"a": 3.1}])
+def test_a_checkpoint_that_only_counts_absences_keeps_the_verdict_on_its_weights(there):
+    leader = five_offices_with_a_best()
+    evaluate(leader, 2, **at(3.14, "abcde"))
+    for number in 3, 4:
+        cut = OpenCheckpoint(number, 0, 0, 0, leader.measures.record.accounts, 0)
+        leader.measures.record = cut.assemble(1, leader.measures, leader.history)
+    if there:
+        evaluate(leader, 4, **there)
+    leader.finished = True
+    assert "Checkpoint 1 has a lower held-out loss" in overview(leader, 0, 0).notice
 
 
 def test_a_ruin_ends_the_job_once_most_offices_are_back():
@@ -377,6 +438,15 @@ def test_the_totals_keep_what_was_saved_before_the_epochs_were_lowered():
     leader.set_roster(frozenset("a"))
     status = overview(leader, 0, 0)
     assert (status.saved, status.micro_batches, status.clients[0].micro_batches) == (8, 8, 8)
+
+
+def test_a_leader_does_not_list_every_epoch_of_added_text_each_second(monkeypatch):
+    leader = leader_with(History(), 1, "a", epochs=100_000)
+    accounts = leader.directory.accounts
+    accounts["a"] = replace(accounts["a"], rereads=Rereads(("more",), 2))
+    monkeypatch.setattr(Account, "due", None)
+    leader.poll(1)
+    assert overview(leader, 0, 0).micro_batches == 11 * 100_000
 
 
 def test_a_finished_model_is_scored_again_before_a_reread_is_saved():
@@ -458,11 +528,11 @@ def test_the_wait_for_offices_after_a_resume_does_not_spend_the_limit():
     assert (leader.seconds, leader.finished) == (10, False)
 
 
-HELD_OUT_CHANGED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no score compares")
-
-
-@pytest.mark.parametrize("held_out", ["same", pytest.param("other", marks=HELD_OUT_CHANGED)])
-def test_a_reread_in_mid_job_does_not_hide_a_ruin(held_out):
+@pytest.mark.parametrize(
+    ("held_out", "best", "verdict"),
+    [("same", None, (True, 1)), ("other", {"a": 2}, (True, 1)), ("harder", {"a": 5}, (False, 2))],
+)
+def test_a_reread_in_mid_job_does_not_hide_a_ruin(held_out, best, verdict):
     leader = leader_with(History(), 0, "a")
     said = replace(hello(), per_epoch=9, held_out_digest="same")
     leader.from_shard("server", Claim("a", 0, said), 0)
@@ -472,13 +542,144 @@ def test_a_reread_in_mid_job_does_not_hide_a_ruin(held_out):
     said = replace(said, rereads=Rereads(("more",)), held_out_digest=held_out)
     leader.from_shard("server", Claim("a", 1, said), 0)
     leader.poll(0)
-    evaluate(leader, 2, a=4)
-    assert (leader.has_diverged, leader.history.best_checkpoint) == (True, 1)
+    evaluate(leader, 2, {1: best}, a=4)
+    assert (leader.has_diverged, leader.history.best_checkpoint) == verdict
+    assert leader.history.loss_of(2) == pytest.approx(2 * 4 / (best["a"] if best else 2))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like any other ruin")
-def test_offices_that_come_back_after_anothers_turn_do_not_end_the_job():
+@pytest.mark.parametrize("last", [False, True])
+def test_a_best_that_no_server_can_load_holds_up_no_score(last):
+    history = scored(scored(History(), 0, 1, a=9), 1, 1, a=2).without("a")
+    leader = leader_with(history.with_first({"a": Sums(2700, 300)}), 2, "a")
+    leader.directory.owners["a"] = "server"
+    leader.directory.scorers.add("a")
+    asked = []
+    while leader.evaluator.score(leader.measures.record, 0, last):
+        (order,) = (x.message for x in leader.take_effects() if isinstance(x, ToShard))
+        asked.append(order.kept)
+        for part in [Scored({"a": Sums(300, 300)})] * (not order.kept) + [Scored()]:
+            leader.from_shard("server", part, 0)
+    assert asked == [0] + [1] * MOST_TRIES
+
+
+@pytest.mark.parametrize(("loss", "diverged"), [(2, False), (4, True)])
+def test_offices_that_come_back_after_anothers_turn_do_not_end_the_job(loss, diverged):
+    """Unless their own turn does not mend it."""
     leader = leader_with(scored(History(), 0, 4, **at(3, "abcd")), 0, "abcd")
+    train_up_to(leader, a=5, **at(0, "bcd"))
     evaluate(leader, 1, a=1)
     evaluate(leader, 2, **at(4, "bcd"))
     assert not leader.has_diverged
+    assert not leader_with(leader.history, 2, "abcd").has_diverged  # after a regrouping
+    train_up_to(leader, **at(4, "bcd"))
+    evaluate(leader, 3, **at(loss, "bcd"))
+    assert leader.has_diverged == diverged
+
+
+def test_offices_with_no_work_left_can_end_a_job_that_another_ruins():
+    leader = leader_with(scored(History(), 0, 4, **at(9, "abcd")), 0, "abcd")
+    train_up_to(leader, **at(9, "bcd"))
+    evaluate(leader, 1, **at(2, "abcd"))
+    train_up_to(leader, a=5)
+    evaluate(leader, 2, **at(4, "bcd"))
+    assert leader.has_diverged
+
+
+@pytest.mark.parametrize(("loss", "handed_over"), [(2.14, None), (2.2, 1)])
+def test_a_slight_rise_does_not_give_up_text_that_a_reread_added(loss, handed_over):
+    leader = leader_with(scored(History(), 0, 2, a=9, b=9), 0, "ab")
+    evaluate(leader, 1, a=2, b=2)
+    accounts = leader.measures.record.accounts
+    learnt = Ranges.of([0, ADDED_FROM])
+    accounts["a"] = Account("digest", 9, learnt, learnt, rereads=Rereads(("more",), 1))
+    evaluate(leader, 2, a=loss, b=loss)
+    assert leader.history.better_than(2) == handed_over
+
+
+def test_an_office_that_ends_a_job_alone_compares_it_with_the_others_best():
+    history = scored(scored(History(), 0, 4, **at(9, "abcd")), 1, 4, **at(3, "bcd"))
+    leader = leader_with(history, 1, "abcd")
+    evaluate(leader, 2, {1: {"a": 4}}, a=6)
+    assert leader.history.better_than(2) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="their text is never mixed")
+def test_offices_that_take_turns_do_not_end_the_job_on_one_groups_text():
+    night = [Fault("crash", at, 60, number) for at in (1, 121, 241) for number in (1, 2, 3)]
+    day = [Fault("crash", at, 60, 0) for at in (58, 178, 298)]
+    result = simulate(Scenario(make_job(train()), offices(*[200] * 4), 1, (*night, *day)))
+    applied = [x["client"] for x in events(result, "apply") if x["side"] == "server"]
+    turns = [len([*turn]) for _, turn in groupby(applied, "client-0".__eq__)]
+    assert max(turns[-3:]) < len(applied) / 20
+
+
+def test_an_absent_newcomer_does_not_hide_the_ruin_of_a_finished_model():
+    history = scored(scored(History(), 0, 3, **at(9, "abc")), 1, 3, **at(3, "abc"))
+    leader = leader_with(history, 1, "abcxyz")
+    evaluate(leader, 2, {1: at(3, "xy")}, **at(4, "abcxy"))
+    assert (leader.has_diverged, leader.history.best_checkpoint) == (True, 1)
+
+
+def test_a_best_that_nobody_could_score_again_is_kept_until_it_is_beaten():
+    history = scored(scored(History(), 0, 3, **at(9, "abc")), 1, 3, **at(3, "abc"))
+    leader = leader_with(history.without("a").without("b").without("c"), 1, "abc")
+    for number, loss in (2, 6), (3, 5), (4, 4.5):
+        evaluate(leader, number, **at(loss, "abc"))
+    evaluate(leader, 5, {1: at(3, "abc")}, **at(4, "abc"))
+    assert (leader.has_diverged, leader.history.best_checkpoint) == (True, 1)
+
+
+@pytest.mark.parametrize(("loss", "kept"), [(3.2, {1}), (2.9, {2})])
+def test_a_best_that_a_few_chose_is_checked_when_the_rest_score_it(loss, kept):
+    history = scored(scored(History(), 0, 7, **at(9, "abcdxyz")), 1, 7, **at(3, "abcdxyz"))
+    history = scored(history, 2, 7, **at(2, "xyz"))
+    assert (history.best_checkpoint, history.judged) == (2, 1)
+    history = scored(history, 2, 7, **at(loss, "abcd"))
+    assert (history.to_keep, history.ends_badly(2)) == (kept, loss > 3)
+
+
+def test_offices_that_hold_nothing_out_have_no_say_while_they_are_away():
+    history = scored(scored(History(), 0, 2, a=9, b=9), 1, 2, a=3, b=3)
+    leader = leader_with(history, 1, "abxyz")
+    for name in "xyz":
+        leader.from_shard("server", Claim(name, 0, replace(hello(), per_epoch=9, held_out=0)), 0)
+        leader.from_shard("server", Confirm(name, 1), 0)
+    leader = leader_with(leader.history, 1, "abxyz")
+    evaluate(leader, 2, a=6, b=6)
+    assert leader.has_diverged
+
+
+def test_a_stop_that_waits_for_its_save_spends_neither_the_limit_nor_a_grace():
+    leader = leader_with(History(), 1, "ab", max_seconds=60)
+    leader.from_shard("server", Claim("a", 0, replace(hello(), per_epoch=9)), 0)
+    leader.from_shard("server", Confirm("a", 1), 0)
+    leader.from_shard("server", Tally(results=1), 0)
+    for now in range(80):
+        if now == 10:
+            leader.request("stopped")
+        leader.poll(now)
+    assert not leader.finished
+    assert 10 <= leader.seconds <= 12 and leader.measures.attendance.away_seconds["b"] <= 12
+
+
+@pytest.mark.parametrize("seed", range(100))
+def test_a_model_that_most_offices_agreed_on_gives_way_only_to_one_as_good(seed):
+    """Offices come, go, are invited and reread, and the servers regroup. The truth is known."""
+    draw, truth, hardness = Random(seed), {0: 9.0}, dict.fromkeys("abc", 0.0)
+    history, agreed = scored(History(), 0, 3, **at(9, "abc")), 0
+    for number in range(1, 12):
+        if draw.random() < 0.2:
+            hardness |= {f"new{number}-{n}": draw.uniform(0, 3) for n in range(draw.randint(1, 5))}
+        for name in draw.sample(sorted(hardness), draw.choice([0, 0, 1, len(hardness)])):
+            history, hardness[name] = history.without(name), draw.uniform(0, 3)
+        truth[number] = truth[number - 1] + draw.choice([-0.7, -0.3, -0.01, 0.1, 0.4, 1])
+        there = draw.sample(sorted(hardness), draw.randint(1, len(hardness)))
+        losses = {n: {x: truth[n] + hardness[x] for x in there} for n in {0, *history.to_keep}}
+        leader = leader_with(history, number - 1, hardness)
+        evaluate(leader, number, losses, **{x: truth[number] + hardness[x] for x in there})
+        history = leader.history
+        assert min(truth[each] for each in {0, *history.to_keep}) <= truth[agreed] + 1e-9
+        if 2 * len(there) > len(hardness):
+            better = history.better_than(number)
+            agreed = min(agreed, number, key=truth.get)
+            assert truth[number if better is None else better] <= truth[agreed] + FINAL_NATS

@@ -8,10 +8,11 @@ from msgspec.structs import replace
 
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Core
+from splitlap.protocol.evaluation import Candidate
 from splitlap.protocol.leader.directory import Directory
 from splitlap.protocol.leader.effects import KeepScores, ToShard
 from splitlap.protocol.leader.measures import Measures
-from splitlap.protocol.ledger import Record
+from splitlap.protocol.ledger import Record, count_unsent
 
 LEAST_EVALUATION_GAP_SECONDS = 45
 POINTS_A_JOB = 15  # at the least, if checkpoints come often enough
@@ -40,6 +41,8 @@ class Evaluator:
         self._catching_up = False  # at the end, offices that missed the start score the base
         self._caught_up: set[str] = set()  # who has been asked to
         self._has_retried_base = False
+        self._kept: int | None = None  # the earlier checkpoint that this round scores, to compare
+        self._kept_tries: Counter[tuple[int, str]] = Counter()  # in this evaluation
         self.scored_last = -1  # the checkpoint that this generation has judged as the last
         self._tries: Counter[tuple[int, str]] = Counter()  # by checkpoint and office
         self._asked: set[str] = set()  # in this round, and on the connection that each has now
@@ -90,6 +93,12 @@ class Evaluator:
     def _text_of(self, client: str) -> str:
         return self.directory.held_out_digests.get(client, "")
 
+    def note_arrival(self, client: str) -> None:
+        """One that holds nothing out has no say, even when it is away in a later generation."""
+        known = self.history.non_scorers
+        if (client in known) == (client in self.directory.scorers):
+            self.history = replace(self.history, non_scorers=tuple(sorted({*known} ^ {client})))
+
     def note_release(self, client: str, now: float) -> None:
         self._asked.discard(client)
         self._left_at[client] = now
@@ -105,12 +114,13 @@ class Evaluator:
         return self._catching_up or self.score(newest, now, last=True)
 
     def score_start(self, start: Record, now: float) -> None:
-        """Again, if many of the offices here are new or have reread, and so could not compare."""
+        """Again, if too few judged it, or many of those here are new or have reread."""
         history, present = self.history, self._present()
         known = present & history.best.keys()
         is_same_text = self._start.history.batches in (None, history.batches)
         can_compare = is_same_text and 2 * len(known) > len(present)
-        if self.is_at_scored_start and present and not can_compare:
+        is_unjudged = history.judged < start.weights_from and present - history.latest.keys()
+        if self.is_at_scored_start and present and (is_unjudged or not can_compare):
             self._begin(start, t.StartEvaluation(), now)
         else:
             self.score(start, now)
@@ -143,7 +153,7 @@ class Evaluator:
         directory, measures = self.directory, self.measures
         came = directory.accounts.keys()
         offices = measures.roster & came if self._order.last else measures.remaining(came)
-        return len(offices - (directory.answered - directory.scorers))
+        return len(offices - ({*directory.answered, *self.history.non_scorers} - directory.scorers))
 
     def _begin(self, record: Record, order: t.StartEvaluation, now: float) -> None:
         self.scoring, self._order, self._began_at, self._kept_at = record, order, now, now
@@ -156,6 +166,7 @@ class Evaluator:
             order = replace(order, latecomers=tuple(sorted(self._present())))
         self._awaited, self._outdated, self._asked = set(self.servers), set(), self._present()
         self._tries.update((record.trained, client) for client in self._asked)
+        self._kept = None
         for server in self.servers:
             self.core.emit(ToShard(server, order))
 
@@ -186,12 +197,33 @@ class Evaluator:
                 else:
                     self._ask(record)
                 return
-            is_final = order.last and not self.is_stopping
-            since = now - (LAST_RETURN_SECONDS if is_final else RETURN_SECONDS)
-            away = (self.directory.scorers & self.measures.remaining(())) - self._present() - done
-            if too_few and any(self._left_at.get(client, since) > since for client in away):
+            if too_few and self._may_return(self.directory.scorers - done, now):
                 return
-        self._conclude(record, now)
+        if not self._scores_kept(record, now):
+            self._conclude(record, now)
+
+    def _may_return(self, clients: set[str], now: float) -> bool:
+        """Whether any has only just left."""
+        is_final = self._order.last and not self.is_stopping
+        since = now - (LAST_RETURN_SECONDS if is_final else RETURN_SECONDS)
+        away = (clients & self.measures.remaining(())) - self._present()
+        return any(self._left_at.get(client, since) > since for client in away)
+
+    def _scores_kept(self, record: Record, now: float) -> bool:
+        """Whether the verdict waits for scores of a kept checkpoint. It asks for them."""
+        scored = Candidate(record.trained, scores=self.history.gathered_for(record.trained))
+        for kept, lacking in self.history.lacking(scored, self._voters()).items():
+            lacking = {each for each in lacking if self._kept_tries[kept, each] < MOST_TRIES}
+            if here := sorted(lacking & self._present()):
+                self._kept, self._awaited, self._outdated = kept, set(self.servers), set()
+                self._kept_tries.update((kept, client) for client in here)
+                order = t.StartEvaluation(self._order.last, latecomers=tuple(here), kept=kept)
+                for server in self.servers:
+                    self.core.emit(ToShard(server, order))
+                return True
+            if self._order.last and self._may_return(lacking, now):
+                return True
+        return False
 
     def _conclude(self, record: Record, now: float) -> None:
         self.scoring, scores = None, self.history.gathered_for(record.trained)
@@ -202,9 +234,13 @@ class Evaluator:
             return
         if self._order.last:
             self.scored_last = record.trained
-        is_open = not self._order.last or 2 * len(scores) <= self._voters()
-        scored = replace(record.candidate, scores=scores)
-        history = self.history.with_scores(scored, self._voters(), is_open)
+        self._kept_tries.clear()
+        voters, epochs = self._voters(), self.measures.job.train.epochs
+        is_open = not self._order.last or 2 * len(scores) <= voters
+        expected = self.measures.remaining(()) & record.accounts.keys()
+        left = {client: count_unsent(record.accounts[client], epochs) for client in expected}
+        scored = replace(record.candidate, scores=scores, left=left)
+        history = self.history.with_scores(scored, voters, is_open)
         self.history, self.loss_rose = history, history.diverged
         if scores and (loss := history.loss_of(scored.number)) is not None:
             self.core.log("evaluate", checkpoint=record.number, loss=loss)
@@ -221,7 +257,9 @@ class Evaluator:
             return
         texts = {client: self._text_of(client) for client in part.scores}
         self.history = replace(self.history, texts=self.history.texts | texts)
-        if self._catching_up and self.history.began_untrained:
+        if self._kept is not None:
+            self.history = self.history.with_kept(self._kept, part.scores)
+        elif self._catching_up and self.history.began_untrained:
             self.history = self.history.with_first(part.scores)
         else:
             self.history = self.history.with_gathered(record.trained, part.scores)
