@@ -4,7 +4,7 @@
 
 **Fix.** 0.2.0 turns those off (`test_a_command_starts_again_once_with_its_arguments_and_the_operators_settings`). `test_the_holes_that_tensors_leave_are_used_again_by_larger_ones` shows the cause and the cure. [memory.md](memory.md) has the runs.
 
-**Still open.** No further cure was tried.
+**Still open.**
 
 - A second hour, at 516f320 with all nodes on one core, missed the aim too, at 4.1%. It had 2,170 trips, 13 rollbacks, up to 66 of 70 MiB held, and a clean audit. One lasting server rose from 580 to 604 MiB in minute 24, and the other from 583 to 593 in minute 32. Neither grew afterwards.
 - In the first run of an hour, a server grew by 3.5% after minute 20, in one step, against an aim of 3%. It is in the README's known issues. No quick test can show it: the step came in one of two servers, after 22 minutes, and nothing known sets it off. Left to try: a run of several hours with busy servers, and tcmalloc.
@@ -12,3 +12,6 @@
   budget for what offices send and are sent, and jobs set it by that. Taking the checkpoints off it would refuse every job whose checkpoints are larger than
   it: with `adapter = "full"`, the weights alone of 1.3B parameters are 5.2 GB, against a default of 4,096 MiB. A server cannot hold less either, since it keeps the committed checkpoint and the open one so
   that a save or a rollback needs no network. A limit on the whole process would be a new key.
+- That was then tried. A job with checkpoints of 108 MiB and a budget of 16 MiB saved 20 of them, and its server peaked at 1,234 MiB, against 921 MiB before any save: about three checkpoints more (one run each).
+  With three reserved from the budget, the same job's server exited before its first step, though the job is valid by the released manual. That was undone. Reserving only where they fit was rejected too:
+  a server also holds whole copies while it checks, fetches or sends them, so no fixed share would make the promise true. Left to try: streaming those, with a budget of their own.
