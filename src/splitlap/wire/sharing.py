@@ -1,8 +1,12 @@
 """An office that fills its link leaves about half of it to other uploads.
 
 BBR ignores loss, so it keeps the link's queue overflowing, and an ordinary upload gives way until
-it has next to nothing. So after an overflow the office sends ever more slowly while a queue stands.
-Its own queue soon drains. Another sender's does not, and the office stops at half of its best rate.
+it has next to nothing. So after an overflow the office gives way for a spell. It first halves its
+rate for a moment, which empties the queue and shows the round trip without one. Then it sends ever
+more slowly while a queue stands. Its own soon drains. Another sender's does not, and the office
+stops at half of its best rate.
+
+A capped connection cannot see its link change, so every spell ends, and the next measures afresh.
 """
 
 import math
@@ -10,19 +14,23 @@ import socket
 import struct
 from collections import deque
 from contextlib import suppress
+from dataclasses import dataclass
 from typing import NamedTuple
 
 TCP_INFO, SO_MAX_PACING_RATE = 11, 47  # Linux's
-_INFO = struct.Struct("=16xI48xI28xI40xII40xI")
+_INFO = struct.Struct("=16xI48xII24xI40xI44xI")
 UNLIMITED = -1
 
 LEAST_SHARE = 0.5
 OVERFLOW_LOSS = 0.03  # of the packets: more than a poor line loses by itself
-FREE_LOOKS = 16  # at a full link, which show its rate
+FREE_LOOKS = 30  # at a full link before each spell, which show its rate
+GROWTH = 1.1  # a best rate that grows by more is still being found
+EMPTYING_LOOKS = 4  # at the start of a spell
 STANDING_LOOKS = 3  # a briefer queue may be a burst of the server's, in the other direction
-WARY_SECONDS = 60  # after an overflow
+SPELL_SECONDS = 60
 LEAST_QUEUE_SECONDS, QUEUE_SHARE = 0.005, 1 / 3  # of the longest wait seen; less may be jitter
 FALL, RISE = 0.95, 0.002  # at each look; the rise grows with each in a row
+TIMID_LOSS, CHANCE_LOSSES = 0.01, 5  # the most beside a sender that gives way: a share, packets
 
 
 class Reading(NamedTuple):
@@ -30,47 +38,78 @@ class Reading(NamedTuple):
 
     packet_bytes: int
     rtt_microseconds: int
+    jitter_microseconds: int
     resent: int  # packets, modulo 2**32
     unsent_bytes: int
-    least_rtt_microseconds: int
     delivered: int  # packets, modulo 2**32
+
+
+@dataclass
+class _Spell:
+    ends_at: float
+    looks: int = 0
+    empty_rtt: float = math.inf
+    excess_losses: float = 0.0  # over TIMID_LOSS, while at the least share
 
 
 class Share:
     """Give it a reading about twice a second."""
 
     def __init__(self) -> None:
-        self.most = math.inf  # bytes a second
+        self.most = self._cap = math.inf  # bytes a second: now, and as the spells have settled it
         self._last: tuple[Reading, float] | None = None
-        self._best = self._longest_wait = 0.0
+        self._spell: _Spell | None = None
+        self._best = self._longest_rtt = 0.0
         self._overflowed_at = -math.inf
-        self._rises = self._full_looks = 0
-        self._waits: deque[float] = deque(maxlen=STANDING_LOOKS)
+        self._rises = self._free_looks = 0
+        self._rtts: deque[float] = deque(maxlen=STANDING_LOOKS)
 
     def note(self, reading: Reading, now: float) -> None:
+        if self._spell and now >= self._spell.ends_at:
+            self.most, self._spell, self._free_looks, self._longest_rtt = math.inf, None, 0, 0.0
         (last, then), self._last = self._last or (reading, now), (reading, now)
         delivered = (reading.delivered - last.delivered) % 2**32
         if not delivered or now <= then:
             return
-        self._best = max(self._best, delivered * reading.packet_bytes / (now - then))
-        self._waits.append((reading.rtt_microseconds - reading.least_rtt_microseconds) / 1e6)
-        wait = min(self._waits)
-        self._longest_wait = max(self._longest_wait, wait)
+        lost = (reading.resent - last.resent) % 2**32
+        rate = delivered * reading.packet_bytes / (now - then)
+        if rate > GROWTH * self._best:
+            self._cap, self._free_looks = math.inf, 0
+        self._best = max(self._best, rate)
+        self._rtts.append(reading.rtt_microseconds / 1e6)
+        self._longest_rtt = max(self._longest_rtt, min(self._rtts))
         # One that runs dry has not shown its link's rate, and leaves room anyway.
         is_full = bool(reading.unsent_bytes and last.unsent_bytes)
-        self._full_looks += is_full
-        if is_full and (reading.resent - last.resent) % 2**32 > OVERFLOW_LOSS * delivered:
+        if is_full and lost > OVERFLOW_LOSS * delivered:
             self._overflowed_at = now
-        is_crowded = wait > max(LEAST_QUEUE_SECONDS, QUEUE_SHARE * self._longest_wait)
-        is_wary = self._full_looks > FREE_LOOKS and now - self._overflowed_at < WARY_SECONDS
-        if is_full and is_crowded and is_wary:
-            self.most = max(LEAST_SHARE * self._best, FALL * min(self.most, self._best))
-            self._rises = 0
-        else:
-            self._rises += 1
-            self.most += RISE * self._rises * self._best
-            if self.most > 2 * self._best:
-                self.most = math.inf
+        least = LEAST_SHARE * self._best
+        if not (spell := self._spell):
+            self._free_looks += is_full
+            if self._free_looks > FREE_LOOKS and now - self._overflowed_at < SPELL_SECONDS:
+                self.most, self._spell = least, _Spell(now + SPELL_SECONDS)
+            return
+        spell.looks += 1
+        if spell.looks <= EMPTYING_LOOKS:
+            rtt = (reading.rtt_microseconds + reading.jitter_microseconds) / 1e6
+            spell.empty_rtt = min(spell.empty_rtt, rtt)
+        elif self.most <= least:
+            self._overflowed_at = now  # as it would have, without the cap
+            spell.excess_losses += lost - TIMID_LOSS * delivered
+        if spell.excess_losses > CHANCE_LOSSES:  # whoever fills the link ignores loss too
+            self.most = self._cap = math.inf
+        elif spell.looks >= EMPTYING_LOOKS:
+            self.most = self._cap = self._next_cap(is_full and self._queue_stands(spell.empty_rtt))
+
+    def _queue_stands(self, empty_rtt: float) -> bool:
+        wait, longest = min(self._rtts) - empty_rtt, self._longest_rtt - empty_rtt
+        return wait > max(LEAST_QUEUE_SECONDS, QUEUE_SHARE * longest)
+
+    def _next_cap(self, is_crowded: bool) -> float:
+        self._rises = 0 if is_crowded else self._rises + 1
+        if is_crowded:
+            return max(LEAST_SHARE * self._best, FALL * min(self._cap, self._best))
+        cap = max(LEAST_SHARE * self._best, self._cap) + RISE * self._rises * self._best
+        return cap if cap <= 2 * self._best else math.inf
 
     def enforce(self, sock: socket.socket, now: float) -> None:
         with suppress(OSError, struct.error):  # a kernel without these has no BBR either
