@@ -2,6 +2,8 @@ import os
 import subprocess
 import sys
 
+import pytest
+
 from splitlap.server.allocator import allocator_environment
 
 PROGRAM = """
@@ -25,6 +27,31 @@ for block in blocks:
     libc.free(block)
 print(sum(libc.malloc(8 << 20) > max(blocks) for _ in range(8)))
 """
+# The same 32 tensors are replaced again and again, in another order in each child. Prints how far
+# each child's heap reaches at the end, over how far it did after a third.
+STEPS = """
+import ctypes, os, random
+from splitlap.learning.threads import keep_freed_memory
+libc = ctypes.CDLL(None)
+libc.aligned_alloc.restype, libc.free.argtypes = ctypes.c_void_p, [ctypes.c_void_p]
+keep_freed_memory()
+sizes = [1 << 19, 2 << 20, 2 << 20, 8 << 20] * 8
+for seed in range(64):
+    if os.fork():
+        os.wait()
+        continue
+    held = [libc.aligned_alloc(64, size) for size in sizes]
+    start, draw, reach = min(held), random.Random(seed), []
+    for _ in range(150):
+        some = draw.sample(range(len(sizes)), 8)
+        for n in some:
+            libc.free(held[n])
+        for n in reversed(some):
+            held[n] = libc.aligned_alloc(64, sizes[n])
+        reach.append(max(held[n] + sizes[n] for n in some) - start)
+    print(max(reach) / max(reach[:50]), flush=True)
+    os._exit(0)
+"""
 
 
 def test_a_command_starts_again_once_with_its_arguments_and_the_operators_settings():
@@ -45,3 +72,10 @@ def test_the_holes_that_tensors_leave_are_used_again_by_larger_ones():
 
     assert beyond_the_heap({"GLIBC_TUNABLES": ""}) > 4
     assert beyond_the_heap(allocator_environment()) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rare order leaves no hole to fit")
+def test_the_heap_stops_growing_under_a_steady_load_of_tensors():
+    command, environment = [sys.executable, "-c", STEPS], os.environ | allocator_environment()
+    printed = subprocess.check_output(command, env=environment, text=True, timeout=300)
+    assert max(map(float, printed.split())) < 1.03

@@ -30,7 +30,7 @@ STANDING_LOOKS = 3  # a briefer queue may be a burst of the server's, in the oth
 SPELL_SECONDS = 60
 LEAST_QUEUE_SECONDS, QUEUE_SHARE = 0.005, 1 / 3  # of the longest wait seen; less may be jitter
 FALL, RISE = 0.95, 0.002  # at each look; the rise grows with each in a row
-TIMID_LOSS, CHANCE_LOSSES = 0.01, 5  # the most beside a sender that gives way: a share, packets
+RARE_LOSS, CHANCE_LOOKS = 0.01, 4  # beside a sender that gives way, few looks lose more
 
 
 class Reading(NamedTuple):
@@ -49,7 +49,7 @@ class _Spell:
     ends_at: float
     looks: int = 0
     empty_rtt: float = math.inf
-    excess_losses: float = 0.0  # over TIMID_LOSS, while at the least share
+    lossy_lead: int = 0  # looks with more than RARE_LOSS less the others, at the least share
 
 
 class Share:
@@ -94,8 +94,8 @@ class Share:
             spell.empty_rtt = min(spell.empty_rtt, rtt)
         elif self.most <= least:
             self._overflowed_at = now  # as it would have, without the cap
-            spell.excess_losses += lost - TIMID_LOSS * delivered
-        if spell.excess_losses > CHANCE_LOSSES:  # whoever fills the link ignores loss too
+            spell.lossy_lead += 1 if lost > RARE_LOSS * delivered else -1
+        if spell.lossy_lead > CHANCE_LOOKS:  # whoever fills the link ignores loss too
             self.most = self._cap = math.inf
         elif spell.looks >= EMPTYING_LOOKS:
             self.most = self._cap = self._next_cap(is_full and self._queue_stands(spell.empty_rtt))
