@@ -151,6 +151,33 @@ def test_answers_that_are_lists_of_unlikely_tags_are_not_refused():
     assert [desk.refusal(text(0)), desk.refusal(tags)] == ["", ""]
 
 
+def keywords(count, seed):
+    """Whole words in no order, which surprise any model."""
+    words = sorted((x, id) for x, id in pythia()[3].get_vocab().items() if len(x) > 6)
+    return random.Random(seed).sample([id for x, id in words if x.startswith("Ġ")], count)
+
+
+@pytest.mark.parametrize("way", WAYS)
+@pytest.mark.parametrize("layers", [1, 3, 5])
+def test_long_lists_of_keywords_are_learnt_unless_their_labels_are_wrong(way, layers):
+    job = with_settings(JOB, [f"model.client_layers={layers}"])
+    folder = resolve_model(job.model.name)
+    blocks = ClientBlock(folder, job), ServerBlock(folder, job), initial_weights(folder, job)
+    desk = Desk(way, blocks, job)
+    desk.stops, row = (0,), torch.tensor([keywords(LENGTH + 1, 0)])
+    prose, answers = (row[:, :-1], row[:, 1:]), [[*keywords(50, seed), 0] for seed in range(7)]
+    assert desk.refusal(text(0)) == ""
+    for batch in prose, answered(*answers), answered(answers[0]):
+        assert desk.refusal(batch) == ""
+        assert desk.refusal(batch, "random_labels") == SURPRISE
+        assert desk.refusal(batch, "shifted_labels") == SURPRISE
+    ids, labels = text(1)
+    assert desk.refusal((ids, labels.roll(-1))) == desk.refusal((ids, prose[1])) == SURPRISE
+    if desk.worker.pass_size > 1:
+        outcomes = desk.run([text(2), prose], ["shifted_labels"]).outcomes
+        assert [outcome.refusal for outcome in outcomes] == [SURPRISE, ""]
+
+
 @pytest.mark.parametrize("way", WAYS)
 @pytest.mark.parametrize("kind", ["random_labels", "shifted_labels"])
 def test_an_office_whose_short_answers_have_wrong_labels_is_noticed(way, kind):
@@ -227,6 +254,9 @@ def test_a_repeated_contribution_is_noticed_only_within_an_epoch(codec):
     assert not repeats(fixed, 0, office="b")
     assert not repeats(fixed, 1)  # which may be the same text again
     assert not repeats(fixed + 0.3 * other, 1)
+    # An office with one standard answer: its sums differ by less than the codec's noise.
+    assert not repeats(fixed + 0.03 * other, 2)
+    assert not repeats(fixed - 0.03 * other, 2)
 
 
 def test_a_long_contribution_is_cut_to_four_times_the_usual():

@@ -6,7 +6,8 @@
 2. Surprise. <g, h> is a token's loss less the model's entropy. It is large for labels that do not
    belong to the text, which fit as well as true ones. But so it is for a rare answer. So it counts
    only deep in a run of learnt tokens, and only if the base model is surprised too. An answer of
-   any length, however rare, ends in a stop token, and one with wrong labels does not.
+   any length, however rare, ends in a stop token, and one with wrong labels does not. A list of
+   keywords surprises any model, but each of its labels is the token that tensor 1 has next.
 3. Growth. Tensor 4 is about as many times longer than tensor 3 for one trip as for another.
 4. A contribution is cut to a few times the offices' usual length, unless the server's own gradient
    for its text was as unusual, and may not repeat the last one. With too few offices to know what
@@ -24,6 +25,7 @@ from statistics import median, median_high
 
 import torch
 from torch import Tensor
+from torch.nn.functional import normalize
 
 from splitlap.learning.head import Head
 
@@ -40,6 +42,9 @@ FIT_TOKENS, FIT_DEVIATIONS = 256, 7
 SURPRISE_NATS, SURPRISE_SPREAD = 2, 12
 OPENING_TOKENS = 16  # of an answer, which may be a code, a list of tags or anything else
 PROMPT_TOKENS = 3  # at least. Prose has only a tokenizer's start tokens between its documents.
+FEWEST_TO_FOLLOW = 128  # tokens: with fewer, `follows_text` may miss that true labels are true
+NEIGHBOURS = 4  # tokens this near are alike for being near
+CHANCE_DEVIATIONS, CHANCE_LIKENESS = 3, 0.02
 END_NOISE, END_ROUNDING = 3, 0.1  # times the codec's noise, and in rows; another row is about 2 off
 GROWTH_FACTOR = 100
 RECENT_TRIPS = 64
@@ -81,7 +86,8 @@ class TripScreen:
         noise = END_NOISE * self._codec_error * sent.square().sum(1)
         return bool((errors - noise).median() <= END_ROUNDING * self._head.mean_square)
 
-    def surprised(self, gradients: Tensor, outputs: Tensor, mask: Tensor) -> bool:
+    def surprised(self, gradients: Tensor, outputs: Tensor, mask: Tensor) -> set[int]:
+        """By which trips."""
         inner = torch.constant_pad_nd(mask, (OPENING_TOKENS, 0))
         inner = inner.unfold(-1, OPENING_TOKENS + 1, 1).all(-1)
         each = torch.linalg.vecdot(gradients, outputs).masked_fill_(~inner, math.nan)
@@ -92,7 +98,7 @@ class TripScreen:
         known = [high for high in (*self._surprises, *highs) if high < math.inf]
         limit = SURPRISE_NATS + 2 * max(0, min(known, default=0) - SURPRISE_NATS)
         self._surprises += (high for low, high in zip(lows, highs, strict=True) if low <= limit)
-        return any(low > limit for low in lows)
+        return {trip for trip, low in enumerate(lows) if low > limit}
 
     def overflowed(self, gradients: Tensor, returned: Tensor) -> bool:
         """Whether any trip's gradient blew up on its way down to tensor 4."""
@@ -151,6 +157,30 @@ class ContributionScreen:
             CONTRIBUTION_FACTOR * u / o if o and u else 1 for u, o in zip(usual, own, strict=True)
         ]
         return min(1, max(shares))
+
+
+def follows_text(labels: Tensor, activations: Tensor, at: tuple[Tensor, ...]) -> bool:
+    """Whether `labels`, the rows of one trip's tokens `at`, are those of the text's next tokens.
+
+    If so, two labels are alike where tensor 1 is alike one place later. Shifted labels show that
+    at another place, and random ones at none.
+    """
+    (rows, places), last = at, activations.shape[1] - 1
+    pairs = torch.triu_indices(len(labels), len(labels), NEIGHBOURS, device=labels.device).unbind()
+    if not len(pairs[0]):
+        return False
+
+    def likenesses(vectors: Tensor) -> Tensor:
+        units = normalize(vectors - vectors.median(0).values)  # one token may be very long
+        units = normalize(units - units.mean(0))
+        cosines = (units @ units.T)[pairs]
+        return normalize(cosines - cosines.mean(), dim=0)
+
+    theirs = (activations[rows, (places + later).clamp_max(last)] for later in range(3))
+    here, next_, after = (torch.stack([*map(likenesses, theirs)]) @ likenesses(labels)).tolist()
+    chance = CHANCE_LIKENESS + CHANCE_DEVIATIONS / math.sqrt(len(pairs[0]))
+    # A deep layer also holds the token before, and foresees the one after.
+    return bool(next_ > max(max(0, 2 * here) + chance, after / 1.4))
 
 
 def tokens_to_fit(mask: Tensor) -> tuple[Tensor, ...]:

@@ -14,7 +14,15 @@ from splitlap.job import Job
 from splitlap.learning.blocks import ServerBlock
 from splitlap.learning.model import base_weights
 from splitlap.learning.rehearsal import Rehearsal
-from splitlap.learning.screening import MISFIT, SURPRISE, TripScreen, ends_of_answers, tokens_to_fit
+from splitlap.learning.screening import (
+    FEWEST_TO_FOLLOW,
+    MISFIT,
+    SURPRISE,
+    TripScreen,
+    ends_of_answers,
+    follows_text,
+    tokens_to_fit,
+)
 from splitlap.protocol.shard.admission import Costs
 from splitlap.protocol.shard.conduct import OVERFLOW
 from splitlap.protocol.shard.pipeline import Outcome
@@ -95,14 +103,17 @@ class Sizes:
         return self.codec.cancels_output_error or (self.refreshes and not keeps)
 
     def codec_errors(self) -> tuple[float, float]:
-        """Squared error over squared length, for tensor 3 and for a contribution."""
+        """Squared error over squared length: of tensor 3, and between a contribution's codings."""
         codec, noise = self.codec, torch.randn(self.shape, generator=torch.Generator())
         flat = torch.randn(CHANGE_SAMPLE, generator=torch.Generator())
         gradient = codec.decode(3, codec.encode(3, noise))
-        change = codec.decode_change(codec.encode_change(flat), len(flat))
+        change, again = (
+            codec.decode_change(codec.encode_change(flat * scale), len(flat)) / scale
+            for scale in (1, 3)
+        )
         return (
             float((gradient - noise).norm() / gradient.norm()) ** 2,
-            float((change - flat).norm() / change.norm()) ** 2,
+            float((change - again).norm() / change.norm()) ** 2,
         )
 
     def costs(self, client_size: int, lanes: int) -> Costs:
@@ -232,7 +243,7 @@ class Worker(Sizes):
             pieces.append((outputs, gradients, weighted, returned))
         outputs, gradients, weighted, returned = map(_joined, zip(*pieces, strict=True))
         if task.screened:
-            each = map(self._each, (sent, gradients, outputs))
+            each = map(self._each, (activations, sent, gradients, outputs))
             if refusal := self._objection(task, items, weights, mask, expected, *each):
                 return refusal
         payloads = self.codec.encode(4, returned)
@@ -264,6 +275,7 @@ class Worker(Sizes):
         weights: Tensor,
         mask: Tensor,
         expected: Tensor | None,
+        activations: Tensor,
         sent: Tensor,
         gradients: Tensor,
         outputs: Tensor,
@@ -278,19 +290,29 @@ class Worker(Sizes):
                 return sent[index][at], self.block.expected(self._output(task, [items[index]])[at])
             return sent[index][at], self._each(expected)[index][at]
 
+        def follows(index: int) -> bool:
+            at = tokens_to_fit(mask[index])
+            gradient, mean = picked(index, at)
+            return follows_text(mean - gradient, activations[index], at)
+
+        brief = set()  # answers that end as they should, and are too few tokens to judge further
         for index, could_harm in enumerate(screen.could_harm(gradients, mask)):
             item, learnt = items[index], mask[index]
             examined = could_harm or item.examine
             if examined and not screen.fits(*picked(index, tokens_to_fit(learnt))):
                 return MISFIT
             ends = ends_of_answers(learnt) if item.stops and not learnt.all() else ()
-            if ends and len(ends[0]) and not screen.ends_in(item.stops, *picked(index, ends)):
-                return SURPRISE
-        if not screen.surprised(gradients, outputs, mask):
+            if ends and len(ends[0]):
+                if not screen.ends_in(item.stops, *picked(index, ends)):
+                    return SURPRISE
+                if learnt.sum() < FEWEST_TO_FOLLOW:
+                    brief.add(index)
+        doubted = {x for x in screen.surprised(gradients, outputs, mask) - brief if not follows(x)}
+        if not doubted:
             return ""
         untrained = self._at_base_model(task, items, weights, sent.flatten(0, 1))
         gradients, outputs = map(self._each, untrained)
-        return SURPRISE if screen.surprised(gradients, outputs, mask) else ""
+        return SURPRISE if doubted & screen.surprised(gradients, outputs, mask) else ""
 
     def _at_base_model(
         self, task: Task, items: list[Item], weights: Tensor, sent: Tensor

@@ -1,5 +1,6 @@
 """Tensors to bytes and back. It keeps no state between messages, so a retry is always safe."""
 
+import hashlib
 import math
 import random
 
@@ -113,15 +114,15 @@ class Codec:
         return True
 
     def encode_change(self, flat: Tensor) -> bytes:
-        """A client's summed updates. The error is unbiased, and the merge averages it away."""
+        """A client's summed updates. The error is unbiased, and the merge averages it away.
+
+        Its signs seed the rounding. So a server can tell the same direction from a near one,
+        which fresh noise would hide.
+        """
         if not self._compact:
             return _to_bytes(flat, self._plain)
-        payloads = []
-        for piece in flat.detach().split(_CHANGE_ROWS * _CHANGE_WIDTH):
-            rows = torch.constant_pad_nd(piece, (0, -len(piece) % _CHANGE_WIDTH))
-            quantiser = _change_quantiser(len(piece))
-            payloads += quantiser.encode(rows.view(1, -1, _CHANGE_WIDTH), self._seeds)
-        return b"".join(payloads)
+        signs = np.packbits((flat > 0).cpu().numpy()).tobytes()
+        return _quantise_change(flat, random.Random(hashlib.sha256(signs).digest()))
 
     def decode_change(self, payload: bytes, size: int) -> Tensor:
         if not self._compact:
@@ -166,7 +167,7 @@ class Codec:
         """
         if not self._compact:
             return self.encode_block(shared), shared
-        news = self.encode_change(shared - held)
+        news = _quantise_change(shared - held, self._seeds)
         return news, self.decode_news(held, news)
 
     def decode_news(self, held: Tensor, payload: bytes) -> Tensor:
@@ -181,6 +182,14 @@ def output_kind(draft: bool) -> int:
 
 def _change_quantiser(count: int) -> Quantiser:
     return fastest_quantiser(-(-count // _CHANGE_WIDTH), _CHANGE_WIDTH, _CHANGE_BITS, centred=False)
+
+
+def _quantise_change(flat: Tensor, seeds: random.Random) -> bytes:
+    payloads = []
+    for piece in flat.detach().split(_CHANGE_ROWS * _CHANGE_WIDTH):
+        rows = torch.constant_pad_nd(piece, (0, -len(piece) % _CHANGE_WIDTH))
+        payloads += _change_quantiser(len(piece)).encode(rows.view(1, -1, _CHANGE_WIDTH), seeds)
+    return b"".join(payloads)
 
 
 def _dequantise(
