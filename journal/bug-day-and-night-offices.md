@@ -6,7 +6,7 @@
 
 **Fix for the ending.** A rise ends a job early only if the offices that see it have got through their work at least half as fast as the job since the best. Offices with no work left always have. Otherwise the job goes on, and is scored again when their turn ends. The hand-over is as before.
 
-**Test.** `test_offices_that_come_back_after_anothers_turn_do_not_end_the_job`, and the one after it.
+**Test.** `test_offices_that_come_back_after_anothers_turn_do_not_end_the_job`, and the one after it. On the real programs, with Adam and a score at each change of turn, the job below had ended as diverged when the night offices came back. It now completes, in one run. Its model was poor, with three answers of four never right, which is the open part.
 
 **Cost.** A real ruin that only returning offices can see goes on until they have caught up.
 

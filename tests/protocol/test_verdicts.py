@@ -495,8 +495,8 @@ def test_a_last_checkpoint_that_nobody_could_score_is_named_and_scored_at_a_resu
     leader = five_offices_with_a_best()
     leader.measures.record = record = replace(leader.measures.record, number=2)
     assert leader.evaluator.score_last(record, 0)
-    leader.from_shard("server", Scored(), 0)
-    leader.finished = not leader.evaluator.score_last(record, 0)
+    leader.from_shard("server", Scored(), 61)
+    leader.finished = not leader.evaluator.score_last(record, 61)
     assert "unchecked (0 of 5 offices scored it)" in overview(leader, 0, 0).notice
     assert leader_with(leader.history, 2, "abcde").evaluator.score_last(record, 0)
 
@@ -683,3 +683,12 @@ def test_a_model_that_most_offices_agreed_on_gives_way_only_to_one_as_good(seed)
             better = history.better_than(number)
             agreed = min(agreed, number, key=truth.get)
             assert truth[number if better is None else better] <= truth[agreed] + FINAL_NATS
+
+
+def test_a_restart_does_not_shorten_the_wait_for_the_last_scores():
+    leader = leader_with(five_offices_with_a_best().history, 2, "abcde")
+    assert leader.evaluator.score_last(leader.measures.record, 15)
+    leader.from_shard("server", Scored(), 15)
+    for now in 59, 61:
+        leader.evaluator.advance(now)
+        assert bool(leader.evaluator.scoring) == (now < 60)

@@ -47,6 +47,7 @@ class Evaluator:
         self._tries: Counter[tuple[int, str]] = Counter()  # by checkpoint and office
         self._asked: set[str] = set()  # in this round, and on the connection that each has now
         self._left_at: dict[str, float] = {}
+        self._led_since = measures.now
         self.is_stopping = False
         self._stage: int | None = None  # of the epochs, when a checkpoint was last cut for a score
         self._outdated: set[str] = set()  # who may have scored other text in this evaluation
@@ -153,7 +154,11 @@ class Evaluator:
         directory, measures = self.directory, self.measures
         came = directory.accounts.keys()
         offices = measures.roster & came if self._order.last else measures.remaining(came)
-        return len(offices - ({*directory.answered, *self.history.non_scorers} - directory.scorers))
+        return len(offices - self._mute())
+
+    def _mute(self) -> set[str]:
+        """The offices that hold nothing out."""
+        return {*self.directory.answered, *self.history.non_scorers} - self.directory.scorers
 
     def _begin(self, record: Record, order: t.StartEvaluation, now: float) -> None:
         self.scoring, self._order, self._began_at, self._kept_at = record, order, now, now
@@ -197,7 +202,7 @@ class Evaluator:
                 else:
                     self._ask(record)
                 return
-            if too_few and self._may_return(self.directory.scorers - done, now):
+            if too_few and self._may_return(self.directory.accounts.keys() - self._mute() - done, now):
                 return
         if not self._scores_kept(record, now):
             self._conclude(record, now)
@@ -207,7 +212,8 @@ class Evaluator:
         is_final = self._order.last and not self.is_stopping
         since = now - (LAST_RETURN_SECONDS if is_final else RETURN_SECONDS)
         away = (clients & self.measures.remaining(())) - self._present()
-        return any(self._left_at.get(client, since) > since for client in away)
+        unseen = self._led_since if is_final else since  # it may have left as the servers restarted
+        return any(self._left_at.get(client, unseen) > since for client in away)
 
     def _scores_kept(self, record: Record, now: float) -> bool:
         """Whether the verdict waits for scores of a kept checkpoint. It asks for them."""
