@@ -6,6 +6,6 @@
 
 **Fix.** An office that this generation has not seen counts as having left when it began.
 
-**Test.** `test_a_restart_does_not_shorten_the_wait_for_the_last_scores`. RES7
+**Test.** `test_a_restart_does_not_shorten_the_wait_for_the_last_scores`. The first case now ends as diverged and exports 3.31, in one run.
 
 **Cost.** If most offices are away, a job ends no sooner than 60 s after the servers last regrouped.
