@@ -2,7 +2,7 @@
 
 **Found by** two leads of the third independent test of the operator's tools.
 
-**Showed as** a backup that got a diverged job's last checkpoint but not its best, and exited 2. `export backup` then gave that last one. Two backups to one folder could each prune what the other had fetched, or remove its draft.
+**Showed as** a backup that got a diverged job's last checkpoint but not its best, and exited 2. `export backup` then gave that last one. Only the test has shown this: one real run onto a full disk did not. Four backups at once to one folder failed with "cannot write", and now all succeed.
 
 **Cause.** Copies went straight into `checkpoints/`, where one that is newer than the record counts as saved. The folder had no lock.
 
