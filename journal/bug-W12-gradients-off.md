@@ -29,6 +29,9 @@ Running it again is not enough alone, since the second pass is as slow. What can
 | **One ration at a time** (`Batching.grant`) | Kept. It gets its share of the free slots by its pace: at least one, and at most a second's work. The others fill the rest meanwhile. Slots that it had before it slowed are not waited for, and their passes run again. An overdue checkpoint gives it none. |
 
 **Cost.** "Versions stop waiting for a slow server" no longer holds word for word. Until its offices have moved, a version lasts at least one of its backward passes.
+That wording cannot be met with exact gradients: the weights must stand still for a whole backward pass, and an accepted trip may not be dropped. In the simulator's first 30 s after a slowdown, healthy servers lost 2 to 50% of their updates at a tenth of the speed, and about 70% at a thirtieth.
+Letting them overfill the waiting version won that back, but spent the text on fewer steps, so it was not kept.
+
 In the simulator, one run each, for the 120 s after one server slows:
 
 | offices, servers, batch | seconds a trip | slowed | updates before | now | its last trip ends after: before, now |

@@ -61,6 +61,6 @@ Each chat now has a [long row](massive-activations.md) of its own. With 22 chats
 **Cost.**
 
 - Tensor 1 has one more bit a position. Servers learn where each chat begins, in held-out text too. In training text the loss mask nearly told them already.
-- A pass of chats is several smaller ones, with up to an eighth of padding. A draft of chats sweeps the whole head twice more for each token of an answer, once at the office. The time that this takes was not measured.
+- A pass of chats is several smaller ones, with up to an eighth of padding. A draft of chats sweeps the whole head twice more for each token of an answer, once at the office. A job of 5,000 short pairs with unshaped links trained [17% slower](landing.md#checks).
 - The snapshot's format number stays. One that release 0.1.0 made has no marks, so its job goes on with the same tokens, and its chats still see each other.
 - Prose runs as before: its documents see those before them, and its drafts keep their noise, which text with a very low loss might show.

@@ -48,6 +48,15 @@ All 1,551 micro-batches were saved, and the audit held. In stock `transformers`,
 
 That is no measurable cost. Both commits derive the same settings for this job, so it says nothing of the changed defaults, nor of etcd, many servers or lockstep.
 
+**What the later fixes cost,** timed in the same way, with pythia-14m and two servers. Figures are tokens a second while training, and the reported last loss.
+
+| commit | 250 opinions, 16 offices, shaped links | 5,000 short pairs, 8 offices, no shaper |
+|---|---|---|
+| 516f320 | 7,286, 8,039, 8,185; 3.589 to 3.591 | 3,040, 3,369, 3,278; 4.168 to 4.176 |
+| d4653f2 | 8,221, 8,412, 8,597; 3.589 to 3.591 | 2,785, 2,580, 2,728; 4.170 to 4.181 |
+
+**Prose against the release,** by the independent test of the model, at 3c78b36, one run each in stock `transformers`: a gain of 0.255 with 16 offices and 0.252 with 100, where the release had 0.155 and 0.132, and plain LoRA 0.199.
+
 **The upgrade.** `tests/system/test_system_upgrade.py` has the release's own programs leave a run and a cluster half done. This code finishes, audits and exports both.
 
 **The tests, with 16 workers on 4 cores.** Five runs on the way. The first, before the cures, failed two tests and the second one, all in the table above. The third was void, since its source changed under it. The last two, at 591172e, each failed only one test whose stand-in lacked a new argument.
