@@ -202,7 +202,9 @@ class Evaluator:
                 else:
                     self._ask(record)
                 return
-            if too_few and self._may_return(self.directory.accounts.keys() - self._mute() - done, now):
+            if too_few and self._may_return(
+                self.directory.accounts.keys() - self._mute() - done, now
+            ):
                 return
         if not self._scores_kept(record, now):
             self._conclude(record, now)
@@ -212,7 +214,7 @@ class Evaluator:
         is_final = self._order.last and not self.is_stopping
         since = now - (LAST_RETURN_SECONDS if is_final else RETURN_SECONDS)
         away = (clients & self.measures.remaining(())) - self._present()
-        unseen = self._led_since if is_final else since  # it may have left as the servers restarted
+        unseen = self._led_since if is_final else since  # it may have left in a restart
         return any(self._left_at.get(client, unseen) > since for client in away)
 
     def _scores_kept(self, record: Record, now: float) -> bool:
