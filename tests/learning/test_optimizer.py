@@ -93,7 +93,9 @@ def test_sgd_is_a_plain_sum_on_both_blocks():
     assert torch.equal(change, gradient / -8)
     merge = shared_step(job, 0.3, tokens=12, batches=3, age=7, width=128)
     assert torch.equal(BlockOptimizer(LAYOUT, job, shared=True).change(gradient, merge), change)
-    torch.testing.assert_close(OwnSteps(job, LAYOUT.size).change(gradient, 0), gradient / -400)
+    torch.testing.assert_close(
+        OwnSteps(job, LAYOUT.size).change(gradient, 0), gradient / -40_000, rtol=1e-5, atol=0
+    )
 
 
 @pytest.mark.parametrize("keys", [{"optimizer": "adam"}, {"optimizer": "soap", "codec": "fp32"}])
@@ -195,7 +197,7 @@ def test_an_offices_own_step_is_short_and_turns_with_the_gradient():
     own, gradient = OwnSteps(make_job(learning_rate=1e-3), 50), torch.randn(50)
     for _ in range(WARM_UP_STEPS):
         own.change(gradient, 0)
-    assert torch.allclose(own.change(-gradient, 0), 5e-6 * gradient.sign(), rtol=1e-2)
+    assert torch.allclose(own.change(-gradient, 0), 5e-8 * gradient.sign(), rtol=1e-2, atol=0)
 
 
 def test_the_servers_damping_grows_with_the_batch_only_while_that_is_noisy():
