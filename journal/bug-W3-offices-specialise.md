@@ -25,4 +25,19 @@ Copying had hidden what was left of the first cause: a twentieth of a step still
 
 `test_an_offices_own_step_is_short_and_turns_with_the_gradient` holds the share. No quick test shows its effect: the case takes 100 s. The effect on prose was not measured, nor were the other cases run again.
 
+**Own steps, a third time.** The independent test of the model ran the harder case with three layers at the offices, 3,000 rows each and seed 5. The job ended complete, and its worst answer was 0 to 3% right.
+A window of 1 cured it, since an own step is then seldom in use. So did shorter steps, with the derived window of 4:
+
+| share of the rate | worst answer, % right, and held-out loss: 3 layers | 5 layers |
+|---|---|---|
+| 0.005 | 61, 0.593; 64, 0.550 | |
+| 0.0005 | 100, 0.478; 100, 0.491 | 99, 0.490 |
+| **0.00005** | 100, 0.473; 100, 0.489 | 100, 0.491 |
+| None | 100, 0.474 | 100, 0.492 |
+
+At one layer, 0.015 gave 41 and 53%, 0.005 gave 100 and 98%, and 0.00005 gave 100% on a loaded core. Two offices with a standard answer each ended at a loss of 0.235 where they had 0.281, and 0.231 is the least possible.
+No length was found at which an own step helps these cases, and each tenfold cut had held only until a harder case came. So the steps are now all but nil, and the client block learns through its merges.
+A short job of prose ended at 3.814 and 3.833, against 3.798, 3.808 and 3.824 at 0.005, which so few runs cannot tell apart.
+The packed test's failures had [another cause](bug-short-job-learns-in-runs.md).
+
 **Cost.** Lockstep waits one more round trip for each merge.

@@ -70,3 +70,5 @@ The specialists' packed case failed during this check, and was left as it is. On
 | 0.05, before 3bd03d6 | 100, 100, 100, 100 |
 | 0.015 | 100, 100, 100, 100 |
 | 0.005, from 3bd03d6 | **50**, **25**, 100, **75**, 80 |
+
+The cause turned out to be [the order of the trips](bug-short-job-learns-in-runs.md).

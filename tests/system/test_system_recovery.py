@@ -148,9 +148,10 @@ def test_damaged_copies_are_repaired_and_with_no_good_one_the_job_stops(lab):
     assert audit_folder(lab.out).broken == {"saved"}
 
 
-# SOAP's damping grows with its rate, so at 5 it still learns. At a million the tensors overflow.
+# SOAP's damping grows with its rate, so at 1,000 it still learns, and a falling rate mends more.
+# Under Adam at a million the tensors overflow.
 @pytest.mark.parametrize(
-    ("optimizer", "rate"), [("adam", 20), ("adam", 100), ("adam", 1e6), ("soap", 1e3)]
+    ("optimizer", "rate"), [("adam", 20), ("adam", 100), ("adam", 1e6), ("soap", 1e5)]
 )
 def test_a_job_that_diverges_stops_at_its_best_checkpoint(lab, rate, optimizer):
     lab.write_notes(offices=3, notes=6)
@@ -160,7 +161,7 @@ def test_a_job_that_diverges_stops_at_its_best_checkpoint(lab, rate, optimizer):
     model = exported.read_bytes()
 
     wild = ["train.epochs=2", f"train.learning_rate={rate}", "checkpoint.every_versions=5"]
-    summary = lab.run(lab.job(*wild))
+    summary = lab.run(lab.job(*wild, "train.schedule=constant"))
     assert (summary.ending, summary.succeeded) == ("diverged", False)
     assert str(good.checkpoint) in summary.notice
     assert summary.checkpoint == good.checkpoint
