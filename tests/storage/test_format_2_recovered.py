@@ -79,3 +79,17 @@ def test_a_reread_of_a_stored_snapshot_withdraws_a_deleted_file_and_adds_nothing
 
     assert after.account(1).rereads.added == before.account(1).rereads.added
     assert tokens(before) - tokens(after) == before.manifest.later[0].tokens > 0
+
+
+@pytest.mark.parametrize("rereads_first", [False, True])
+def test_a_stored_snapshots_short_lines_stay_when_their_file_is_edited(
+    tmp_path, model, rereads_first
+):
+    north, files = (shutil.copytree(STORED / each, tmp_path / each) for each in ("north", "files"))
+    before, job = Snapshot.load(north), control.load_checkpoint(SERVER).job
+    for name in ["2.txt"] * rereads_first + ["renamed.txt"]:
+        (files / name).write_text(f"Filed.\n\n{(files / name).read_text()}")
+        after = open_snapshot(files, north, model, job, 1, privacy=KEEP_NAMES, reread="changes")
+    added = after.manifest.later[len(before.manifest.later) :]
+    assert after.manifest.training.tokens == before.manifest.training.tokens
+    assert added and all(part.tokens <= len("Filed.") + 1 for part in added)

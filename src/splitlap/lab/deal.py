@@ -22,8 +22,9 @@ from splitlap.job import Job
 from splitlap.lab.outputs import is_for_runs, require_apart
 from splitlap.records.contents import Stamp, differences, stamps
 from splitlap.records.documents import Document, Text
+from splitlap.records.edited_chats import answers
 from splitlap.records.folder import is_clutter, read_documents
-from splitlap.records.repeats import Repeats, digests_of
+from splitlap.records.repeats import Repeats
 from splitlap.records.report import Report
 from splitlap.storage.files import write_file
 from splitlap.text import counted, printable
@@ -187,10 +188,10 @@ class _Versions:
 
     def add(self, document: Document) -> None:
         if isinstance(document, Text):  # headings and the like make no two documents alike
-            lines = filter(None, Repeats().new_lines(document.text, ""))
+            lines = filter(None, Repeats().new_lines(document.text))
             own = {x.passage or x.digest for x in lines if x.passage or not x.may_recur}
         else:
-            own = digests_of(document, "")
+            own = {answer.piece for _, answer in answers(document)}
         shared = Counter(self._holders[each] for each in own if each in self._holders)
         alike = (
             group

@@ -5,7 +5,6 @@ It stays at the office, since whoever has it can test a guess at a passage.
 
 import hashlib
 import os
-from collections import Counter
 from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -14,20 +13,20 @@ from typing import NamedTuple
 import msgspec
 from msgspec import field
 
-from splitlap.records.edited_chats import DIGEST_BYTES, Answer
+from splitlap.records.edited_chats import Answer
 from splitlap.records.folder import NO_TEXT, ONLY_QUOTES, list_files
 from splitlap.records.formats.found import CONCEALED
 from splitlap.records.formats.mail import DELETED
 from splitlap.records.formats.readers import reader
 from splitlap.records.layouts import BAD_ANSWER, NO_ANSWER
-from splitlap.records.repeats import Piece, in_any_file, moved, name_digest
+from splitlap.records.repeats import Piece
 from splitlap.records.report import PLACES_NAMED, Report
+from splitlap.records.versions import Version
 from splitlap.text import counted
 
 UNMOUNTED = "is empty, where a disk or share was mounted; mount it again, or remove the folder"
 # A file that gives nothing for one of these reasons was read, and its author took the text out.
 TAKEN_OUT = {NO_TEXT, ONLY_QUOTES, CONCEALED, DELETED, BAD_ANSWER, NO_ANSWER}
-LEAST_KEPT = 2 / 3  # of a file's lines, by an edit; another copy of a form shares about half
 
 
 class Stamp(NamedTuple):
@@ -52,49 +51,12 @@ class Contents(msgspec.Struct):
     held: dict[str, set[bytes]] = field(default_factory=dict)  # each file's documents and pieces
     mounts: set[str] = field(default_factory=set)  # folders of those files
     columns: tuple[str, ...] = ()
-    first_names: dict[str, str] = field(default_factory=dict)  # of files that were renamed
-    first_names_before: dict[str, str] = field(default_factory=dict)  # this reading's renames
+    versions: list[Version] = field(default_factory=list)
+    first_names: dict[str, str] = field(default_factory=dict)  # from before there were versions
 
     def first_name(self, file: str) -> str:
-        """Short lines are known by it."""
+        """A manifest without versions knows short lines by it."""
         return self.first_names.get(file, file)
-
-    def follow_renames(self, files: dict[str, Stamp]) -> None:
-        now = {(name, stamp.digest) for name, stamp in files.items()}
-        then = {(name, stamp.digest) for name, stamp in self.files.items()}
-        gone = {digest: self.first_name(name) for name, digest in sorted(then - now)}
-        # Of equal files only one was taught. When that goes, a copy takes its place.
-        taught = {piece.digest[DIGEST_BYTES:] for each in self.sources for piece in each.pieces}
-        copies = {x for x in now & then if name_digest(self.first_name(x[0])) not in taught}
-        arrived = (now - then) | copies
-        self.first_names_before = dict(self.first_names)
-        self.first_names |= {name: gone[digest] for name, digest in arrived if digest in gone}
-
-    def follow_edits(self, held: dict[str, set[bytes]]) -> None:
-        """Knows a file that was renamed and edited by its lines, and corrects them in `held`.
-
-        It must keep most of those that no other file had, since a form's labels prove nothing.
-        """
-        then = {name: in_any_file(digests) for name, digests in self.held.items()}
-        first_names = {old: self.first_names_before.get(old, old) for old in then}
-        by_first_name = {first: old for old, first in first_names.items()}
-        lost, new = dict(then), {}
-        for name, digests in held.items():
-            old, lines = by_first_name.get(self.first_name(name)), in_any_file(digests)
-            if old and _is_edit(then[old], lines):
-                lost.pop(old, None)
-            elif then:
-                new[name] = lines
-        holders = Counter(line for lines in then.values() for line in lines)
-        owner = {line: old for old in lost for line in then[old] if holders[line] == 1}
-        own = Counter(owner.values())
-        shared = Counter((owner[x], name) for name in new for x in new[name] if x in owner)
-        for (old, name), count in sorted(shared.items(), key=lambda pair: (-pair[1], pair)):
-            is_free = old in lost and name in new
-            if is_free and 2 * count > own[old] and _is_edit(lost[old], new[name]):
-                held[name] = moved(held[name], self.first_name(name), first_names[old])
-                self.first_names[name] = first_names[old]
-                del lost[old], new[name]
 
     def take_reading(
         self,
@@ -120,10 +82,6 @@ class Contents(msgspec.Struct):
         folders = {folder for name in held for folder in _folders(name)}
         self.mounts = away | {name for name in folders if _mounted(data, name)}
         return set().union(*held.values())
-
-
-def _is_edit(old: set[bytes], new: set[bytes]) -> bool:
-    return len(old & new) >= LEAST_KEPT * len(old)
 
 
 def _folders(name: str) -> list[str]:

@@ -24,10 +24,19 @@ class Answer(NamedTuple):
     said: bytes
     clues: tuple[bytes, ...]
     asked: bytes = b""  # the messages since the answer before it
+    turn: tuple[int, int] = (0, 0)  # among the chat's answers to those, and how many it has
 
 
 def answers(chat: Chat) -> Iterator[tuple[int, Answer]]:
     """Those that are learnt, each after its place among the messages."""
+    found = list(_answers(chat))
+    times, so_far = Counter(answer.asked for _, answer in found), Counter[bytes]()
+    for at, answer in found:
+        so_far[answer.asked] += 1
+        yield at, answer._replace(turn=(so_far[answer.asked], times[answer.asked]))
+
+
+def _answers(chat: Chat) -> Iterator[tuple[int, Answer]]:
     so_far, asked = hashlib.sha256(msgspec.json.encode(chat.tools)), b""
     for at, message in enumerate(chat.messages):
         so_far.update(msgspec.json.encode(message))
@@ -63,10 +72,15 @@ class EditedChats:
         exchanges = Counter((each.asked, each.said) for each in old)
         then, now = ({each.asked for each in chat} for chat in (old, own))
         exchanges.update((b"", each.said) for each in old if each.asked not in now)
-        found = set()
+        # A question that recurs has each answer in its turn, unless turns have come or gone.
+        in_turn = {(each.asked, each.said, each.turn[0]) for each in old}
+        found = {each for each in own if (each.asked, each.said, each.turn[0]) in in_turn}
+        exchanges.subtract((each.asked, each.said) for each in found)
+        filled = {(each.asked, each.turn) for each in old}
         for answer in own:
             exchange = answer.asked * (answer.asked in then), answer.said
-            if exchanges[exchange]:
+            is_settled = answer in found or (answer.asked, answer.turn) in filled
+            if not is_settled and exchanges[exchange] > 0:
                 exchanges[exchange] -= 1
                 found.add(answer)
         return found

@@ -23,10 +23,20 @@ from tqdm import tqdm
 
 from splitlap.records.contents import Contents
 from splitlap.records.documents import Chat, Document, Text, Unusable, strings, with_strings
-from splitlap.records.edited_chats import Answer, EditedChats
+from splitlap.records.edited_chats import Answer, EditedChats, answers
 from splitlap.records.pseudonyms.options import Privacy, listed_names
-from splitlap.records.repeats import Piece, Repeats, Settings, digests_of, lines_of, new_stretches
+from splitlap.records.repeats import (
+    Part,
+    Piece,
+    Repeats,
+    identified,
+    lines_of,
+    new_stretches,
+    parts_of,
+)
 from splitlap.records.report import Report
+from splitlap.records.unversioned import Unversioned
+from splitlap.records.versions import Version, follow
 
 NOT_ENGLISH = (
     "has text that is not English, in which names cannot be found; translate it, or teach real "
@@ -65,11 +75,12 @@ class Segment:
     ) -> None:
         """Keeps what `screen` makes of each document, and skips those for which it raises."""
         self._scratch, self._report, self._privacy = scratch, report, privacy
-        self._first_name = earlier.first_name
         self.replaced: Counter[tuple[str, str]] = Counter()  # by kind and original
         self.held: dict[str, set[bytes]] = {}  # by file: the digests of its documents and pieces
         digests, usable = set(), []
-        settings = Settings(piece for source in earlier.sources for piece in source.pieces)
+        self._versions: dict[bytes, Version] = {}
+        parts: dict[bytes, list[Part]] = {}
+        unversioned = Unversioned(earlier)
         for file, place, document in found:
             digest = hashlib.sha256(msgspec.json.encode(document)).digest()
             entry = Entry(digest, file, place, isinstance(document, Chat))
@@ -81,9 +92,18 @@ class Segment:
                 report.repeats += digest in digests
                 usable += [self._write(entry, document)] if digest not in digests else []
             digests.add(digest)
-            pieces = digests_of(document, self._first_name(file), settings)
-            self.held.setdefault(file, set()).update({digest}, pieces)
-        earlier.follow_edits(self.held)
+            self.held.setdefault(file, set()).add(digest)
+            if isinstance(document, Chat):
+                self.held[file].update(answer.piece for _, answer in answers(document))
+                continue
+            if digest not in parts:
+                parts[digest] = parts_of(document.text)
+                self._versions[digest] = Version(digest, [x.line for x in parts[digest]], set())
+            self._versions[digest].files.add(file)
+            unversioned.note(digest, file, document.text)
+        earlier.versions, origins = follow(earlier.versions, self._versions)
+        unversioned.adopt(self._versions)
+        self._taught = self._hold(parts, origins, earlier)
         self._whole = hashlib.sha256(b"".join(sorted(digests))).digest()
         known = {source.digest for source in earlier.sources}
         # What may recur is a repeat only in a new version of its own document.
@@ -94,8 +114,12 @@ class Segment:
             for digest in piece.digests
             if not piece.may_recur or source.digest not in digests or digest == piece.passage
         }
-        chats = ((x.answers, x.digest not in digests or not x.pieces) for x in earlier.sources)
-        repeats = Repeats(seen | earlier.withdrawn, EditedChats(chats), settings)
+        left = {x for file, held in self.held.items() for x in earlier.held.get(file, set()) - held}
+        chats = (
+            (x.answers, x.digest not in digests or x.digest in left or not x.pieces)
+            for x in earlier.sources
+        )
+        repeats = Repeats(seen | earlier.withdrawn, EditedChats(chats))
         self._searched: list[Entry] = []  # for names that recur
         self._entries: list[Entry] = []
         # The lowest digests are held out. They come last, so that a repeat is trained on once.
@@ -142,15 +166,34 @@ class Segment:
         kinds = Counter(kind for kind, _ in names.replaced.elements())
         self._report.replaced = dict(kinds.most_common())
 
+    def _hold(
+        self, parts: dict[bytes, list[Part]], origins: dict[bytes, Version], earlier: Contents
+    ) -> dict[bytes, set[int]]:
+        """Fills `held`. Returns the places of each document's lines that it has taught before."""
+        taught = {piece.digest for source in earlier.sources for piece in source.pieces}
+        places = {}
+        for digest, version in self._versions.items():
+            own = parts.pop(digest)
+            pieces = identified(own, version.identities)
+            for file in version.files:
+                self.held[file].update(*(piece.digests for piece in pieces))
+            had = origins[digest].keys if digest in origins else set()
+            places[digest] = {
+                at
+                for at, (part, piece) in enumerate(zip(own, pieces, strict=True))
+                if piece.digest in taught and (part.is_short or part.line.key in had)
+            }
+        return places
+
     def _prepared(self, entry: Entry, document: Document, repeats: Repeats | None) -> Entry:
         """Without `repeats` nothing of it is new."""
         pieces: list[Piece] = []
         if isinstance(document, Chat):
             if any(self._in_english([text]) != [text] for _, text in strings(document)):
                 raise Unusable(NOT_ENGLISH)
-            part, answers = repeats.new_answers(document) if repeats else (Chat(()), [])
-            pieces = [Piece(answer.piece, lines=0, may_recur=True) for answer in answers]
-            entry = entry._replace(answers=tuple(answers))
+            part, fresh = repeats.new_answers(document) if repeats else (Chat(()), [])
+            pieces = [Piece(answer.piece, lines=0, may_recur=True) for answer in fresh]
+            entry = entry._replace(answers=tuple(fresh))
             whole: Document = part if part.messages else document
             size = len(msgspec.json.encode(part)) if strings(part) else 0
         else:
@@ -160,7 +203,8 @@ class Segment:
                     raise Unusable(NOT_ENGLISH)
                 self._report.skip(entry.file, NOT_ENGLISH, f"sentences of {entry.place or 'it'}")
             if repeats:
-                found = repeats.new_lines(document.text, self._first_name(entry.file))
+                identities = self._versions[entry.digest].identities
+                found = repeats.new_lines(document.text, identities, self._taught[entry.digest])
                 new, pieces = new_stretches(lines, list(found))
                 entry = entry._replace(new=new)
             size = len(msgspec.json.encode(_new_part(entry, whole))) if pieces else 0

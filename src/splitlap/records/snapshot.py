@@ -342,7 +342,6 @@ class _Reading:
         files, report, found = (self.early and self.early.take()) or read_now(
             self.data, self.node_dir, self.columns, self.cores, contents.files
         )
-        contents.follow_renames(files)
         if earlier and earlier.manifest.is_blind:
             found = iter(())
         with TemporaryFile(dir=scratch) as texts, TemporaryFile(dir=scratch) as tokens:

@@ -24,6 +24,9 @@ def folder(office):
         (["a?|#|b?|$", "c?|$|a?|#|b?|$"], ["c?$"]),
         (["a?|#|b?|#|c?|$", "b?|#|c?|$|d?|#|e?|#"], ["e?#"]),  # d could be a, reworded
         (["a?|#|a?|#|b?|$", "a?|#|a?|#|a?|#|b?|$"], ["a?#"]),
+        (["s?|%|a?|#|a?|$", "s?|%|a?|$|a?|$"], ["a?$"]),
+        (["s?|%|a?|#|a?|$", "s?|%|a?|$|a?|#"], ["a?$", "a?#"]),
+        (["s?|%|a?|#|a?|$", "s?|%|a?|$"], []),
     ],
 )
 def test_only_the_changed_exchanges_of_a_chat_are_added(versions, due):
@@ -47,6 +50,13 @@ def test_only_the_changed_exchanges_of_a_chat_are_added(versions, due):
         (["a?|No|b?|Yes", "a?|Yes|b?|Yes"], "a? b? Yes", "Yes"),
         (["a?|Yes|b?|Yes", "a?|No|b?|Yes", "a?|No|b?|Yes|c?|Aye"], "a? b? Yes", "No c? Aye"),
         (["a?|Yes|b?|Yes", "c?|Yes|b?|Yes"], "Yes b? Yes", "c?"),
+        (["a?|Yes|b?|No", "a?|No|b?|Yes"], "a? b?", "No Yes"),
+        (["a?|Yes|b?|Yes", "a?|No|b?|Yes", "a?|No|b?|Yes|c?|Yes"], "a? b? Yes", "No c? Yes"),
+        (["a?|So:|Yes|b?|So:|Yes", "a?|So:|No|b?|So:|Yes"], "a? b? Yes", "No"),
+        (["a?|Yes", "a?|No|b?|Yes"], "a?", "No b? Yes"),
+        (["a?|Yes|b?|No", "a?|No"], "a?", "No"),
+        (["a?|Yes|b?|Yes|c?|No", "b?|Yes|a?|Yes|c?|No"], "a? Yes b? Yes c? No", ""),
+        (["a?|Yes|b?|Yes", "b?|Yes", "a?|Yes|b?|Yes|c?|No"], "b? Yes", "c? No"),
     ],
 )
 def test_the_corrected_line_of_a_form_is_the_one_that_goes(folder, gap, versions, stays, added):
@@ -94,5 +104,65 @@ def test_a_copy_takes_the_place_of_a_file_that_goes(folder, names):
 @pytest.mark.parametrize("signs", ["☒☐", "✓✗", "=≠", "₹£", "\u2013+", "\uf0fe\uf0a8"])
 def test_lines_that_differ_in_a_symbol_are_no_repeats(signs):
     repeats, line = Repeats(), "{}5 The client admits the debt, and agrees to judgment.\n"
-    assert all(all(repeats.new_lines(line.format(sign), "")) for sign in signs)
-    assert not any(repeats.new_lines(line.format(signs[0]).upper(), ""))
+    assert all(all(repeats.new_lines(line.format(sign))) for sign in signs)
+    assert not any(repeats.new_lines(line.format(signs[0]).upper()))
+
+
+def test_the_corrected_one_of_two_answers_to_a_question_is_the_one_that_is_added():
+    def chat(*said):
+        turns = [("user", "Open."), ("assistant", "Done.")]
+        turns += [turn for x in said for turn in [("user", "Next?"), ("assistant", x)]]
+        return Chat(tuple(Message(*turn) for turn in turns))
+
+    taught = [answer for _, answer in answers(chat("Yes", "No"))]
+    repeats = Repeats([x.piece for x in taught], EditedChats([(taught, True)]))
+    part, _ = repeats.new_answers(chat("No", "No"))
+    assert [message.learnt for message in part.messages[1::2]] == [False, True, False]
+
+
+def after(folder, versions):
+    """The marks that the first snapshot keeps, and those that the rereads add."""
+    (folder.data / "held.txt").write_text("Held.")
+    for files in versions:
+        for old in folder.data.glob("?.txt"):
+            old.unlink()
+        for name, text in files.items():
+            (folder.data / f"{name}.txt").write_text(text)
+        snapshot = folder.open(reread="changes")
+    first = folder.marks(snapshot, range(snapshot.per_epoch * EPOCHS))
+    added = folder.marks(snapshot) - first
+    return tuple("".join(sorted(x.elements())[::EPOCHS]) for x in (first, added))
+
+
+def test_blank_copies_of_a_form_each_teach_their_own_answers(folder):
+    blanks = dict.fromkeys("abc", "Intake.\nName:\nInsured?\nEnd.\n")
+    filled = {x: f"Intake.\nName:\nClient {x}.\nInsured?\nYes $\nEnd.\n" for x in blanks}
+    corrected = {"a": filled["a"].replace("Yes $", "No %")}
+    versions = [blanks, blanks | {"a": filled["a"]}, blanks | corrected, filled | corrected]
+    assert after(folder, versions) == ("", "$$%")
+
+
+@pytest.mark.parametrize(
+    "body",
+    ["Form.\nSent.\nPaid #\n", "Rent\tpaid in full on the first day of March\t#\nA\tB\n"],
+    ids=["short lines", "a table"],
+)
+@pytest.mark.parametrize("kept", ["a", "c"])
+def test_a_copy_does_not_make_an_edited_file_new(folder, body, kept):
+    copies = dict.fromkeys("abc", body)
+    rest = {"b": body} if kept == "a" else {}
+    versions = [{"a": body}, copies, rest | {kept: body}, rest | {kept: f"{body}Seen $\n"}]
+    assert after(folder, versions) == ("#", "$")
+
+
+@pytest.mark.parametrize(
+    ("old", "new"),
+    [("HIV+", "HIV-"), ("O-", "O"), ("1,200", "(1,200)"), ("(•) a ( ) b", "( ) a (•) b")],
+)
+def test_a_sign_after_a_word_or_in_brackets_counts(folder, old, new):
+    (folder.data / "held.txt").write_text("Held.")
+    for line in old, new:
+        (folder.data / "form.txt").write_text(f"Form.\n\nResult {line}\n\nEnd.")
+        snapshot = folder.open(reread="changes")
+    text = "".join(folder.office.texts(snapshot))
+    assert re.findall("Result (.*)", text) == [new]

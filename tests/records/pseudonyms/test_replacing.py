@@ -202,7 +202,7 @@ def test_foreign_sentences_are_found_and_shorthand_is_not(foreign):
 def test_a_repeated_paragraph_is_dropped_however_it_is_wrapped_or_quoted():
     repeats = Repeats()
     first = "Advice\n\nThe landlord must return the deposit\nwithin thirty days.\nYours,\n"
-    assert repeats.new_part(Text(first), "").text == first
+    assert repeats.new_part(Text(first)).text == first
     again = "Advice\n\n> The landlord must return\n> the deposit within thirty days.\n\nIt is late."
-    kept = repeats.new_part(Text(again), "").text
+    kept = repeats.new_part(Text(again)).text
     assert (kept, repeats.dropped) == ("Advice\n\nIt is late.", 1)

@@ -1,0 +1,99 @@
+"""Says which line of a document's new version is which line of its old one."""
+
+from collections import Counter
+from collections.abc import Hashable, Iterator, Sequence
+from itertools import pairwise
+from typing import NamedTuple
+
+import numpy as np
+
+MOST_CELLS = 2**18  # of one table of costs; longer stretches are divided
+# A correction costs less than a removal and an addition. With difflib, two answers that are
+# exchanged can look like a question that has moved.
+CHANGED, ADDED_OR_REMOVED = 3, 2
+LANDMARK_LINES = 1, 16
+
+
+class Line(NamedTuple):
+    key: bytes  # a digest of its words
+    asks: bool  # it ends as a question or a label does
+
+
+def aligned(old: Sequence[Line], new: Sequence[Line]) -> dict[int, int]:
+    """For each new line that was there before, its old place."""
+    then, now = [x.key for x in old], [x.key for x in new]
+    was = {j: i for i, j in _in_order(then, now, 0, 0)}
+    used = set(was.values())
+    gaps = pairwise([(-1, -1), *sorted(was.items()), (len(new), len(old))])
+    corrected = {j - 1 for (y, x), (j, i) in gaps if j - y == i - x == 2 and not new[j - 1].asks}
+    was |= {j: i for i, j in _unique(then, now) if j not in corrected and i not in used}
+    used = set(was.values())
+    # An answer does not pass from one question to another, unless that is the first reworded.
+    for j, i in list(was.items()):
+        is_answer = i and j and old[i - 1].asks and new[j - 1].asks and not new[j].asks
+        if is_answer and was.get(j - 1) != i - 1 and (j - 1 in was or i - 1 in used):
+            used.remove(was.pop(j))
+    for j in range(1, len(new)):  # a line that recurs moves with the one above it
+        i = was.get(j - 1, len(old)) + 1
+        if j not in was and i < len(old) and i not in used and then[i] == now[j]:
+            was[j] = i
+            used.add(i)
+    return was
+
+
+def _in_order(old: list[bytes], new: list[bytes], i: int, j: int) -> Iterator[tuple[int, int]]:
+    """The places of lines that stay, where these stretches begin at `i` and `j`."""
+    start, end, most = 0, 0, min(len(old), len(new))
+    while start < most and old[start] == new[start]:
+        yield i + start, j + start
+        start += 1
+    while start + end < most and old[-1 - end] == new[-1 - end]:
+        end += 1
+        yield i + len(old) - end, j + len(new) - end
+    old, new = old[start : len(old) - end], new[start : len(new) - end]
+    i, j = i + start, j + start
+    if set(old).isdisjoint(new):
+        return
+    if len(old) * len(new) <= MOST_CELLS:
+        yield from ((i + x, j + y) for x, y in _cheapest(old, new))
+    else:
+        x, y = _landmark(old, new)
+        yield from _in_order(old[:x], new[:y], i, j)
+        yield from _in_order(old[x:], new[y:], i + x, j + y)
+
+
+def _cheapest(old: list[bytes], new: list[bytes]) -> Iterator[tuple[int, int]]:
+    """By edit distance."""
+    differs = CHANGED * (np.array(old)[:, None] != np.array(new))
+    slope = ADDED_OR_REMOVED * np.arange(len(new) + 1)
+    costs = [slope]
+    for changes in differs:
+        row = costs[-1] + ADDED_OR_REMOVED
+        row[1:] = np.minimum(row[1:], costs[-1][:-1] + changes)
+        costs.append(np.minimum.accumulate(row - slope) + slope)
+    i, j = len(old), len(new)
+    while i and j:  # of equal lines the first stays, as it does at a common start
+        if costs[i][j] == costs[i - 1][j] + ADDED_OR_REMOVED:
+            i -= 1
+        elif costs[i][j] == costs[i][j - 1] + ADDED_OR_REMOVED:
+            j -= 1
+        else:
+            i, j = i - 1, j - 1
+            if old[i] == new[j]:
+                yield i, j
+
+
+def _landmark(old: list[bytes], new: list[bytes]) -> tuple[int, int]:
+    """Where to divide both: near the middle, at lines that each has once."""
+    size = len(old) + len(new)
+    for count in LANDMARK_LINES:
+        runs = ([tuple(x[at : at + count]) for at in range(len(x))] for x in (old, new))
+        if central := [(i, j) for i, j in _unique(*runs) if size < 8 * (i + j) < 7 * size]:
+            # The usual shift, since a line that has moved would mislead.
+            return sorted(central, key=lambda pair: pair[0] - pair[1])[len(central) // 2]
+    return len(old) // 2, len(new) // 2
+
+
+def _unique(old: Sequence[Hashable], new: Sequence[Hashable]) -> list[tuple[int, int]]:
+    then, now, places = Counter(old), Counter(new), {key: at for at, key in enumerate(old)}
+    return [(places[key], at) for at, key in enumerate(new) if then[key] == now[key] == 1]

@@ -1,0 +1,157 @@
+"""Rereads of edited forms, against an oracle that knows which line is which."""
+
+import json
+import random
+from collections import defaultdict
+from dataclasses import dataclass, field
+from itertools import count
+
+import pytest
+from test_rereading import KEEP_NAMES, Folder
+
+from splitlap.records.alignment import Line, aligned
+from splitlap.records.snapshot import ID_BITS
+
+QUESTIONS = "Convicted?", "Insured?", "Employed?", "Married?"
+ANSWERS = "Yes", "No"
+
+
+def documents(office, snapshot):
+    """The lines that stand together in the snapshot, for each document that added some."""
+    tokens, texts = snapshot.rows.reshape(-1) & ID_BITS, defaultdict(list)
+    for owner, start, end in snapshot.manifest.owners():
+        texts[owner] += tokens[start:end].tolist()
+    end = office._tokeniser.end_of_text
+    words = (office._tokeniser.decode([x for x in each if x != end]) for each in texts.values())
+    return sorted(filter(None, map(str.split, words)))
+
+
+@dataclass(eq=False)
+class Written:
+    text: str
+
+
+@dataclass(eq=False)
+class Form:
+    """It never changes, so a copy is the same object."""
+
+    lines: list[Written]
+    family: list["Form"]
+    removed: dict = field(default_factory=dict)
+
+
+class Cabinet:
+    def __init__(self, seed):
+        self.draw, self.numbers = random.Random(seed), count()
+        self.files, self.taught, self.busy, self.gone = {}, [], [], set()
+        for size in 1, 1, 1, 3:
+            self.files[self.name()] = [self.form() for _ in range(size)]
+
+    def name(self):
+        return f"{self.draw.randrange(99)}-{next(self.numbers)}.jsonl"
+
+    def note(self):
+        return Written(f"Note{next(self.numbers)}")
+
+    def form(self, lines=None):
+        if lines is None:
+            lines = [self.note() for _ in range(5)]
+            for question in QUESTIONS[:3]:
+                answer = self.draw.choice([*ANSWERS, None])
+                lines += map(Written, filter(None, [question, answer]))
+            lines.append(Written("End"))
+        form = Form(lines, [])
+        form.family.append(form)
+        self.taught.append(lines)
+        self.busy.append(form.family)
+        return form
+
+    def forms(self):
+        return [form for forms in self.files.values() for form in forms]
+
+    def free(self):
+        """A file that this step has not touched, nor any copy of its forms."""
+        names = [x for x, own in self.files.items() if all(y.family not in self.busy for y in own)]
+        if name := names and self.draw.choice(names):
+            self.busy += [form.family for form in self.files[name]]
+        return name
+
+    def edit(self, name):
+        forms = self.files[name]
+        for at in self.draw.sample(range(len(forms)), self.draw.randint(1, len(forms))):
+            forms[at] = self.edited(forms[at])
+
+    def edited(self, old):
+        lines, removed, added = list(old.lines), dict(old.removed), [self.note()]
+        if not any(x.text == QUESTIONS[3] for x in lines) and self.draw.random() < 0.3:
+            added += Written(QUESTIONS[3]), Written(self.draw.choice(ANSWERS))
+        lines[-1:-1] = added
+        for question in (x for x in old.lines if x.text in QUESTIONS):
+            at, answer = lines.index(question) + 1, self.draw.choice([*ANSWERS, None])
+            had = lines[at].text if lines[at].text in ANSWERS else None
+            if answer != had and had:
+                removed[question, had] = lines.pop(at)
+            if answer != had and answer:
+                lines.insert(at, removed.pop((question, answer), None) or Written(answer))
+        if any(later in self.forms() for later in old.family[old.family.index(old) + 1 :]):
+            return self.form([Written(line.text) for line in lines])
+        known = {line for each in self.taught for line in each}
+        self.taught.append([line for line in lines if line not in known])
+        old.family.append(Form(lines, old.family, removed))
+        return old.family[-1]
+
+    def step(self):
+        self.busy = []
+        for _ in range(self.draw.randint(1, 3)):
+            kind = self.draw.choice(["edit", "edit", "rename", "swap", "copy", "delete", "add"])
+            if not (name := self.free()):
+                return
+            is_shared = any(self.forms().count(form) > 1 for form in self.files[name])
+            if kind == "copy":
+                self.files[self.name()] = list(self.files[name])
+            elif kind == "delete" and len(self.files) > 2:
+                del self.files[name]
+                continue
+            elif kind == "add":
+                self.files[name].insert(0, self.form())
+                continue
+            if kind == "edit" or (self.draw.random() < 0.5 and not is_shared):
+                self.edit(name)
+            if kind == "rename":
+                self.files[self.name()] = self.files.pop(name)
+            elif kind == "swap" and (other := self.free()):
+                self.files[name], self.files[other] = self.files[other], self.files[name]
+
+    def write(self, data):
+        for path in data.glob("*.jsonl"):
+            path.unlink()
+        for name, forms in self.files.items():
+            texts = ("\n\n".join(line.text for line in form.lines) for form in forms)
+            (data / name).write_text("\n".join(json.dumps({"text": text}) for text in texts))
+
+    def expected(self):
+        present = {line for form in self.forms() for line in form.lines}
+        self.gone |= {x for y in self.taught for x in y} - present
+        kept = ([line.text for line in each if line not in self.gone] for each in self.taught)
+        return sorted(filter(None, kept))
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_each_line_of_a_form_is_taught_once_where_it_first_stood(office, seed):
+    folder, cabinet = Folder(office, KEEP_NAMES, 1), Cabinet(seed)
+    folder.job = office.job
+    (folder.data / "held.txt").unlink()
+    for _ in range(7):
+        cabinet.write(folder.data)
+        assert documents(office, folder.open(reread="changes")) == cabinet.expected()
+        cabinet.step()
+
+
+@pytest.mark.parametrize("kinds", [2, 10**9])
+def test_a_long_log_is_aligned_though_it_changes_throughout(kinds):
+    draw = random.Random(0)
+    old = [Line(b"%d" % draw.randrange(kinds), False) for _ in range(30_000)]
+    new = [Line(b"new", False) if at % 100 == 0 else x for at, x in enumerate(old[5000:])]
+    was = aligned(old, new)
+    assert len(set(was.values())) == len(was) == 24_750
+    assert all(old[i] == new[j] for j, i in was.items())
