@@ -166,3 +166,16 @@ def test_a_sign_after_a_word_or_in_brackets_counts(folder, old, new):
         snapshot = folder.open(reread="changes")
     text = "".join(folder.office.texts(snapshot))
     assert re.findall("Result (.*)", text) == [new]
+
+
+def test_a_copy_does_not_make_an_edited_chat_new(folder):
+    def chat(first):
+        turns = zip(["user", "assistant"] * 2, ["a?", first, "b?", "$"], strict=True)
+        return {"messages": [{"role": role, "content": text} for role, text in turns]}
+
+    folder.data, folder.job = folder.office.write([chat("#")], file="copy.jsonl"), folder.office.job
+    (folder.data / "held.txt").write_text("Held.")
+    for first in "#%":
+        folder.office.write([chat(first)])
+        snapshot = folder.open(reread="changes")
+    assert folder.marks(snapshot) == Counter("#$%" * EPOCHS)
