@@ -9,3 +9,5 @@
 **Tests.** `test_files_that_take_each_others_names_keep_their_lines` and `test_a_copy_takes_the_place_of_a_file_that_goes`.
 
 **Cost.** The manifest lists renamed files twice.
+
+**Retest.** The fix left gaps, and [versions](bug-short-lines-had-no-history.md) have replaced its part for prose.

@@ -9,3 +9,5 @@
 **Tests.** `tests/records/pseudonyms/test_corrections.py`.
 
 **Cost.** In the snapshot's manifest, 14 bytes for an answer and 10 for a short line. A short line still stays while another document of its file has it.
+
+**Retest.** The fix left gaps, and [versions](bug-short-lines-had-no-history.md) have replaced its part for prose.

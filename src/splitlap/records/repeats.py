@@ -24,10 +24,11 @@ FEWEST_ENTRIES = 4  # fewer wrapped lines may all begin with a capital by chance
 # With the signs that change what a figure says, and symbols such as a form's ticks.
 WORD_OR_SIGN = re.compile(
     r"\w+(?:(?<=\d)[.,]\d\w*)*|(?<!\w)[-\u2013\u2212](?=[$£€¥]?\d)|[<>](?==?\s*[$£€¥]?\d)"
-    r"|(?<=\w)[-\u2013\u2212](?!\n?\w)|\((?=[$£€¥]?\d[\d.,]*\))|(?<=[(\[])[•·*](?=[)\]])"
+    r"|(?<=\w)[-\u2013\u2212](?!\w)|\((?=[$£€¥]?\d[\d.,]*\))|(?<=[(\[])[•·*](?=[)\]])"
     r"|[$%+=£-¥°±\xd7÷\u20a0-\u2bff\ue000-\uf8ff\U0001f000-\U0001faff]"
 )
 WORD = re.compile(r"\w+")
+HYPHENATED = re.compile(r"(?<=\w)-\n(?=[> ]*[a-z])")  # and so no minus
 QUOTED = re.compile(r"^[> ]+", re.M)
 ASKS = re.compile(r"[?:][*_>\s]*\Z")
 KEY_BYTES = 8
@@ -134,7 +135,8 @@ def _passages(text: str) -> Iterator[tuple[Piece, list[Part]]]:
 
     def part(words: str, is_wrapped: bool = False) -> Part:
         """Case, wrapping, other punctuation and the marks of a quotation make no difference."""
-        plain = " ".join(WORD_OR_SIGN.findall(QUOTED.sub("", words.casefold())))
+        unquoted = QUOTED.sub("", HYPHENATED.sub("\n", words))
+        plain = " ".join(WORD_OR_SIGN.findall(unquoted.casefold()))
         is_short = len(" ".join(WORD.findall(plain))) < FEWEST_CHARACTERS
         key, may_recur = f"\n{plain}".encode(), is_short or is_wrapped
         digest = hashlib.sha256(key).digest()

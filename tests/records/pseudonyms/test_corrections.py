@@ -179,3 +179,10 @@ def test_a_copy_does_not_make_an_edited_chat_new(folder):
         folder.office.write([chat(first)])
         snapshot = folder.open(reread="changes")
     assert folder.marks(snapshot) == Counter("#$%" * EPOCHS)
+
+
+def test_a_minus_that_ends_a_line_counts_and_a_hyphen_does_not():
+    repeats, text = Repeats(), "The test that we ordered for her on Monday shows O{}\nNext week."
+    assert all(any(repeats.new_lines(text.format(sign))) for sign in ["", "-"])
+    text = "The landlord of that house is a well-{}known man in the town."
+    assert [any(repeats.new_lines(text.format(x))) for x in ["", "\n"]] == [True, False]
