@@ -34,7 +34,7 @@ def cluster(tmp_path, monkeypatch):
 
 @pytest.fixture
 def watch(cluster):
-    return Watch(open_server(Path("s0.invite")), Path("s0"))
+    return Watch(open_server(Path("s0.invite")), Path("s0").absolute())
 
 
 @pytest.fixture
