@@ -7,7 +7,9 @@
 **Still open.**
 
 - A second hour, at 516f320 with all nodes on one core, missed the aim too, at 4.1%. It had 2,170 trips, 13 rollbacks, up to 66 of 70 MiB held, and a clean audit. One lasting server rose from 580 to 604 MiB in minute 24, and the other from 583 to 593 in minute 32. Neither grew afterwards.
-- In the first run of an hour, a server grew by 3.5% after minute 20, in one step, against an aim of 3%. It is in the README's known issues. No quick test can show it: the step came in one of two servers, after 22 minutes, and nothing known sets it off. Left to try: a run of several hours with busy servers, and tcmalloc.
+- In the first run of an hour, a server grew by 3.5% after minute 20, in one step, against an aim of 3%. It is in the README's known issues. The step came in one of two servers, after 22 minutes.
+  `test_the_heap_stops_growing_under_a_steady_load_of_tensors`, which is expected to fail, shows such steps under the server's allocator settings. The same 32 blocks are freed and allocated in random orders, and a rare order leaves no hole that fits.
+  In two trials, 30 and 38 of 64 heaps grew by 3% or more after the first third, by up to 17%. That this caused the servers' steps is a guess. Left to try: a run of several hours with busy servers, and tcmalloc.
 - `server.memory_mib` leaves out the checkpoints that a server holds (`test_a_servers_budget_covers_the_checkpoint_that_it_holds`). No fix keeps released jobs working. The key is documented as the
   budget for what offices send and are sent, and jobs set it by that. Taking the checkpoints off it would refuse every job whose checkpoints are larger than
   it: with `adapter = "full"`, the weights alone of 1.3B parameters are 5.2 GB, against a default of 4,096 MiB. A server cannot hold less either, since it keeps the committed checkpoint and the open one so

@@ -5,30 +5,36 @@ The study's earlier 44% came from links of under 1 Mbit/s, whose queue of 32 pac
 
 **Cause.** BBR keeps up to two round trips' worth in flight and ignores loss. A queue of one round trip or less then overflows all the time, and cubic takes each loss as a reason to give way.
 
-**Fix** (`wire/sharing.py`). For a minute after its full link has lost 3% of its packets, an office lowers its socket's pace while a queue stands, down to half of its best rate. It rises again when there is none.
+**Fix** (`wire/sharing.py`). After its full link has lost 3% of its packets, an office gives way for a spell of 60 s. It halves its pace for 2 s, which empties the queue and shows the round trip without one.
+Then it lowers its pace while a queue stands above that, down to half of its best rate, and rises when there is none. It stops giving way if loss stays steady at half, since whoever fills the link then ignores loss too.
+Every spell ends with at least 15 s uncapped, and more while the best rate still grows.
 
-**Tests.** `tests/wire/test_sharing.py`, on a model of the link, and on a real socket for the kernel's figures.
+**Tests.** `tests/wire/test_sharing.py`, on a model of the link, and on a real socket for the kernel's figures. Four cases fail under the second rule below: jitter, two changes of route, and a crowd.
 
-A real office (pythia-14m, fp32, 5 Mbit/s, 100 ms, the packet shaper) left a cubic upload 4, 3 and 4% in three spans of 20 s, and now leaves it 34, 45 and 46%. Both audits were clean.
-The study at 20 Mbit/s with 2 MiB tensors, one run of 25 to 90 s for each cell, in percent of the link:
+A real office (pythia-14m, fp32, 5 Mbit/s, 100 ms, the packet shaper) left a cubic upload 4, 3 and 4% in three spans of 20 s, and now leaves it 36, 46 and 44%. Both audits were clean.
+Over two minutes, with the uncapped times, another real office left one 47% and 42% in two runs. A bare socket under the same rule left 40% at 20 Mbit/s and 80 ms, and 40% at 10 Mbit/s and 20 ms.
 
-| round trip, queue in round trips, loss | the office alone: before, now | a cubic upload beside it: before, now |
-|---|---|---|
-| 80 ms, 1, none | 100, 96 | 2, 48 |
-| 80 ms, 0.15, none | 100, 96 | 2, 40 |
-| 80 ms, 4, none | 96, 96 | 54, 66 |
-| 150 ms, 0.5, none | | 2, 46 |
-| 250 ms, 1, none | 89, 91 | 12, 36 |
-| 250 ms, 0.15, none | 94, 90 | 1, **15** |
-| 80 ms, 1, 0.5% | | 4, **9** |
-| 80 ms, 1, 1% | 94, 94 | |
-| 250 ms, 1, 1% | 94, 91 | |
+**What failed.**
 
-The two low figures are where cubic is poor by itself: it grows slowly on a long link with a short queue, and random loss holds it down. A BBR upload got 43 and 55%, and now gets 51 and 63%.
+- The first rule acted from the first overflow, and on one reading of the queue. It took BBR's start-up for the link's rate, and the server's bursts for a rival. An office kept 74% of its link alone, and 31% beside a rival.
+- The second had no spells, and measured the queue from the kernel's least round trip. The independent test of links found two regressions. A capped office could never show a better rate, so it stayed at half of an old one. And jitter or a longer route looked like a queue that never drained.
+- Spells with 8 s between them were too short to find the link's rate beside an upload: the office stayed at 31%.
+- Counting lost packets, rather than lossy looks, took one burst for steady loss. The upload was starved for the rest of the spell in two of four traced runs.
 
-**What failed.** The first rule acted from the first overflow, and on one reading of the queue. It took BBR's start-up for the link's rate, and the server's bursts for a rival. An office kept 74% of its link alone, and 31% beside a rival.
+That test's cases, with a real office and server in two namespaces, in Mbit/s sent once settled. One run of 140 s each for "now":
 
-**Cost.** An office that fills its link alone loses up to 4%. With tensors as large in both directions, as under `bf16` and `fp32`, three links gave -7 to +5%, and the real office above made 26 trips in 15 s where it had made 30.
-Beside an upload it runs at about half speed. Small tensors were unchanged: 56.4 trips a second on `wire`'s links both times, and 79.4 against 78.6 on `links`'. With that study's cores overloaded it was 133 against 140.
+| | no rule | the second rule | now |
+|---|---|---|---|
+| Alone, 1% loss; 1 Mbit/s and 80 ms become 20 Mbit/s and 200 ms | 16.4 | 0.5 | 16.4, after 50 s at 0.5 and 10 s of rising |
+| 10 Mbit/s; seven of eight BBR uploads end | 4.9 | 0.7 to 3.1 | 4.7, after 50 s at about 8 |
+| Alone, 5 Mbit/s, 1% loss, up to 60 ms of jitter | 4.8 | 2.6 to 4.5 | 4.6 |
+| Alone, 5 Mbit/s, 1% loss; 80 ms become 200 ms | 4.8 | 2.6 | 4.7, after 45 s at 2.8 and a later 10 s at 3.2 |
+
+Before the last change, to how steady loss is counted, an office alone sent 4.8 on 5 Mbit/s with 1% loss, as with no rule. On 0.5 Mbit/s it sent 0.45 and 0.42, against 0.48 with no rule and 0.34 and 0.37 under the second.
+
+**Cost.** An office that fills its link alone loses up to 4%, and up to 12% at 0.5 Mbit/s. The first real office above made 27 trips in 15 s where it had made 30. Beside an upload it runs at about half speed.
+A route that lengthens during a spell holds the office at half of its old rate until the spell ends. The upload gets a tenth to a third of the link between spells.
+An office that has only ever shared its link with a BBR upload gives way more than it need: a bare socket sent 1.7 of 5 Mbit/s, against 2.3 with no rule.
 
 **Limits.** The best rate is that of the whole connection, so an office leaves less on a link that has since become slower. Only shaped links were measured.
+Under the second rule a cubic upload got only 15% at 250 ms with a short queue, and 9% with 0.5% loss, where cubic is poor by itself. Those links, and small tensors, were not measured again.
