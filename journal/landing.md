@@ -55,6 +55,9 @@ That is no measurable cost. Both commits derive the same settings for this job, 
 | 516f320 | 7,286, 8,039, 8,185; 3.589 to 3.591 | 3,040, 3,369, 3,278; 4.168 to 4.176 |
 | d4653f2 | 8,221, 8,412, 8,597; 3.589 to 3.591 | 2,785, 2,580, 2,728; 4.170 to 4.181 |
 
+With 400 offices, 16 one-core servers and the built-in model on shaped links, 516f320 trained 44,264, 45,681 and 44,525 tokens a second, and a4bbaf9 43,671, 46,178 and 44,329.
+All six jobs saved all 25,280 micro-batches with no rollback, and their exports scored alike in stock `transformers` (0.521 to 0.535).
+
 **Prose against the release,** by the independent test of the model, at 3c78b36, one run each in stock `transformers`: a gain of 0.255 with 16 offices and 0.252 with 100, where the release had 0.155 and 0.132, and plain LoRA 0.199.
 
 **The upgrade.** `tests/system/test_system_upgrade.py` has the release's own programs leave a run and a cluster half done. This code finishes, audits and exports both.

@@ -37,7 +37,7 @@ def write_model(folder, family, shard_size="1GB", dtype=torch.float32, **setting
     settings = SIZES | FAMILIES.get(family, {}) | settings
     tokens = {"vocab_size": VOCABULARY, "bos_token_id": 0, "eos_token_id": 0, "pad_token_id": 0}
     torch.manual_seed(0)
-    model = AutoModelForCausalLM.from_config(AutoConfig.for_model(family, **tokens, **settings))
+    model = AutoModelForCausalLM.from_config(AutoConfig.for_model(family, **tokens | settings))
     with torch.no_grad():
         for parameter in model.parameters():  # so that no bias is zero and no norm is one
             parameter += 0.1 * torch.randn_like(parameter)

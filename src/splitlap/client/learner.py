@@ -101,7 +101,7 @@ class Learner:
 
     def time_a_trip(self) -> None:
         """On made-up tokens, so that even the first real one has a usual time."""
-        tokens, began = made_up_tokens(self.job), time.monotonic()
+        tokens, began = made_up_tokens(self.job, self.block), time.monotonic()
         activation, tape = self.block.forward(self.weights, tokens, torch.zeros_like(tokens).bool())
         began += self._note_time(c.Forward, began)
         self.block.answer(activation, tokens, False)

@@ -45,7 +45,7 @@ def usual_seconds(work: Callable[[], object]) -> float:
 def try_block(block: ClientBlock, job: Job, draft: bool = False) -> Trial:
     learnt = Learnt(block.layout, job)
     codec, optimizer = Codec(job, block.width), OwnSteps(job, learnt.layout.size)
-    tokens, weights = made_up_tokens(job), torch.full((block.layout.size,), 1e-3)
+    tokens, weights = made_up_tokens(job, block), torch.full((block.layout.size,), 1e-3)
     window = [block.forward(weights, tokens) for _ in range(job.train.most_in_flight)]
     activation = window[0][0]
     kind = output_kind(draft)

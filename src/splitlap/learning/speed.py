@@ -12,18 +12,18 @@ from splitlap.learning.blocks import ClientBlock
 from splitlap.profiles import Speed
 
 TRIALS = 4  # the quickest counts, since the first warms up and others may share the machine
-COMMON_TOKENS = 200  # every vocabulary has these
 
 
-def made_up_tokens(job: Job) -> torch.Tensor:
+def made_up_tokens(job: Job, block: ClientBlock) -> torch.Tensor:
     shape = (job.train.micro_batch, job.train.sequence_length)
-    return torch.randint(COMMON_TOKENS, shape, generator=torch.Generator().manual_seed(0))
+    return torch.randint(block.vocabulary, shape, generator=torch.Generator().manual_seed(0))
 
 
 def measure_speed(folder: Path, job: Job) -> Speed:
     """`job` is not resolved yet, so its block has one layer."""
     layer_weights = sum(each.numel() for each in Base(folder, job).layers[0].parameters())
-    block, tokens = ClientBlock(folder, job), made_up_tokens(job)
+    block = ClientBlock(folder, job)
+    tokens = made_up_tokens(job, block)
     weights, layer, fixed = torch.full((block.layout.size,), 1e-3), [], []
     for _ in range(TRIALS):
         began = time.perf_counter()

@@ -67,7 +67,8 @@ class Bench:
         """`job` is resolved."""
         use_cores(office_cores)
         client_weights, weights = initial_weights(model, job)
-        block, tokens = ClientBlock(model, job), made_up_tokens(job)
+        block = ClientBlock(model, job)
+        tokens = made_up_tokens(job, block)
         activation = block.forward(client_weights, tokens)[0]
         gradient = block.loss(activation, tokens)[1]
         sizes = Sizes(job, block.width, self._device)
