@@ -6,6 +6,7 @@ import subprocess
 import sys
 
 import pytest
+from whole_job import MANY_IN_FLIGHT
 
 from splitlap.cli.main import main
 from splitlap.operator.audit.folder import audit_folder
@@ -17,9 +18,9 @@ JOBS = {
     "K = 1": ["train.max_staleness=1"],
     "K = 2": ["train.max_staleness=2"],
     "K = 10": ["train.epochs=2", "train.max_staleness=10"],
-    "precondition": ["train.correction=precondition"],
-    "none": ["train.correction=none", "wire.codec=bf16"],
-    "full": ["model.adapter=full"],
+    "precondition": ["train.correction=precondition", MANY_IN_FLIGHT],
+    "none": ["train.correction=none", "wire.codec=bf16", MANY_IN_FLIGHT],
+    "full": ["model.adapter=full", MANY_IN_FLIGHT],
 }
 
 
@@ -46,7 +47,7 @@ def test_a_sync_job_on_uneven_links_drops_nothing(lab, window):
 
 def test_a_full_server_refuses_and_loses_nothing(lab):
     lab.write_notes(offices=4, notes=6)
-    summary = lab.complete(lab.job("local.servers=1", "server.memory_mib=0.02"))
+    summary = lab.complete(lab.job("local.servers=1", "server.memory_mib=0.02", MANY_IN_FLIGHT))
     assert summary.refused > 0
     assert 0 < summary.peak_held_bytes <= 0.02 * 2**20
     assert {line["reason"] for line in lab.events("*", "drop")} <= {"stale"}

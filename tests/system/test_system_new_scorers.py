@@ -40,9 +40,13 @@ def with_a_reread_after_each_score(words):
 
 def test_offices_score_the_kept_best_again_after_a_reread(lab):
     lab.write_notes(offices=1, notes=8)
-    job = lab.job("train.epochs=3", "local.servers=2", "checkpoint.every_seconds=1000")
+    settings = "train.epochs=5", "train.schedule=constant", "checkpoint.every_seconds=1000"
+    job = lab.job(*settings, "local.servers=2")
     summary = lab.complete(job, entry=f"{__name__}:with_a_reread_after_each_score")
-    number, loss = (lab.folder / "rescored").read_text().split()[:2]
-    (before,) = (each.loss for each in summary.losses if each.checkpoint == int(number))
-    assert float(loss) == pytest.approx(before, abs=0.01)  # held-out tensors are rounded at random
-    assert all(abs(x.loss - before) > 0.03 for x in summary.losses if x.checkpoint != int(number))
+    curve = {point.checkpoint: point.loss for point in summary.losses}
+    lines = map(str.split, (lab.folder / "rescored").read_text().splitlines())
+    rescored = {int(number): float(loss) for number, loss in lines}
+    # Held-out tensors are rounded at random.
+    assert rescored == pytest.approx({number: curve[number] for number in rescored}, abs=0.01)
+    # A slow score can put two checkpoints close together, and those could be taken for each other.
+    assert any(all(abs(curve[x] - curve[y]) > 0.03 for y in curve if y != x) for x in rescored)

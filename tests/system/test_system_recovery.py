@@ -12,7 +12,7 @@ import msgspec
 import psutil
 import pytest
 import torch
-from whole_job import NODE_ENTRY
+from whole_job import MANY_IN_FLIGHT, NODE_ENTRY
 
 from splitlap.errors import UserError
 from splitlap.operator.audit.folder import audit_folder
@@ -161,7 +161,7 @@ def test_a_job_that_diverges_stops_at_its_best_checkpoint(lab, rate, optimizer):
     model = exported.read_bytes()
 
     wild = ["train.epochs=2", f"train.learning_rate={rate}", "checkpoint.every_versions=5"]
-    summary = lab.run(lab.job(*wild, "train.schedule=constant"))
+    summary = lab.run(lab.job(*wild, "train.schedule=constant", MANY_IN_FLIGHT))
     assert (summary.ending, summary.succeeded) == ("diverged", False)
     assert str(good.checkpoint) in summary.notice
     assert summary.checkpoint == good.checkpoint

@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 from altered_nodes import DEAF, OFFENCES
+from whole_job import MANY_IN_FLIGHT
 
 from splitlap.errors import UserError
 from splitlap.lab.faults import injector
@@ -31,8 +32,8 @@ def test_rogues_on_real_sockets_harm_only_themselves(lab):
     for seed, name in enumerate(rogues):
         write_case_notes(lab.folder / name, offices=1, notes=2, seed=seed)
         (lab.folder / name / "client-0").rename(lab.data / name)
-    job = lab.job("wire.codec=fp32", "clients.patience_seconds=5", "train.learning_rate=2e-3")
-    summary = lab.complete(job, entry="altered_nodes:with_rogues")
+    settings = "wire.codec=fp32", "clients.patience_seconds=5", "train.learning_rate=2e-3"
+    summary = lab.complete(lab.job(*settings, MANY_IN_FLIGHT), entry="altered_nodes:with_rogues")
 
     assert all((lab.out / "nodes" / name / "offended").exists() for name in rogues)
     expelled = {line["client"]: line["reason"] for line in lab.events("server-*", "expel")}
@@ -104,7 +105,7 @@ def test_of_offices_with_short_answers_only_the_one_with_wrong_labels_is_named(l
         (folder := lab.data / f"client-{office}").mkdir(parents=True)
         pairs = ({"prompt": f"{office}-{n}?", "completion": "no"} for n in range(30))
         (folder / "pairs.jsonl").write_text("\n".join(map(json.dumps, pairs)))
-    job = lab.job("train.sequence_length=32")
+    job = lab.job("train.sequence_length=32", MANY_IN_FLIGHT)
     assert lab.run(job, entry="altered_nodes:with_shifted_labels").ending == "incomplete"
     offices = read_status(lab.out).clients
     assert {each.name: each.fault for each in offices if each.fault} == {"client-1": SURPRISE}

@@ -74,10 +74,15 @@ def test_offices_that_return_late_do_not_hide_a_ruin(lab):
     assert (summary.ending, summary.checkpoint) == ("diverged", good.checkpoint)
 
 
-@pytest.mark.parametrize("rate", [5, 100])
-def test_a_blow_up_that_a_falling_rate_mends_in_part_is_not_what_is_handed_over(lab, rate):
+# None of these has a fixed ending. SOAP at 100 or less does not blow up at all.
+@pytest.mark.parametrize(
+    ("optimizer", "rate"), [("soap", 1e3), ("soap", 1e4), ("soap", 1e5), ("adam", 5)]
+)
+def test_a_blow_up_that_a_falling_rate_mends_in_part_is_not_what_is_handed_over(
+    lab, optimizer, rate
+):
     lab.write_notes(offices=3, notes=6)
-    good = lab.complete(lab.job("train.learning_rate=1e-2", "train.optimizer=soap"))
+    good = lab.complete(lab.job("train.learning_rate=1e-2", f"train.optimizer={optimizer}"))
     (exported,) = (lab.out / "model").glob("*.safetensors")
     model = exported.read_bytes()
 

@@ -11,6 +11,7 @@ from splitlap.storage.events import read_events
 
 NODE_ENTRY = "splitlap.cli.main:main"
 SETTINGS = ["train.sequence_length=64", "local.shaper=none", "local.pseudonymise=false"]
+MANY_IN_FLIGHT = "train.window=6"  # a job as short as these derives 2 or 3
 
 
 class BorrowedLauncher:
