@@ -13,9 +13,11 @@ ever compared with its own earlier one.
 5. A model forgets offices while others train. So a rise ends a job early only if those who see it
    have kept up with the rest since the best.
 6. Too few to end a job can still have the best handed over, unless that gives up others' work.
+7. Whatever becomes of the best, one that most chose or an ending handed over is held until most
+   find a later one no worse. Losing scores frees none, and lowers no bar.
 """
 
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 from math import sqrt
 from statistics import median_high, median_low
 from typing import NamedTuple, TypeVar
@@ -72,6 +74,16 @@ class Candidate(Struct, frozen=True):
     def without(self, clients: set[str]) -> "Candidate":
         return replace(self, scores=_but(self.scores, clients))
 
+    def beats(self, before: "Candidate", voters: int) -> bool:
+        """Most of the job finds this later one no worse."""
+        compared = self.compared_with(before)
+        content = compared.without(self.worse_for(before, 0))
+        is_most = content.speaks_for(voters) and 2 * len(content.scores) > len(compared.scores)
+        return before.number < self.number and is_most
+
+    def compared_with(self, before: "Candidate") -> "Candidate":
+        return self.without(self.scores.keys() - before.scores.keys())
+
     def worse_for(self, before: "Candidate", nats: float) -> set[str]:
         both = before.scores.keys() & self.scores.keys()
         return {x for x in both if self.scores[x].mean - before.scores[x].mean > nats}
@@ -120,6 +132,8 @@ class History(Struct, frozen=True):
     best_added: int = 0
     best_lacks: tuple[str, ...] = ()  # its scorers whose held-out text has changed since
     rival: Candidate | None = None
+    held: tuple[Candidate, ...] = ()
+    is_unchecked: bool = False  # too few could compare the latest with the best, or a held one
     latest_checkpoint: int = -1
     points: tuple[LossPoint, ...] = ()
     gathered: Gathered = Gathered()
@@ -148,16 +162,68 @@ class History(Struct, frozen=True):
 
     @property
     def to_keep(self) -> set[int]:
-        return {self.best_checkpoint, *([self.rival.number] if self.rival else [])}
+        return {self.best_checkpoint, *(each.number for each in self._others)}
+
+    @property
+    def _others(self) -> tuple[Candidate, ...]:
+        return (*self.held, self.rival) if self.rival else self.held
+
+    def _with_others(self, change: Callable[[Candidate], Candidate]) -> "History":
+        held = tuple(map(change, self.held))
+        return replace(self, rival=self.rival and change(self.rival), held=held)
+
+    def _holding(self, one: Candidate) -> "History":
+        others = (each for each in self.held if each.number != one.number)
+        return replace(self, held=(*others, one)) if one.number else self
+
+    def handing_over(self, number: int, last: Candidate) -> "History":
+        """`number` is the best or the last. Without scoring, nothing could ever free it."""
+        if not (number and self.points and self.batches):
+            return self
+        is_best = number == self.best_checkpoint
+        return self._holding(self._best if is_best else self._with_latest(last))
+
+    def _holding_best(self, voters: int) -> "History":
+        """It may have had none to beat, or be from a release that held none."""
+        lost = dict.fromkeys(self.best_lacks, Sums(0, 1))
+        is_chosen = Candidate(0, scores=lost | self.best).speaks_for(voters)
+        return self._holding(self._best) if is_chosen and not self.held else self
+
+    def _judged_and_held(self, scored: Candidate, voters: int) -> "History":
+        """Enforces rule 7: only here is a held checkpoint freed."""
+        history, best = self._holding_best(voters), self._best
+        if scored.number == best.number:
+            scored = replace(scored, scores=best.scores | scored.scores)
+        new = replace(scored, scores=_sane(scored.scores), left={})
+        held = [x.joined_by(new) if x.number == new.number else x for x in history.held]
+        is_chosen = any(scored.beats(each, voters) for each in (best, *held))
+        history = history._with_best_of(held, scored, voters)._judged(scored, voters)
+        history = replace(history, held=tuple(x for x in held if not scored.beats(x, voters)))
+        history = history._holding(new) if is_chosen else history._holding_best(voters)
+        earlier = (x for x in (history._best, *history.held) if 0 < x.number < new.number)
+        return replace(history, is_unchecked=not all(_rise(x, scored, voters) for x in earlier))
+
+    def _with_best_of(self, held: list[Candidate], scored: Candidate, voters: int) -> "History":
+        """A held checkpoint is the best again if this one falls further short of it."""
+        best = self._best
+        most = _rise(scored if scored.number == best.number else best, scored, voters)
+        if most is None:
+            return self
+        for each in held:
+            rise = _rise(each, scored, voters) if each.number < scored.number else None
+            if rise and each.number != self.best_checkpoint and rise.nats > max(0, most.nats):
+                best, most = each, rise
+        rival = None if self.rival and self.rival.number == best.number else self.rival
+        return replace(self.with_best(best), rival=rival)
 
     def among(self, kept: Iterable[int], start: Candidate) -> "History":
         """A recovery may lack the best. Then `start` takes its place, and is scored again."""
         kept = {0, *kept}
         rival = self.rival if self.rival and self.rival.number in kept else None
+        history = replace(self, rival=rival, held=tuple(x for x in self.held if x.number in kept))
         if self.best_checkpoint in kept:
-            return replace(self, rival=rival)
-        history = self.with_best(start)._undoubted()
-        return replace(history, rival=rival, rise=0, latest_checkpoint=-1)
+            return history
+        return replace(history.with_best(start)._undoubted(), rise=0, latest_checkpoint=-1)
 
     def _undoubted(self) -> "History":
         return replace(self, doubt=0, heeds_doubt=False)
@@ -166,14 +232,13 @@ class History(Struct, frozen=True):
         """Its held-out text may have changed, so no later score can be set against these."""
         gone, had_scored = {client}, bool(self.best_checkpoint and client in self.best)
         return replace(
-            self,
+            self._with_others(lambda each: each.without(gone)),
             best_lacks=self.best_lacks + (client,) * had_scored,
             first=_but(self.first, gone),
             latest=_but(self.latest, gone),
             best=_but(self.best, gone),
             texts=_but(self.texts, gone),
             ratios=_but(self.ratios, gone),
-            rival=self.rival and self.rival.without(gone),
             gathered=replace(self.gathered, scores=_but(self.gathered.scores, gone)),
         )
 
@@ -202,22 +267,26 @@ class History(Struct, frozen=True):
             if is_scorable and _rise(kept, scored, voters) is None:
                 lacking[kept.number] = scored.scores.keys() - kept.scores.keys()
         if scored.speaks_for(voters):
+            for kept in (history._best, *history.held):
+                is_compared = scored.compared_with(kept).speaks_for(voters)
+                if 0 < kept.number < scored.number and not is_compared:
+                    lacking[kept.number] = scored.scores.keys() - kept.scores.keys()
             return lacking
         # Groups that never meet must not make one group's best look like the whole job's.
         best, offices = history._best, lacking.get(history.best_checkpoint, set())
         is_unknown = best.speaks_for(voters) and 2 * len(offices) > len(scored.scores)
-        return {best.number: offices if is_unknown else offices & set(self.best_lacks)}
+        return {best.number: offices if is_unknown else offices & set(history.best_lacks)}
 
     def with_kept(self, number: int, scores: Scores) -> "History":
-        """More scores of the best, the rival or the base."""
+        """More scores of the base, or of a checkpoint that is kept."""
         history, more = self._on_same_text(scores), Candidate(number, scores=_sane(scores))
         if (level := self.loss_of(number)) is not None:
             history = replace(history, ratios=_ratios(more.scores, level) | history.ratios)
         if not number:
             return history.with_first(scores)
-        if history.rival and history.rival.number == number:
-            return replace(history, rival=history.rival.joined_by(more))
-        return history.with_best(history._best.joined_by(more))
+        history = history._with_others(lambda x: x.joined_by(more) if x.number == number else x)
+        is_best = number == history.best_checkpoint
+        return history.with_best(history._best.joined_by(more)) if is_best else history
 
     def _with_latest(self, scored: Candidate) -> Candidate:
         earlier = self.latest if scored.number == self.latest_checkpoint else {}
@@ -240,12 +309,13 @@ class History(Struct, frozen=True):
             latest={},
             latest_checkpoint=scored.number,
             latest_is_open=is_open,
+            is_unchecked=False,
             gathered=Gathered(),
         )
         if not scored.scores:
             return history
         history = history._undoubted()._on_same_text(scored.scores)
-        history = history._against_base()._judged(scored, voters)
+        history = history._against_base()._judged_and_held(scored, voters)
         scores = _reported(scored.scores)
         points, loss = self.points, history._on_curve(scores)
         if loss is not None:
@@ -258,6 +328,7 @@ class History(Struct, frozen=True):
             history,
             first=history.first if self.points else _sane(scores),
             latest=scores,
+            latest_is_open=is_open or history.is_unchecked,
             points=points,
             ratios=history.ratios | _ratios(placed, points[-1].loss),
         )
@@ -274,11 +345,12 @@ class History(Struct, frozen=True):
         """Another number of tokens is other text, as after a change of `held_out_batches`."""
         rival = self.rival
         gone = _differing((rival.scores if rival else {}) | self.best, scores)
+        lost = sorted(gone & self.best.keys()) if self.best_checkpoint else []
         return replace(
-            self,
+            self._with_others(lambda each: each.without(_differing(each.scores, scores))),
+            best_lacks=(*self.best_lacks, *lost),
             first=_but(self.first, _differing(self.first, scores)),
             best=_but(self.best, gone),
-            rival=rival and rival.without(gone),
             ratios=_but(self.ratios, gone),
         )
 
@@ -307,23 +379,25 @@ class History(Struct, frozen=True):
         history, rise = self, _rise(best, scored, voters)
         over_rival = _rise(rival, scored, voters) if rival and rival.number < new.number else None
         if rival and over_rival and (rise is None or over_rival > rise):
-            history, best, rival = self.with_best(rival), rival, best
-            rise, over_rival = over_rival, rise
+            # Uncompared, only a few's choice gives way, and only to one that beats this one.
+            is_ruin = over_rival.nats > max(DIVERGED_NATS, 2 * over_rival.chance)
+            is_held = any(each.number == best.number for each in self.held)
+            goes_back = is_ruin or (rival.number < best.number and over_rival.nats > 0)
+            if rise or not best.number or (goes_back and not is_held):
+                history, best, rival = self.with_best(rival), rival, best
+                rise, over_rival = over_rival, rise
+            elif is_ruin:
+                rise = over_rival
         if rise is None and self.began_untrained:
             # Offices that came after the best can still compare with no training at all.
             base = _rise(Candidate(0, scores=self.first), scored, voters)
-            is_ruin = median_low(_rises(best.scores, scored.scores) or [0]) > DIVERGED_NATS
-            if (
-                base
-                and base.nats <= 0
-                and not (best.number and (is_ruin or best.speaks_for(voters)))
-            ):
+            if base and base.nats <= 0 and not best.number:
                 return replace(history.with_best(new), rival=best, judged=new.number, rise=0)
             rise = base if base and base.nats > 0 else None
 
         is_unbeaten = rival is not None and 0 < rival.number < best.number
         rises = _rises(best.scores, scored.scores)
-        can_tell = len(rises) >= _most_of(min(len(best.scores), voters))
+        can_tell = len(rises) >= _most_of(min(len(best.scores) + len(history.best_lacks), voters))
         is_no_worse = can_tell and median_high(rises) <= 0
         if is_no_worse and (rise is None or rise.nats <= 0):
             if not new.speaks_for(voters):
@@ -338,6 +412,8 @@ class History(Struct, frozen=True):
         if rival and rival.number == new.number:
             rival = rival.joined_by(new)
         elif rival is None or (len(new.scores) > len(rival.scores) and not is_unbeaten):
+            rival = new
+        elif over_rival and over_rival.nats <= 0:
             rival = new
         doubt = median_low(rises or [0])
         heeds = (

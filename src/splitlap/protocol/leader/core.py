@@ -369,8 +369,7 @@ class Leader(Core):
         patience = self._gather_seconds if is_void else self._patience
         returning = self.now - self._began_at < patience
         away = self.measures.roster - self.directory.owners.keys() - self.directory.suspects.keys()
-        scored = self.history.gathered_for(self.measures.record.trained)
-        return returning and bool(away - scored.keys())
+        return returning and bool(away and away - self.evaluator.owing_nothing())
 
     def _send_plan(self, admitting: bool, collecting: bool) -> None:
         gap, measures, now = PLAN_GAP_SECONDS * len(self.servers), self.measures, self.now
@@ -478,12 +477,16 @@ class Leader(Core):
         goes_on = ending == "regroup" and not self._start_unscored
         wait = self.evaluator.seconds_to_spare(self.now) if goes_on else 0
         last, history = self.measures.record.number, self.history
+        candidate = self.measures.record.candidate
         if ending == "diverged":
             best = history.best_checkpoint
+            history = history.handing_over(best, candidate)
             self.emit(Finish(ending, history.back_at_best(), best, best))
         else:
             weights = self.measures.record.weights_from
             preferred = 0 if history.has_no_model(weights) else history.better_than(weights) or last
+            if ending != "regroup":
+                history = history.handing_over(preferred, candidate)
             self.emit(Finish(ending, history, last, preferred, wait))
 
     def _broadcast(self, message: Message) -> None:

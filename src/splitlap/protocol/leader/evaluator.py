@@ -145,6 +145,14 @@ class Evaluator:
         can_score = self.history.batches and self._present() and not self._has_retried_base
         return is_unscored and bool(newest.trained and can_score)
 
+    def owing_nothing(self) -> set[str]:
+        """Who has scored the newest checkpoint, and all that it must be compared with."""
+        scored = self._gathered(self.measures.record)
+        return set(scored.scores).difference(*self.history.lacking(scored, self._voters()).values())
+
+    def _gathered(self, record: Record) -> Candidate:
+        return Candidate(record.trained, scores=self.history.gathered_for(record.trained))
+
     def _present(self) -> set[str]:
         """The offices that can score now."""
         return self.directory.scorers & self.directory.owners.keys()
@@ -219,8 +227,7 @@ class Evaluator:
 
     def _scores_kept(self, record: Record, now: float) -> bool:
         """Whether the verdict waits for scores of a kept checkpoint. It asks for them."""
-        scored = Candidate(record.trained, scores=self.history.gathered_for(record.trained))
-        for kept, lacking in self.history.lacking(scored, self._voters()).items():
+        for kept, lacking in self.history.lacking(self._gathered(record), self._voters()).items():
             lacking = {each for each in lacking if self._kept_tries[kept, each] < MOST_TRIES}
             if here := sorted(lacking & self._present()):
                 self._kept, self._awaited, self._outdated = kept, set(self.servers), set()

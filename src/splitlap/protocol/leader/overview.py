@@ -168,8 +168,15 @@ def _shortfall(leader: Leader) -> str:
     scorers = f"{len(history.latest)} of {len(leader.measures.roster)} offices scored it"
     if is_worse:
         return f"The held-out loss is higher than before training ({scorers})."
-    is_unjudged = history.latest_is_open and history.judged != last == leader.evaluator.scored_last
-    if is_unjudged and last and history.points and history.batches:
+    is_unjudged = history.is_unchecked or (history.latest_is_open and history.judged != last)
+    if (
+        is_unjudged
+        and 0 < last == leader.evaluator.scored_last
+        and history.points
+        and history.batches
+    ):
+        if 2 * len(history.latest) > len(leader.measures.roster):
+            scorers = "too few offices could compare it with the best"
         return f"The last checkpoint is unchecked ({scorers}). `resume` asks again."
     return ""
 
