@@ -409,11 +409,10 @@ class History(Struct, frozen=True):
         if rise is not None:
             history = replace(history, rival=rival, judged=new.number)
             return replace(history, rise=rise.nats, chance=rise.chance, is_early=rise.is_early)
+        beats_rival = over_rival is not None and over_rival.nats <= 0
         if rival and rival.number == new.number:
             rival = rival.joined_by(new)
-        elif rival is None or (len(new.scores) > len(rival.scores) and not is_unbeaten):
-            rival = new
-        elif over_rival and over_rival.nats <= 0:
+        elif not rival or beats_rival or (len(new.scores) > len(rival.scores) and not is_unbeaten):
             rival = new
         doubt = median_low(rises or [0])
         heeds = (
