@@ -4,7 +4,9 @@ import asyncio
 import shutil
 import time
 from contextlib import closing
+from dataclasses import replace as replace_field
 from pathlib import Path
+from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
@@ -15,12 +17,15 @@ from splitlap.job import Job, Model
 from splitlap.lab.etcd import LocalEtcd
 from splitlap.lab.network.base import loopback_hosts
 from splitlap.operator import control
-from splitlap.operator.cluster import init_cluster
-from splitlap.server import peers
+from splitlap.operator.cluster import Cluster, init_cluster
+from splitlap.operator.recovery import recover
+from splitlap.server import absentees, peers
 from splitlap.server.enrol import open_server, serve
+from splitlap.server.watch import Watch
 from splitlap.storage import etcd_gateway
 from splitlap.storage.commit import JOB_KEY
 from splitlap.storage.registry import RegistryUnavailable, open_registry
+from splitlap.storage.roster import Roster
 from splitlap.wire.sockets import split_address
 
 JOB, CLUSTER = Job(Model("m")), Path("cluster")
@@ -133,3 +138,87 @@ def test_the_operator_learns_from_a_server_where_etcd_has_gone(tmp_path, monkeyp
         else:
             asyncio.run(beside_the_server())
             assert control.current_job(CLUSTER) == JOB  # with the server gone
+
+
+@pytest.fixture
+def two_etcds(tmp_path, monkeypatch, request):
+    """Of one member each, with one authority."""
+    for deadline in "CENSUS_SECONDS", "SILENCE_SECONDS":
+        monkeypatch.setattr(peers, deadline, 60)
+    monkeypatch.setattr(etcd_gateway, "UNRIVALLED_SECONDS", 600)
+    etcd = LocalEtcd(tmp_path / "etcd", list(loopback_hosts("ab").values()))
+    request.addfinalizer(etcd.stop)
+    for member in 0, 1:
+        change_flags(etcd, member, f"--initial-cluster=member-{member}=unix://peer:{member}")
+        etcd.start(member)
+        until(lambda member=member: not at(etcd, member).get("any"))
+    return etcd, *(replace(etcd.settings, endpoints=(x,)) for x in etcd.settings.endpoints)
+
+
+def beside(server, call):
+    async def serving():
+        host, port = split_address(server.address)
+        with closing(await serve(server, host, port, pytest.fail, lambda _: 60)):
+            return await asyncio.to_thread(call)
+
+    server.roster.read()
+    return asyncio.run(serving())
+
+
+@pytest.mark.parametrize("is_invited_again", [False, True])
+def test_a_server_that_a_move_left_behind_leads_no_command_back(two_etcds, is_invited_again):
+    etcd, old, new = two_etcds
+    init_cluster(CLUSTER, JOB, old).invite_server("s0", reserved_address(), Path("s0"))
+    left = open_server(Path("s0"))
+    Watch(left, Path("state"))._disk.shutdown()
+    recover(moved := Cluster.open(CLUSTER, new), [Path("state")])
+    moved.keep_settings()
+    if is_invited_again:
+        moved.invite_server("s0", left.address, Path("s0"))
+    etcd.stop(1)
+    with pytest.raises(UserError, match="did not answer"):
+        beside(left, lambda: control.read_status(CLUSTER))
+
+
+def test_a_server_does_not_believe_an_invite_that_was_replaced_at_its_address(two_etcds):
+    cluster = init_cluster(CLUSTER, JOB, two_etcds[1])
+    for name in "s0", "s1":
+        cluster.invite_server(name, reserved_address(), Path(name))
+    ended, asker = open_server(Path("s0")), open_server(Path("s1"))
+
+    def ask():
+        assert asyncio.run(asker.ask_endpoints())
+        cluster.invite_server("s0", ended.address, Path("s0"))
+        asker.roster.read()
+        return asyncio.run(asker.ask_endpoints())
+
+    assert not beside(ended, ask)
+
+
+@pytest.mark.parametrize("who", ["operator", "server"])
+def test_whoever_knows_only_an_empty_etcd_asks_the_servers(two_etcds, who):
+    etcd, old, new = two_etcds
+    cluster = init_cluster(CLUSTER, JOB, old)
+    for name in "s0", "s1":
+        cluster.invite_server(name, reserved_address(), Path(name))
+    for key, entry in cluster.shared.scan("").items():
+        at(etcd, 1).put(key, entry.value)
+        cluster.shared.delete(key)
+    running = replace_field(open_server(Path("s0")), registry=open_registry(new))
+    running = replace_field(running, roster=Roster(running.registry))
+    if who == "operator":
+        assert beside(running, lambda: control.current_job(CLUSTER)) == JOB
+    else:
+        assert beside(running, lambda: Watch(open_server(Path("s1")), Path("state")).job) == JOB
+
+
+def test_a_server_listens_beside_an_empty_etcd_and_keeps_its_word_there(two_etcds):
+    cluster = init_cluster(CLUSTER, JOB, two_etcds[1])
+    cluster.invite_server("s0", reserved_address(), Path("s0"))
+    server = open_server(Path("s0"))
+    for key in cluster.shared.scan(""):
+        cluster.shared.delete(key)
+    server.registry.hold("ahead/s0", "word", 600)
+    with patch.object(server.registry, "hold") as hold:
+        assert not asyncio.run(absentees._answers(server))
+    assert hold.call_args.args[:2] == ("ahead/s0", "word")

@@ -913,3 +913,71 @@ def test_a_backup_has_its_folder_to_itself(cluster, monkeypatch):
 
     monkeypatch.setattr(recovery, "fetch_copy", fetch)
     assert recovery.back_up(Path("cluster"), BACKUP).newest.number == 2
+
+
+@pytest.mark.parametrize("beside", [S0, Path("later backup")])
+def test_a_recovery_lists_nothing_that_the_servers_have_pruned(cluster, monkeypatch, beside):
+    save(cluster, S0, 3)
+    back_up(monkeypatch, S0)
+    kept = save(cluster, S0, 4)
+    recovery.back_up(Path("cluster"), Path("later backup"))
+    look(S0)
+    lose(cluster)
+    assert recovered(BACKUP, beside) == (kept if beside == S0 else kept[::2])
+
+
+@pytest.mark.parametrize("is_current", [True, False])
+def test_giving_up_a_later_job_keeps_an_earlier_ones_hold_and_numbers(
+    cluster, monkeypatch, caplog, is_current
+):
+    monkeypatch.setattr("splitlap.server.watch.AHEAD_SECONDS", 600)
+    commit(cluster, first := write(S0, 1), final=ENDED)
+    if not is_current:
+        job = next_job(cluster, 2)
+        commit(cluster, write(job_folder(S0, job), 1), job=job, turn=1, final=ENDED)
+    back_up(monkeypatch, S0)
+    control.resume(Path("cluster"), HELD, 1)
+    commit(cluster, write(S0, 5, generation=2), turn=2, final=ENDED)
+    later = job_number(next_job(cluster, 3))
+    look(S0)
+    lose(cluster)
+    with pytest.raises(RegistryUnavailable):
+        look(S0)
+    recovered(BACKUP, number=1)
+    kept = control.list_jobs(Path("cluster"))[0]
+    assert (kept.job, kept.commit.checkpoints) == (HELD, (first,))
+    assert (kept.commit.generation, kept.commit.next_checkpoint) == (2, 6)
+    assert f"job {later}, which is given up" in caplog.text
+    assert [each.number for each in look(S0).record.strays] == [5]
+
+
+def test_a_running_server_learns_of_a_hold_that_a_recovery_gives_an_earlier_job(cluster):
+    commit(cluster, write(S1, 8), final=ENDED)
+    cluster.registry.put("job", msgspec.json.encode(HELD))
+    look(S1)
+    cluster.registry.put("job", msgspec.json.encode(JOB))
+    next_job(cluster, 2)
+    watch = Watch(open_server(S0.with_suffix(".invite")), S0)
+    recovered(S1)
+    with pytest.raises(JobChanged):
+        asyncio.run(watch.look())
+
+
+def test_a_recovery_that_is_refused_leaves_the_settings(cluster, monkeypatch):
+    cluster.registry.put("job", msgspec.json.encode(HELD))
+    save(cluster, S0, 1), look(S0)
+    cluster.registry.put("job", msgspec.json.encode(JOB))
+    monkeypatch.setattr(recovery, "_restore_dismissals", lambda *_: save(cluster, S1, 1))
+    with pytest.raises(UserError, match="needs no recovery"):
+        recovered(S0)
+    assert read_job(cluster.registry) == JOB
+
+
+def test_no_change_succeeds_on_an_empty_registry_and_a_revocation_is_kept(cluster):
+    commit(cluster, write(S0, 1)), look(S0)
+    lose(cluster)
+    assert main(["revoke", "cluster", "office"]) == main(["invite", "cluster", "another"]) == 2
+    with pytest.raises(UserError, match="lost its data"):
+        control.request_stop(Path("cluster"))
+    recovered(S0)
+    assert not cluster.roster.read().clients

@@ -11,6 +11,7 @@ from splitlap.errors import UserError
 from splitlap.operator.cluster import Cluster, reaching_registry
 from splitlap.operator.control import supply_servers
 from splitlap.operator.holdings import announce, before_replacing
+from splitlap.storage.commit import read_job
 from splitlap.wire.credentials import INVITE_LIFETIME
 from splitlap.wire.invite import check_name
 
@@ -53,6 +54,8 @@ def run(arguments: argparse.Namespace) -> int:
                 f"{out} exists and is not {name!r}'s invite to this cluster. Choose another --out, "
                 "or run this in another folder."
             )
+    with reaching_registry():
+        read_job(cluster.registry)  # no server obeys an empty registry
     if not arguments.replace and (in_use := cluster.in_use(files)):
         raise UserError(
             f"already in use: {', '.join(map(repr, in_use))}. A new invite would shut out the box "

@@ -146,6 +146,7 @@ async def _has_wrong_clock(cluster: Cluster, address: str) -> bool:
 
 def request_stop(folder: Path, job: int | None = None) -> None:
     with open_cluster(folder, job) as cluster:
+        read_job(cluster.registry)  # no server obeys an empty registry
         keys.ask_to_stop(cluster.registry)
 
 

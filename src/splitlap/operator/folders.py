@@ -44,6 +44,7 @@ class Folders:
         self._commits: list[Commit] = []
         self._stores: list[CheckpointStore] = []
         self._found: list[tuple[Commit, set[Reference]]] = []  # each folder's, of each job
+        self._of_servers: list[Commit] = []  # unlike a backup's, they list all that is kept
         for folder in folders:
             try:
                 self._read(folder)
@@ -118,7 +119,7 @@ class Folders:
         return sorted((x for x in self._found if x[0].job == job), key=lambda x: x[0].recency)
 
     def listed(self, commit: Commit) -> tuple[Kept, ...]:
-        """With its ancestors here that another record lists."""
+        """With its ancestors here that another record lists, unless the servers pruned them."""
         found = {each for _, copies in self._of(commit.job) for each in copies}
         newest = commit.newest.number if commit.newest else 0
         by_number = {
@@ -128,8 +129,24 @@ class Folders:
             if kept.reference in found
             and kept.reference.number < newest
             and commit.descends_from(record, kept.reference)
+            and not self._was_pruned(kept.reference, commit)
         } | {kept.reference.number: kept for kept in commit.checkpoints}
         return tuple(by_number[number] for number in sorted(by_number))
+
+    def _was_pruned(self, ancestor: Reference, commit: Commit) -> bool:
+        """A server's record lists all that was kept then, and a backup's the oldest that it got."""
+        servers = [each for each in self._of_servers if each.job == commit.job]
+        may_be_kept = ancestor.number == commit.best or any(
+            ancestor == kept.reference for record in servers for kept in record.checkpoints
+        )
+        for record, _ in self._of(commit.job):
+            numbers = [each.reference.number for each in record.checkpoints]
+            if numbers and ancestor.number not in numbers and commit.descends_from(record):
+                if record in servers and ancestor.number < numbers[-1]:
+                    return True
+                if not may_be_kept and ancestor.number < numbers[0]:
+                    return True
+        return False
 
     def files(self, reference: Reference) -> dict[str, bytes] | None:
         for store in self._stores:
@@ -155,6 +172,8 @@ class Folders:
             self.has_damaged_record |= (folder / REGISTRY_FILE).exists()
             records = {job: _head(folder, job) for job in stores}
             self._commits += records.values()
+        if not copy or copy.invite:
+            self._of_servers += records.values()
         for job in stores | records:
             found = {*store_of(folder, job).references()}
             self._found.append((records.get(job, Commit(job=job)), found))

@@ -14,7 +14,7 @@ from splitlap.protocol.generation import REGISTRY_SILENCE_SECONDS
 from splitlap.protocol.replication import COPIES
 from splitlap.server import peers
 from splitlap.storage.checkpoints import Reference, copy_name
-from splitlap.storage.commit import Commit, read_commit
+from splitlap.storage.commit import Commit, RegistryLost, read_commit, read_job
 from splitlap.storage.etcd_gateway import MEMBER_SECONDS
 from splitlap.storage.files import locked
 from splitlap.storage.registry import RegistryUnavailable
@@ -68,6 +68,12 @@ def revoke(cluster: Cluster, name: str, at_once: bool = False) -> None:
         if at_once or name not in cluster.refresh().servers:
             cluster.revoke(name)
             announce(cluster, [name])
+            try:
+                read_job(cluster.registry)
+            except RegistryLost as error:  # the servers may go by another
+                raise UserError(
+                    f"{name!r} is revoked in {cluster.folder}, but may not be shut out yet: {error}"
+                ) from error
             return
     # Two that are revoked together must not count on each other.
     with reaching_registry(), locked(cluster.folder / CLUSTER_FILE):

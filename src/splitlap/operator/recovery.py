@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import logging
 import shutil
 import time
 from collections.abc import Callable, Mapping, Sequence
@@ -50,6 +51,8 @@ INCOMING = (
 )
 PENDING_JOB_KEY = "pending-job"  # what a recovery that is cut short was about to store
 TAKEN_BACK = "A recovery took it back, and it shows no figures until it is resumed."
+
+_log = logging.getLogger(__name__)
 
 
 def back_up(folder: Path, out: Path) -> Commit:
@@ -208,13 +211,19 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
             cluster.roster.remember(copy.members.values())
         based = replace(known, checkpoints=(*safe,)).after(known)
         ended_at = {each.commit.job: each.commit.position for each in others}
-        behind = {x.job for x in words if x.position > ended_at.get(x.job, x.position)}
+        reached = [each for x in words for each in [(x.job, x.position), *x.positions.items()]]
+        behind = {name for name, position in reached if position > ended_at.get(name, position)}
         if number is None:
             _require_newest(folders, based, others, behind)
         else:
             servers = cluster.roster.servers()
             census = asyncio.run(peers.census(servers, cluster.credentials))
             based, others = _go_back(folders, based, others, behind, number, census)
+            based = _past(based, reached)
+            others = [
+                replace(x, commit=_past(x.commit, reached)) if x.commit.job in behind else x
+                for x in others
+            ]
             if based.newest and census and census.keys() == servers.keys():
                 _require_on_a_server(based.newest, based.job, census)
         start = based.checkpoints[-1] if based.checkpoints else None
@@ -227,7 +236,10 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
             *((x.commit.job, x.job) for copy in folders.copies.values() for x in copy.jobs),
             *((x.job, x.settings) for x in words if x.settings),
         ]
-        with_hold = partial(_with_any_hold, sources=settings, is_blind=folders.has_damaged_record)
+        # Even a server that has no later work may know of a later hold.
+        held = {name for each in read_ahead(shared, Commit()).values() for name in each.held}
+        is_blind = folders.has_damaged_record
+        with_hold = partial(_with_any_hold, sources=settings, held=held, is_blind=is_blind)
         job = with_hold(job, known.job)
         others = [replace(x, job=with_hold(x.job, x.commit.job)) for x in others]
 
@@ -259,12 +271,34 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
             given_up = {each.job for each in (*rivals, *taken_back)} - {current.job}
             for was in (each.commit for each in stored if each.commit.job in given_up):
                 shared.put(keys.ENDED_KEYS + was.job, msgspec.json.encode(was))
+            if read_commit(shared)[0].resumed_at == current.resumed_at:  # no command relies on them
+                _undo_settings(shared, stored, [*others, KeptJob(commit, job)])
             raise UserError("the job has just saved, so its registry works and needs no recovery.")
         registry.delete(keys.STOP_KEY)
         if not job_before:
             registry.put(keys.JOB_KEY, msgspec.json.encode(job))
         registry.delete(PENDING_JOB_KEY)
+    for name in sorted({name for name, _ in reached} - {known.job, *ended_at}, key=job_number):
+        _log.warning("A server had gone on to job %d, which is given up.", job_number(name))
     return commit
+
+
+def _past(commit: Commit, reached: Sequence[tuple[str, keys.Position]]) -> Commit:
+    """After a step back, so that no number which a server has seen in that job is used again."""
+    used = [commit.position, *(position for job, position in reached if job == commit.job)]
+    return replace(
+        commit, next_checkpoint=max(x[2] for x in used), generation=max(x[3] for x in used)
+    )
+
+
+def _undo_settings(shared: Registry, before: Sequence[KeptJob], written: Sequence[KeptJob]) -> None:
+    """Those that somebody else has changed meanwhile stay."""
+    ours = {each.commit.job: each.job for each in written}
+    for was in before:
+        registry = JobRegistry(shared, was.commit.job)
+        now, revision = keys.read_job_entry(registry)
+        if now != was.job and now == ours.get(was.commit.job):
+            registry.swap(keys.JOB_KEY, revision, msgspec.json.encode(was.job))
 
 
 def _require_no_strangers(cluster: Cluster, folders: Folders) -> None:
@@ -318,10 +352,12 @@ def _stored_jobs(shared: Registry, current: Commit) -> list[KeptJob]:
     return jobs
 
 
-def _with_any_hold(job: Job, name: str, sources: Sequence[tuple[str, Job]], is_blind: bool) -> Job:
+def _with_any_hold(
+    job: Job, name: str, sources: Sequence[tuple[str, Job]], held: set[str], is_blind: bool
+) -> Job:
     """Nothing dates a setting, and a model that has been fetched cannot be called back."""
     said = [each.clients.fetch for of, each in sources if of == name]
-    is_held = "approved" in said or (is_blind and not said)
+    is_held = name in held or "approved" in said or (is_blind and not said)
     return replace(job, clients=replace(job.clients, fetch="approved")) if is_held else job
 
 

@@ -11,8 +11,8 @@ from typing import NoReturn
 from splitlap.errors import UserError
 from splitlap.server import peers
 from splitlap.server.enrol import NO_REGISTRY, ServerIdentity
-from splitlap.server.watch import Watch
-from splitlap.storage.commit import OWNER_KEY
+from splitlap.server.watch import AHEAD_SECONDS, Watch
+from splitlap.storage.commit import AHEAD_LEASES, has_cluster
 from splitlap.storage.registry import RegistryUnavailable
 from splitlap.wire.channel import Channel, ChannelClosed
 from splitlap.wire.connect import listen
@@ -35,7 +35,7 @@ async def keep_telling(watch: Watch) -> NoReturn:
 
 
 async def overhear(server: ServerIdentity, address: str) -> None:
-    """Listens for a while, unless the registry answers."""
+    """Listens for a while, unless the registry answers and is not empty."""
 
     async def admit(peer: Identity, _: str, path: str) -> None:
         if (peer.role, path) != ("server", peers.NEWS_PATH):
@@ -56,8 +56,11 @@ async def overhear(server: ServerIdentity, address: str) -> None:
 
 
 async def _answers(server: ServerIdentity) -> bool:
-    try:
-        await asyncio.to_thread(server.registry.get, OWNER_KEY)
-    except RegistryUnavailable:
-        return False
-    return True
+    if await asyncio.to_thread(has_cluster, server.registry):
+        return True
+    # An empty one may await `recover`, which must not miss this server's word meanwhile.
+    key = AHEAD_LEASES + server.name
+    with suppress(RegistryUnavailable):
+        if word := (await asyncio.to_thread(server.registry.holders, key)).get(key):
+            await asyncio.to_thread(server.registry.hold, key, word, AHEAD_SECONDS)
+    return False

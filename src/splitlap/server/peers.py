@@ -115,6 +115,7 @@ class TellKnown(Message, frozen=True):
     members: list[Member]
     endpoints: tuple[str, ...]  # etcd's members, if they were asked for
     process: str = ""  # the one that answers
+    serial: str = ""  # of its invite, which the asker takes from the certificate
 
 
 class AskStatus(Message, frozen=True):
@@ -180,7 +181,10 @@ async def ask(
             call = dial(address, credentials, silence=SILENCE_SECONDS, path=path)
             with closing(await call) as channel:
                 channel.send(request)
-                return await Reader(channel).receive()
+                answer = await Reader(channel).receive()
+                if isinstance(answer, TellKnown):
+                    return msgspec.structs.replace(answer, serial=channel.peer.serial)
+                return answer
     return None
 
 
@@ -197,7 +201,9 @@ def believed_endpoints(
     claims = {each for member in members for each in member.revocations}
     signed = [each for each in claims if each.is_signed_by(credentials.root)]
     revoked = {source for each in signed for source in (each.address, each.serial)}
-    return [x for at, told in by_source.items() if at not in revoked for x in told.endpoints]
+    revoked.discard("")
+    believed = (told for at, told in by_source.items() if not {at, told.serial} & revoked)
+    return [each for told in believed for each in told.endpoints]
 
 
 async def tell(addresses: Iterable[str], credentials: Credentials, news: TellKnown) -> bool:

@@ -95,9 +95,7 @@ class Witness:
         self.told_endpoints: Sequence[str] = ()  # by others, while none of its own answers
         self._noting = threading.Lock()
         self.learn_endpoints()
-        try:
-            server.registry.get(keys.OWNER_KEY)
-        except RegistryUnavailable:  # every member that it knows may have been replaced
+        if self._endpoints and not keys.has_cluster(server.registry):  # all may have been replaced
             told = asyncio.run(server.ask_endpoints())
             self._endpoints = server.registry.learn_endpoints([*told, *self._endpoints])
         commit = self._read_any_commit(copy.jobs if copy else ())[0]
@@ -126,7 +124,8 @@ class Witness:
             raise JobChanged
         if commit.resumed_at != self._resumed_at:  # `recover` may have mended an earlier job too
             now = other_jobs(self._server.registry, commit.job)
-            if [x.commit.position for x in now] != [x.commit.position for x in self.other_jobs]:
+            was = [(each.commit.position, each.job) for each in self.other_jobs]
+            if [(each.commit.position, each.job) for each in now] != was:
                 raise JobChanged
             self._resumed_at = commit.resumed_at
         self.note_commit(commit, revision, asked_at)
@@ -155,8 +154,16 @@ class Witness:
         """Every server then waits, and the operator's commands name this one."""
         if ending := self._server.roster.ending(self._server.credentials.identity):
             raise UserError(ending)  # its later work is given up
-        ahead = Ahead(seen.position, seen.checkpoints[-1:], seen.job, is_earlier=is_earlier)
-        for each in self._latest.jobs if self._latest else ():
+        jobs = self._latest.jobs if self._latest else ()
+        ahead = Ahead(
+            seen.position,
+            seen.checkpoints[-1:],
+            seen.job,
+            is_earlier=is_earlier,
+            positions={each.commit.job: each.commit.position for each in jobs},
+            held=frozenset(x.commit.job for x in jobs if x.job.clients.fetch == "approved"),
+        )
+        for each in jobs:
             if each.commit.job == seen.job:
                 ahead = replace(ahead, settings=each.job, dismissed=each.dismissed)
         word = msgspec.json.encode(ahead).decode()

@@ -13,7 +13,7 @@ from splitlap.protocol.evaluation import History
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.status import Ending, Status
 from splitlap.storage.checkpoints import Reference
-from splitlap.storage.registry import Registry
+from splitlap.storage.registry import Registry, RegistryUnavailable
 
 OWNER_KEY = "cluster"  # its id
 HEAD_KEY = "head"
@@ -206,6 +206,16 @@ class Ahead(Struct, frozen=True):
     settings: Job | None = None
     dismissed: frozenset[str] = frozenset()
     is_earlier: bool = False  # the registry has moved on from that job
+    positions: dict[str, Position] = {}  # of every job that it knows
+    held: frozenset[str] = frozenset()  # the jobs whose models need approval
+
+
+def has_cluster(registry: Registry) -> bool:
+    """False if it is out of reach, or empty: a wiped machine may answer at etcd's old address."""
+    try:
+        return bool(registry.get(OWNER_KEY) or registry.get(JOB_KEY))  # 0.1.0 named no owner
+    except RegistryUnavailable:
+        return False
 
 
 def read_ahead(registry: Registry, commit: Commit) -> dict[str, Ahead]:

@@ -82,6 +82,8 @@ class Gateway:
                 _check_endpoint(endpoint, self._tls_given)
                 usable.append(endpoint)
         known = dict.fromkeys([*usable, *self._given])
+        if known.keys() - self.endpoints:  # an empty etcd may have a rival now
+            self._unrivalled = "", self._unrivalled[1]
         self.endpoints = tuple(sorted(known, key=lambda endpoint: endpoint != self._first))
 
     def call(
