@@ -921,6 +921,8 @@ def test_a_recovery_lists_nothing_that_the_servers_have_pruned(cluster, monkeypa
     back_up(monkeypatch, S0)
     kept = save(cluster, S0, 4)
     recovery.back_up(Path("cluster"), Path("later backup"))
+    for _ in range(4):  # pruned
+        shutil.rmtree(min((S0 / "checkpoints").glob("0*")))
     look(S0)
     lose(cluster)
     assert recovered(BACKUP, beside) == (kept if beside == S0 else kept[::2])
