@@ -4,8 +4,8 @@
 
 **Cause.** The recovery listed every ancestor that any source had, also those that the servers had pruned since the backup.
 
-**Fix.** An ancestor is left out if a later record of the same history shows that it was pruned. A server's record lists all that is kept. A backup's shows only that what precedes its oldest is gone, and never overrules a server's record or drops the best.
+**Fix.** An ancestor is left out if a later record of the same history lacks it. A server's record lists all that is kept. A backup's lists less, so it never overrules a server's record or drops the best.
 
-**Test.** `test_a_recovery_lists_nothing_that_the_servers_have_pruned`.
+**Tests.** `test_a_recovery_lists_nothing_that_the_servers_have_pruned` and `test_two_backups_list_nothing_that_was_pruned_after_the_best`.
 
-**Cost.** None. `--checkpoint` can still name one that only the backup has. From two backups alone, a pruned checkpoint after the later one's oldest is still listed, since nothing shows that it is gone.
+**Cost.** From two backups alone, only the later one's checkpoints and the best are listed. `--checkpoint` can still name the others.

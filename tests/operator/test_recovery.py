@@ -983,3 +983,12 @@ def test_no_change_succeeds_on_an_empty_registry_and_a_revocation_is_kept(cluste
         control.request_stop(Path("cluster"))
     recovered(S0)
     assert not cluster.roster.read().clients
+
+
+def test_two_backups_list_nothing_that_was_pruned_after_the_best(cluster, monkeypatch):
+    commit(cluster, best := write(S0, 1), write(S0, 3))
+    back_up(monkeypatch, S0)
+    commit(cluster, best, last := write(S0, 9))
+    recovery.back_up(Path("cluster"), Path("later backup"))
+    lose(cluster)
+    assert recovered(BACKUP, Path("later backup")) == (best, last)

@@ -134,7 +134,7 @@ class Folders:
         return tuple(by_number[number] for number in sorted(by_number))
 
     def _was_pruned(self, ancestor: Reference, commit: Commit) -> bool:
-        """A server's record lists all that was kept then, and a backup's the oldest that it got."""
+        """A later record lacks it. A backup's may lack more, so it overrules no server's."""
         servers = [each for each in self._of_servers if each.job == commit.job]
         may_be_kept = ancestor.number == commit.best or any(
             ancestor == kept.reference for record in servers for kept in record.checkpoints
@@ -142,9 +142,7 @@ class Folders:
         for record, _ in self._of(commit.job):
             numbers = [each.reference.number for each in record.checkpoints]
             if numbers and ancestor.number not in numbers and commit.descends_from(record):
-                if record in servers and ancestor.number < numbers[-1]:
-                    return True
-                if not may_be_kept and ancestor.number < numbers[0]:
+                if ancestor.number < numbers[-1] and (record in servers or not may_be_kept):
                     return True
         return False
 
