@@ -141,9 +141,12 @@ class Folders:
         )
         for record, _ in self._of(commit.job):
             numbers = [each.reference.number for each in record.checkpoints]
-            if numbers and ancestor.number not in numbers and commit.descends_from(record):
-                if ancestor.number < numbers[-1] and (record in servers or not may_be_kept):
-                    return True
+            is_lacking = (
+                ancestor.number < max(numbers, default=0) and ancestor.number not in numbers
+            )
+            counts = record in servers or not may_be_kept
+            if is_lacking and counts and commit.descends_from(record):
+                return True
         return False
 
     def files(self, reference: Reference) -> dict[str, bytes] | None:
