@@ -22,6 +22,10 @@ The limit of 0.3 was chosen on those pages and is narrow: 0.4 kept 22 of the cha
 
 **Its cost.** A copy that lies 1.3 points off its scan loses the whole page, which the report names. Such a page is drawn twice.
 
+**Its regression.** The retest of that fix made scans in two layers, with a faint, coarse copy of the letters under the sharp one, and up to all 19 of their lines were lost. Now the two are compared only if the lower picture has 120 pixels an inch, and about as many as the upper. So an edited copy that is sharper than its scan passes. A see-through text box also hid the word under it, and no longer does.
+
 **Still open.** A picture that was edited in place, with no scan beneath it, passes (a case of `test_a_word_is_left_out_under_a_picture_that_changes_only_that_word`, expected to fail). Only recognising it again would tell.
 
 **Tests.** `test_a_scans_recognised_text_is_left_out_under_another_pages_picture` and those after it, in `tests/records/test_learnt_by_mistake.py`.
+
+**Leads from that retest.** A button with a label, laid over a word, does not hide it; nobody drew the page to check that a viewer would. A text box with an empty colour and no appearance hides a word that is visible, and the report names the file.

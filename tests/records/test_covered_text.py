@@ -47,6 +47,11 @@ def test_text_under_a_labelled_annotation_is_left_out(page, kind):
     assert_is_left_out(annotated(page, kind, LABELLED))
 
 
+def test_a_see_through_text_box_covers_nothing():
+    box = b"/Subtype /FreeText /C [1 1 0] /CA 0.2 /Contents (Noted) " + AREA
+    assert "Brandt" in read_back("a.pdf", pdf(LINE, annotations=[box]))[0]
+
+
 def test_a_text_box_that_the_viewer_fills_covers_text_and_gives_its_own():
     box = b"/Subtype /FreeText /C [1 1 1] /Contents (HIDDEN) " + AREA
     text, problems = read_back("a.pdf", pdf(LINE, annotations=[box]))

@@ -154,6 +154,13 @@ def test_a_word_is_left_out_under_a_picture_that_changes_only_that_word(is_scan_
     assert text == "The offer stands" and ("page 1", CONCEALED) in problems
 
 
+def test_a_scans_coarse_lower_layer_is_not_taken_for_an_earlier_version():
+    pixels = pdfium.PdfDocument(pdf(OFFER))[0].render(0.75, grayscale=True).to_numpy()
+    blur = b"q 612 0 0 792 0 0 cm BI /W 459 /H 594 /BPC 8 /CS /G ID %b EI Q " % pixels.tobytes()
+    text, problems = read_back("a.pdf", pdf(blur + b"3 Tr " + OFFER + picture(OFFER)))
+    assert text == "The SECRET offer stands" and ("page 1", CONCEALED) not in problems
+
+
 def test_roughly_placed_recognised_text_stays_under_its_only_picture():
     page = b"3 Tr " + words(b"The SECRET offer stands", 54) + picture(OFFER)
     assert read_back("a.pdf", pdf(page))[0] == "The SECRET offer stands"

@@ -260,6 +260,7 @@ def _uncovered(
     shown = {lid for lid in under if lid is None or _is_scan_of(under[lid], drawn)}
     # A copy that lies on the scan shows a word only where it looks like the scan.
     copies = {lid for lid in shown if lid is not None and under[lid][0][0].run.unseen}
+    copies = set(filter(marks.lies_on_a_scan, copies))
     with pdf_marks.undrawn([marks.picture_objects[lid] for lid in copies]):
         beneath = _Drawn(page) if copies else drawn
     copies = {lid for lid in copies if _is_scan_of(under[lid], beneath)}

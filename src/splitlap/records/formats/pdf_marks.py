@@ -24,6 +24,7 @@ CLEAR = np.zeros((1, 1), bool)
 TEXT = raw.FPDF_PAGEOBJ_TEXT
 STRUCK_BY = (raw.FPDF_ANNOT_STRIKEOUT, raw.FPDF_ANNOT_REDACT)
 MOSTLY = 0.9
+COARSEST_SCAN = 120  # pixels an inch
 NEVER_COVERS = (raw.FPDF_ANNOT_LINK, raw.FPDF_ANNOT_POPUP, raw.FPDF_ANNOT_TEXT)
 UNSEEN = raw.FPDF_ANNOT_FLAG_HIDDEN | raw.FPDF_ANNOT_FLAG_NOVIEW
 PASSWORD_FIELD = 1 << 13
@@ -76,6 +77,7 @@ class Picture(NamedTuple):
     covers: bool  # it is opaque, and was drawn after some text
     fills_page: bool
     mask: Mask | None  # if only a part of it covers
+    resolution: float  # pixels an inch
 
 
 class Marks:
@@ -136,6 +138,12 @@ class Marks:
                 return picture.order if picture.order > run.order else None
         return None
 
+    def lies_on_a_scan(self, order: int) -> bool:
+        """A scanner may put a coarse layer, with a blur of the letters, under the sharp one."""
+        (lid,) = (each for each in self._pictures if each.order == order)
+        least = max(COARSEST_SCAN, MOSTLY * lid.resolution)
+        return any(x.order < order and x.resolution >= least for x in self._pictures)
+
     def _add_picture(self, page: Any, item: Any, matrix: Any, order: int) -> None:
         box, self.picture_objects[order] = _bounds(item, matrix), item
         self.pictured += (share := _area(box) / self._area)
@@ -145,7 +153,8 @@ class Marks:
         covers = bool(opaque.mean() * _area(box) > 0.9 * _area(shown))
         bounds = _bounds(item, pdfium.PdfMatrix())
         mask = Mask(opaque, bounds, matrix) if opaque.any() and not covers else None
-        self._pictures.append(Picture(shown, order, covers, fills_page := share > 0.8, mask))
+        fills_page, resolution = share > 0.8, _resolution(item, box)
+        self._pictures.append(Picture(shown, order, covers, fills_page, mask, resolution))
         if fills_page:  # a scan may be laid over its own recognised text
             self.scan = order
         elif covers:
@@ -197,7 +206,10 @@ class Marks:
                 self._marks.append(Mark(box, math.inf, "line"))
         elif kind == raw.FPDF_ANNOT_FREETEXT:
             is_drawn, has_colour = (raw.FPDFAnnot_HasKey(annotation, key) for key in (b"AP", b"C"))
-            if has_colour and not is_drawn:  # a viewer fills it, though PDFium does not
+            opacity = ctypes.c_float(1)
+            raw.FPDFAnnot_GetNumberValue(annotation, b"CA", opacity)
+            # A viewer fills it, though PDFium does not.
+            if has_colour and not is_drawn and opacity.value > MOSTLY:
                 self._marks.append(Mark(_rectangle(annotation), MOST_OBJECTS))
 
 
@@ -364,6 +376,12 @@ def _clipped(item: Any, box: Box, matrix: Any) -> Box:
 
 def _area(box: Box) -> float:
     return max(0, box[2] - box[0]) * max(0, box[3] - box[1])
+
+
+def _resolution(picture: Any, box: Box) -> float:
+    width, height = ctypes.c_uint(), ctypes.c_uint()
+    raw.FPDFImageObj_GetImagePixelSize(picture, width, height)
+    return 72 * math.sqrt(width.value * height.value / (_area(box) or math.inf))
 
 
 def _opaque(page: Any, picture: Any) -> Any:
