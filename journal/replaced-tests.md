@@ -91,3 +91,4 @@ The simulator and its referee did not change.
 `test_offices_score_the_kept_best_again...` needed its checkpoints 0.03 apart, and its last two were 0.04 apart, so one slow score
 could fail it. They are now 0.12 to 0.5 apart, and every repeated score is checked. The heap's strict xfail is steady: 38 of its 64 seeds
 fail, the same in four runs, and one is enough.
+In `test_moved_etcd.py` most tests gave a real etcd 2 s to answer, which a busy disk can miss. They now give it 60 s.

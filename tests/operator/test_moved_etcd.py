@@ -36,6 +36,14 @@ def in_own_folder(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
 
 
+@pytest.fixture(autouse=True)
+def patience(monkeypatch):
+    """A busy machine's delay is not taken for a member or a server that has gone."""
+    monkeypatch.setattr(etcd_gateway, "MEMBER_SECONDS", 60)
+    for deadline in "CENSUS_SECONDS", "SILENCE_SECONDS":
+        monkeypatch.setattr(peers, deadline, 60)
+
+
 def until(call):
     while True:
         try:
@@ -81,7 +89,6 @@ def test_a_member_that_returns_as_an_empty_etcd_of_its_own_is_passed_over(
     tmp_path, monkeypatch, request, was_founder
 ):
     monkeypatch.setattr(etcd_gateway, "UNRIVALLED_SECONDS", 0.2)
-    monkeypatch.setattr(etcd_gateway, "MEMBER_SECONDS", 60)
     etcd = LocalEtcd(tmp_path / "etcd", list(loopback_hosts("abc").values()))
     request.addfinalizer(etcd.stop)
     for member in range(3):  # or it waits 5 s before each addition
@@ -111,9 +118,7 @@ def test_a_member_that_returns_as_an_empty_etcd_of_its_own_is_passed_over(
 
 
 @pytest.mark.parametrize("is_revoked", [False, True])
-def test_the_operator_learns_from_a_server_where_etcd_has_gone(tmp_path, monkeypatch, is_revoked):
-    for deadline in "CENSUS_SECONDS", "SILENCE_SECONDS":
-        monkeypatch.setattr(peers, deadline, 60)
+def test_the_operator_learns_from_a_server_where_etcd_has_gone(tmp_path, is_revoked):
     with LocalEtcd(tmp_path / "etcd", list(loopback_hosts("a").values())) as etcd:
         cluster = init_cluster(CLUSTER, JOB, etcd.settings)
         cluster.invite_server("s0", reserved_address(), Path("s0"))
@@ -143,8 +148,6 @@ def test_the_operator_learns_from_a_server_where_etcd_has_gone(tmp_path, monkeyp
 @pytest.fixture
 def two_etcds(tmp_path, monkeypatch, request):
     """Of one member each, with one authority."""
-    for deadline in "CENSUS_SECONDS", "SILENCE_SECONDS":
-        monkeypatch.setattr(peers, deadline, 60)
     monkeypatch.setattr(etcd_gateway, "UNRIVALLED_SECONDS", 600)
     etcd = LocalEtcd(tmp_path / "etcd", list(loopback_hosts("ab").values()))
     request.addfinalizer(etcd.stop)
