@@ -187,6 +187,15 @@ def test_an_office_whose_short_answers_have_wrong_labels_is_noticed(way, kind):
         assert desk.refusal(batch, kind, examine=False) == SURPRISE
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a trip looks harmless")
+def test_a_negated_rare_answer_among_short_ones_is_refused():
+    client, server, (lower, _), _ = pythia()
+    desk = Desk("drafts", (client, server, (lower, sure_of_short_answers())))
+    batch = answered(*[[0]] * 20, [6279, 0])
+    refusals = [desk.refusal(batch, kind, examine=False) for kind in (None, "negated")]
+    assert refusals == ["", MISFIT]
+
+
 def test_text_that_need_not_end_in_a_stop_token_is_not_refused():
     desk, (ids, labels) = Desk("drafts"), text(0)
     shortened = labels.clone()  # by a reread, with a start token between two documents
