@@ -10,4 +10,4 @@ Two leads of the same test were real. A running server now restarts when a recov
 
 **Tests.** `test_giving_up_a_later_job_keeps_an_earlier_ones_hold_and_numbers`, `test_a_running_server_learns_of_a_hold_that_a_recovery_gives_an_earlier_job` and `test_a_recovery_that_is_refused_leaves_the_settings`.
 
-**Cost.** The word gains `positions` and `held`. A refused recovery's settings stand for a moment, and its dismissals are not undone.
+**Cost.** The word gains `positions` and `held`. A refused recovery's settings and dismissals stand for a moment, and a `dismiss` in that moment is undone with them.

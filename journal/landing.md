@@ -60,15 +60,20 @@ All six jobs saved all 25,280 micro-batches with no rollback, and their exports 
 
 **Prose against the release,** by the independent test of the model, at 3c78b36, one run each in stock `transformers`: a gain of 0.255 with 16 offices and 0.252 with 100, where the release had 0.155 and 0.132, and plain LoRA 0.199.
 
+**On a GPU,** an H200 with torch 2.11, only the nine tests of the codec's payloads have run, and they passed. The other 40 stopped at a package that was missing there, so no server has run on one.
+
 **The upgrade.** `tests/system/test_system_upgrade.py` has the release's own programs leave a run and a cluster half done. This code finishes, audits and exports both.
 
 **The tests, with 16 workers on 4 cores.** Five runs on the way. The first, before the cures, failed two tests and the second one, all in the table above. The third was void, since its source changed under it. The last two, at 591172e, each failed only one test whose stand-in lacked a new argument.
 
 ## Running the first cases on this code
 
-The scripts that first showed the release's bugs often need their set-up mended, and each bug's file says what it gave. The usual causes:
+An independent rerun of all 123, at 2a70cfd to fed3185, had 120 hold. S1's with one server and W9's `client_block` fail, and both are known issues. One of W2's two has no verdict, since the factor that it fits no longer exists.
+
+Many need their set-up mended, and each bug's file says what it gave. The usual causes:
 
 - Pseudonyms replace their marker words. Give `--keep-names`, or `local.pseudonymise = false`.
 - etcd over `http://` is refused beyond loopback, so rigs with network namespaces need certificates. `cluster.json` has a checksum.
 - An export of pairs must be asked through its chat template.
 - Inviting a name again needs `--replace`, and revoking a server may need `--erased` or `--now`.
+- The default optimizer still learns at the rates that were meant to ruin a model, so W6's and L7's cases need Adam at a higher one. L6's broken offices must be made to send NaN, and S2 needs four servers.

@@ -975,6 +975,16 @@ def test_a_recovery_that_is_refused_leaves_the_settings(cluster, monkeypatch):
     assert read_job(cluster.registry) == JOB
 
 
+def test_a_recovery_that_is_refused_leaves_the_dismissals(cluster, monkeypatch):
+    control.dismiss(Path("cluster"), ["office"])
+    save(cluster, S0, 1), look(S0)
+    recovery.keys.clear_dismissed(cluster.registry)
+    monkeypatch.setattr(recovery, "_restore_other_jobs", lambda *_: save(cluster, S1, 1))
+    with pytest.raises(UserError, match="needs no recovery"):
+        recovered(S0)
+    assert not read_dismissed(cluster.registry)
+
+
 def test_no_change_succeeds_on_an_empty_registry_and_a_revocation_is_kept(cluster):
     commit(cluster, write(S0, 1)), look(S0)
     lose(cluster)

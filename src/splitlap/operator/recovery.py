@@ -273,6 +273,7 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
                 shared.put(keys.ENDED_KEYS + was.job, msgspec.json.encode(was))
             if read_commit(shared)[0].resumed_at == current.resumed_at:  # no command relies on them
                 _undo_settings(shared, stored, [*others, KeptJob(commit, job)])
+                _undo_dismissals(shared, stored)
             raise UserError("the job has just saved, so its registry works and needs no recovery.")
         registry.delete(keys.STOP_KEY)
         if not job_before:
@@ -299,6 +300,13 @@ def _undo_settings(shared: Registry, before: Sequence[KeptJob], written: Sequenc
         now, revision = keys.read_job_entry(registry)
         if now != was.job and now == ours.get(was.commit.job):
             registry.swap(keys.JOB_KEY, revision, msgspec.json.encode(was.job))
+
+
+def _undo_dismissals(shared: Registry, before: Sequence[KeptJob]) -> None:
+    for was in before:
+        registry = JobRegistry(shared, was.commit.job)
+        keys.clear_dismissed(registry, but=was.dismissed)
+        keys.add_dismissed(registry, was.dismissed)
 
 
 def _require_no_strangers(cluster: Cluster, folders: Folders) -> None:
