@@ -1,8 +1,8 @@
 """Says which line of a document's new version is which line of its old one."""
 
 from collections import Counter
-from collections.abc import Hashable, Iterator, Sequence
-from itertools import pairwise
+from collections.abc import Container, Hashable, Iterator, Sequence
+from itertools import groupby, pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -19,14 +19,24 @@ class Line(NamedTuple):
     asks: bool  # it ends as a question or a label does
 
 
-def aligned(old: Sequence[Line], new: Sequence[Line]) -> dict[int, int]:
-    """For each new line that was there before, its old place."""
+def aligned(
+    old: Sequence[Line], new: Sequence[Line], common: Container[bytes] = ()
+) -> dict[int, int]:
+    """For each new line that was there before, its old place. Other documents have `common`."""
     then, now = [x.key for x in old], [x.key for x in new]
-    was = {j: i for i, j in _in_order(then, now, 0, 0)}
+    unique = _unique(then, now)
+    # "Yes" may occur once and yet be another answer, if it now stands under another line.
+    doubtful = {
+        j
+        for i, j in unique
+        if i and j and then[i - 1] != now[j - 1] and not new[j].asks
+        if now[j] in common or (old[i - 1].asks and new[j - 1].asks)
+    }
+    was = _anchored(then, now, [(i, j) for i, j in unique if j not in doubtful])
+    was |= _left_behind(then, now, was)
     used = set(was.values())
-    gaps = pairwise([(-1, -1), *sorted(was.items()), (len(new), len(old))])
-    corrected = {j - 1 for (y, x), (j, i) in gaps if j - y == i - x == 2 and not new[j - 1].asks}
-    was |= {j: i for i, j in _unique(then, now) if j not in corrected and i not in used}
+    corrected = {j for j in doubtful if was.get(j + 1, len(old)) - was.get(j - 1, len(old)) == 2}
+    was |= {j: i for i, j in unique if j not in corrected and j not in was and i not in used}
     used = set(was.values())
     # An answer does not pass from one question to another, unless that is the first reworded.
     for j, i in list(was.items()):
@@ -39,6 +49,37 @@ def aligned(old: Sequence[Line], new: Sequence[Line]) -> dict[int, int]:
             was[j] = i
             used.add(i)
     return was
+
+
+def _anchored(old: list[bytes], new: list[bytes], anchors: list[tuple[int, int]]) -> dict[int, int]:
+    """Each anchor, wherever it has moved, carries the lines up to the next, as a heading does."""
+    old_ends = dict(pairwise([-1, *sorted(i for i, _ in anchors), len(old)]))
+    was = {j: i for i, j in anchors}
+    for (i, j), (_, end) in pairwise([(-1, -1), *anchors, (len(old), len(new))]):
+        stretches = old[i + 1 : old_ends[i]], new[j + 1 : end]
+        was.update((y, x) for x, y in _in_order(*stretches, i + 1, j + 1))
+    return was
+
+
+def _left_behind(old: list[bytes], new: list[bytes], was: dict[int, int]) -> dict[int, int]:
+    """Lines that stayed when their anchor moved: a whole run, or one with the same two ends."""
+    starts = {end: start for start, end in _runs(len(old), set(was.values()))}
+    ends = {tuple(old[start:end]): end for end, start in starts.items() if end - start > 1}
+    found: dict[int, int] = {}
+    for j, stop in _runs(len(new), was):
+        for end in ends.get(tuple(new[j:stop]), -1), was.get(stop, len(old)):
+            if end in starts and old[starts[end]] == new[j]:
+                i = starts.pop(end)
+                found.update((y, x) for x, y in _in_order(old[i:end], new[j:stop], i, j))
+                break
+    return found
+
+
+def _runs(size: int, taken: Container[int]) -> Iterator[tuple[int, int]]:
+    for is_taken, group in groupby(range(size), taken.__contains__):
+        if not is_taken:
+            places = list(group)
+            yield places[0], places[-1] + 1
 
 
 def _in_order(old: list[bytes], new: list[bytes], i: int, j: int) -> Iterator[tuple[int, int]]:

@@ -147,6 +147,69 @@ def test_each_line_of_a_form_is_taught_once_where_it_first_stood(office, seed):
         cabinet.step()
 
 
+def reread(office, *versions):
+    """Each version is a list of documents, each a list of lines."""
+    folder = Folder(office, KEEP_NAMES, 1)
+    folder.job = office.job
+    (folder.data / "held.txt").unlink()
+    for version in versions:
+        rows = (json.dumps({"text": "\n\n".join(lines)}) for lines in version)
+        (folder.data / "records.jsonl").write_text("\n".join(rows))
+        snapshot = folder.open(reread="changes")
+    return documents(office, snapshot)
+
+
+def register(numbers):
+    lines = []
+    for number in numbers:
+        draw = random.Random(number)
+        lines += [f"Client{number}", *(x for q in QUESTIONS for x in (q, draw.choice(ANSWERS)))]
+    return lines
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("kind", ["move", "sort", "roll"])
+def test_a_register_keeps_its_records_whole(office, kind, seed):
+    draw, old = random.Random(seed), list(range(20))
+    cut = draw.randint(3, 10)
+    new = {"move": old[cut:] + old[:cut], "sort": draw.sample(old, 20), "roll": range(cut, 28)}
+    kept, added = (register(x for x in sorted(new[kind]) if (x < 20) == y) for y in (True, False))
+    found = reread(office, [register(old)], [register(new[kind])])
+    assert found == sorted(filter(None, [kept, added]))
+
+
+def test_lines_of_a_list_may_change_places(office):
+    old = [f"Item{n}" for n in range(9)]
+    assert reread(office, [old], [[old[n] for n in (0, 1, 6, 3, 4, 5, 2, 7, 8)]]) == [old]
+
+
+def test_a_note_that_moves_leaves_the_lines_below_it(office):
+    old = ["Title", "Note", *["Filed", "Paid"] * 3, "End"]
+    assert reread(office, [old], [["Title", *old[2:], "Note"]]) == [old]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_look_alike_records_each_find_their_own_last_version(office, seed):
+    draw = random.Random(seed)
+    numbers = draw.sample(range(256), 100)
+    old = [[x for q in range(8) for x in (f"Q{q}?", ANSWERS[n >> q & 1])] for n in numbers]
+    new = [[*lines, "Checked"] for lines in draw.sample(old[5:], 95)]
+    assert reread(office, old, new) == sorted(old[5:] + [["Checked"]] * 95)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it reads as an edit")
+def test_a_record_that_replaces_a_similar_one_is_taught_whole(office):
+    assert register([9]) in reread(office, [register([0, 1, 2])], [register([0, 1, 9])])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing marks the labels")
+@pytest.mark.parametrize("old", [["Yes"], ["Yes", "Employed", "No"]], ids=["added", "exchanged"])
+def test_an_answer_under_a_bare_label_is_corrected(office, old):
+    new = ["Insured", "No", "Employed", "Yes", "End"]
+    found = reread(office, [["Insured", *old, "End"]], [new])
+    assert all("Yes" not in lines for lines in found if "Insured" in lines)
+
+
 @pytest.mark.parametrize("kinds", [2, 10**9])
 def test_a_long_log_is_aligned_though_it_changes_throughout(kinds):
     draw = random.Random(0)
