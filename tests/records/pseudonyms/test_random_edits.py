@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from itertools import count
 
 import pytest
+from msgspec.structs import replace
 from test_rereading import KEEP_NAMES, Folder
 
 from splitlap.records.alignment import Line, aligned
@@ -150,7 +151,8 @@ def test_each_line_of_a_form_is_taught_once_where_it_first_stood(office, seed):
 def reread(office, *versions):
     """Each version is a list of documents, each a list of lines."""
     folder = Folder(office, KEEP_NAMES, 1)
-    folder.job = office.job
+    # One row, since the next would repeat its last token.
+    folder.job = replace(office.job, train=replace(office.job.train, sequence_length=16384))
     (folder.data / "held.txt").unlink()
     for version in versions:
         rows = (json.dumps({"text": "\n\n".join(lines)}) for lines in version)
