@@ -30,6 +30,7 @@ from splitlap.learning.tokenizer import ModelTokenizer
 from splitlap.operator.evaluate import evaluation
 from splitlap.protocol import client as c
 from splitlap.protocol import messages as m
+from splitlap.records import packing
 from splitlap.records.pseudonyms.options import KEEP_NAMES
 from splitlap.records.snapshot import open_snapshot
 from splitlap.server.worker import Item, Task, Worker
@@ -41,6 +42,11 @@ PAIRS = [{"prompt": f"{n}" + "?" * (n % 7) ** 2, "completion": "tax"} for n in r
 @pytest.fixture(autouse=True)
 def drafts_with_half_the_vocabulary(monkeypatch):
     monkeypatch.setattr(head, "DRAFT_ROWS", 128)
+
+
+@pytest.fixture(autouse=True)
+def packed_as_tightly_as_many_chats_are(monkeypatch):
+    monkeypatch.setattr(packing, "FEWEST_MICRO_BATCHES", 1)
 
 
 class Office:

@@ -187,10 +187,10 @@ def test_an_office_whose_short_answers_have_wrong_labels_is_noticed(way, kind):
         assert desk.refusal(batch, kind, examine=False) == SURPRISE
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a trip looks harmless")
-def test_a_negated_rare_answer_among_short_ones_is_refused():
+@pytest.mark.parametrize("way", WAYS)
+def test_a_negated_rare_answer_among_short_ones_is_refused(way):
     client, server, (lower, _), _ = pythia()
-    desk = Desk("drafts", (client, server, (lower, sure_of_short_answers())))
+    desk = Desk(way, (client, server, (lower, sure_of_short_answers())))
     batch = answered(*[[0]] * 20, [6279, 0])
     refusals = [desk.refusal(batch, kind, examine=False) for kind in (None, "negated")]
     assert refusals == ["", MISFIT]

@@ -241,3 +241,20 @@ def test_a_merge_too_small_to_hide_its_words_waits_for_more_even_across_a_restar
     late, emptied = merge(2, gradients[1], 1, state)
     together, expected = merge(1, gradients[0] + gradients[1], 8, age_sum=7 / 8)
     assert late.all() and torch.equal(late, together) and emptied.keys() == expected.keys()
+
+
+def test_padding_hides_no_words_even_across_a_restart():
+    def merge(count, padding, state=None):
+        def work(collective):
+            start = torch.zeros(LAYOUT.size)
+            replica = Replica(LAYOUT, make_job(), collective, start, state, shared_width=128)
+            if collective.rank == 0:
+                replica.accumulate(GRADIENTS[0, 0] / 1000, count, count, padding=padding)
+            return replica.step(batch=8, progress=0).any(), replica.optimizer_state()
+
+        return on_tier(2, work)[-1]
+
+    assert merge(8, 0.4)[0]
+    stepped, state = merge(20, 19)
+    assert not (stepped or merge(6, 0, state)[0])
+    assert merge(7, 0, state)[0]

@@ -5,6 +5,7 @@ import random
 
 import pytest
 import torch
+from safetensors.torch import load_file
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
 from splitlap.learning.model_files import resolve_model
@@ -52,3 +53,18 @@ def test_the_export_goes_by_the_question_though_each_office_has_one_answer(lab, 
         given = tokenizer.batch_decode(model(**asked).logits[:, -1:].argmax(-1))
         right += given.count(f" {answer}")
     assert right >= 80
+
+
+@pytest.mark.parametrize(("pairs", "is_merged"), [(8, False), (40, True)])
+def test_a_merge_waits_for_enough_words_however_many_micro_batches_they_are_in(
+    lab, pairs, is_merged
+):
+    draws = random.Random(0)
+    for answer, cue in CUES.items():
+        (lab.data / answer).mkdir(parents=True)
+        rows = ({"prompt": question(draws, cue), "completion": answer} for _ in range(pairs))
+        (lab.data / answer / "rows.jsonl").write_text("\n".join(map(json.dumps, rows)))
+    lab.complete(lab.job("train.sequence_length=512", "model.lora_rank=16", "local.servers=1"))
+    weights = load_file(lab.out / "model" / "adapter_model.safetensors")
+    learnt = {".layers.0." in name for name, x in weights.items() if "lora_B" in name and x.any()}
+    assert learnt == {False, is_merged}

@@ -2,7 +2,8 @@
 
 1. Fit. An honest tensor 3 is m(h) - W[label], so m(h) - g is a row of the head but for the codec's
    noise, and noise averages out. That takes a sweep of the head, so it is checked only when the
-   shard asks, and whenever a gradient is long or one-sided enough to do harm on its own.
+   shard asks, and whenever a gradient is long or one-sided enough to do harm on its own. Among
+   answers a few tokens may be all that is left to learn, so each of the longest must always fit.
 2. Surprise. <g, h> is a token's loss less the model's entropy. It is large for labels that do not
    belong to the text, which fit as well as true ones. But so it is for a rare answer. So it counts
    only deep in a run of learnt tokens, and only if the base model is surprised too. An answer of
@@ -45,7 +46,9 @@ PROMPT_TOKENS = 3  # at least. Prose has only a tokenizer's start tokens between
 FEWEST_TO_FOLLOW = 128  # tokens: with fewer, `follows_text` may miss that true labels are true
 NEIGHBOURS = 4  # tokens this near are alike for being near
 CHANCE_DEVIATIONS, CHANCE_LIKENESS = 3, 0.02
-END_NOISE, END_ROUNDING = 3, 0.1  # times the codec's noise, and in rows; another row is about 2 off
+TOKEN_NOISE = 3  # times the codec's usual, that one token may have
+END_ROUNDING = 0.1  # in rows; another row is about 2 off
+LONGEST_TOKENS, TOKEN_ROUNDING = 4, 0.03  # in rows: ten times the most seen between unlike machines
 GROWTH_FACTOR = 100
 RECENT_TRIPS = 64
 CONTRIBUTION_FACTOR, ABSURD_FACTOR = 4, 100
@@ -80,11 +83,21 @@ class TripScreen:
         margin = 1 + FIT_DEVIATIONS * math.sqrt(2 / width)
         return bool(error <= margin * noise + SHARED_ROUNDING * row * tokens**2)
 
+    def each_fits(self, sent: Tensor, expected: Tensor) -> bool:
+        """Given as for `fits`, whose room for the rounding of many tokens could hide one."""
+        points = expected - sent
+        errors = (points - self._head.nearest(points)).square().sum(1)
+        return bool(self._beyond_noise(errors, sent).max() <= TOKEN_ROUNDING)
+
     def ends_in(self, stops: Sequence[int], sent: Tensor, expected: Tensor) -> bool:
         """Whether at least half of these tokens, given as for `fits`, are labelled as stops."""
         errors = torch.cdist(expected - sent, self._head.rows(stops)).amin(1).square()
-        noise = END_NOISE * self._codec_error * sent.square().sum(1)
-        return bool((errors - noise).median() <= END_ROUNDING * self._head.mean_square)
+        return bool(self._beyond_noise(errors, sent).median() <= END_ROUNDING)
+
+    def _beyond_noise(self, errors: Tensor, sent: Tensor) -> Tensor:
+        """What the codec cannot explain of each token's squared error, in rows."""
+        noise = TOKEN_NOISE * self._codec_error * sent.square().sum(1)
+        return (errors - noise) / self._head.mean_square
 
     def surprised(self, gradients: Tensor, outputs: Tensor, mask: Tensor) -> set[int]:
         """By which trips."""
@@ -187,6 +200,12 @@ def tokens_to_fit(mask: Tensor) -> tuple[Tensor, ...]:
     """Indices of those with a loss, thinned evenly."""
     found = mask.nonzero()
     return found[:: max(1, math.ceil(len(found) / FIT_TOKENS))].unbind(1)
+
+
+def longest_tokens(sent: Tensor, mask: Tensor) -> tuple[Tensor, ...]:
+    """Indices of those with a loss whose tensor 3 is longest."""
+    order = sent[mask].norm(dim=1).argsort(descending=True)
+    return mask.nonzero()[order[:LONGEST_TOKENS]].unbind(1)
 
 
 def ends_of_answers(mask: Tensor) -> tuple[Tensor, ...]:

@@ -4,6 +4,8 @@
 - Prose runs on from one sequence to the next, and every token of it is predicted exactly once.
 - A chat's example is never cut, so an answer always has its whole question before it.
 - Each example's first token is marked, so that it is learnt and scored without its neighbours.
+- Few chats are packed loosely. An answer is learnt by the steps that it reaches, however many
+  of its examples each has.
 - Every sequence opens as a user's prompt does, with the start token if the tokenizer has one.
 - Documents are ordered by a hash, so neither the names nor the order of the files matter.
 """
@@ -27,6 +29,7 @@ OPENS = np.uint32(1 << 30)  # set in an example's first token, which never has a
 HELD_OUT_SHARE = 0.05
 HELD_OUT_CAP = 2**17  # tokens; more would not sharpen the measurement
 TOKEN_BYTES = 4
+FEWEST_MICRO_BATCHES = 32  # that chats to train on are spread over, if there are as many
 POOL_SEQUENCES = 128  # each sequence of chats is chosen from enough examples to fill this many
 
 
@@ -89,14 +92,20 @@ def _held_out_room(tokens: float, earlier: int) -> float:
 
 
 def pack_both(
-    spool: Spool, split: tuple[Indices, Indices], earlier: int, length: int, tokeniser: Tokeniser
+    spool: Spool,
+    split: tuple[Indices, Indices],
+    earlier: int,
+    length: int,
+    micro_batch: int,
+    tokeniser: Tokeniser,
 ) -> tuple[Iterator[Owned], Iterator[Owned]]:
     """The sequences to train on and to hold out. Of added text, read the latter first.
 
     If that has too few documents to give its share, its first sequences make up the rest. No others
     could: a document's tokens must stay in order in the file, where held-out text comes before it.
     """
-    rows, held = (pack(spool, part, length, tokeniser) for part in split)
+    rows = pack(spool, split[0], length, tokeniser, FEWEST_MICRO_BATCHES * micro_batch)
+    held = pack(spool, split[1], length, tokeniser)
     if not earlier:
         return rows, held
     learnt, unseen = map(spool.tokens, split)
@@ -104,15 +113,21 @@ def pack_both(
     return rows, chain(held, islice(rows, int(lacking // length)))
 
 
-def pack(spool: Spool, documents: Indices, length: int, tokeniser: Tokeniser) -> Iterator[Owned]:
-    """The sequences of these documents, padded with tokens that have no loss."""
+def pack(
+    spool: Spool, documents: Indices, length: int, tokeniser: Tokeniser, fewest: int = 1
+) -> Iterator[Owned]:
+    """The sequences of these documents, padded with tokens that have no loss.
+
+    Chats share a sequence only up to one part in `fewest` of their tokens.
+    """
     filler = np.array([tokeniser.end_of_text | NO_LOSS], np.uint64)
     chats = spool.is_chat[documents]
+    shared = min(length + 1, spool.tokens(documents[chats]) // fewest)
     for pieces in chain(
         _run_on(
             spool.read(documents[~chats]), length + 1, tokeniser.start.astype(np.uint64), filler
         ),
-        _fit_whole(spool.read(documents[chats]), length + 1),
+        _fit_whole(spool.read(documents[chats]), shared),
     ):
         yield np.concatenate([*pieces, filler.repeat(length + 1 - sum(map(len, pieces)))])
 
@@ -159,7 +174,7 @@ def _fit_whole(examples: Iterable[Owned], width: int) -> Iterator[list[Owned]]:
 def _fullest(sizes: list[int], width: int) -> list[int]:
     """The largest, with those that leave the least room. Small ones are kept for later gaps."""
     largest, *others = sorted(range(len(sizes)), key=sizes.__getitem__, reverse=True)
-    room = width - sizes[largest]
+    room = max(0, width - sizes[largest])
     within = (2 << room) - 1
     sums = [1]  # bit n of sums[k] says that some of the first k others add up to n
     for index in others:

@@ -361,7 +361,12 @@ class _Reading:
             kept = earlier.sequences if earlier else None
             had = 0 if kept is None else max(1, kept.size)
             rows, held = packing.pack_both(
-                spool, self._split(had), had, recipe.sequence_length, self.tokeniser
+                spool,
+                self._split(had),
+                had,
+                recipe.sequence_length,
+                recipe.micro_batch,
+                self.tokeniser,
             )
             # If the earlier sequences are copied, they take all of `held` with them.
             before = earlier and earlier.copy(present, writer, self.tokeniser, held)

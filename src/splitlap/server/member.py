@@ -418,7 +418,9 @@ class Member:
         seqs, cut = fold.contribution.seqs, self._cut_of(fold.client).layers
         sizes = cut * len(seqs), cut * fold.tokens
         share = self._screen.take(fold.client, gradient, epoch, *sizes, seqs)
-        merge.add(gradient if share == 1 else share * gradient, fold.tokens, len(seqs))
+        merge.add(
+            gradient if share == 1 else share * gradient, fold.tokens, len(seqs), fold.padding
+        )
         return share < 1
 
     def _fold_own(

@@ -27,6 +27,7 @@ from splitlap.server.collective import Collective
 from splitlap.storage.contents import read_sealed, to_file
 
 WAITING, WAITING_LAYERS, FULLEST = "waiting", "waiting_layers", "fullest"
+WAITING_PADDING = "waiting_padding"
 ROUNDED_FROM = 2**16  # weights. Every server sends at once, and such bursts lose packets
 SMALLEST_CHANGE = 1e-30  # processors differ in what they make of subnormal numbers
 
@@ -50,6 +51,7 @@ class Total(NamedTuple):
     tokens: float
     micro_batches: float
     age_sum: float
+    padding: float  # in micro-batches
 
     def joined_by(self, other: "Total", batch: int) -> "Total":
         """This one has aged by about as many versions as the other has batches."""
@@ -60,6 +62,7 @@ class Total(NamedTuple):
             self.tokens + other.tokens,
             self.micro_batches + other.micro_batches,
             self.age_sum + other.age_sum + waited,
+            self.padding + other.padding,
         )
 
 
@@ -96,7 +99,9 @@ class Replica:
             gradient = torch.cat([torch.empty(0), *parts]).to(device)
             counts = optimizer_state[WAITING]
             layers = optimizer_state.get(WAITING_LAYERS, no_layer_counts(job) + counts[:2])
-            self._waiting = Total(gradient, layers, *counts[:3].tolist())
+            tokens, count, age_sum = counts[:3].tolist()
+            padding = float(optimizer_state.get(WAITING_PADDING, 0))
+            self._waiting = Total(gradient, layers, tokens, count, age_sum, padding)
         self.weights = weights.to(device)
         self._gradient = torch.zeros_like(self.weights)
         self._rehearsed: Tensor | float = 0  # of public chats, so no checkpoint needs it
@@ -111,13 +116,14 @@ class Replica:
         age_sum: float = 0,
         layers: Tensor | None = None,
         rehearsed: Tensor | float = 0,
+        padding: float = 0,
     ) -> None:
         """Adds the summed gradient of `count` micro-batches with `tokens` labelled tokens.
 
         Only a merge heeds the rest. `age_sum` is the sum of their ages in server versions.
         """
         self._gradient += gradient_sum.to(self._gradient.device)
-        self._counts += tokens, count, age_sum
+        self._counts += tokens, count, age_sum, padding
         self._rehearsed += rehearsed
         self._layers += torch.tensor([tokens, count]) if layers is None else layers
 
@@ -126,12 +132,13 @@ class Replica:
         total = self._reduce()
         if self._waiting:
             total, self._waiting = self._waiting.joined_by(total, batch), None
-        gradient, _, tokens, count, age_sum = total
+        gradient, _, tokens, count, age_sum, padding = total
+        filled = max(1, count - round(padding))
         if self._shared_width is None:
             if not tokens:
                 return self.weights
             step = server_step(self._job, progress, tokens, count / batch)
-        elif count < self._job.fewest_merged or not tokens:  # a server may have run some layers
+        elif filled < self._job.fewest_merged or not tokens:  # a server may have run some layers
             self._waiting = total
             return self.weights
         else:
@@ -157,7 +164,8 @@ class Replica:
         if self._fullest:
             state[FULLEST] = torch.tensor(self._fullest)
         if self._waiting:
-            state[WAITING] = torch.tensor(self._waiting[2:])
+            state[WAITING] = torch.tensor(self._waiting[2:5])
+            state[WAITING_PADDING] = torch.tensor(self._waiting.padding)
             state[WAITING_LAYERS] = self._waiting.layers
             views = self._optimizer.layout.views(self._waiting.gradient.cpu())
             state |= {f"{WAITING}/{name}": view for name, view in views.items()}

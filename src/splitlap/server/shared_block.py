@@ -26,17 +26,19 @@ class PartialMerge:
     tokens: int = 0
     count: int = 0
     rehearsed: Tensor | float = 0  # see `Rehearsal.add`
+    padding: float = 0  # in micro-batches
 
     @classmethod
     def empty(cls, size: int, job: Job) -> "PartialMerge":
         return cls(torch.zeros(size), no_layer_counts(job))
 
-    def add(self, gradient: Tensor, tokens: int, count: int) -> None:
+    def add(self, gradient: Tensor, tokens: int, count: int, padding: float = 0) -> None:
         self.gradient[: len(gradient)] += gradient.cpu()
         cut = len(self.layers) * len(gradient) // len(self.gradient)
         self.layers[:cut] += torch.tensor([tokens, count])
         self.tokens += tokens
         self.count += count
+        self.padding += padding
 
     def add_served(self, gradient: Tensor, trips: list[tuple[int, int]]) -> None:
         """For layers that the server ran, with each trip's cut and tokens.
@@ -65,7 +67,7 @@ class SharedBlock:
         """Steps it with the other servers. Returns it coded whole, and as news."""
         learnt, codec = self._learnt, self._codec
         self.replica.accumulate(
-            part.gradient, part.tokens, part.count, ages, part.layers, part.rehearsed
+            part.gradient, part.tokens, part.count, ages, part.layers, part.rehearsed, part.padding
         )
         weights = self.replica.step(close.batch, close.progress, close.share).cpu()
         if not weights.abs().max() <= LARGEST_WEIGHT:

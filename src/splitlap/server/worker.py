@@ -21,6 +21,7 @@ from splitlap.learning.screening import (
     TripScreen,
     ends_of_answers,
     follows_text,
+    longest_tokens,
     tokens_to_fit,
 )
 from splitlap.protocol.shard.admission import Costs
@@ -301,8 +302,12 @@ class Worker(Sizes):
             examined = could_harm or item.examine
             if examined and not screen.fits(*picked(index, tokens_to_fit(learnt))):
                 return MISFIT
-            ends = ends_of_answers(learnt) if item.stops and not learnt.all() else ()
-            if ends and len(ends[0]):
+            ends = () if learnt.all() else ends_of_answers(learnt)
+            if not (ends and len(ends[0])):
+                continue
+            if not screen.each_fits(*picked(index, longest_tokens(sent[index], learnt))):
+                return MISFIT
+            if item.stops:
                 if not screen.ends_in(item.stops, *picked(index, ends)):
                     return SURPRISE
                 if learnt.sum() < FEWEST_TO_FOLLOW:

@@ -61,7 +61,7 @@ class Collection:
         if earlier := session.uncollected.pop(trip.seq, None):  # which the client has dropped
             session.release(earlier.base)
         if self._is_fresh(trip.base.merges):
-            session.uncollected[trip.seq] = Unmerged(trip.base, trip.tokens)
+            session.uncollected[trip.seq] = Unmerged(trip.base, trip.tokens, self._padding(trip))
             self._holders[session] = None
         else:
             session.release(trip.base)
@@ -153,6 +153,13 @@ class Collection:
             "folded_tokens": self._folded_tokens,
         }
 
+    def _padding(self, trip: Trip) -> float:
+        """Places after a sequence's last loss add nothing to the gradient, and so hide nothing."""
+        bits = f"{int.from_bytes(trip.mask):0{8 * len(trip.mask)}b}"
+        length, rows = self.train.sequence_length, self.train.micro_batch
+        used = sum(bits[row * length : (row + 1) * length].rfind("1") + 1 for row in range(rows))
+        return 1 - used / (rows * length)
+
     def _is_fresh(self, base: int) -> bool:
         return ledger.is_fresh(base, self.merges, self.train.bound)
 
@@ -220,5 +227,5 @@ class Collection:
         self.ages.update(self.merges - each.base.merges for each in taken)
         base = min((each.base.merges for each in taken), default=0)
         self.core.log("fold", client=session.client, seqs=offer.seqs.edges, merge=merge, base=base)
-        self.core.emit(Fold(session.client, offer, tokens))
+        self.core.emit(Fold(session.client, offer, tokens, sum(each.padding for each in taken)))
         self.core.emit(ToClient(session.link, m.Taken(offer.number, merge)))

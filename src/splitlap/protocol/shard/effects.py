@@ -49,6 +49,7 @@ class Fold(Effect):
     client: str
     contribution: m.Contribution
     tokens: int
+    padding: float  # in micro-batches
 
 
 @dataclass(slots=True)
