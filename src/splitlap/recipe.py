@@ -41,6 +41,7 @@ LARGEST_BATCH_TOKENS = 16384  # the largest that has been scored
 FEWEST_VERSIONS = 128
 USEFUL_EPOCHS = 4  # a job with more may be at its best by then, so its rank and versions suit that
 QUIET_TOKENS = 1024  # a smaller batch is too noisy for the whole rate
+NOISE_POWER = 0.75  # of its tokens, by which the rate falls
 NOISIEST_TOKENS = 128  # the smallest for which the rate was tuned
 RANK_FROM_TOKENS = {1500: 64, 400: 32, 0: 16}  # tokens for each unit of the model's width
 RATE, RATE_RANK, RATE_VERSIONS = 3e-3, 32, 128  # the best rate at that rank and those versions
@@ -167,8 +168,13 @@ def share_of_rate(tokens: float, fullest: float) -> float:
     return min(1, _noise(fullest) / _noise(max(tokens, NOISIEST_TOKENS)))
 
 
+def share_for_padding(padding: float) -> float:
+    """For a batch of which this share is padding: the rate was chosen for a full one."""
+    return float((1 - padding) ** NOISE_POWER)
+
+
 def _noise(tokens: float) -> float:
-    return float(max(1, QUIET_TOKENS / tokens) ** 0.75)
+    return float(max(1, QUIET_TOKENS / tokens) ** NOISE_POWER)
 
 
 def _merge_every(job: Job, facts: Facts) -> int:

@@ -128,6 +128,19 @@ def test_a_draft_adds_nothing_to_a_chats_tensor_3_though_prose_shares_its_pass(t
     assert relative_error(both, sum(each)) < 1e-4
 
 
+def test_a_server_knows_how_much_of_a_trip_of_chats_is_padding(tmp_path, monkeypatch):
+    monkeypatch.setattr(packing, "FEWEST_MICRO_BATCHES", len(PAIRS))
+    office = Office(tmp_path)
+    learner, worker, (_, labels) = office.learner, office.worker, office.text.batch(0, 5)
+    item = Item(learner.carry_out(c.Forward(5)).payload)
+    (output,) = worker.run(Task("forward", [item]), office.upper).outcomes
+    answer = learner.carry_out(c.Loss(5, output.payload, output.draft))
+    item = Item(item.activation, output.payload, answer.payload, answer.mask)
+    (outcome,) = worker.run(Task("backward", [item], draft=output.draft), office.upper).outcomes
+    used = sum(np.flatnonzero(row >= 0).max() + 1 for row in labels)
+    assert outcome.padding == 1 - used / labels.size > 0.25
+
+
 def test_chats_are_apart_in_the_layers_that_a_server_runs_for_a_lower_cut(tmp_path):
     office = Office(tmp_path)
     cuts = OwnCut("low", 1, 4), OwnCut("", 2, 4)

@@ -24,3 +24,17 @@ def test_short_answers_take_a_shorter_step_only_beside_prose_even_across_a_resta
     after_prose, after_answers = step(1024, None)[1], step(16, None)[1]
     short, whole = step(16, after_prose)[0], step(16, after_answers)[0]
     assert short == pytest.approx(whole / 8**0.75, rel=0.01)
+
+
+@pytest.mark.parametrize("optimizer", ["soap", "adam", "sgd"])
+@pytest.mark.parametrize("width", [None, 128])
+def test_a_batch_that_is_mostly_padding_takes_a_shorter_step(width, optimizer):
+    job = Job(Model("unused"), train=Train(optimizer=optimizer, sequence_length=128))
+
+    def step(padding):
+        start, alone = torch.zeros(LAYOUT.size), Collective.alone("cpu")
+        replica = Replica(LAYOUT, job, alone, start, None, shared_width=width)
+        replica.accumulate(GRADIENT * 256, 256, 128, padding=padding)
+        return float(replica.step(batch=128, progress=0).norm())
+
+    assert step(0) == pytest.approx(step(120) * (1 if optimizer == "sgd" else 8), rel=0.01)

@@ -295,11 +295,12 @@ class Member:
                 self.to_leader(message)
             case Pass():
                 self._start(effect, self._task(effect), self._weights[effect.version])
-            case s.Accumulate(tokens, count, trips):
+            case s.Accumulate(tokens, count, trips, padding):
                 gradient, self._gradient = self._gradient, None
                 assert gradient is not None
                 lower, own = gradient.tensor_split([len(gradient) - len(self.replica.weights)])
-                self._run(self._tier, None, self.replica.accumulate, own, tokens, count)
+                accumulate = partial(self.replica.accumulate, padding=padding)
+                self._run(self._tier, None, accumulate, own, tokens, count)
                 if len(lower):
                     ours = lower, trips, self._rehearsed
                     self._run(self._merger, None, self._fold_own, self._merge, *ours)

@@ -22,7 +22,7 @@ from splitlap.learning.optimizer import (
     shared_step,
     squared_norm,
 )
-from splitlap.recipe import share_of_rate
+from splitlap.recipe import share_for_padding, share_of_rate
 from splitlap.server.collective import Collective
 from splitlap.storage.contents import read_sealed, to_file
 
@@ -120,6 +120,7 @@ class Replica:
     ) -> None:
         """Adds the summed gradient of `count` micro-batches with `tokens` labelled tokens.
 
+        `padding` is how many micro-batches' worth of them is not text.
         Only a merge heeds the rest. `age_sum` is the sum of their ages in server versions.
         """
         self._gradient += gradient_sum.to(self._gradient.device)
@@ -146,9 +147,11 @@ class Replica:
             if self._job.model.rehearsal:
                 gradient = gradient + self._reduce_rehearsed() * (tokens / count)
             step = shared_step(self._job, progress, tokens, count / batch, age, self._shared_width)
+        own_share = 1 if self._job.train.optimizer == "sgd" else share_for_padding(padding / count)
         if self._job.train.optimizer == "soap":
             self._fullest = max(self._fullest, math.ceil(tokens * batch / count))
-            share *= share_of_rate(tokens * batch / count, self._fullest)
+            own_share = min(own_share, share_of_rate(tokens * batch / count, self._fullest))
+        share *= own_share
         square = gradient.new_tensor([squared_norm(gradient)], dtype=torch.float64)
         squares = self._gather(square, [1] * len(self._sizes))
         norm = math.sqrt(math.fsum(squares.tolist()))

@@ -254,7 +254,10 @@ class Worker(Sizes):
             or not (finite and all(self.codec.check(4, payload) for payload in payloads))
         ):
             return OVERFLOW
-        outcomes = [Outcome(payload) for payload in payloads]
+        outcomes = [
+            Outcome(payload, padding=padding)
+            for payload, padding in zip(payloads, self._paddings(items), strict=True)
+        ]
         if self.job.train.has_limit:
             counted = mask.view(len(items), -1, 1)
             channels = outputs[..., :SKETCH_CHANNELS].float().reshape(*counted.shape[:2], -1)
@@ -347,6 +350,12 @@ class Worker(Sizes):
         """Tensor 2, exactly as the office decoded it."""
         payloads = [item.output for item in items]
         return self.codec.decode(output_kind(task.draft), payloads, self.device)
+
+    def _paddings(self, items: list[Item]) -> list[float]:
+        """For each trip with chats, the share of places that follow their sequence's last loss."""
+        after = self.codec.decode_masks([item.mask for item in items]).flip(1).cumsum(1) == 0
+        has_chats = self._opens(items).view(len(items), -1).any(1)
+        return (after.view(len(items), -1).double().mean(1) * has_chats).tolist()
 
     def _mask(self, items: list[Item]) -> Tensor:
         return self.codec.decode_masks([item.mask for item in items]).to(self.device)

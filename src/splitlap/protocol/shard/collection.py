@@ -56,12 +56,12 @@ class Collection:
         self._contributors: set[str] = set()
         self._base_versions = self._in_open_merge = self._folded = self._folded_tokens = 0
 
-    def note_result(self, trip: Trip) -> None:
+    def note_result(self, trip: Trip, padding: float) -> None:
         session = trip.session
         if earlier := session.uncollected.pop(trip.seq, None):  # which the client has dropped
             session.release(earlier.base)
         if self._is_fresh(trip.base.merges):
-            session.uncollected[trip.seq] = Unmerged(trip.base, trip.tokens, self._padding(trip))
+            session.uncollected[trip.seq] = Unmerged(trip.base, trip.tokens, padding)
             self._holders[session] = None
         else:
             session.release(trip.base)
@@ -152,13 +152,6 @@ class Collection:
             "folded": self._folded,
             "folded_tokens": self._folded_tokens,
         }
-
-    def _padding(self, trip: Trip) -> float:
-        """Places after a sequence's last loss add nothing to the gradient, and so hide nothing."""
-        bits = f"{int.from_bytes(trip.mask):0{8 * len(trip.mask)}b}"
-        length, rows = self.train.sequence_length, self.train.micro_batch
-        used = sum(bits[row * length : (row + 1) * length].rfind("1") + 1 for row in range(rows))
-        return 1 - used / (rows * length)
 
     def _is_fresh(self, base: int) -> bool:
         return ledger.is_fresh(base, self.merges, self.train.bound)

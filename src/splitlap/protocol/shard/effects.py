@@ -29,6 +29,7 @@ class Accumulate(Effect):
     tokens: int
     count: int
     trips: list[tuple[str, int]]  # each one's office and tokens
+    padding: float  # in micro-batches
 
 
 @dataclass(slots=True)

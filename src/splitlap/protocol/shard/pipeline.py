@@ -40,6 +40,7 @@ class Outcome:
     graph: Any = None
     graph_bytes: int = 0
     sketch: tuple[float, ...] = ()
+    padding: float = 0  # its share of a micro-batch of chats, which may be packed loosely
 
 
 class Pipeline:

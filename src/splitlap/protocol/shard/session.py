@@ -33,7 +33,7 @@ class Unmerged(NamedTuple):
 
     base: Base
     tokens: int
-    padding: float  # its share of the micro-batch
+    padding: float
 
 
 @dataclass(slots=True, eq=False)

@@ -121,7 +121,8 @@ class Trips:
             return
         if trips and not task.trips[0].replay:
             each = [(trip.session.client, trip.tokens) for trip in trips]
-            self.core.emit(Accumulate(sum(trip.tokens for trip in trips), len(trips), each))
+            padding = sum(outcome.padding for outcome in trips.values())
+            self.core.emit(Accumulate(sum(x.tokens for x in trips), len(trips), each, padding))
             self.done += len(trips)
         for trip, outcome in trips.items():
             session = trip.session
@@ -143,7 +144,7 @@ class Trips:
             session.expect(now)
             session.stale_rounds, session.starting = 0, False
             session.unflushed += 1
-            self.collection.note_result(trip)
+            self.collection.note_result(trip, outcome.padding)
             result = m.Result(trip.seq, outcome.payload, self.collection.merges)
             self.core.emit(ToClient(session.link, result, True))
 
