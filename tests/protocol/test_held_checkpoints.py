@@ -3,9 +3,10 @@
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 from test_verdicts import at, evaluate, leader_with, scored
 
-from splitlap.protocol.evaluation import History, Sums
+from splitlap.protocol.evaluation import Candidate, History, Sums
 from splitlap.protocol.leader.effects import Finish, ToShard
 from splitlap.protocol.leader.overview import overview
 from splitlap.protocol.tier_messages import Scored
@@ -104,6 +105,7 @@ def test_no_loss_of_scores_frees_a_good_checkpoint_or_crowns_a_worse_one(seed):
             promised |= {number} if is_most and before.best_checkpoint in loaded else set()
         elif is_last and history.judged < number and is_most:
             assert history.latest_is_open and history.is_unchecked
+        held = *before.held, *history.held
         if is_last or leader.has_diverged:
             finish = end(leader)
             history = finish.history
@@ -112,4 +114,46 @@ def test_no_loss_of_scores_frees_a_good_checkpoint_or_crowns_a_worse_one(seed):
         assert min(truth[each] for each in history.to_keep) <= lowest + 1e-9
         if is_most:
             promised -= {x for x in promised if x < number and truth[number] <= truth[x] + 1e-9}
-        assert promised <= history.to_keep
+        for each in promised - history.to_keep:  # only for want of room, and for one no worse
+            assert len({x.number for x in (*held, *history.held)}) > 3
+            assert any(truth[x] <= truth[each] + 1e-9 for x in history.to_keep)
+        promised &= history.to_keep
+
+
+@pytest.mark.parametrize("there", ["abcde", "a"])
+def test_stops_hold_no_more_than_three_checkpoints(there):
+    history = finished("abcde")
+    for number, loss in enumerate([3.02, 3.005, 3.02, 3.02, 3.01, 3.02, 3.02], 2):
+        leader = leader_with(history, number, "abcde")
+        score_last(leader, {number: at(loss, there)})
+        finish = end(leader)
+        history = finish.history
+        assert finish.preferred == number and len(history.held) <= 3
+        assert {1, number} <= history.to_keep
+
+
+def test_stops_with_no_step_between_them_hold_no_more_than_three_checkpoints():
+    history = finished("abc")
+    for number in range(2, 9):
+        leader = leader_with(history, number, "abc")
+        leader.measures.record = replace(leader.measures.record, same_as=2 * (number > 2))
+        history = end(leader).history
+    assert history.to_keep == {1, 7, 8}
+
+
+def test_a_ruin_that_takes_the_place_of_a_lost_best_is_still_compared_with_the_base():
+    leader = leader_with(finished("abc").among({5}, Candidate(5)), 5, "abc")
+    score_last(leader, {5: at(12, "abc")})
+    assert leader.has_diverged and end(leader).preferred == 0
+
+
+def test_a_ruin_that_nobody_could_compare_does_not_get_the_loss_of_the_best():
+    history = finished("abc")
+    for name in "abc":
+        history = history.without(name)
+    leader = leader_with(history, 2, "abc")
+    for number in 2, 3:
+        evaluate(leader, number, **at(6, "abc"))
+    assert [each.loss for each in leader.history.points] == [9, 3]
+    evaluate(leader, 4, {1: at(3, "abc")}, **at(6, "abc"))
+    assert leader.history.loss_of(4) == pytest.approx(6)

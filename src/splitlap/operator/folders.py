@@ -136,7 +136,7 @@ class Folders:
     def _was_pruned(self, ancestor: Reference, commit: Commit) -> bool:
         """A later record lacks it. A backup's may lack more, so it overrules no server's."""
         servers = [each for each in self._of_servers if each.job == commit.job]
-        may_be_kept = ancestor.number == commit.best or any(
+        may_be_kept = ancestor.number in commit.spared or any(
             ancestor == kept.reference for record in servers for kept in record.checkpoints
         )
         for record, _ in self._of(commit.job):

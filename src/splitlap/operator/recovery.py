@@ -51,6 +51,7 @@ INCOMING = (
 )
 PENDING_JOB_KEY = "pending-job"  # what a recovery that is cut short was about to store
 TAKEN_BACK = "A recovery took it back, and it shows no figures until it is resumed."
+LOST = "No server has a good copy of checkpoint %d of job %d, so the backup lacks it."
 
 _log = logging.getLogger(__name__)
 
@@ -77,7 +78,8 @@ def back_up(folder: Path, out: Path) -> Commit:
             whole, commit = commit, _with_copies(folder, out, commit, earlier)
             if not _missing(out, whole, _wanted):
                 break
-        if missing := _missing(out, commit):
+        missing = _missing(out, commit)
+        if commit.newest in missing or _unreached(cluster, out, commit):
             raise UserError(
                 f"no good copy of checkpoint {missing[-1].number} can be reached. Start the "
                 "servers that hold it, and run this again."
@@ -103,18 +105,20 @@ def back_up(folder: Path, out: Path) -> Commit:
         for job in copy.jobs:
             listed_here = [each.reference for each in job.commit.checkpoints]
             _store(out, job.commit).prune(listed_here, strays=copy.strays)
-        if lacking := [each.commit.job for each in copy.other_jobs if _missing(out, each.commit)]:
+        if lacking := [x.commit.job for x in copy.other_jobs if _unreached(cluster, out, x.commit)]:
             raise UserError(
                 f"no good copy of job {job_number(lacking[-1])}'s model can be reached. {out} has "
                 "all else, and what it had of that job. Start the servers, and run this again."
             )
         for each in whole, *(other.commit for other in others):
-            for reference in _missing(out, each, _wanted):
+            for reference in _unreached(cluster, out, each, _wanted):
                 raise UserError(
                     f"no good copy of checkpoint {reference.number} of job {job_number(each.job)} "
                     f"can be reached. {out} has the job's model, and the older checkpoints that it "
                     "had. Start the servers, and run this again."
                 )
+            for reference in _missing(out, each, _wanted):
+                _log.warning(LOST, reference.number, job_number(each.job))
     return commit
 
 
@@ -123,7 +127,7 @@ def _store(out: Path, commit: Commit) -> CheckpointStore:
 
 
 def _with_copies(folder: Path, out: Path, commit: Commit, earlier: RegistryCopy | None) -> Commit:
-    """Copies the best checkpoint, the oldest, and the job's own.
+    """Copies the checkpoints that a verdict may hand over, the oldest, and the job's own.
 
     Those last stay listed even if they cannot be had. If any cannot, so does all that `earlier`
     listed.
@@ -155,13 +159,30 @@ def _needed(commit: Commit) -> list[Reference]:
 def _wanted(commit: Commit) -> list[Reference]:
     """In a job of release 0.1.0, the oldest may be the best."""
     kept = [each.reference for each in commit.checkpoints]
-    return [*kept[:1], *(each for each in kept if each.number == commit.best), *_needed(commit)]
+    return [*kept[:1], *(each for each in kept if each.number in commit.spared), *_needed(commit)]
 
 
 def _missing(
     out: Path, commit: Commit, among: Callable[[Commit], list[Reference]] = _needed
 ) -> list[Reference]:
     return [each for each in dict.fromkeys(among(commit)) if not _has(out, commit, each)]
+
+
+def _unreached(
+    cluster: Cluster,
+    out: Path,
+    commit: Commit,
+    among: Callable[[Commit], list[Reference]] = _needed,
+) -> list[Reference]:
+    """Those that are missing, but for any that no later backup could get either."""
+
+    def is_lost(kept: Kept) -> bool:
+        servers, seconds = cluster.roster.servers(), peers.READING_SECONDS
+        lack = servers and asyncio.run(peers.all_lack(servers, cluster.credentials, kept, seconds))
+        return bool(lack) and any(kept in x.checkpoints for x in cluster.commits())  # not pruned
+
+    missing = _missing(out, commit, among)
+    return [x.reference for x in commit.checkpoints if x.reference in missing and not is_lost(x)]
 
 
 def _has(out: Path, commit: Commit, reference: Reference) -> bool:

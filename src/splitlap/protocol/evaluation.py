@@ -14,7 +14,8 @@ ever compared with its own earlier one.
    have kept up with the rest since the best.
 6. Too few to end a job can still have the best handed over, unless that gives up others' work.
 7. Whatever becomes of the best, one that most chose or an ending handed over is held until most
-   find a later one no worse. Losing scores frees none, and lowers no bar.
+   find a later one no worse. Losing scores frees none, and lowers no bar. Beyond three, one's own
+   scorers can free it for any other that is held, unless it is the oldest, the latest or the best.
 """
 
 from collections.abc import Callable, Collection, Iterable
@@ -38,6 +39,7 @@ KEEPING_UP = 0.5  # of the pace at which all offices get through their work
 NEARLY_ALL = 0.8  # of the steps since the best
 LEAST_LOSS = 1e-9  # to divide by
 MOST_POINTS = 500
+MOST_HELD = 3
 
 
 class Sums(Struct, frozen=True, array_like=True):
@@ -64,6 +66,7 @@ class Candidate(Struct, frozen=True):
     scores: Scores = {}
     added: int = 0  # micro-batches from rereads that it has learnt, each counted once
     left: dict[str, int] = {}  # the micro-batches that the job still expects of each office
+    same_as: int = 0  # an earlier checkpoint with these weights
 
     def speaks_for(self, voters: int) -> bool:
         return len(self.scores) >= min(voters // 2 + 1, max(MANY_OFFICES, voters / SHIFTS))
@@ -80,6 +83,13 @@ class Candidate(Struct, frozen=True):
         content = compared.without(self.worse_for(before, 0))
         is_most = content.speaks_for(voters) and 2 * len(content.scores) > len(compared.scores)
         return before.number < self.number and is_most
+
+    def gives_way_to(self, other: "Candidate") -> bool:
+        """That one has the same weights, or this one's scorers find it no worse."""
+        rises = _rises(self.scores, other.scores)
+        is_no_worse = len(rises) >= _most_of(len(self.scores)) and median_high(rises) <= 0
+        is_same = (self.same_as or self.number) == (other.same_as or other.number)
+        return self.number != other.number and (is_same or is_no_worse)
 
     def compared_with(self, before: "Candidate") -> "Candidate":
         return self.without(self.scores.keys() - before.scores.keys())
@@ -173,8 +183,12 @@ class History(Struct, frozen=True):
         return replace(self, rival=self.rival and change(self.rival), held=held)
 
     def _holding(self, one: Candidate) -> "History":
-        others = (each for each in self.held if each.number != one.number)
-        return replace(self, held=(*others, one)) if one.number else self
+        held = [*(each for each in self.held if each.number != one.number), one]
+        stay = one.number, self.best_checkpoint, min(each.number for each in held)
+        for each in [each for each in held if each.number not in stay]:
+            if len(held) > MOST_HELD and any(map(each.gives_way_to, held)):
+                held.remove(each)
+        return replace(self, held=tuple(held)) if one.number else self
 
     def handing_over(self, number: int, last: Candidate) -> "History":
         """`number` is the best or the last. Without scoring, nothing could ever free it."""
@@ -217,7 +231,7 @@ class History(Struct, frozen=True):
         return replace(self.with_best(best), rival=rival)
 
     def among(self, kept: Iterable[int], start: Candidate) -> "History":
-        """A recovery may lack the best. Then `start` takes its place, and is scored again."""
+        """The best may be lost. Then `start` takes its place, and is scored again."""
         kept = {0, *kept}
         rival = self.rival if self.rival and self.rival.number in kept else None
         history = replace(self, rival=rival, held=tuple(x for x in self.held if x.number in kept))
@@ -315,6 +329,8 @@ class History(Struct, frozen=True):
         if not scored.scores:
             return history
         history = history._undoubted()._on_same_text(scored.scores)
+        if scored.number == self.best_checkpoint and not self.best:  # it may not beat the base
+            history = replace(history, best=_sane(scored.scores))
         history = history._against_base()._judged_and_held(scored, voters)
         scores = _reported(scored.scores)
         points, loss = self.points, history._on_curve(scores)
@@ -322,8 +338,8 @@ class History(Struct, frozen=True):
             earlier = (each for each in points if each.checkpoint != scored.number)
             point = LossPoint(scored.number, scored.tokens, scored.seconds, loss)
             points = _thinned([*earlier, point], history.best_checkpoint)
-        # If all are new, the curve is taken to have been level, which at its start it never is.
-        placed = _sane(scores) if loss is not None or points[-1].checkpoint else {}
+        # If all are new, they stay off the curve. To take it as level would hide a ruin.
+        placed = _sane(scores) if loss is not None else {}
         return replace(
             history,
             first=history.first if self.points else _sane(scores),

@@ -132,7 +132,7 @@ class Record(Struct, frozen=True, kw_only=True):
         first_epoch = Ranges((ADDED_FROM, ADDED_FROM + MOST_ADDED))
         added = sum(len(account.saved & first_epoch) for account in self.accounts.values())
         figures = self.tokens_saved, self.seconds, self.saved, self.steps
-        return Candidate(self.trained, *figures, added=added)
+        return Candidate(self.trained, *figures, added=added, same_as=self.same_as)
 
     @property
     def steps(self) -> dict[str, int]:

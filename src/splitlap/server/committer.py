@@ -22,9 +22,9 @@ from splitlap.protocol.status import Status
 from splitlap.server.copies import Copies, Files, without_tensors
 from splitlap.server.engine import Engine
 from splitlap.server.member import Member
-from splitlap.server.peers import Begin, Sealed
+from splitlap.server.peers import CENSUS_SECONDS, Begin, Sealed
 from splitlap.server.poller import Poller
-from splitlap.server.upkeep import prune_everywhere
+from splitlap.server.upkeep import find_lost, is_lost, prune_everywhere
 from splitlap.server.watch import GenerationOver, Notices, Watch
 from splitlap.server.worker import require_room
 from splitlap.storage.checkpoints import Reference, seal
@@ -33,6 +33,7 @@ from splitlap.storage.contents import Contents
 
 RATE_SECONDS = 20
 MARKS_KEPT = 16
+LOSS_GAP_SECONDS = 10
 
 
 def waiting_status(job: Job, commit: Commit, notice: str) -> Status:
@@ -145,6 +146,8 @@ class Committer:
         self.finished = asyncio.Event()
         self._swapping = asyncio.Lock()
         self._samples: deque[tuple[float, int, float]] = deque(maxlen=RATE_SECONDS)
+        self._lost: list[Reference] = []
+        self.poller.spawn(self._watch_for_losses())
 
     def from_shard(self, server: str, message: Message) -> None:
         self.leader.from_shard(server, cast(t.ToLeaderMessage, message), time.monotonic())
@@ -162,8 +165,27 @@ class Committer:
         status.time, status.rollbacks = time.time(), self.watch.own_commit.rollbacks
         status.began_at = self.watch.own_commit.began_at
         status.data = Path(self.job.local.data or "").name
-        status.notice = self.watch.obstacle or self.watch.unwritten or status.notice
+        notice = f"{status.notice} {_losses(self.watch.own_commit)}".strip()
+        status.notice = self.watch.obstacle or self.watch.unwritten or notice
         return status
+
+    def _fallbacks(self) -> list[Kept]:
+        """Those that a verdict may hand over, and that the job can go on without."""
+        numbers = self.leader.history.to_keep - {self.leader.measures.record.number}
+        return [x for x in self.watch.own_commit.checkpoints[:-1] if x.reference.number in numbers]
+
+    async def _watch_for_losses(self) -> None:
+        while not self._lost:
+            await asyncio.sleep(LOSS_GAP_SECONDS)
+            self._lost = await find_lost(self.watch, self.copies, self._fallbacks())
+        self.leader.request("regroup")
+        self.poller.soon()
+
+    async def _is_lost(self, kept: Kept, effect: Finish) -> bool:
+        if kept.reference in self._lost:
+            return True
+        is_handed_over = effect.ending != "regroup" and kept.reference.number == effect.preferred
+        return is_handed_over and await is_lost(self.watch, self.copies, kept, CENSUS_SECONDS)
 
     def _poll(self, now: float) -> None:
         for effect in self.leader.poll(now):
@@ -204,7 +226,8 @@ class Committer:
         older, newer = kept[: -self.job.checkpoint.keep], kept[-self.job.checkpoint.keep :]
         kept = (*(each for each in older if each.reference.number in effect.keep), *newer)
         number, best = reference.number, self.leader.history.best_checkpoint
-        verdict = Verdict(reference, best, number, number)
+        spared = effect.record.history.to_keep | self.leader.history.to_keep
+        verdict = Verdict(reference, best, number, number, spared=tuple(sorted(spared)))
         gathers = commit.gathers and not effect.record.merged
         commit = replace(commit, gathers=gathers, renews_grace=False)
         await self.watch.swap(
@@ -220,7 +243,14 @@ class Committer:
 
     async def _finish(self, effect: Finish) -> None:
         await self._swapping.acquire()  # for good
-        commit, history = self.watch.own_commit, effect.history
+        commit = self.watch.own_commit
+        if lost := [x.reference for x in self._fallbacks() if await self._is_lost(x, effect)]:
+            # The next generation judges what is left, and ends the job if that is still due.
+            commit, last = commit.without(lost), self.leader.measures.record
+            left = (each.reference.number for each in commit.checkpoints)
+            history = self.leader.history.among(left, last.candidate)
+            effect = Finish("regroup", history, last.number, last.number)
+        history = effect.history
         verdict = Verdict(
             commit.newest, history.best_checkpoint, effect.start, effect.preferred, history
         )
@@ -240,6 +270,15 @@ class Committer:
         if self.watch.own_commit.final is None:
             await self.watch.swap(commit)
         self.finished.set()
+
+
+def _losses(commit: Commit) -> str:
+    listed = [each.reference for each in commit.checkpoints]
+    numbers = " or ".join(str(each.number) for each in commit.lost if each not in listed)
+    return numbers and (
+        f"No server had a good copy of checkpoint {numbers}, which may have been the best, so the "
+        "job went on without it."
+    )
 
 
 def _seal(saved: Contents) -> tuple[Reference, dict[str, bytes]]:

@@ -33,7 +33,7 @@ from splitlap.storage.checkpoints import (
     copy_name,
     verify,
 )
-from splitlap.storage.commit import Commit
+from splitlap.storage.commit import Commit, Kept
 from splitlap.storage.contents import Contents
 from splitlap.storage.registry_copy import RegistryCopy
 from splitlap.wire.channel import Channel, ChannelClosed
@@ -143,6 +143,24 @@ class Copies:
         with suppress(UserError):  # of a newer format
             return sum(map(len, (await self._read(reference) or {}).values()))
         return 0
+
+    async def surely_lacks(self, kept: Kept) -> bool:
+        """Not if the disk cannot be read, or the folder that had the copy is not mounted."""
+
+        def read() -> bool:
+            try:
+                self.store.read(kept.reference)
+            except BadCopy as error:
+                if isinstance(error.__cause__, FileNotFoundError):
+                    return self.store.folder.is_dir() or self.name not in kept.holders
+                return not isinstance(error.__cause__, OSError)
+            except UserError:  # of a newer format
+                pass
+            return False
+
+        if (await self._recall(kept.reference)).files:
+            return False
+        return await asyncio.wrap_future(self._readers.submit(read))
 
     async def secure(self, reference: Reference, sources: Mapping[str, str]) -> bool:
         """Whether a good copy is on the disk now. It gets one if need be."""

@@ -21,6 +21,7 @@ from splitlap.protocol.messages import Message
 from splitlap.protocol.status import Ending, Status
 from splitlap.protocol.tier_messages import ToLeaderMessage, ToShardMessage
 from splitlap.storage.checkpoints import Reference, copy_name
+from splitlap.storage.commit import Kept
 from splitlap.storage.roster import Member
 from splitlap.wire.channel import PIECE_BYTES, Channel, ChannelClosed
 from splitlap.wire.connect import dial
@@ -29,6 +30,7 @@ from splitlap.wire.sockets import split_address
 
 LARGEST_MESSAGE = 2**40  # from a peer that the operator vouches for
 CENSUS_SECONDS = 5.0
+READING_SECONDS = 120.0  # for a server to check a whole copy
 KNOCK_PATH, KNOWN_PATH, NEWS_PATH = "/knock", "/known", "/news"
 PADDING = bytes(2**15)  # fills packets of any size, which a link with a wrong MTU loses
 KNOCK_SECONDS = 1.5  # time for TCP to send a lost SYN once more
@@ -96,11 +98,13 @@ class AskCopies(Message, frozen=True):
 
     secure: Reference | None = None  # check your copy of it, or get one
     prune: bool = False
+    missed: Kept | None = None  # are you sure that you have no good copy of it?
 
 
 class TellCopies(Message, frozen=True):
     names: frozenset[str]
     strays: tuple[Reference, ...] = ()
+    surely_lacks: bool = False
 
 
 class AskKnown(Message, frozen=True):
@@ -234,6 +238,15 @@ async def census(
 ) -> dict[str, frozenset[str]]:
     """The copies of each server that answers."""
     return {x: told.names for x, told in (await holdings(servers, credentials, prune)).items()}
+
+
+async def all_lack(
+    servers: Mapping[str, str], credentials: Credentials, kept: Kept, seconds: float
+) -> bool:
+    """Whether each answers that it has no good copy, and is sure of that."""
+    asking = (ask(at, credentials, AskCopies(missed=kept), seconds) for at in servers.values())
+    answers = await asyncio.gather(*asking)
+    return all(isinstance(told, TellCopies) and told.surely_lacks for told in answers)
 
 
 def having(census: Mapping[str, frozenset[str]], reference: Reference) -> list[str]:

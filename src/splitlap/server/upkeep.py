@@ -13,7 +13,7 @@ import hashlib
 import itertools
 import time
 from collections import Counter
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from pathlib import Path
 from typing import NoReturn
@@ -57,15 +57,17 @@ class Upkeep:
     async def answer(self, request: peers.AskCopies) -> peers.TellCopies:
         """Raises `TimeoutError` if the disk hangs, so that questions do not pile up."""
         if request.secure:
-            await self._secure(request.secure, self._others())
+            await self._secure(request.secure, _others(self._watch))
+        missed = request.missed
+        lacks = missed is not None and await self.copies_of(missed.reference).surely_lacks(missed)
         async with asyncio.timeout(peers.CENSUS_SECONDS):
             if request.prune:
                 await prune(self._watch, self._current)
-            return peers.TellCopies(await self._held(), await self._watch.strays())
+            return peers.TellCopies(await self._held(), await self._watch.strays(), lacks)
 
     async def repair(self) -> None:
         """One round."""
-        held, others = await self._held(), self._others()
+        held, others = await self._held(), _others(self._watch)
         lacking = [each for each in self._kept() if copy_name(each[1].reference) not in held]
         census = await peers.census(others, self._watch.server.credentials) if lacking else {}
         rounds, retries = self._rounds_short, self._retries
@@ -140,10 +142,6 @@ class Upkeep:
         held = [await each.held() for each in self._copies.values()]
         return frozenset(itertools.chain(*held))
 
-    def _others(self) -> dict[str, str]:
-        servers = self._watch.roster.servers
-        return {name: at for name, at in servers.items() if name != self._current.name}
-
     def _kept(self) -> Iterator[tuple[Commit, Kept]]:
         """The newest first."""
         for commit in self._watch.commit, *(x.commit for x in reversed(self._watch.other_jobs)):
@@ -168,3 +166,28 @@ async def prune_everywhere(watch: Watch, copies: Copies) -> None:
     servers = watch.roster.servers
     others = {name: servers[name] for name in servers.keys() & watch.alive_names - {copies.name}}
     await asyncio.gather(here(), peers.census(others, watch.server.credentials, prune=True))
+
+
+async def is_lost(watch: Watch, copies: Copies, kept: Kept, seconds: float) -> bool:
+    """Whether every server in the roster has just looked, and is sure that it has no good copy."""
+    with suppress(TimeoutError):
+        async with asyncio.timeout(seconds):
+            others, credentials = _others(watch), watch.server.credentials
+            lacks = await copies.surely_lacks(kept)
+            return lacks and await peers.all_lack(others, credentials, kept, seconds)
+    return False
+
+
+async def find_lost(watch: Watch, copies: Copies, among: Iterable[Kept]) -> list[Reference]:
+    """Reads only those that no server is thought to have."""
+    held = await copies.held()
+    lacking = [each for each in among if copy_name(each.reference) not in held]
+    census = await peers.census(_others(watch), watch.server.credentials) if lacking else {}
+    if census.keys() != _others(watch).keys():
+        return []
+    missed = (each for each in lacking if not peers.having(census, each.reference))
+    return [x.reference for x in missed if await is_lost(watch, copies, x, peers.READING_SECONDS)]
+
+
+def _others(watch: Watch) -> dict[str, str]:
+    return {name: at for name, at in watch.roster.servers.items() if name != watch.server.name}

@@ -1,7 +1,7 @@
 """The registry's one commit record, and the keys beside it."""
 
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 
 import msgspec
 from msgspec import Struct
@@ -58,6 +58,7 @@ class Verdict(Struct, frozen=True):
     start: int
     preferred: int
     history: History | None = None  # if that of `start` is outdated
+    spared: tuple[int, ...] = ()  # from pruning, since a later verdict may hand them over
 
 
 class Commit(Struct, frozen=True, kw_only=True):
@@ -86,6 +87,7 @@ class Commit(Struct, frozen=True, kw_only=True):
     # The number and digest of each generation's first checkpoint, since numbers alone can repeat.
     lineage: tuple[tuple[int, str], ...] = ()
     marks: tuple[int, ...] = ()  # a random one for each of the last generations, saved or not
+    lost: tuple[Reference, ...] = ()  # no server had a good copy, so the job went on without them
 
     @property
     def newest(self) -> Reference | None:
@@ -105,6 +107,17 @@ class Commit(Struct, frozen=True, kw_only=True):
     def best(self) -> int | None:
         """None if it is not known."""
         return verdict.best if (verdict := self._verdict) else None
+
+    @property
+    def spared(self) -> set[int]:
+        """The best, and any others that a verdict may yet hand over."""
+        if not (verdict := self._verdict):
+            return set()
+        return {verdict.best, *verdict.spared, *(verdict.history or History()).to_keep}
+
+    def without(self, lost: Collection[Reference]) -> "Commit":
+        left = tuple(each for each in self.checkpoints if each.reference not in lost)
+        return replace(self, checkpoints=left, lost=(*self.lost, *lost))
 
     def updated(self, record: Record) -> Record:
         """The record of `start`, with what has been learnt since it was written."""
@@ -160,6 +173,7 @@ class Commit(Struct, frozen=True, kw_only=True):
         if best is None or self.newest is None:
             return self
         last = self.newest.number
+        spared = tuple(sorted({number for record, _ in judged for number in record.spared}))
         for record, verdict in judged:
             # It has seen the last one, and prefers none that came later.
             if verdict.preferred <= last < record.next_checkpoint:
@@ -168,8 +182,9 @@ class Commit(Struct, frozen=True, kw_only=True):
                     start, history = verdict.start, verdict.history
                 else:  # after a divergence, both are the best
                     start, history = preferred if verdict.start < last else last, None
-                return replace(self, verdict=Verdict(self.newest, best, start, preferred, history))
-        return replace(self, verdict=Verdict(self.newest, best, last, last))
+                verdict = Verdict(self.newest, best, start, preferred, history, spared)
+                return replace(self, verdict=verdict)
+        return replace(self, verdict=Verdict(self.newest, best, last, last, spared=spared))
 
     def descends_from(self, earlier: "Commit", checkpoint: Reference | None = None) -> bool:
         """Whether it is known to have come by way of that one of `earlier`, or of its newest."""

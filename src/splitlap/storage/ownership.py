@@ -101,6 +101,9 @@ def _strays(
 ) -> tuple[Reference, ...]:
     listed = {kept.reference for job in new.jobs for kept in job.commit.checkpoints}
     strays = tuple(each for each in (old.strays if old else ()) if each not in listed)
+    # Part of a damaged copy may be of use, and a backup or a returning disk may have a whole one.
+    for seen, commit in _then_and_now(old, new) if old else ():
+        dropped = dropped | {*commit.lost} - {*seen.lost}
     if not (more := dropped - listed - {*strays}):
         return strays
     found = _found(folder)

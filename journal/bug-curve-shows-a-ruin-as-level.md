@@ -1,0 +1,11 @@
+# The curve showed a ruined model at the best one's loss
+
+**Found by** the independent retest of held checkpoints, as a lead: after a rescoring that nobody answered, a ruin stood on the curve at 3.30.
+
+**Cause.** When no scorer had an earlier score on the same text, the curve was taken to have been level. Their next scores were drawn against that guess, even after they had scored the best.
+
+**Fix.** No guess. Such scores make no point until one of those offices has scored the base or the best, or scores beside an office that is on the curve.
+
+**Test.** `test_a_ruin_that_nobody_could_compare_does_not_get_the_loss_of_the_best`.
+
+**Cost.** The curve has a gap where it had a guess.

@@ -1,0 +1,131 @@
+"""A checkpoint is given up only when every server is sure that it has no good copy."""
+
+from pathlib import Path
+from unittest.mock import Mock
+
+import msgspec
+import pytest
+from test_upkeep import ENDED, OLD, story  # noqa: F401
+
+from splitlap.job import Train
+from splitlap.lab.simulator.scenario import make_job
+from splitlap.operator.control import kept_checkpoints
+from splitlap.protocol.evaluation import Candidate, History, Sums
+from splitlap.protocol.ledger import Account, Record
+from splitlap.protocol.ranges import Ranges
+from splitlap.server import committer
+from splitlap.server.committer import Committer
+from splitlap.server.peers import Begin
+from splitlap.server.poller import first_of
+from splitlap.server.upkeep import find_lost
+from splitlap.storage.commit import JOB_KEY, Verdict, read_commit
+from splitlap.storage.contents import WEIGHTS_FILE
+from splitlap.storage.ownership import store_of
+
+BACKUP, BACK_UP = Path("backup"), "backup cluster --out backup"
+
+
+async def with_best(tier, best, preferred=5, **fields):
+    await tier.start(*OLD)
+    tier.save(5, OLD)
+    tier.commit(verdict=Verdict(tier.kept[-1].reference, best, 5, preferred, **fields), final=ENDED)
+    await tier.look()
+    return tier.kept[best - 1]
+
+
+@pytest.mark.parametrize("last", ["damaged", "good", "away", "unreadable", "unmounted"])
+@pytest.mark.parametrize("preferred", [2, 5])
+def test_only_what_no_server_can_have_is_lost(story, caplog, last, preferred):  # noqa: F811
+    @story
+    async def _(tier):
+        best = await with_best(tier, 2, preferred)
+        for name in "ab" + "c" * (last == "damaged"):
+            tier.damage(name, best)
+        if last == "away":
+            tier.stop("c")
+        elif last == "unmounted":
+            Path("c/checkpoints").rename("unmounted")
+        elif last == "unreadable":
+            (weights := store_of(Path("c"), "1").path(best.reference) / WEIGHTS_FILE).unlink()
+            weights.mkdir()
+        for node in tier.nodes.values():
+            await node.upkeep.scrub()
+        node = tier.nodes["a"]
+        lost = await find_lost(node.watch, node.copies, tier.kept)
+        assert lost == [best.reference] * (last == "damaged")
+        assert await tier.run(BACK_UP) == (0 if last in ("damaged", "good") else 2)
+        assert ("checkpoint 2 of job 1, so the backup" in caplog.text) == (last == "damaged")
+
+
+def test_no_copy_of_a_lost_checkpoint_is_removed(story):  # noqa: F811
+    @story
+    async def _(tier):
+        best = await with_best(tier, 2)
+        assert await tier.run(BACK_UP) == 0
+        tier.kept.remove(best)
+        tier.save(1, OLD, lost=(best.reference,))
+        await tier.look()
+        await tier.nodes["a"].copies.prune(tier.nodes["a"].watch.record)
+        assert await tier.run(BACK_UP) == 0
+        assert all(store_of(each, "1").has(best.reference) for each in (BACKUP, Path("a")))
+
+
+@pytest.mark.parametrize("fields", [{"spared": (3,)}, {"history": History(held=(Candidate(3),))}])
+def test_a_backup_has_the_checkpoints_that_are_held(story, fields):  # noqa: F811
+    @story
+    async def _(tier):
+        await with_best(tier, 2, **fields)
+        assert await tier.run(BACK_UP) == 0
+        assert kept_checkpoints(BACKUP) == [1, 2, 3, 5]
+
+
+async def leading(tier):
+    """Checkpoint 2 is the best, and all three offices find the last one far worse."""
+    node, history = tier.nodes["a"], History()
+    for number, loss in (0, 9), (2, 3), (5, 4):
+        scores = dict.fromkeys("xyz", Sums(300 * loss, 300))
+        history = history.with_scores(Candidate(number, scores=scores), 3)
+    accounts = dict.fromkeys("xyz", Account("digest", 9, Ranges.below(1), Ranges.below(1)))
+    start = Mock(record=Record(number=5, accounts=accounts, history=history))
+    tier.commit()
+    tier.cluster.registry.put(JOB_KEY, msgspec.json.encode(make_job(Train())))
+    await tier.look()
+    await node.watch.take_commit()
+    begin = Begin(1, node.watch.job, {"a": ""}, tier.kept[-1].reference, False)
+    return Committer(begin, start, Mock(), node.watch, Mock(), node.copies, Mock(), Mock())
+
+
+@pytest.mark.parametrize("damaged", ["abc", "ab"])
+def test_a_job_does_not_end_on_a_best_that_is_lost(story, damaged):  # noqa: F811
+    @story
+    async def _(tier):
+        best = await with_best(tier, 2)
+        for name in damaged:
+            tier.damage(name, best)
+        leader = await leading(tier)
+        await first_of(leader.finished.wait(), leader.poller.failure())
+        leader.poller.stop()
+        commit = read_commit(tier.cluster.registry)[0]
+        if damaged == "ab":
+            assert (commit.final.ending, commit.preferred) == ("diverged", best.reference)
+        else:
+            assert (commit.final, commit.spared, commit.start.number) == (None, {5}, 5)
+            assert best not in commit.checkpoints
+            assert "No server had a good copy of checkpoint 2" in leader.status().notice
+
+
+def test_a_running_job_gives_up_a_best_that_is_lost(story, monkeypatch):  # noqa: F811
+    monkeypatch.setattr(committer, "LOSS_GAP_SECONDS", 0)
+    monkeypatch.setattr(History, "diverged", False)
+
+    @story
+    async def _(tier):
+        best = await with_best(tier, 2)
+        for name, node in tier.nodes.items():
+            tier.damage(name, best)
+            await node.upkeep.scrub()
+        leader = await leading(tier)
+        await first_of(leader.finished.wait(), leader.poller.failure())
+        leader.poller.stop()
+        commit = read_commit(tier.cluster.registry)[0]
+        assert (commit.final, commit.lost, commit.best) == (None, (best.reference,), 5)
