@@ -105,7 +105,7 @@ def test_no_loss_of_scores_frees_a_good_checkpoint_or_crowns_a_worse_one(seed):
             promised |= {number} if is_most and before.best_checkpoint in loaded else set()
         elif is_last and history.judged < number and is_most:
             assert history.latest_is_open and history.is_unchecked
-        held = *before.held, *history.held
+        held = {each.number for each in (*before.held, *history.held)}
         if is_last or leader.has_diverged:
             finish = end(leader)
             history = finish.history
@@ -114,10 +114,10 @@ def test_no_loss_of_scores_frees_a_good_checkpoint_or_crowns_a_worse_one(seed):
         assert min(truth[each] for each in history.to_keep) <= lowest + 1e-9
         if is_most:
             promised -= {x for x in promised if x < number and truth[number] <= truth[x] + 1e-9}
-        for each in promised - history.to_keep:  # only for want of room, and for one no worse
-            assert len({x.number for x in (*held, *history.held)}) > 3
-            assert any(truth[x] <= truth[each] + 1e-9 for x in history.to_keep)
-        promised &= history.to_keep
+        if len(held | (still := {each.number for each in history.held})) > 3:
+            # Only for want of room may one go for an earlier one that is no worse.
+            promised -= {x for x in held - still if min(map(truth.get, still)) <= truth[x] + 1e-9}
+        assert promised <= history.to_keep
 
 
 @pytest.mark.parametrize("there", ["abcde", "a"])

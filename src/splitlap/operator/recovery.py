@@ -178,8 +178,9 @@ def _unreached(
 
     def is_lost(kept: Kept) -> bool:
         servers, seconds = cluster.roster.servers(), peers.READING_SECONDS
-        lack = servers and asyncio.run(peers.all_lack(servers, cluster.credentials, kept, seconds))
-        return bool(lack) and any(kept in x.checkpoints for x in cluster.commits())  # not pruned
+        lack = asyncio.run(peers.all_lack(servers, cluster.credentials, kept, seconds))
+        was_pruned = not any(kept in each.checkpoints for each in cluster.commits())
+        return bool(servers) and lack and not was_pruned
 
     missing = _missing(out, commit, among)
     return [x.reference for x in commit.checkpoints if x.reference in missing and not is_lost(x)]
