@@ -125,7 +125,8 @@ def test_a_server_that_was_away_with_its_disk_finds_etcd_too(tmp_path, monkeypat
                     return await asyncio.to_thread(start_server, "s1")
                 with pytest.raises(RegistryUnavailable):
                     await away.look()
-                away.hear("s0's serial", peers.TellKnown([], other.record.endpoints))
+                members = [*other.roster.members.values()]
+                away.hear("s0's serial", peers.TellKnown(members, other.record.endpoints))
                 await away.look()
                 return away
 
@@ -135,8 +136,8 @@ def test_a_server_that_was_away_with_its_disk_finds_etcd_too(tmp_path, monkeypat
 def test_a_revoked_caller_is_not_believed_about_etcd():
     cluster = new_cluster(RegistrySettings(path="cluster/registry.sqlite"))
     waiting, serial = open_server(Path("s0")), read_invite(Path("s1")).serial
+    waiting.overheard[serial] = peers.TellKnown([*cluster.refresh().members.values()], ("its own",))
     cluster.revoke("s1")
-    waiting.overheard[serial] = peers.TellKnown([], ("its own",))
     waiting.overheard["another"] = peers.TellKnown([*cluster.refresh().members.values()], ("real",))
     assert asyncio.run(waiting.ask_endpoints()) == ["real"]
 

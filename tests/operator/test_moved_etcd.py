@@ -2,12 +2,13 @@
 
 import asyncio
 import shutil
+import threading
 import time
 from contextlib import closing
 from dataclasses import replace as replace_field
 from pathlib import Path
-from unittest.mock import patch
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 from ports import reserved_address
@@ -19,11 +20,11 @@ from splitlap.lab.network.base import loopback_hosts
 from splitlap.operator import control
 from splitlap.operator.cluster import Cluster, init_cluster
 from splitlap.operator.recovery import recover
-from splitlap.server import absentees, peers
-from splitlap.server.enrol import open_server, serve
+from splitlap.server import absentees, node, peers
+from splitlap.server.enrol import ServerIdentity, open_server, serve
 from splitlap.server.watch import Watch
 from splitlap.storage import etcd_gateway
-from splitlap.storage.commit import JOB_KEY
+from splitlap.storage.commit import HEAD_KEY, JOB_KEY, Ahead, Commit
 from splitlap.storage.registry import RegistryUnavailable, open_registry
 from splitlap.storage.roster import Roster
 from splitlap.wire.sockets import split_address
@@ -215,13 +216,48 @@ def test_whoever_knows_only_an_empty_etcd_asks_the_servers(two_etcds, who):
         assert beside(running, lambda: Watch(open_server(Path("s1")), Path("state")).job) == JOB
 
 
-def test_a_server_listens_beside_an_empty_etcd_and_keeps_its_word_there(two_etcds):
+def test_a_server_believes_a_new_invite_at_a_revoked_ones_address(two_etcds):
+    cluster, address = init_cluster(CLUSTER, JOB, two_etcds[1]), reserved_address()
+    cluster.invite_server("old", address, Path("old"))
+    cluster.revoke("old")
+    cluster.invite_server("s0", address, Path("s0"))
+    cluster.invite_server("s1", reserved_address(), Path("s1"))
+    asker = open_server(Path("s1"))
+    assert beside(open_server(Path("s0")), lambda: asyncio.run(asker.ask_endpoints()))
+
+
+def test_a_server_that_a_move_left_behind_leads_no_new_invite_back(two_etcds):
+    _, old, new = two_etcds
+    init_cluster(CLUSTER, JOB, old).invite_server("s0", reserved_address(), Path("s0"))
+    left = open_server(Path("s0"))
+    Watch(left, Path("state"))._disk.shutdown()
+    recover(moved := Cluster.open(CLUSTER, new), [Path("state")])
+    moved.keep_settings()
+    moved.invite_server("s1", reserved_address(), Path("s1"))
+    assert not beside(left, lambda: asyncio.run(open_server(Path("s1")).ask_endpoints()))
+
+
+def test_a_server_keeps_its_word_on_an_empty_etcd_while_it_asks_for_another(two_etcds, monkeypatch):
     cluster = init_cluster(CLUSTER, JOB, two_etcds[1])
     cluster.invite_server("s0", reserved_address(), Path("s0"))
-    server = open_server(Path("s0"))
+    cluster.shared.put(HEAD_KEY, msgspec.json.encode(seen := Commit(generation=3)))
+    Watch(server := open_server(Path("s0")), Path("state"))._disk.shutdown()
     for key in cluster.shared.scan(""):
         cluster.shared.delete(key)
-    server.registry.hold("ahead/s0", "word", 600)
-    with patch.object(server.registry, "hold") as hold:
-        assert not asyncio.run(absentees._answers(server))
-    assert hold.call_args.args[:2] == ("ahead/s0", "word")
+    words, renewed = [], threading.Event()
+
+    def hold(key, word, _):
+        words.append((key, msgspec.json.decode(word, type=Ahead).position))
+        if len(words) == 2:
+            renewed.set()
+
+    async def silent_peers(_):
+        await asyncio.to_thread(renewed.wait, 60)
+        raise UserError("enough")
+
+    monkeypatch.setattr(server.registry, "hold", hold)
+    monkeypatch.setattr(ServerIdentity, "ask_endpoints", silent_peers)
+    with pytest.raises(UserError, match="enough"):
+        asyncio.run(node._first_look(server, Path("state")))
+    assert words[:2] == [("ahead/s0", seen.position)] * 2
+    assert not asyncio.run(absentees._answers(server))  # so it listens

@@ -22,6 +22,7 @@ from splitlap.operator.cluster import Cluster, init_cluster
 from splitlap.operator.folders import Folders
 from splitlap.operator.recovery import recover
 from splitlap.protocol.status import Status
+from splitlap.server import enrol
 from splitlap.server.enrol import open_server
 from splitlap.server.watch import GenerationOver, JobChanged, Watch
 from splitlap.storage.checkpoints import CheckpointStore, copy_name, seal
@@ -38,6 +39,7 @@ from splitlap.storage.files import encode_sealed, read_sealed
 from splitlap.storage.jobs import JobRegistry, add_job, job_folder, move_on
 from splitlap.storage.registry import RegistrySettings, RegistryUnavailable
 from splitlap.storage.registry_copy import read_copy
+from splitlap.wire.channel import ChannelClosed
 from splitlap.wire.credentials import Identity
 
 JOB = Job(Model("m"), seed=7)
@@ -1002,3 +1004,43 @@ def test_two_backups_list_nothing_that_was_pruned_after_the_best(cluster, monkey
     recovery.back_up(Path("cluster"), Path("later backup"))
     lose(cluster)
     assert recovered(BACKUP, Path("later backup")) == (best, last)
+
+
+def set_back(cluster, snapshot):
+    """S0 has seen more, and says so."""
+    lose(cluster)
+    for key, entry in snapshot.items():
+        cluster.shared.put(key, entry.value)
+    with pytest.raises(RegistryUnavailable):
+        look(S0)
+
+
+@pytest.mark.parametrize("is_empty", [True, False])
+def test_no_invite_is_refused_because_the_registry_has_forgotten_it(cluster, monkeypatch, is_empty):
+    monkeypatch.setattr("splitlap.server.watch.AHEAD_SECONDS", 600)
+    snapshot = {} if is_empty else cluster.shared.scan("")
+    commit(cluster, write(S0, 1))
+    cluster.revoke("office")
+    server = look(S0).server
+    cluster.invite_client("new", Path("new.invite"))
+    members = cluster.roster.read().members
+    set_back(cluster, snapshot)
+
+    def objection(name):
+        return asyncio.run(enrol._objection(server, Identity("invite", name, members[name].serial)))
+
+    with pytest.raises(ChannelClosed) as closed:
+        objection("new")
+    assert not closed.value.refused and "was revoked" in objection("office")
+    recovered(S0)
+    assert objection("new") is None
+
+
+def test_an_outdated_registry_does_not_make_a_name_free(cluster, monkeypatch):
+    monkeypatch.setattr("splitlap.server.watch.AHEAD_SECONDS", 600)
+    snapshot, serial = cluster.shared.scan(""), cluster.roster.read().members["office"].serial
+    cluster.roster.claim(Identity("invite", "office", serial), "key")
+    commit(cluster, write(S0, 1)), look(S0)
+    set_back(cluster, snapshot)
+    assert main(["invite", "cluster", "office"]) == 2
+    assert main(["invite", "cluster", "office", "--replace"]) == 0

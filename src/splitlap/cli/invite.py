@@ -9,7 +9,7 @@ from splitlap.cli.common import add_cluster_argument
 from splitlap.cli.etcd import read_pem
 from splitlap.errors import UserError
 from splitlap.operator.cluster import Cluster, reaching_registry
-from splitlap.operator.control import supply_servers
+from splitlap.operator.control import require_current, supply_servers
 from splitlap.operator.holdings import announce, before_replacing
 from splitlap.storage.commit import read_job
 from splitlap.wire.credentials import INVITE_LIFETIME
@@ -56,6 +56,8 @@ def run(arguments: argparse.Namespace) -> int:
             )
     with reaching_registry():
         read_job(cluster.registry)  # no server obeys an empty registry
+        if not arguments.replace:
+            require_current(cluster)  # or it may have forgotten that a name is in use
     if not arguments.replace and (in_use := cluster.in_use(files)):
         raise UserError(
             f"already in use: {', '.join(map(repr, in_use))}. A new invite would shut out the box "

@@ -6,14 +6,16 @@ It can call nobody then, but the others have its address. So they call, and it l
 import asyncio
 import time
 from contextlib import closing, suppress
+from pathlib import Path
 from typing import NoReturn
 
 from splitlap.errors import UserError
 from splitlap.server import peers
 from splitlap.server.enrol import NO_REGISTRY, ServerIdentity
-from splitlap.server.watch import AHEAD_SECONDS, Watch
-from splitlap.storage.commit import AHEAD_LEASES, has_cluster
+from splitlap.server.watch import Watch, give_word
+from splitlap.storage.commit import JOB_KEY, OWNER_KEY, has_cluster
 from splitlap.storage.registry import RegistryUnavailable
+from splitlap.storage.registry_copy import RegistryCopy, cluster_id, read_copy
 from splitlap.wire.channel import Channel, ChannelClosed
 from splitlap.wire.connect import listen
 from splitlap.wire.credentials import Identity
@@ -56,11 +58,20 @@ async def overhear(server: ServerIdentity, address: str) -> None:
 
 
 async def _answers(server: ServerIdentity) -> bool:
-    if await asyncio.to_thread(has_cluster, server.registry):
-        return True
-    # An empty one may await `recover`, which must not miss this server's word meanwhile.
-    key = AHEAD_LEASES + server.name
-    with suppress(RegistryUnavailable):
-        if word := (await asyncio.to_thread(server.registry.holders, key)).get(key):
-            await asyncio.to_thread(server.registry.hold, key, word, AHEAD_SECONDS)
-    return False
+    return await asyncio.to_thread(has_cluster, server.registry)
+
+
+async def keep_word(server: ServerIdentity, folder: Path) -> None:
+    """An empty etcd may await `recover`, which must not miss a server that looks for another."""
+    copy, registry = None, server.registry
+    with suppress(OSError, ValueError):
+        copy = await asyncio.to_thread(read_copy, folder)
+
+    def if_empty(copy: RegistryCopy) -> None:
+        with suppress(RegistryUnavailable):
+            if not (registry.get(OWNER_KEY) or registry.get(JOB_KEY)):
+                give_word(server, copy.commit, copy.jobs)
+
+    while copy and copy.cluster == cluster_id(server.credentials.root):
+        await asyncio.to_thread(if_empty, copy)
+        await asyncio.sleep(1)

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from splitlap.errors import UserError
 from splitlap.server import peers
+from splitlap.storage.commit import has_cluster, read_ahead, read_commit
 from splitlap.storage.registry import Registry, RegistrySettings, RegistryUnavailable, open_registry
 from splitlap.storage.roster import Roster
 from splitlap.storage.sightings import Sightings
@@ -55,12 +56,24 @@ class ServerIdentity:
 
     async def ask_endpoints(self) -> list[str]:
         answers = await asyncio.gather(*(self.ask_peer(at, True) for at in self.first_peers))
-        return self.heard_endpoints(dict(zip(self.first_peers, answers, strict=True)))
+        return self.heard_endpoints(answers)
 
-    def heard_endpoints(self, by_address: dict[str, peers.TellKnown]) -> list[str]:
-        """etcd's members, by the word of those servers and of callers, unless they are revoked."""
-        members = self.roster.remember(()).values()
-        return peers.believed_endpoints(by_address | self.overheard, members, self.credentials)
+    def heard_endpoints(self, answers: Iterable[peers.TellKnown] = ()) -> list[str]:
+        """etcd's members, by the word of those servers and of callers, unless they are revoked.
+
+        One that does not know this invite goes by an etcd that the cluster has left.
+        """
+
+        def knows_us(told: peers.TellKnown) -> bool:
+            invites = {each.serial for each in told.members}
+            invites |= {x.serial for each in told.members for x in each.revocations}
+            return self.credentials.identity.serial in invites
+
+        told = {each.serial: each for each in answers} | self.overheard
+        told = {
+            x: each if knows_us(each) else replace(each, endpoints=()) for x, each in told.items()
+        }
+        return peers.believed_endpoints(told, self.roster.remember(()).values(), self.credentials)
 
     async def has_its_address(self) -> bool:
         return (await self.ask_peer(self.address)).process == self.sightings.process
@@ -125,10 +138,10 @@ async def serve(
     """Listens. `handler` sees only members of the roster, and never an enrolment or a renewal."""
 
     async def admit(peer: Identity, issuer: str, path: str) -> None:
-        if await _objection(server.roster, server.credentials.identity):
+        if await _objection(server, server.credentials.identity):
             raise ChannelClosed("this server is no longer part of the cluster")
         # An office that only a revoked server has enrolled must be able to learn of that.
-        if path != SERVERS_PATH and (objection := await _objection(server.roster, peer, issuer)):
+        if path != SERVERS_PATH and (objection := await _objection(server, peer, issuer)):
             raise ChannelClosed(objection, refused=True)
 
     async def dispatch(channel: Channel) -> None:
@@ -162,16 +175,28 @@ async def _tell_known(channel: Channel, server: ServerIdentity) -> None:
     channel.send(peers.TellKnown(members, endpoints, server.sightings.process))
 
 
-async def _objection(roster: Roster, identity: Identity, issuer: str = "") -> str | None:
+async def _objection(server: ServerIdentity, identity: Identity, issuer: str = "") -> str | None:
     """Nobody is refused on the word of an old view, and known peers need no registry."""
+    roster = server.roster
+
+    def by_the_registry() -> str | None:
+        if identity.role == "client":
+            roster.restore_key(identity, issuer)
+        objection = roster.objection(identity)
+        if objection and not roster.ending(identity) and _awaits_recovery(server.registry):
+            raise ChannelClosed(NO_REGISTRY)  # it may have forgotten this invite
+        return objection
+
     if roster.vouches_for(identity):
         return None
     try:
-        if identity.role == "client":
-            await asyncio.to_thread(roster.restore_key, identity, issuer)
-        return await asyncio.to_thread(roster.objection, identity)
+        return await asyncio.to_thread(by_the_registry)
     except RegistryUnavailable as error:
         raise ChannelClosed(NO_REGISTRY) from error
+
+
+def _awaits_recovery(registry: Registry) -> bool:
+    return not has_cluster(registry) or bool(read_ahead(registry, read_commit(registry)[0]))
 
 
 async def _serve_enrolment(channel: Channel, server: ServerIdentity) -> None:

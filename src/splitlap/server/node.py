@@ -23,7 +23,7 @@ from splitlap.protocol import messages as m
 from splitlap.protocol.ledger import Record, unsent
 from splitlap.protocol.status import ServerLoad
 from splitlap.server import peers
-from splitlap.server.absentees import keep_telling, overhear
+from splitlap.server.absentees import keep_telling, keep_word, overhear
 from splitlap.server.collective import EXCHANGE_PATH
 from splitlap.server.copies import Copies
 from splitlap.server.engine import Engine
@@ -34,6 +34,7 @@ from splitlap.server.lanes import Lanes, PassHung
 from splitlap.server.member import FROM_CLIENT
 from splitlap.server.model_check import require_checked
 from splitlap.server.poller import first_of
+from splitlap.server.reasons import Reasons
 from splitlap.server.supplies import Supplies
 from splitlap.server.tier import Tier
 from splitlap.server.upkeep import Upkeep
@@ -164,19 +165,20 @@ async def _serve_job(options: ServerOptions, watch: Watch, log: BackgroundLog) -
 
 
 async def _first_look(identity: ServerIdentity, folder: Path, listen: str | None = None) -> Watch:
-    attempt = 0
-    while True:
-        try:
-            return await asyncio.to_thread(Watch, identity, folder)
-        except (RegistryUnavailable, JobChanged) as error:
-            if attempt % 60 == 0:
-                _log.warning("Waiting for the registry: %s", error)
-            attempt += 1
-            if isinstance(error.__cause__, NameTaken):
-                await _give_way(identity, listen or identity.address)
-            else:
-                await overhear(identity, listen or identity.address)
-            await asyncio.sleep(1)
+    reasons, warning = Reasons(), asyncio.create_task(keep_word(identity, folder))
+    try:
+        while True:
+            try:
+                return await asyncio.to_thread(Watch, identity, folder)
+            except (RegistryUnavailable, JobChanged) as error:
+                reasons.say(f"Waiting for the registry: {error}")
+                if isinstance(error.__cause__, NameTaken):
+                    await _give_way(identity, listen or identity.address)
+                else:
+                    await overhear(identity, listen or identity.address)
+                await asyncio.sleep(1)
+    finally:
+        warning.cancel()
 
 
 async def _give_way(identity: ServerIdentity, listen: str) -> None:
@@ -445,7 +447,9 @@ class Node:
                         asking.create_task(ask(address))
 
     async def _follow_registry(self) -> NoReturn:
+        reasons = Reasons()
         while True:
+            reasons.say(self.watch.obstacle)
             await asyncio.sleep(1)
             began = time.monotonic()
             with suppress(RegistryUnavailable):

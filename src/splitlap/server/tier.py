@@ -182,8 +182,6 @@ class Tier:
                 if reason and was_member:
                     self.log.write("regroup", self.watch.commit.generation, reason=reason)
                     _log.info("The generation is over: %s.", printable(reason.rstrip(".")))
-                elif self.watch.obstacle:
-                    self.notices.say(self.watch.obstacle)
                 self.log.flush()
 
     def _spawn(self, work: Coroutine[Any, Any, None]) -> None:

@@ -154,20 +154,7 @@ class Witness:
         """Every server then waits, and the operator's commands name this one."""
         if ending := self._server.roster.ending(self._server.credentials.identity):
             raise UserError(ending)  # its later work is given up
-        jobs = self._latest.jobs if self._latest else ()
-        ahead = Ahead(
-            seen.position,
-            seen.checkpoints[-1:],
-            seen.job,
-            is_earlier=is_earlier,
-            positions={each.commit.job: each.commit.position for each in jobs},
-            held=frozenset(x.commit.job for x in jobs if x.job.clients.fetch == "approved"),
-        )
-        for each in jobs:
-            if each.commit.job == seen.job:
-                ahead = replace(ahead, settings=each.job, dismissed=each.dismissed)
-        word = msgspec.json.encode(ahead).decode()
-        self._server.registry.hold(AHEAD_LEASES + self._server.name, word, AHEAD_SECONDS)
+        give_word(self._server, seen, self._latest.jobs if self._latest else (), is_earlier)
 
     def note_commit(self, commit: Commit, revision: int, asked_at: float) -> None:
         """Revisions order only calls that overlapped, since a new registry counts afresh."""
@@ -204,6 +191,25 @@ class Witness:
             if new != self._written:
                 write_copy(self._folder, new)
                 self._written = new
+
+
+def give_word(
+    server: ServerIdentity, seen: Commit, jobs: Sequence[KeptJob], is_earlier: bool = False
+) -> None:
+    """That it has seen this commit. It lasts some seconds, and only the same text renews it."""
+    ahead = Ahead(
+        seen.position,
+        seen.checkpoints[-1:],
+        seen.job,
+        is_earlier=is_earlier,
+        positions={each.commit.job: each.commit.position for each in jobs},
+        held=frozenset(x.commit.job for x in jobs if x.job.clients.fetch == "approved"),
+    )
+    for each in jobs:
+        if each.commit.job == seen.job:
+            ahead = replace(ahead, settings=each.job, dismissed=each.dismissed)
+    word = msgspec.json.encode(ahead, order="deterministic").decode()
+    server.registry.hold(AHEAD_LEASES + server.name, word, AHEAD_SECONDS)
 
 
 @contextmanager
@@ -321,7 +327,7 @@ class Watch:
             self.server.roster.remember([replace(self.roster.members[name], revocations=signed)])
         if self.obstacle:  # all of etcd's members may have changed while this one was paused
             self.server.overheard[serial] = news
-            self._witness.told_endpoints = self.server.heard_endpoints({})
+            self._witness.told_endpoints = self.server.heard_endpoints()
 
     async def yield_name(self) -> None:
         """To a machine that the invite's address leads to, unless that leads here too."""
