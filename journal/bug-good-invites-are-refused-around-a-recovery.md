@@ -5,7 +5,7 @@
 1. A server was paused, an office was invited, and etcd was lost. The office was told that it was not in the cluster, and exited 2.
 2. On a restored registry, `invite` took an enrolled office's name for free, and shut its box out without `--replace`.
 3. A server that looked for etcd did not believe a new server at a revoked one's address.
-4. After a move, a newly invited server believed one that still ran on the old etcd.
+4. After a move, a newly invited server believed a call from one that still ran on the old etcd.
 
 **Cause.** An empty or outdated registry was taken as the word on who is in. Answers about etcd were still judged by address as well as by serial, and never by what the answerer knew.
 

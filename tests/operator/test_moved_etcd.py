@@ -228,13 +228,17 @@ def test_a_server_believes_a_new_invite_at_a_revoked_ones_address(two_etcds):
 
 def test_a_server_that_a_move_left_behind_leads_no_new_invite_back(two_etcds):
     _, old, new = two_etcds
-    init_cluster(CLUSTER, JOB, old).invite_server("s0", reserved_address(), Path("s0"))
-    left = open_server(Path("s0"))
-    Watch(left, Path("state"))._disk.shutdown()
+    cluster = init_cluster(CLUSTER, JOB, old)
+    for name in "s0", "s1":
+        cluster.invite_server(name, reserved_address(), Path(name))
+    left = Watch(open_server(Path("s0")), Path("state"))
+    left._disk.shutdown()
     recover(moved := Cluster.open(CLUSTER, new), [Path("state")])
     moved.keep_settings()
-    moved.invite_server("s1", reserved_address(), Path("s1"))
-    assert not beside(left, lambda: asyncio.run(open_server(Path("s1")).ask_endpoints()))
+    moved.invite_server("s1", left.roster.servers["s1"], Path("s1"))
+    called, news = open_server(Path("s1")), [*left.roster.members.values()]
+    called.overheard[left.roster.members["s0"].serial] = peers.TellKnown(news, old.endpoints)
+    assert not asyncio.run(called.ask_endpoints())
 
 
 def test_a_server_keeps_its_word_on_an_empty_etcd_while_it_asks_for_another(two_etcds, monkeypatch):
