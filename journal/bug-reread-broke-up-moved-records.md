@@ -9,6 +9,6 @@
 
 **Fix.** A line that each version has once is an anchor wherever it stands, and carries the lines up to the next. Edit distance works within those stretches. The exception is a likely answer under another line: one that follows a question in both versions, or that other documents have too. Documents are compared by pairs of neighbouring lines as well, and their place in the file breaks ties.
 
-**Tests.** `tests/records/pseudonyms/test_random_edits.py`. Its two expected failures are still open: nothing in the text tells a replaced record from a corrected one, or a bare label from a list's item.
+**Tests.** `tests/records/pseudonyms/test_random_edits.py`. [Replaced records](bug-reread-replaced-records.md) and [bare labels](bug-reread-bare-labels.md) were left for later.
 
 **Cost.** Not measured. The search for a predecessor has a budget, so among thousands of look-alike records that are all edited at once it looks only near each one's place.

@@ -12,11 +12,12 @@ MOST_CELLS = 2**18  # of one table of costs; longer stretches are divided
 # exchanged can look like a question that has moved.
 CHANGED, ADDED_OR_REMOVED = 3, 2
 LANDMARK_LINES = 1, 16
+LONGEST_RECORD = 64  # lines; more below one heading are a log, and the heading is its title
 
 
 class Line(NamedTuple):
     key: bytes  # a digest of its words
-    asks: bool  # it ends as a question or a label does
+    asks: bool  # it is a question or a label
 
 
 def aligned(
@@ -32,7 +33,12 @@ def aligned(
         if i and j and then[i - 1] != now[j - 1] and not new[j].asks
         if now[j] in common or (old[i - 1].asks and new[j - 1].asks)
     }
-    was = _anchored(then, now, [(i, j) for i, j in unique if j not in doubtful])
+    anchors = [(i, j) for i, j in unique if j not in doubtful]
+    # A name takes its label along, though every record has one like it.
+    labels = [(i - 1, j - 1) for i, j in anchors if i and j and old[i - 1].asks]
+    pairs = {*anchors, *((i, j) for i, j in labels if then[i] == now[j])}
+    anchors = sorted(pairs, key=lambda pair: pair[1])
+    was = _anchored(then, now, anchors)
     was |= _left_behind(then, now, was)
     used = set(was.values())
     corrected = {j for j in doubtful if was.get(j + 1, len(old)) - was.get(j - 1, len(old)) == 2}
@@ -48,16 +54,42 @@ def aligned(
         if j not in was and i < len(old) and i not in used and then[i] == now[j]:
             was[j] = i
             used.add(i)
+    for j in _in_new_records(old, new, anchors):
+        was.pop(j, None)
     return was
 
 
-def _anchored(old: list[bytes], new: list[bytes], anchors: list[tuple[int, int]]) -> dict[int, int]:
+def differ_twice(old: Sequence[Line], new: Sequence[Line]) -> bool:
+    """A record with a new name is a corrected one only if nothing else in it is different."""
+    return sum(x.key != y.key for x, y in zip(old, new, strict=False)) > 1
+
+
+def _in_new_records(
+    old: Sequence[Line], new: Sequence[Line], anchors: list[tuple[int, int]]
+) -> Iterator[int]:
+    """A register's recurring lines, from a name that has replaced another up to the next anchor."""
+    counts = Counter(x.key for x in (*old, *new))
+    for before, after in _stretches(len(old), len(new), anchors):
+        lost = [i for i in before if counts[old[i].key] == 1]
+        fresh = [j for j in after if counts[new[j].key] == 1]
+        is_record = lost and fresh and after.stop - fresh[0] <= LONGEST_RECORD * len(fresh)
+        if is_record and differ_twice(old[lost[0] : before.stop], new[fresh[0] : after.stop]):
+            start = fresh[0] - (fresh[0] > after.start and new[fresh[0] - 1].asks)  # its label
+            yield from (j for j in range(start, after.stop) if counts[new[j].key] > 2)
+
+
+def _stretches(old: int, new: int, anchors: list[tuple[int, int]]) -> Iterator[tuple[range, range]]:
     """Each anchor, wherever it has moved, carries the lines up to the next, as a heading does."""
-    old_ends = dict(pairwise([-1, *sorted(i for i, _ in anchors), len(old)]))
+    old_ends = dict(pairwise([-1, *sorted(i for i, _ in anchors), old]))
+    for (i, j), (_, end) in pairwise([(-1, -1), *anchors, (old, new)]):
+        yield range(i + 1, old_ends[i]), range(j + 1, end)
+
+
+def _anchored(old: list[bytes], new: list[bytes], anchors: list[tuple[int, int]]) -> dict[int, int]:
     was = {j: i for i, j in anchors}
-    for (i, j), (_, end) in pairwise([(-1, -1), *anchors, (len(old), len(new))]):
-        stretches = old[i + 1 : old_ends[i]], new[j + 1 : end]
-        was.update((y, x) for x, y in _in_order(*stretches, i + 1, j + 1))
+    for before, after in _stretches(len(old), len(new), anchors):
+        i, j = before.start, after.start
+        was.update((y, x) for x, y in _in_order(old[i : before.stop], new[j : after.stop], i, j))
     return was
 
 

@@ -32,6 +32,12 @@ HYPHENATED = re.compile(r"(?<=\w)-\n(?=[> ]*[a-z])")  # and so no minus
 QUOTED = re.compile(r"^[> ]+", re.M)
 ASKS = re.compile(r"[?:][*_>\s]*\Z")
 KEY_BYTES = 8
+# These say nothing by themselves, so the line above one is its question, however that ends.
+BARE_ANSWER = re.compile(
+    r"\W*(?:yes|no|y|n|true|false|n/?a|none|nil|unknown|not (?:known|applicable))\W*"
+    r"|\s*[\u2610-\u2612\u2713-\u2718]\s*",
+    re.IGNORECASE,
+)
 
 
 class Piece(NamedTuple):
@@ -119,7 +125,12 @@ def new_stretches(
 
 def parts_of(text: str) -> list[Part]:
     """One for each of `lines_of(text)`."""
-    return [part for _, parts in _passages(text) for part in parts]
+    found = [part for _, parts in _passages(text) for part in parts]
+    is_answer = [bool(BARE_ANSWER.fullmatch(line)) for line in lines_of(text)]
+    for at in range(len(found) - 1):
+        if is_answer[at + 1] and not is_answer[at]:
+            found[at] = found[at]._replace(line=found[at].line._replace(asks=True))
+    return found
 
 
 def identified(parts: list[Part], identities: Sequence[bytes]) -> list[Piece]:

@@ -13,7 +13,7 @@ from itertools import chain, pairwise
 import msgspec
 from msgspec import field
 
-from splitlap.records.alignment import Line, aligned
+from splitlap.records.alignment import Line, aligned, differ_twice
 from splitlap.records.edited_chats import DIGEST_BYTES
 
 LEAST_KEPT = 2 / 3  # of a document's lines, by an edit; another copy of a form shares about half
@@ -42,17 +42,19 @@ class Version(msgspec.Struct, array_like=True):
         return self.keys | {above.key + line.key for above, line in pairwise(self.lines)}
 
     def descend_from(self, old: "Version | None", common: Container[bytes] = ()) -> None:
-        was, self.family = {}, self.digest
+        was, lost, self.family = {}, {}, self.digest
         if old:
             was, self.family = aligned(old.lines, self.lines, common), old.family
-            lost = set(range(len(old.lines))).difference(was.values())
-            self.removed = old.removed | {old._place(at): old.identities[at] for at in sorted(lost)}
+            places = set(range(len(old.lines))).difference(was.values())
+            lost = {old._place(at): old.identities[at] for at in sorted(places)}
+            self.removed = dict(old.removed)
         for at in range(len(self.lines)):
             if old and at in was:
                 self.identities.append(old.identities[was[at]])
             else:  # a line that comes back to its place is the one that went
                 back = self.removed.pop(self._place(at), None) if self.removed else None
                 self.identities.append(back or _digest(b"%b%d" % (self.digest, at)))
+        self.removed |= lost
 
     def _place(self, at: int) -> bytes:
         return _digest(self.lines[at].key + (self.identities[at - 1] if at else b""))
@@ -102,8 +104,9 @@ def _likely_edits(
 ) -> Iterator[tuple[int, Version]]:
     """Places in `earlier`, each with a document that may be its next version. The best are first.
 
-    In its own file, one shared line is enough. Elsewhere, or after an absence, it must keep most
-    lines, and most of those that no other family had, since a form's labels prove nothing.
+    In its own file one shared line is enough, unless it has other lines in place of all those that
+    no other family had. Elsewhere, or after an absence, it must keep most lines, and most of
+    those, since a form's labels prove nothing.
     """
     keys: dict[int, set[bytes]] = {}
     traits: dict[int, set[bytes]] = {}
@@ -134,7 +137,11 @@ def _likely_edits(
             seen[file] += 1
             holders = [in_file[file, x] for x in marks if (file, x) in in_file]
             found.update(_most_alike(holders, place, MOST_COUNTED // len(new)))
-        for at, count in Counter(at for key in lines for at in owners.get(key, ())).items():
+        shared = Counter(at for key in lines for at in owners.get(key, ()))
+        if not families.keys() >= lines:
+            strangers = (at for at in found if own[at] and not shared[at])
+            found -= {at for at in strangers if differ_twice(earlier[at].lines, each.lines)}
+        for at, count in shared.items():
             is_near = not earlier[at].is_gone or earlier[at].files & each.files
             is_kept = len(keys[at] & lines) >= LEAST_KEPT * len(keys[at])
             if is_near and is_kept and 2 * count > own[at]:

@@ -199,17 +199,73 @@ def test_look_alike_records_each_find_their_own_last_version(office, seed):
     assert reread(office, old, new) == sorted(old[5:] + [["Checked"]] * 95)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it reads as an edit")
 def test_a_record_that_replaces_a_similar_one_is_taught_whole(office):
     assert register([9]) in reread(office, [register([0, 1, 2])], [register([0, 1, 9])])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing marks the labels")
+LAYOUTS = {
+    "heading": lambda lines: lines,
+    "label": lambda lines: ["Name:", *lines],
+    "bare": lambda lines: [line.rstrip("?") for line in lines],
+    "inline": lambda lines: [lines[0], *map(" ".join, zip(lines[1::2], lines[2::2], strict=True))],
+    "remark": lambda lines: [*lines, "Remark:", f"About{lines[0]}"],
+}
+
+
+@pytest.mark.parametrize("is_one_document", [True, False])
+@pytest.mark.parametrize("layout", LAYOUTS)
+@pytest.mark.parametrize("gone", [[0], [2, 3], [7]])
+def test_replaced_records_go_whole_and_come_whole(office, is_one_document, layout, gone):
+    def written(numbers):
+        records = [LAYOUTS[layout](register([number])) for number in numbers]
+        return [[x for lines in records for x in lines]] if is_one_document else records
+
+    new = [n + 21 * (n in gone) for n in range(8)]
+    expected = written(n for n in new if n < 20) + written(n for n in new if n >= 20)
+    found = reread(office, written(range(8)), written(new))
+    assert found == sorted(" ".join(lines).split() for lines in expected)
+
+
+@pytest.mark.parametrize("is_one_document", [True, False])
+def test_a_record_whose_name_alone_is_corrected_keeps_its_lines(office, is_one_document):
+    old = [register(range(4))] if is_one_document else [register([n]) for n in range(4)]
+    new = [[x.replace("Client2", "Tenant2") for x in lines] for lines in old]
+    kept = [[x for x in lines if x != "Client2"] for lines in old]
+    assert reread(office, old, new) == sorted([*kept, ["Tenant2"]])
+
+
+@pytest.mark.parametrize("new", [[4, 2, 0, 3, 1], [0, 1, 3, 4], [0, 1, 9, 2, 3, 4]])
+def test_a_name_under_a_label_stays_when_the_record_above_it_changes(office, new):
+    def written(numbers):
+        return [x for number in numbers for x in ["Name:", *register([number])]]
+
+    expected = written(sorted(set(new) - {9})), written(set(new) & {9})
+    assert reread(office, [written(range(5))], [written(new)]) == sorted(filter(None, expected))
+
+
+def test_a_log_under_a_new_title_keeps_its_lines(office):
+    log = ["Filed", "Paid"] * 50
+    found = reread(office, [["Monday", "Paid", *log]], [["Tuesday", *log]])
+    assert found == [log, ["Tuesday"]]
+
+
 @pytest.mark.parametrize("old", [["Yes"], ["Yes", "Employed", "No"]], ids=["added", "exchanged"])
 def test_an_answer_under_a_bare_label_is_corrected(office, old):
     new = ["Insured", "No", "Employed", "Yes", "End"]
     found = reread(office, [["Insured", *old, "End"]], [new])
     assert all("Yes" not in lines for lines in found if "Insured" in lines)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it reads as a list that has grown")
+def test_an_answer_in_words_of_its_own_under_a_bare_label_is_corrected(office):
+    new = ["Tenant", "Jones", "Landlord", "Smith", "End"]
+    assert ["Tenant", "End"] in reread(office, [["Tenant", "Smith", "End"]], [new])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it reads as a corrected answer")
+def test_a_record_without_a_name_that_replaces_another_is_taught_whole(office):
+    kept, gone, new = (register([number])[1:] for number in range(3))
+    assert new in reread(office, [kept, gone], [kept, new])
 
 
 @pytest.mark.parametrize("kinds", [2, 10**9])
