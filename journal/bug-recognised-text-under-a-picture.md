@@ -28,4 +28,4 @@ The limit of 0.3 was chosen on those pages and is narrow: 0.4 kept 22 of the cha
 
 **Tests.** `test_a_scans_recognised_text_is_left_out_under_another_pages_picture` and those after it, in `tests/records/test_learnt_by_mistake.py`.
 
-**Leads from that retest.** A button with a label, laid over a word, does not hide it; nobody drew the page to check that a viewer would. A text box with an empty colour and no appearance hides a word that is visible, and the report names the file.
+**Leads from that retest.** A button laid over a word [now hides it](bug-text-under-a-button.md). A text box with an empty colour and no appearance hides a word that is visible, and the report names the file.

@@ -47,6 +47,19 @@ def test_text_under_a_labelled_annotation_is_left_out(page, kind):
     assert_is_left_out(annotated(page, kind, LABELLED))
 
 
+@pytest.mark.parametrize("is_listed", [True, False])
+def test_text_under_a_button_is_left_out(is_listed):
+    content = annotated(LINE, b"Widget /FT /Btn /Ff 65536 /T (a)", LABELLED)
+    assert_is_left_out(content if is_listed else content.replace(b"/AcroForm", b"/LostForm"))
+
+
+@pytest.mark.parametrize(("background", "stays"), [(b"/MK << /BG [1 1 1] >>", False), (b"", True)])
+def test_a_field_covers_text_only_if_it_has_a_background(background, stays):
+    field = b"/Subtype /Widget /FT /Tx /T (a) /V (Venn) /DA (/Helv 9 Tf 0 g) " + background + AREA
+    text, _ = read_back("a.pdf", pdf(LINE, annotations=[field]))
+    assert "Venn" in text and ("Brandt" in text) == stays
+
+
 def test_a_see_through_text_box_covers_nothing():
     box = b"/Subtype /FreeText /C [1 1 0] /CA 0.2 /Contents (Noted) " + AREA
     assert "Brandt" in read_back("a.pdf", pdf(LINE, annotations=[box]))[0]

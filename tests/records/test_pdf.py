@@ -1,7 +1,11 @@
 """A PDF gives the prose that a person sees, in the order in which they read it."""
 
+import io
+
+import pypdf
 import pytest
-from making_files import SCAN, pdf, read_back, words
+from making_files import SCAN, pdf, read_back, saved, words
+from pypdf.generic import DecodedStreamObject, DictionaryObject, NameObject
 from spellchecker import SpellChecker
 
 from splitlap.records.formats.found import CONCEALED, SCANNED
@@ -89,6 +93,24 @@ def test_a_file_that_only_forbids_printing_opens():
 def test_a_line_with_an_unnamed_letter_is_left_out_whole():
     page = column(rb"The of\001ce closed.|It was late.")
     assert read_back("a.pdf", pdf(page)) == ("It was late.", [("page 1", UNMAPPED)])
+
+
+@pytest.mark.parametrize(
+    ("font", "said"), [(b"GlyphLessFont", "Wałęsa\u2019s"), (b"Courier", "\u201cIt\u201d\u2014€5")]
+)
+def test_a_font_that_maps_all_codes_to_themselves_is_read(font, said):
+    shown = f"{said} is due.".encode("utf-16-be").hex().encode()
+    ink = b"".join(b"%d 596 1 14 re f " % x for x in range(50, 170, 2))
+    writer = pypdf.PdfWriter(
+        io.BytesIO(pdf(SCAN + ink + b"3 Tr BT /F1 12 Tf 50 600 Td <%b> Tj ET " % shown))
+    )
+    entries = b"""<< /Subtype /Type0 /BaseFont /%b /Encoding /Identity-H
+        /DescendantFonts [<< /Subtype /CIDFontType2 /BaseFont /%b /DW 600 >>] >>"""
+    named = DictionaryObject.read_from_stream(io.BytesIO(entries % (font, font)), None)
+    (codes := DecodedStreamObject()).set_data(b"1 beginbfrange <0000> <FFFF> <0000> endbfrange")
+    named[NameObject("/ToUnicode")] = writer._add_object(codes)
+    writer.pages[0]["/Resources"]["/Font"][NameObject("/F1")] = named
+    assert read_back("a.pdf", saved(writer.write))[0] == f"{said} is due."
 
 
 def test_broken_words_are_mended_and_compounds_keep_their_hyphen():

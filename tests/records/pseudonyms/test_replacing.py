@@ -52,6 +52,14 @@ def replace(tagged, tmp_path):
         "Dr [Daubert] and Mr [Bivens] filed a Jencks motion.",
         "DOB\t[3 May 1950]\nChild\tDOB\tNotes\nx\t[12/03/2010]\till\nand late\ny\t[14/07/2012]\t-",
         "Her account [44172] in arrears, loan [90817263] in arrears, CHF [77120395], CAD [48213].",
+        "Name Date of birth Hearing\nx [23/09/2014] 4 May 2021\nand late\ny [1 May 2011] 5 May 2021"
+        "\nThe appeal is due on 6 May 2021.",
+        "Q. What is your date of birth?\nA. [March 15, 1966].\nQ. And the sale?\nA. May 4, 2021.",
+        "They were born on [12 June 2010] and [19 August 2013], and moved on 4 May 2021.",
+        "Dates of birth: [14/02/2012], [28/11/2016]\nDate of birth\t[13/05/1977]\t[30/06/1975]",
+        "He was born on the [24th day of March, 1988]. DOB [10 / 03 / 1993]",
+        "She was born on [March the 16th, 1997], and he was born on [4th March '81].",
+        "Quote CRS [4417023], R.C. [88213-4] and sections 5 and 6, [90817263].",
         "Filed [Quillfeather]_lease.pdf under [QUILLFEATHER], for [quillfeather]'s son.",
     ],
 )
@@ -77,6 +85,11 @@ def test_identifiers_go_and_the_words_around_them_stay(replace, marked):
         "Under the home insurance policy: 250000 is the limit, and on account 25000 was paid.",
         "Executive Order 13769 and the order of 4 May apply. The case: 12/03/2021, claim: 12,500.",
         "She was born in hospital.\nHearing: 4 May 2021\nDOB: unknown\nDeadline: 17 June 2022",
+        "Date of birth unknown\nHearing 4 May 2021",
+        "Name Date of birth\nx unknown\nAddress Date of hearing\ny 4 May 2021",
+        "See 735 ILCS 5/2-619, RCW 59.18.280, N.J.S.A. 46:8-21.1 and NRS 118A.242.",
+        "It is in 29 CFR 1910.1200, Fla. Stat. 768.0755 and §§ 1950.5(b), 1942.4 and 17200.",
+        "It ran 01/04/2020-31/03/2025 and 3/1/2024\u20132/28/2025, at 1,250.00/month.",
         "On 17 April 2021, at 10:30, she paid $12,500.00 and £25000 for 2019-2020; due 04/17/2022.",
     ],
 )
@@ -163,6 +176,17 @@ def test_no_term_or_court_shields_a_listed_name(replace, listed, marked):
     before, name, after = re.split(r"[][]", marked)
     pattern = rf"{re.escape(before)}(?!{name.split()[0]})[\w ]+{re.escape(after)}"
     assert re.fullmatch(pattern, replace(before + name + after, listed=[listed]))
+
+
+def test_a_family_takes_the_surrogate_of_its_name(replace):
+    result = replace(
+        "We met Martin King. The Kings owe rent, as the kings did.", listed=["Martin King"]
+    )
+    assert re.fullmatch(r"We met \w+ (?!King)(\w+). The \1e?s owe rent, as the kings did.", result)
+    assert "Fox" not in replace("It is the Foxes' house.", listed=["Jo Fox"])
+    assert "Hill" not in replace("Mr Hill rang. The Hills owe rent.")
+    assert "the Wills" in replace("Mr Will signed the Wills.")
+    assert replace("Pages 3 and 4 are lost.", listed=["Jo Page"]) == "Pages 3 and 4 are lost."
 
 
 def test_a_listed_firm_or_council_leaves_the_law_its_words(replace):

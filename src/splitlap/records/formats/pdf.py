@@ -56,6 +56,10 @@ TURNED = "has text at an angle to the rest of its page, which is left out"
 EMPTY = "has a page with nothing on it; if that is not meant to be blank, the file is damaged"
 TORN = "has a damaged part, so some of its text may be missing or wrong; find a whole copy"
 LIGATURES = {code: unicodedata.normalize("NFKC", chr(code)) for code in range(0xFB00, 0xFB07)}
+# PDFium follows a font's map of all codes to themselves only up to 255, and then gives the bare
+# code. That is the letter in Tesseract's font. These lie beyond any Latin font's glyph numbers.
+TESSERACT_FONT = b"GlyphLessFont"
+OWN_CODES = {*range(0x2002, 0x2027), *range(0x2610, 0x2613), *map(ord, "€™\u2212"), *LIGATURES}
 
 
 class Letter(NamedTuple):
@@ -115,9 +119,10 @@ def _page(document: Any, index: int, problems: list[str]) -> Page:
     try:
         page.set_rotation(0)  # the letters tell which way is up
         marks = Marks(page)
+        fields = list(pdf_marks.fields(page, document.formenv, marks))
+        pdf_marks.make_stamps_of_fields(page)
         drawn = _Drawn(page, marks.is_annotated)
         groups = list(_closed_up(_spelt(page, marks)))
-        fields = list(pdf_marks.fields(page, document.formenv, marks))
         if not (fields or raw.FPDFPage_CountObjects(page)):
             problems.append(EMPTY)
         frame, uncovered = page.get_bbox(), _uncovered(groups, page, marks, drawn)
@@ -362,7 +367,9 @@ def _letters(page: Any, marks: Marks) -> Iterator[Letter | None]:
     cell = raw.FS_RECTF()
     for at in range(text_page.count_chars()):
         code = raw.FPDFText_GetUnicode(text, at)
-        unnamed = raw.FPDFText_HasUnicodeMapError(text, at) == 1
+        unnamed = raw.FPDFText_HasUnicodeMapError(text, at) == 1 and not (
+            code in OWN_CODES or _font(text, at).endswith(TESSERACT_FONT)
+        )
         if code == 32 or (not unnamed and code < 0x3001 and chr(code).isspace()):
             yield None
             continue
@@ -401,6 +408,12 @@ def _letters(page: Any, marks: Marks) -> Iterator[Letter | None]:
             (x.value, y.value),
             runs[key],
         )
+
+
+def _font(text: Any, at: int) -> bytes:
+    name = ctypes.create_string_buffer(128)
+    raw.FPDFText_GetFontInfo(text, at, name, len(name), None)
+    return name.value
 
 
 def _word(letters: list[Letter], angle: int) -> Word:

@@ -286,6 +286,16 @@ def fields(page: Any, form: Any, marks: Marks) -> Iterator[tuple[str, Box]]:
             yield " ".join(text.split()), box
 
 
+def make_stamps_of_fields(page: Any) -> None:
+    """A field or a button covers text too, but PDFium draws one only from the file's own list."""
+    stamp = ctypes.create_string_buffer("Stamp\0".encode("utf-16-le"))
+    for annotation in _annotations(page):
+        if raw.FPDFAnnot_GetSubtype(annotation) == raw.FPDF_ANNOT_WIDGET:
+            raw.FPDFAnnot_SetStringValue(
+                annotation, b"Subtype", ctypes.cast(stamp, raw.FPDF_WIDESTRING)
+            )
+
+
 def union(boxes: list[Box]) -> Box:
     lefts, bottoms, rights, tops = zip(*boxes, strict=True)
     return min(lefts), min(bottoms), max(rights), max(tops)

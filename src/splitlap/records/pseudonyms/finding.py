@@ -11,7 +11,7 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from itertools import pairwise
 
-from splitlap.records.pseudonyms import authorities, patterns, words
+from splitlap.records.pseudonyms import authorities, births, patterns, words
 from splitlap.records.pseudonyms.detector import Tag
 from splitlap.records.pseudonyms.patterns import Kind, Span
 from splitlap.records.pseudonyms.words import fold, is_common, is_known_name
@@ -133,6 +133,7 @@ def find(texts: list[str], tags: list[dict[int, Tag]], known: Known) -> list[lis
                 word.kind = kind
         for string in strings:
             _extend_people(string, casual)
+    _mark_families(everything, known)
     _mark_initials(everything)
     return [sorted([*own, *_mentions(string)]) for own, string in zip(spans, strings, strict=True)]
 
@@ -152,8 +153,11 @@ def _read(text: str, tags: dict[int, Tag], previous: str) -> tuple[list[Span], l
             states[start:end] = bytes(old or state for old in states[start:end])
 
     take(patterns.matches(patterns.CERTAIN, plain))
-    take(patterns.birth_columns(plain))
-    take(patterns.birth_answer(previous, plain))
+    take(births.birth_answer(previous, plain))
+    take(births.birth_answers(plain))
+    take(births.further_births(plain, spans))
+    take(births.birth_columns(plain))
+    take(births.spaced_birth_columns(plain))
     protect(authorities.cited_cases(text), CITED)
     take(patterns.matches(patterns.LABELLED, plain))
     protect((match.span() for match in patterns.INNOCENT.finditer(plain)), INNOCENT)
@@ -408,6 +412,16 @@ def _continues(named: Word, word: Word, casual: bool) -> bool:
     return surely and (
         word.stands_out or likely or (leads and word.capital and word.entity >= POSSIBLE)
     )
+
+
+def _mark_families(everything: list[Word], known: Known) -> None:
+    """The Kings, if King is listed or is a person here."""
+    people = {word.key for word in everything if word.kind is Kind.PERSON and len(word.key) > 1}
+    for word in everything:
+        if word.capital and word.follows(frozenset({"the"})) and word.key not in NOT_IN_PEOPLE:
+            names = set(words.singulars(word.key)) - MOSTLY_WORDS
+            if word.may_be_name and (names & people or names & known.listed):
+                word.kind = Kind.PERSON
 
 
 def _mark_initials(everything: list[Word]) -> None:

@@ -29,7 +29,8 @@ MONTH = rf"(?:{'|'.join(sorted(words.MONTHS, key=lambda month: (-len(month), mon
 DAY = r"\d{1,2}(?:st|nd|rd|th)?"
 YEAR = r"(?:1[6-9]|20)\d\d"
 DATE = rf"""(?:{YEAR}[-/.]\d\d?[-/.]\d\d?|\d\d?[-/.]\d\d?[-/.](?:{YEAR}|\d\d)
-    |{DAY}[\s-]*(?:of\s)?{MONTH},?[\s-]*(?:{YEAR}|\d\d\b)|{MONTH}\s{DAY},?\s{YEAR})(?!\d)"""
+    |\d\d?\ /\ \d\d?\ /\ (?:{YEAR}|\d\d)|{MONTH}\s(?:the\s)?{DAY},?\s(?:{YEAR}|['\u2019]\d\d)
+    |{DAY}[\s-]*(?:(?:day\s)?of\s)?{MONTH},?[\s-]*(?:{YEAR}|['\u2019]?\d\d\b))(?!\d)"""
 PART_OF_DATE = rf"(?:{DAY}\s(?:of\s)?{MONTH}|{MONTH}\s(?:{YEAR}|{DAY})|{YEAR})\b"
 BORN = r"born|birth\s?(?:date|day)?|d[./]?o[./]?b"
 STREETS = """street st road rd avenue ave lane ln boulevard blvd terrace crescent highway hwy
@@ -51,17 +52,23 @@ NUMBERED = """case|matter|file|claim|docket|account|acct|a/c|policy|ref|referenc
 CURRENCY = "usd|gbp|eur|chf|cad|aud|nzd|jpy|cny|inr|zar|sek|nok|dkk"
 MONEY = """offer|sum|award|damages|compensation|arrears|rent|salary|wage|fee|cost|settlement|balance
     |debt|payment|total|amount|deposit|value|price|fine|income|interest|tax"""
+# By name, since "I.D. 4417-2" has the same shape.
+CODES = """ARS CCP CCR CFR CGS CPLR CRS DCMR HRS ILCS KAR KRS KSA MCA MCL MCLA MCR MGL MRSA NAC NCGS
+    NDCC NJAC NJSA NMSA NRS NYCRR OAC OAR OCGA ORC ORS RC RCW RPAPL RSA RSMo SDCL TAC TCA USC USCA
+    VSA WAC"""
+CODES_OF_LAW = "|".join(map(r"\.?".join, CODES.split()))
+LAW_NUMBER = r"\d{1,5}[a-z]{0,2}(?:[-/:.]\d{1,5}[a-z]{0,2}){0,4}(?![/:.-]?\w)(?:\(\w{1,4}\)){0,4}"
 DASHES = str.maketrans(dict.fromkeys("\u2010\u2011\u2012\u2013\u2212", "-"))  # as typeset
 
 
-def _compile(pattern: str) -> re.Pattern[str]:
+def compiled(pattern: str) -> re.Pattern[str]:
     return re.compile(pattern, re.IGNORECASE | re.VERBOSE)
 
 
 # A group's name says what it is. Where two matches overlap, the earlier pattern has it. These
 # first ones come before citations, which "12 Mason Court" resembles.
 CERTAIN = [
-    _compile(pattern)
+    compiled(pattern)
     for pattern in (
         r"(?<![\w.+'-])(?P<EMAIL>[\w.+-][\w.+'-]{0,63}@[\w-]{1,63}(?:\.[\w-]{1,63}){0,8})",
         r"""\b(?:https?://|(?=www\.))(?![\w.-]{1,99}\.gov(?:\.uk)?(?![\w.-]*\w))
@@ -101,25 +108,19 @@ CERTAIN = [
 ]
 # Its label makes it an identifier, though it looks like a sum or a range.
 LABELLED = [
-    _compile(rf"""(?<![a-z])(?:(?:{NUMBERED})\.?[ _](?:number|num|no|id)\.?[\s:\#]{{1,4}}
+    compiled(rf"""(?<![a-z])(?:(?:{NUMBERED})\.?[ _](?:number|num|no|id)\.?[\s:\#]{{1,4}}
         |(?!(?:account|policy)[:\s]{{1,3}}  # before a sum
             (?:\d{{1,3}}000|\d{{1,6}}(?:\.\d\d|\ (?:pounds|dollars|euros|{CURRENCY})))(?![/:.-]?\w))
         (?:account|acct|a/c|policy|ref|reference)\.?(?:\ ?[:\#]\s?|\ (?=\d{{5}})))
         (?!{DATE}|{YEAR}\b(?![-/]))(?=(?:[a-z/:.-]{{0,9}}\d){{3}})(?P<NUMBER>{CODE})(?!,?\d)""")
 ]
-ANY_DATE = _compile(DATE)
-BIRTH_HEADING = _compile(rf"(?<![a-z])(?:{BORN})(?:\ on)?\W{{0,9}}(?:[(/].{{0,30}})?\Z")
-ASKS_BIRTH = _compile(r"""
-    (?:(?:\b(?:what|give|state|confirm|enter|tell|provide|know)\b[^.?!\d]{0,60}|\A(?:\S+\s){0,2})
-    \b(?:date\ of\ birth|birth\s?(?:date|day)|d[./]?o[./]?b)\b[^.?!\d]{0,40}
-    |when\ (?:was|were)\b[^.?!\d]{0,60}\bborn)\W*\Z""")
-CELL = re.compile(r"(?:^|(?<=[\t|]))[^\t|\n]*")
 # Numbers that name nobody: dates, times, sums of money, measures, and parts of laws.
-INNOCENT = _compile(rf"""
-    (?<![\w/:.-])(?:{DATE}(?:T[\d:.]+Z?)?|{YEAR}[-/](?:{YEAR}|\d\d)|\d\d?/\d\d?
+INNOCENT = compiled(rf"""
+    (?<![\w/:.-])(?:{DATE}(?:T[\d:.]+Z?|-{DATE})?|{YEAR}[-/](?:{YEAR}|\d\d)|\d\d?/\d\d?
         |\d{{1,3}}:\d\d?-\d{{1,3}}(?::\d\d?)?
         |\d\d?[:.]\d\d(?::\d\d)?(?:[ap]m)?(?:-\d\d?[:.]\d\d(?:[ap]m)?)?
-        |\d{{1,3}}(?:,\d{{3}})+(?:\.\d+)?|\d+\.\d\d?|\d{{1,3}}-\d{{1,3}}|\d{{1,4}}000)(?![/:.-]?\w)
+        |\d{{1,3}}(?:,\d{{3}})+(?:\.\d+)?|\d+\.\d\d?|\d{{1,3}}-\d{{1,3}}|\d{{1,4}}000)
+        (?:/(?:hour|hr|day|week|wk|month|mo|year|yr|annum))?(?![/:.-]?\w)
     |\b{DAY}\ (?:of\ )?{MONTH}|\b{MONTH}\ (?:{YEAR}|{DAY})\b
     |(?:[$£€]|\b(?:usd|gbp|eur))\ ?\d[\d,.]*(?:-[\d,.]+)?
     |\b(?!cad)(?:{CURRENCY})\ ?\d{{1,6}}\b  # CAD also numbers the police's calls
@@ -127,13 +128,15 @@ INNOCENT = _compile(rf"""
     |(?<![\w/:-])\d{{1,6}}(?:\ ?[£€](?!\ ?\d)|\ ?(?:{CURRENCY})\b|\ in\ (?:{MONEY})s?\b)
     |\bat\ \d{{4}}-\d{{2,4}}\b(?!-)
     |\b\d{{1,9}}\ (?:dollars|pounds|euros|miles|acres|shares|words)\b
+    |\b(?-i:{CODES_OF_LAW}|Stats?\.|Code\ Ann)\.?\ (?!\d{{5}}){LAW_NUMBER}
+    |(?:§§|\bsections)\ ?{LAW_NUMBER}(?:(?:,?\ (?:and|or|to|through)|,)\ {LAW_NUMBER}){{1,20}}
     |(?:§|\b(?:sections?|articles?|rules?|regulations?|directive|forms?|law|act|decree|protocol
         |chapter|paragraphs?|clause|resolution|exhibit|pp?\.|executive\ order
         |order(?!\ ?(?:nos?\.\ ?)?(?:[a-z/:.-]{{0,9}}\d){{5}})))
         \ ?(?:\(E[UC]\)\ )?(?:nos?\.\ ?)?{CODE}
 """)
 LIKELY = [
-    _compile(pattern)
+    compiled(pattern)
     for pattern in (
         rf"""(?<![\w$£€.,/-])(?!{YEAR}\b)(?=(?:\ ?\d){{8}})
             (?P<NUMBER>\d{{2,6}}(?:\ \d{{3,7}}){{1,6}}+)(?<!\ 000)(?![.,/-]?\w)""",  # in groups
@@ -152,30 +155,3 @@ def matches(patterns: list[re.Pattern[str]], text: str) -> Iterator[Span]:
         for match in pattern.finditer(text):
             for name in pattern.groupindex:
                 yield Span(*match.span(name), Kind[name])
-
-
-def birth_answer(question: str, text: str) -> Iterator[Span]:
-    """The first date of a message, if the one before asks when someone was born."""
-    if ASKS_BIRTH.search(question[-200:]) and (date := ANY_DATE.search(text)):
-        yield Span(*date.span(), Kind.BIRTH)
-
-
-def birth_columns(text: str) -> Iterator[Span]:
-    """In a table, the dates below a heading such as Date of birth.
-
-    A line with one cell may be a cell's second paragraph, so it does not end the table.
-    """
-    columns: list[int] = []
-    follows_prose = False
-    for line in re.finditer(r"(?m)^.*", text):
-        cells = list(CELL.finditer(line[0]))
-        for cell in (cells[at] for at in columns if at < len(cells) > 1):
-            if date := ANY_DATE.search(line[0], *cell.span()):
-                yield Span(line.start() + date.start(), line.start() + date.end(), Kind.BIRTH)
-        if not line[0].strip():
-            columns = []
-        elif len(cells) > 1 and not ANY_DATE.search(line[0]):
-            headed = [at for at, cell in enumerate(cells) if BIRTH_HEADING.search(cell[0])]
-            is_new_table = follows_prose and not any(map(str.isdigit, line[0]))
-            columns = headed if headed or is_new_table else columns
-        follows_prose = len(cells) == 1

@@ -71,6 +71,9 @@ class Surrogates:
             and fold(parts[0]) not in self._names
         ):
             return "".join(map(self._initial, parts[0]))
+        if alone and _title(text, span) == "the" and fold(parts[0]) not in self._names:
+            for name in filter(None, map(self._names.get, words.singulars(fold(parts[0])))):
+                return _cased(name + ("es" if name.endswith("s") else "s"), parts[0])
         familiar = alone and (_title(text, span) in words.ROLES or self._choose((True, False)))
         pool = self._given_names(text, span) if familiar else SURNAME
         last = self._name(parts[-1], pool)

@@ -153,6 +153,10 @@ def is_known_name(key: str) -> bool:
     return key in SHORTHAND_OR_NAME or key in names_of(ENGLISH if is_common(key) else None)
 
 
+def singulars(key: str) -> list[str]:
+    return [key.removesuffix(ending) for ending in ("s", "es") if key.endswith(ending)]
+
+
 def is_latin(key: str) -> bool:
     return len(key) < 2 or key.isascii() or any(letter < "\u0250" for letter in key)
 

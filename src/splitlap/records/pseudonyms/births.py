@@ -1,0 +1,82 @@
+"""Dates of birth that only their place gives away: in an answer, a list or a table's column."""
+
+import re
+from collections.abc import Iterator
+from itertools import pairwise
+
+from splitlap.records.pseudonyms.patterns import BORN, DATE, Kind, Span, compiled
+
+ANY_DATE = compiled(DATE)
+BIRTH_HEADING = compiled(rf"(?<![a-z])(?:{BORN})(?:\ on)?\W{{0,9}}(?:[(/].{{0,30}})?\Z")
+ASKS_BIRTH = compiled(r"""
+    (?:(?:\b(?:what|give|state|confirm|enter|tell|provide|know)\b[^.?!\d]{0,60}|\A(?:\S+\s){0,2})
+    \b(?:date\ of\ birth|birth\s?(?:date|day)|d[./]?o[./]?b)\b[^.?!\d]{0,40}
+    |when\ (?:was|were)\b[^.?!\d]{0,60}\bborn)\W*\Z""")
+QUESTION = re.compile(r"^[\W\d]*Q\b|\?\W*\Z")
+NEXT_DATE = compiled(rf"(?:\ \([^()\d]{{1,30}}\))?(?:,?\s(?:and|&)\s|[,;]\ |\t)(?P<BIRTH>{DATE})")
+# Among other headings, with only spaces between them.
+SPACED_HEADING = re.compile(
+    r"(?:[A-Z][^\d\t|:,?!]{0,80}\ )?(?:Date\ [Oo]f\ [Bb]irth|DATE\ OF\ BIRTH|Birth\ ?[Dd]ate|Born"
+    r"|D\.?[Oo]\.?B\.?)(?:\ [A-Z(][^\d\t|:,?!]{0,80})?"
+)
+ENDS_ROWS = compiled(r"\A\s*\Z|[.?!]\Z|:|\A\D*\bdate\b\D*\Z")
+CELL = re.compile(r"(?:^|(?<=[\t|]))[^\t|\n]*")
+
+
+def birth_answer(question: str, text: str) -> Iterator[Span]:
+    """The first date of a message, if the one before asks when someone was born."""
+    if ASKS_BIRTH.search(question[-200:]) and (date := ANY_DATE.search(text)):
+        yield Span(*date.span(), Kind.BIRTH)
+
+
+def birth_answers(text: str) -> Iterator[Span]:
+    """The same for the lines of a transcript."""
+    for question, line in pairwise(re.finditer(r"\S.*", text)):
+        if QUESTION.search(question[0][-200:]):
+            for start, end, kind in birth_answer(question[0], line[0][:200]):
+                yield Span(line.start() + start, line.start() + end, kind)
+
+
+def further_births(text: str, found: list[Span]) -> Iterator[Span]:
+    """The rest of each list whose first date is one of birth."""
+    for end in [span.end for span in found if span.kind is Kind.BIRTH]:
+        while date := NEXT_DATE.match(text, end):
+            yield Span(date.start("BIRTH"), end := date.end(), Kind.BIRTH)
+
+
+def spaced_birth_columns(text: str) -> Iterator[Span]:
+    """In a PDF's table nothing shows where a cell ends, so a row's earliest date is the birth."""
+    spare = 0  # lines that may still pass without a date, as a wrapped cell's does
+    for line in re.finditer(r"(?m)^.*", text):
+        dates = list(ANY_DATE.finditer(line[0])) if spare else []
+        if SPACED_HEADING.fullmatch(line[0]):
+            spare = 2
+        elif not spare or ENDS_ROWS.search(line[0]) or (dates and dates[0][0] == line[0]):
+            spare = 0
+        else:
+            spare = 2 if dates else spare - 1
+            years = ["".join(re.findall(r"\d{4}", date[0])) for date in dates]
+            for date, year in zip(dates, years, strict=True):
+                if year == min(years):
+                    yield Span(line.start() + date.start(), line.start() + date.end(), Kind.BIRTH)
+
+
+def birth_columns(text: str) -> Iterator[Span]:
+    """In a table, the dates below a heading such as Date of birth.
+
+    A line with one cell may be a cell's second paragraph, so it does not end the table.
+    """
+    columns: list[int] = []
+    follows_prose = False
+    for line in re.finditer(r"(?m)^.*", text):
+        cells = list(CELL.finditer(line[0]))
+        for cell in (cells[at] for at in columns if at < len(cells) > 1):
+            if date := ANY_DATE.search(line[0], *cell.span()):
+                yield Span(line.start() + date.start(), line.start() + date.end(), Kind.BIRTH)
+        if not line[0].strip():
+            columns = []
+        elif len(cells) > 1 and not ANY_DATE.search(line[0]):
+            headed = [at for at, cell in enumerate(cells) if BIRTH_HEADING.search(cell[0])]
+            is_new_table = follows_prose and not any(map(str.isdigit, line[0]))
+            columns = headed if headed or is_new_table else columns
+        follows_prose = len(cells) == 1
