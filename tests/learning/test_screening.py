@@ -20,8 +20,8 @@ from splitlap.learning.blocks import NO_LOSS, ClientBlock, ServerBlock
 from splitlap.learning.known_answer import KnownAnswer
 from splitlap.learning.model import initial_weights
 from splitlap.learning.model_files import resolve_model
-from splitlap.learning.screening import ABSURD, MISFIT, REPEAT, SURPRISE, ContributionScreen
-from splitlap.protocol.shard.conduct import OVERFLOW
+from splitlap.learning.screening import ABSURD, REPEAT, SURPRISE, ContributionScreen
+from splitlap.protocol.shard.conduct import MISFIT, OVERFLOW
 from splitlap.server.worker import Item, Sizes, Task, Worker
 from splitlap.wire.codec import output_kind
 

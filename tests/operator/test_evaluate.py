@@ -142,6 +142,14 @@ def test_no_text_is_called_held_out_if_the_first_release_chose_it(site, tmp_path
     assert has_held_out_loss(tmp_path, "--keep-names") != older_split
 
 
+def test_no_text_is_called_held_out_if_the_job_went_on_from_another_model(site, tmp_path):
+    export_of_an_office(site, tmp_path)
+    facts = json.loads((file := tmp_path / "model/training.json").read_text())
+    facts["settings"] |= {"model.start_from": "model-q1", "model.start_digest": "0" * 64}
+    file.write_text(json.dumps(facts))
+    assert not has_held_out_loss(tmp_path, "--keep-names")
+
+
 @pytest.mark.parametrize("privacy", [KEEP_NAMES, PSEUDONYMS], ids=["names", "pseudonyms"])
 def test_no_text_is_called_held_out_once_the_folder_has_changed(site, tmp_path, privacy):
     export_of_an_office(site, tmp_path, privacy)

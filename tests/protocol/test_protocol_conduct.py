@@ -7,7 +7,7 @@ from splitlap.lab.simulator import world
 from splitlap.lab.simulator.referee import Violation
 from splitlap.lab.simulator.scenario import Fault, OfficeSpec, Scenario, make_job
 from splitlap.lab.simulator.world import simulate
-from splitlap.protocol.shard.conduct import OVERFLOW, Conduct
+from splitlap.protocol.shard.conduct import MISFIT, OVERFLOW, Conduct
 from splitlap.protocol.shard.trips import Trips
 
 
@@ -111,3 +111,14 @@ def test_the_referee_notices_a_drop_from_a_servers_own_queue(monkeypatch):
     monkeypatch.setattr(Trips, "take_gradient", take_gradient)
     with pytest.raises(Violation, match="own hands"):
         simulate(overloaded("precondition"))
+
+
+@pytest.mark.parametrize("seqs", [(1, 2, 3), (1, 1, 1)])
+def test_a_few_misfits_among_many_good_trips_name_the_office_and_retire_nothing(seqs):
+    conduct = Conduct.of(1000, 0)
+    for seq in seqs:
+        assert not conduct.fault
+        assert not conduct.decline(seq, MISFIT)
+        for _ in range(20):
+            conduct.accept()
+    assert conduct.fault == MISFIT

@@ -42,12 +42,15 @@ def prepare_texts(
 
 
 def _prepare(request_json: bytes) -> None:
-    from splitlap.records.snapshot import SNAPSHOT, open_snapshot  # `run` never imports torch
+    from splitlap.records.earlier_jobs import inherit  # `run` never imports torch
+    from splitlap.records.snapshot import SNAPSHOT, open_snapshot
     from splitlap.records.tokenising import Tokeniser
 
     request = msgspec.json.decode(request_json, type=Request)
     job, model, tokeniser = request.job, Path(request.model), None
     for node, data in request.offices:
+        if job.model.start_from and not (node / SNAPSHOT).exists():
+            inherit(Path(job.model.start_from).parent / "nodes" / Path(node).name, Path(node))
         if tokeniser is None and not (node / SNAPSHOT).exists():
             tokeniser = Tokeniser(model)
         privacy = local_privacy(job)

@@ -115,7 +115,12 @@ def _run(
     display.say(f"{verb} {job.train.mode}: servers {job.local.servers}, clients {len(offices)}.")
     if not resuming:
         record = folder.begin(job, names, started, model.revision)
-    prepare_texts(launcher, job, model.folder, offices, out / "nodes")
+    try:
+        prepare_texts(launcher, job, model.folder, offices, out / "nodes")
+    except UserError:
+        if not resuming:
+            folder.unbegin()
+        raise
     control.resume(out, at_revision(job, model.revision), asked_at=started)
     if resuming:  # only now, so that a refusal above leaves the job as it was
         record = folder.begin(job, names, started, model.revision)

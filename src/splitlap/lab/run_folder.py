@@ -21,12 +21,13 @@ from splitlap.operator.cluster import writing
 from splitlap.storage.files import make_folder, write_file
 
 UNBEGUN = ".run-has-not-begun"
+REMOVED_IF_UNBEGUN = (*MADE_BEFORE_NODES, "nodes")
 
 log = logging.getLogger(__name__)
 
 
 class Record(msgspec.Struct):
-    """Written once every check has passed, just before the nodes start."""
+    """Written before the text is prepared, so that a run which is stopped keeps that work."""
 
     job: Job
     nodes: list[str]
@@ -112,6 +113,14 @@ class RunFolder:
             (folder / UNBEGUN).unlink()
         return self.record
 
+    def unbegin(self) -> None:
+        """For a new job whose text has failed its check, before any node has started."""
+        for name in REMOVED_IF_UNBEGUN:
+            if (self.path / name).is_dir():
+                write_file(self.path / name / UNBEGUN, b"")
+        (self.path / RECORD).unlink()
+        self.record = None
+
     def note_chosen(self, chosen: Choices) -> None:
         if self.record and chosen and chosen != self.record.chosen:
             self.record.chosen = chosen
@@ -167,7 +176,7 @@ def claim_folder(path: Path) -> Iterator[RunFolder]:
 
 
 def _unbegun(path: Path) -> list[Path]:
-    return [path / name for name in MADE_BEFORE_NODES if (path / name / UNBEGUN).exists()]
+    return [path / name for name in REMOVED_IF_UNBEGUN if (path / name / UNBEGUN).exists()]
 
 
 def _require_free(path: Path) -> None:

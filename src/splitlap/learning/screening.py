@@ -31,7 +31,6 @@ from torch.nn.functional import normalize
 from splitlap.learning.head import Head
 
 # Each completes "declined, because ...".
-MISFIT = "its gradient was not that of the loss for any label"
 SURPRISE = "its labels did not belong to its text"
 REPEAT = "it sent the same contribution for different text"
 ABSURD = "its contribution was absurdly large"

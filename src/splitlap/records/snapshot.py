@@ -93,11 +93,9 @@ class Snapshot:
         self.tokens = sum(part.tokens for part in self._parts)  # with a loss, in one epoch
         self.per_epoch = manifest.micro_batches(manifest.training)
         held = shuffled(manifest.held_out.start, manifest.held_out.sequences, 0, 0)
-        self._held = held[~np.isin(held, manifest.empty)]
-        self.held_out = -(-len(self._held) // self.recipe.micro_batch)
         rows, width = manifest.rows, self.recipe.sequence_length + 1
         self.rows = np.frombuffer(self._content, "<u4", rows * width).reshape(rows, width)
-        self.held_out_digest = hashlib.sha256(self.rows[self._held].tobytes()).hexdigest()[:16]
+        self._hold_out(self.rows[held])
 
     @classmethod
     def load(cls, node_dir: Path) -> "Snapshot":
@@ -107,6 +105,19 @@ class Snapshot:
             raise UserError(
                 f"{node_dir} has no whole snapshot of its text. Start that client to make one."
             ) from error
+
+    def leave_unscored(self, documents: Sequence[int]) -> None:
+        """These held-out documents lose their loss. The file stays as it is."""
+        part, spans = self.manifest.held_out, self.manifest.owners()
+        held = self.rows[part.start : part.start + part.sequences].copy()
+        for first, end in spans[np.isin(spans[:, 0], documents), 1:] - part.start * held.shape[1]:
+            held.reshape(-1)[max(0, first) : max(0, end)] |= NO_LOSS
+        self._hold_out(held[shuffled(0, part.sequences, 0, 0)])
+
+    def _hold_out(self, sequences: Tokens) -> None:
+        self._held = sequences[(sequences[:, 1:] < NO_LOSS).any(1)]
+        self.held_out = -(-len(self._held) // self.recipe.micro_batch)
+        self.held_out_digest = hashlib.sha256(self._held.tobytes()).hexdigest()[:16]
 
     def account(self, epochs: int) -> Account:
         """What the servers are told of it."""
@@ -127,7 +138,7 @@ class Snapshot:
 
     def batch(self, epoch: int, index: int) -> Batch:
         """Inputs and shifted labels."""
-        return self._gather(self.manifest.rows_of(epoch, index))
+        return self._gather(self.rows[self.manifest.rows_of(epoch, index)])
 
     def held_out_batch(self, index: int) -> Batch:
         """The order is shuffled, so the first few batches are a fair sample."""
@@ -135,7 +146,7 @@ class Snapshot:
 
     def opens(self, epoch: int, index: int) -> NDArray[np.bool_]:
         """For each input of that batch, whether a chat begins there. Release 0.1.0 marked none."""
-        return self._opens(self.manifest.rows_of(epoch, index))
+        return self._opens(self.rows[self.manifest.rows_of(epoch, index)])
 
     def held_out_opens(self, index: int) -> NDArray[np.bool_]:
         return self._opens(self._held_rows(index))
@@ -201,13 +212,13 @@ class Snapshot:
 
     def sequences(self, model_folder: Path) -> Iterator[Decoded]:
         """Every sequence as text, without its padding."""
-        tokeniser, held = Tokeniser(model_folder), set(self._held.tolist())
+        tokeniser, held = Tokeniser(model_folder), self.manifest.held_out
         for index in self._filled():
             row = self.rows[index]
             filled = np.flatnonzero(row != tokeniser.end_of_text | NO_LOSS)
             tokens = row[: filled.max(initial=0) + 1].copy()
             tokens[0] |= NO_LOSS  # nothing comes before it
-            yield _decoded(tokens, tokeniser, index in held)
+            yield _decoded(tokens, tokeniser, bool(0 <= index - held.start < held.sequences))
 
     def sample_text(self, model_folder: Path) -> str:
         """The start of one training sequence. Text that is read but not learnt is in ⟦brackets⟧."""
@@ -222,20 +233,20 @@ class Snapshot:
     def _filled(self) -> packing.Indices:
         return np.delete(np.arange(len(self.rows)), self.manifest.empty or [])
 
-    def _held_rows(self, index: int) -> packing.Indices:
+    def _held_rows(self, index: int) -> Tokens:
         size = self.recipe.micro_batch
         return self._held[index * size : (index + 1) * size]
 
-    def _tokens(self, rows: packing.Indices) -> Tokens:
+    def _tokens(self, rows: Tokens) -> Tokens:
         tokens = np.full((self.recipe.micro_batch, self.rows.shape[1]), NO_LOSS)
-        tokens[: len(rows)] = self.rows[rows]
+        tokens[: len(rows)] = rows
         self._content.madvise(mmap.MADV_DONTNEED)  # or resident memory grows to the file's size
         return tokens
 
-    def _opens(self, rows: packing.Indices) -> NDArray[np.bool_]:
+    def _opens(self, rows: Tokens) -> NDArray[np.bool_]:
         return (self._tokens(rows)[:, :-1] & packing.OPENS).astype(bool)
 
-    def _gather(self, rows: packing.Indices) -> Batch:
+    def _gather(self, rows: Tokens) -> Batch:
         tokens = self._tokens(rows)
         ids = (tokens & ID_BITS).astype(np.int64)
         return ids[:, :-1].copy(), np.where(tokens[:, 1:] < NO_LOSS, ids[:, 1:], IGNORED_LABEL)
@@ -282,7 +293,7 @@ def open_snapshot(
             if kept.manifest.contents:  # one of release 0.1.0 can only be given up
                 earlier = Earlier(kept.manifest, kept.manifest.read_contents(), kept.rows)
         if other:
-            earlier = lost(other, train.epochs, _accepted(job_dir), recipe, reread == "all")
+            earlier = lost(other, train.epochs, read_accepted(job_dir), recipe, reread == "all")
         cores, partial = cores or len(os.sched_getaffinity(0)), path.with_suffix(".partial")
         tokeniser = tokeniser or Tokeniser(model_folder)
         reading = _Reading(data, node_dir, recipe, tokeniser, cores, privacy, columns, early)
@@ -424,7 +435,7 @@ def _kept(path: Path, recipe: Recipe) -> Snapshot | None:
     return None
 
 
-def _accepted(job_dir: Path) -> Manifest | None:
+def read_accepted(job_dir: Path) -> Manifest | None:
     try:
         return insisting(lambda: read_sealed(job_dir / ACCEPTED, Manifest))
     except (FileNotFoundError, ValueError, Damaged):

@@ -16,7 +16,6 @@ from splitlap.learning.model import base_weights
 from splitlap.learning.rehearsal import Rehearsal
 from splitlap.learning.screening import (
     FEWEST_TO_FOLLOW,
-    MISFIT,
     SURPRISE,
     TripScreen,
     ends_of_answers,
@@ -25,7 +24,7 @@ from splitlap.learning.screening import (
     tokens_to_fit,
 )
 from splitlap.protocol.shard.admission import Costs
-from splitlap.protocol.shard.conduct import OVERFLOW
+from splitlap.protocol.shard.conduct import MISFIT, OVERFLOW
 from splitlap.protocol.shard.pipeline import Outcome
 from splitlap.wire.codec import Codec, held_out_codec, output_kind
 

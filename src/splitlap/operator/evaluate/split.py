@@ -19,7 +19,7 @@ from splitlap.records.snapshot_file import Part
 NOTE = (
     "No document is called held out, since any may have been trained on. That takes an office's "
     "folder as the job first read it, never reread, with the same --names, --keep-names and "
-    "--column."
+    "--column, and a job with no model.start_from."
 )
 
 
@@ -33,6 +33,8 @@ def is_an_offices(
     scratch: Path,
 ) -> bool:
     if facts is None or facts.older_split or not facts.snapshots:
+        return False
+    if "model.start_digest" in facts.settings:  # that model may have learnt any of them
         return False
     shape = {key: facts.settings[f"train.{key}"] for key in ("sequence_length", "micro_batch")}
     train = msgspec.convert(shape, Train)

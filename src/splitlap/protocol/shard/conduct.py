@@ -4,17 +4,20 @@
 2. Each micro-batch that is declined raises doubt, and each accepted one lowers it half as much. So
    a few bad micro-batches never pause an office, and a bad box is paused before any is retired.
 3. More than a twentieth of an office's micro-batches are not the text's fault, and pause it too.
+   Nor is a misfit, of which a bad box has few once the model is sure. So those are not forgiven.
 4. The dear check is for a session's first trip, one in 32 after it, and all while there is doubt.
 """
 
 from collections import Counter
 from dataclasses import dataclass, field
 
+MISFIT = "its gradient was not that of the loss for any label"
 OVERFLOW = "its numbers overflowed"
 WRONG_ANSWER = "its layers gave a wrong answer to a known input"
 
 MOST_TRIES = 3
 MOST_DOUBT = 8
+MOST_MISFITS = 3  # in a session. No more than MOST_TRIES, so that none is retired
 MOST_BAD_CONTRIBUTIONS = 3  # in a row
 RETIRED_SHARE = 0.05
 EXAMINE_EVERY = 32
@@ -25,6 +28,7 @@ class Conduct:
     may_retire: int
     fault: str = ""  # why the office is to be paused
     doubt: float = 0
+    misfits: int = 0
     bad_contributions: int = 0
     trips: int = 0
     tries: Counter[int] = field(default_factory=Counter)
@@ -45,7 +49,9 @@ class Conduct:
         self.tries[seq] += 1
         self.doubt += self.tries[seq] == 1
         spent = self.tries[seq] >= MOST_TRIES
-        if self.doubt >= MOST_DOUBT or (spent and self.may_retire <= 0):
+        self.misfits += reason == MISFIT
+        is_bad = self.doubt >= MOST_DOUBT or self.misfits >= MOST_MISFITS
+        if is_bad or (spent and self.may_retire <= 0):
             self.fault = reason
         retires = spent and not self.fault
         self.may_retire -= retires

@@ -1,0 +1,73 @@
+"""A job that goes on from an earlier one's model scores no text that the earlier one taught."""
+
+import json
+
+import pytest
+from test_snapshot import TOKENIZER, held_out, model  # noqa: F401
+
+from splitlap.job import Job, Model, Train
+from splitlap.records.earlier_jobs import inherit, leave_taught_unscored
+from splitlap.records.pseudonyms.options import KEEP_NAMES
+from splitlap.records.snapshot import open_snapshot
+from splitlap.storage.jobs import job_folder
+
+JOB = Job(Model("unused"), train=Train(sequence_length=256))
+LINE = "The tenant of flat <{}> wrote to say that the rent is due and will be paid on Friday"
+OLD = [{"text": LINE.format(n) + "."} for n in range(200)]
+NEW = [{"text": LINE.format(n) + "."} for n in range(200, 400)]
+GROWN = [{"text": f"{each['text']}\n\nPaid {n}."} for n, each in enumerate(OLD)]
+
+
+def chats(*more):
+    turns = ([("user", "Which?"), ("assistant", f"<{n}>"), *more] for n in range(200))
+    return [{"messages": [{"role": x, "content": y} for x, y in each]} for each in turns]
+
+
+@pytest.fixture
+def take(tmp_path, model):  # noqa: F811
+    def take(records, node="node", job="1"):
+        (data := tmp_path / "data").mkdir(exist_ok=True)
+        (data / "notes.jsonl").write_text("\n".join(map(json.dumps, records)))
+        own = job_folder(tmp_path / node, job)
+        text = open_snapshot(data, tmp_path / node, model, JOB, 1, privacy=KEEP_NAMES, job_dir=own)
+        text.note_accepted(own)
+        return text, (tmp_path / node, own)
+
+    return take
+
+
+def scored(snapshot):
+    text = "".join(TOKENIZER.decode(x[x >= 0].tolist()) for _, x in held_out(snapshot))
+    return {n for n in range(400) if f"<{n}>" in text}
+
+
+@pytest.mark.parametrize(
+    ("first", "second"),
+    [(OLD, GROWN + NEW), (chats(), chats(("user", "Due?"), ("assistant", "No.")) + NEW)],
+)
+@pytest.mark.parametrize("node", ["node", "of another run"])
+def test_only_what_it_did_not_teach_is_scored(take, tmp_path, first, second, node):
+    unseen = scored(take(first)[0]) | set(range(200, 400))
+    if node != "node":
+        inherit(tmp_path / "node", tmp_path / node)
+    snapshot, folders = take(second, node, "2-abcdef")
+    before, rows = scored(snapshot), snapshot.rows.copy()
+    leave_taught_unscored(snapshot, *folders)
+    assert before != scored(snapshot) == before & unseen != set()
+    assert (snapshot.rows == rows).all()
+
+
+def test_unchanged_text_is_scored_as_before(take):
+    take(OLD)
+    snapshot, folders = take(OLD, job="2-abcdef")
+    digest = snapshot.held_out_digest
+    leave_taught_unscored(snapshot, *folders)
+    assert snapshot.held_out_digest == digest
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its own folder tells an office")
+def test_an_office_with_a_new_state_folder_scores_nothing_that_it_taught(take):
+    unseen = scored(take(OLD)[0])
+    snapshot, folders = take(GROWN, "new", "2-abcdef")
+    leave_taught_unscored(snapshot, *folders)
+    assert scored(snapshot) <= unseen

@@ -1,0 +1,31 @@
+"""What one local run leaves for the next."""
+
+import json
+
+import pytest
+
+from splitlap.errors import UserError
+
+
+def test_a_run_whose_text_fails_its_check_can_take_the_cure_that_it_names(lab):
+    (lab.data / "north").mkdir(parents=True)
+    pairs = ({"prompt": f"{n}?", "completion": "Rent was late. " * 6} for n in range(4))
+    (lab.data / "north/pairs.jsonl").write_text("\n".join(map(json.dumps, pairs)))
+    with pytest.raises(UserError, match="sequence_length raised"):
+        lab.run(lab.job("train.sequence_length=16", "local.servers=1"))
+    assert [each.name for each in lab.out.iterdir()] == ["run.lock"]
+    lab.complete(lab.job("train.sequence_length=256", "local.servers=1"))
+
+
+def test_a_run_scores_nothing_that_its_starting_model_was_taught(lab):
+    (notes := lab.data / "north").mkdir(parents=True)
+    lines = [f"The tenant of flat {n} wrote to say that the rent will be paid." for n in range(4)]
+    for number, line in enumerate(lines):
+        (notes / f"{number}.txt").write_text(line)
+    assert lab.complete(lab.job("local.servers=1")).loss_before
+    (notes / "0.txt").write_text("\n\n".join(lines[:2]))
+    (notes / "1.txt").write_text("\n\n".join(lines[2:]))
+    for name in "2.txt", "3.txt":
+        (notes / name).unlink()
+    start, lab.out = lab.out / "model", lab.folder / "next"
+    assert lab.complete(lab.job("local.servers=1", f"model.start_from={start}")).loss_before is None
