@@ -53,7 +53,7 @@ The packed case of `test_system_specialists.py` has eight chats a sequence. It g
 
 [W3](bug-W3-offices-specialise.md) and [W9](bug-W9-too-few-updates.md) have their own cases' scores. W3's harder case got worse, until an office's own steps were shortened. The runs here are from before that.
 
-The other three answers were at 100% in every run. We first took the 68% for the price of nine micro-batches that each have one answer. But the same steps in one process gave 100% at every seed,
+The other three answers were at 100% in every run. [A smaller office still lost its answer](bug-small-office-reaches-few-steps.md). We first took the 68% for the price of nine micro-batches that each have one answer. But the same steps in one process gave 100% at every seed,
 with the codec too, and with a late client block. Only adding the draft's head raised the loss there, from 0.001 to a mean of 0.005.
 
 Each chat now has a [long row](massive-activations.md) of its own. With 22 chats in a sequence, the codec's bias in the server's gradient stayed within 2% on pythia-14m (cuts 1, 3 and 5) and SmolLM2-135M (1 and 15), by four draws each.

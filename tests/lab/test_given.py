@@ -6,9 +6,11 @@ import numpy as np
 import pyarrow
 import pyarrow.parquet
 import pytest
+from transformers import AutoModelForCausalLM, AutoTokenizer
 
 import splitlap
-from splitlap.lab.given import write_data
+from splitlap.lab.given import write_data, write_model
+from splitlap.learning.builtin import write_builtin_model
 from splitlap.records.folder import read_documents
 from splitlap.records.report import Report
 
@@ -58,3 +60,13 @@ def test_a_mapping_is_by_office_and_other_data_gets_another_folder(tmp_path):
 def test_what_cannot_be_used_is_refused_with_the_cure(given, cure, tmp_path):
     with pytest.raises(splitlap.UserError, match=cure):
         splitlap.run(None, tmp_path, **given)
+
+
+def test_a_tokenizer_that_has_been_used_gives_the_same_folder(tmp_path):
+    write_builtin_model(tmp_path / "base", layers=2, width=32)
+    model = AutoModelForCausalLM.from_pretrained(tmp_path / "base")
+    tokenizer = AutoTokenizer.from_pretrained(tmp_path / "base")
+    tokenizer.pad_token = tokenizer.eos_token
+    folder = write_model(model, tokenizer, tmp_path)
+    tokenizer(NOTES, truncation=True, padding=True, max_length=8)
+    assert write_model(model, tokenizer, tmp_path) == folder

@@ -9,6 +9,7 @@ import json
 import re
 import tempfile
 from collections.abc import Callable, Iterable, Mapping
+from copy import deepcopy
 from pathlib import Path
 from typing import Any
 
@@ -49,12 +50,21 @@ def write_model(model: Any, tokenizer: Any, out: Path) -> Path:
 
     def write(folder: Path) -> None:
         model.save_pretrained(folder)
-        tokenizer.save_pretrained(folder)
+        _as_if_unused(tokenizer).save_pretrained(folder)
         if (path := folder / "config.json").exists():  # an adapter names this copy as its base
             config = json.loads(path.read_bytes())
             path.write_text(json.dumps(config | rotary_settings(config), indent=2))
 
     return _by_content(out, Path(model.name_or_path).name or "model", write)
+
+
+def _as_if_unused(tokenizer: Any) -> Any:
+    """It keeps the truncation and padding of its last call, and would save them."""
+    unused = deepcopy(tokenizer)
+    if backend := getattr(unused, "backend_tokenizer", None):
+        backend.no_truncation()
+        backend.no_padding()
+    return unused
 
 
 def _write_records(records: Any, folder: Path) -> None:
