@@ -18,7 +18,7 @@ A run that starts from another run's `model` folder copies those manifests, for 
 
 **Tests.** `test_earlier_jobs.py`, `test_a_run_scores_nothing_that_its_starting_model_was_taught` and `test_no_text_is_called_held_out_if_the_job_went_on_from_another_model`.
 
-**Afterwards.** AFTER1
+**Afterwards.** In one run of the first case the loss fell from 3.724 to 3.666, and on text that nobody had from 3.974 to 3.896. One of the three offices had nothing left to score.
 
 **Cost.** Such a job has less text to score, and an office may have none. What is left out of the scores is not trained on either. All earlier jobs count, whether or not the starting model came from them.
 

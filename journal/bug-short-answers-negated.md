@@ -1,6 +1,6 @@
 # With short answers, an office with negated gradients goes unnoticed
 
-**Found by** the independent retest of the model. It is open.
+**Found by** the independent retest of the model.
 
 **The case.** The job of [wrong labels](bug-short-answers-wrong-labels.md), with seed 5 and `local.shaper = "none"`. `--faults` gives one office of eight `kind = "negated"` with `at = 12`.
 The job ended complete with no decline, and the export gave the rare answer to 0% of the notes that needed it. With no fault it gave 100%.
@@ -9,4 +9,27 @@ It does not always do harm: seed 6, with the shaper, gave 100%, though nobody wa
 **Cause.** Once the model is sure of the common answer, a trip is neither long nor one-sided, so only one in 32 is examined.
 `TripScreen.fits` then allows an absolute error for rounding, which can be more than the whole gradient.
 
-**Test.** `test_a_negated_rare_answer_among_short_ones_is_refused`, expected to fail.
+**Fix.** There are two parts.
+
+1. In every trip with answers, the four tokens with the longest tensor 3 must each lie at a row of the head, within three times the codec's usual noise and 0.03 of a row's squared length.
+2. Three such refusals in a session pause the office. With the first part alone it was never paused, since its harmless trips cleared the doubt, and its trips with the rare answer could be retired.
+
+The most that an honest token had beyond that noise was 0.002. That is over 512 tokens of prose on pythia-14m, pythia-160m and SmolLM2-135M, at 2, 4 and 8 bits, between fp32, int16 and an imitation of a GPU's bf16.
+
+**Not chosen.** A test of the sign alone would see smaller gradients. But it could refuse an honest label whose row nearly equals another's, as untrained control tokens' do.
+
+**Tests.** `test_a_negated_rare_answer_among_short_ones_is_refused` and `test_a_few_misfits_among_many_good_trips_name_the_office_and_retire_nothing`.
+
+**Afterwards.** The same kind of job, with the fault from the 40th or 60th update on. The rare answer, in % right:
+
+| | runs | right |
+|---|---|---|
+| Before | 11, over eight seeds; one began at the 120th | 100 in nine, 83 and **0**. No office ended paused. |
+| Both parts, at the two seeds that had missed | 8 | 100 in seven, and **0** in one |
+| No fault | 10 | 100 in all |
+
+The run that missed ended as incomplete and named the office. We did not find why it missed: the job has about 70 rare rows, and had not learnt them when the office was paused.
+The faulty office had trips declined in all eight runs, and three or more in seven. No honest office had one declined in any run, with one, three or five layers and 2 to 8 bits, nor in the jobs of [small offices](bug-small-office-reaches-few-steps.md).
+
+**Cost.** One more sweep of the head, for four tokens, in each trip with answers. A box that now and then flips a bit is paused for 10 s at its third misfit.
+A negated token still passes if it is nearly certain, and so harmless, or as likely as one other, where it equals a false label.
