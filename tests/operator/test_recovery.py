@@ -24,6 +24,7 @@ from splitlap.operator.recovery import recover
 from splitlap.protocol.status import Status
 from splitlap.server import enrol
 from splitlap.server.enrol import open_server
+from splitlap.server.gathering import Gathering
 from splitlap.server.watch import GenerationOver, JobChanged, Watch
 from splitlap.storage.checkpoints import CheckpointStore, copy_name, seal
 from splitlap.storage.commit import (
@@ -37,6 +38,7 @@ from splitlap.storage.commit import (
 )
 from splitlap.storage.files import encode_sealed, read_sealed
 from splitlap.storage.jobs import JobRegistry, add_job, job_folder, move_on
+from splitlap.storage.profiles import is_resolved
 from splitlap.storage.registry import RegistrySettings, RegistryUnavailable
 from splitlap.storage.registry_copy import read_copy
 from splitlap.wire.channel import ChannelClosed
@@ -1044,3 +1046,108 @@ def test_an_outdated_registry_does_not_make_a_name_free(cluster, monkeypatch):
     set_back(cluster, snapshot)
     assert main(["invite", "cluster", "office"]) == 2
     assert main(["invite", "cluster", "office", "--replace"]) == 0
+
+
+def on_all_servers(monkeypatch, *kept):
+    names = {copy_name(each.reference) for each in kept}
+    census = AsyncMock(side_effect=lambda servers, _: dict.fromkeys(servers, names))
+    monkeypatch.setattr(recovery.peers, "census", census)
+    return names
+
+
+def test_a_recovery_that_is_refused_leaves_an_empty_registry_empty(cluster, monkeypatch):
+    commit(cluster, first := write(S0, 4))
+    back_up(monkeypatch, S0)
+    on_all_servers(monkeypatch, write(S0, 27))
+    lose(cluster)
+    with pytest.raises(UserError, match=f"servers waiting, copy .*{copy_name(first.reference)}"):
+        recovered(BACKUP, number=4)
+    assert not cluster.shared.scan("")
+
+
+def test_an_earlier_job_is_not_taken_back_to_what_no_server_has(cluster, monkeypatch):
+    commit(cluster, first := write(S0, 4))
+    back_up(monkeypatch, S0)
+    commit(cluster, write(S0, 27), final=ENDED)
+    next_job(cluster, 2)
+    held = on_all_servers(monkeypatch)
+    with pytest.raises(UserError, match=f"Stop the job, copy .*{copy_name(first.reference)}"):
+        recovered(BACKUP, number=4)
+    held.add(copy_name(first.reference))
+    recovered(BACKUP, number=4)
+    assert control.kept_checkpoints(Path("cluster"), 1) == [4]
+
+
+@pytest.mark.parametrize(
+    ("source", "has_moved_on"),
+    [("step back", False), *itertools.product(["old folder", "damaged record"], [False, True])],
+)
+def test_a_recovery_lists_nothing_that_the_running_servers_lack(
+    cluster, monkeypatch, source, has_moved_on
+):
+    old = save(cluster, S0, 3)
+    look(S0), shutil.copytree(S0, S1)
+    if source == "damaged record":  # it led only at first
+        (S1 / "registry.json").unlink()
+        (S1 / "head.json").write_bytes(encode_sealed(read_commit(cluster.shared)[0]))
+        shutil.rmtree(S1 / "checkpoints")
+    kept = save(cluster, S0, 2 if source == "step back" else 4)
+    if has_moved_on:
+        job_folder(S1, next_job(cluster, 2)).mkdir(parents=True)
+        save(cluster, S1, 1)
+    if source == "damaged record":
+        for each in kept:
+            CheckpointStore(S1 / "checkpoints").write(
+                each.reference, Folders([S0]).files(each.reference)
+            )
+    back_up(monkeypatch, S0, S1)
+    on_all_servers(monkeypatch, *kept)
+    lose(cluster)
+    if source == "step back":
+        assert recovered(S1, number=3) == old[-1:]
+    else:
+        recovered(S1, *[BACKUP] * (source == "old folder"))
+        assert {5, 7} <= {*control.kept_checkpoints(Path("cluster"), 1)} <= {5, 6, 7}
+
+
+def test_a_step_back_keeps_the_best_that_only_the_backup_has(cluster, monkeypatch):
+    oldest, best, last = (write(S0, number) for number in (1, 2, 9))
+    commit(cluster, oldest, best, last, verdict=Verdict(last.reference, 2, 9, 9))
+    back_up(monkeypatch, S0)
+    commit(cluster, last, newest := write(S0, 10))
+    held = on_all_servers(monkeypatch, last, newest)
+    with pytest.raises(UserError, match=f"copy checkpoints/{copy_name(best.reference)} to"):
+        recovered(BACKUP, number=9)
+    held.add(copy_name(best.reference))
+    assert recovered(BACKUP, number=9) == (best, last)
+
+
+def test_a_job_that_is_taken_back_to_before_its_start_gathers_its_offices_again(
+    cluster, monkeypatch
+):
+    monkeypatch.setattr("splitlap.server.watch.AHEAD_SECONDS", 600)
+    commit(cluster, write(S0, 1), final=ENDED)
+    job = next_job(cluster, 2)
+    back_up(monkeypatch, S0)
+    save(cluster, S0, 2), next_job(cluster, 3), look(S0)
+    set_back(cluster, {})
+    recovered(BACKUP, number=1)
+    assert not is_resolved(JobRegistry(cluster.shared, job))
+    assert not Gathering(look(S0)).over.is_set()
+
+
+@pytest.mark.parametrize("is_stray", [False, True])
+def test_an_unreadable_manifest_stops_no_record_and_costs_no_stray(cluster, is_stray):
+    commit(cluster, first := write(S1, 1), second := write(S0, 2)), look(S0), look(S1)
+    store = CheckpointStore(S0 / "checkpoints")
+    manifest = store.path(second.reference) / "manifest.json"
+    manifest.unlink(), manifest.symlink_to(manifest.name)
+    if is_stray:
+        recovered(S1, number=1)
+    else:
+        commit(cluster, first, write(S0, 3))
+    record = look(S0).record
+    assert record == read_copy(S0) and record.commit == read_commit(cluster.shared)[0]
+    store.prune([each.reference for each in record.commit.checkpoints], 9, record.strays)
+    assert manifest.parent.exists() == is_stray
+    assert control.kept_checkpoints(S0) == ([1] if is_stray else [1, 3])

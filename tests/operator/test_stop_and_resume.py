@@ -61,6 +61,13 @@ def test_more_epochs_in_the_last_second_overrule_the_end(leader, settings, endin
     assert end(leader, "complete") == ending
 
 
+@pytest.mark.parametrize("ending", ["complete", "incomplete", "limit"])
+def test_an_office_that_is_invited_in_the_last_second_is_awaited(leader, ending):
+    Cluster.open(CLUSTER).invite_client("late", Path("late.invite"))
+    resume()
+    assert end(leader, ending) == (ending if ending == "limit" else None)
+
+
 def test_so_do_more_epochs_between_the_leaders_last_look_and_its_swap(leader, monkeypatch):
     def late(*arguments):
         monkeypatch.setattr("splitlap.server.watch.swap_commit", swap_commit)

@@ -114,6 +114,22 @@ def test_a_job_does_not_end_on_a_best_that_is_lost(story, damaged):  # noqa: F81
             assert "No server had a good copy of checkpoint 2" in leader.status().notice
 
 
+def test_a_silent_registry_is_not_stored_as_an_endings_notice(story, monkeypatch):  # noqa: F811
+    async def look_fails(watch, _):
+        watch.obstacle = "the registry cannot be used"
+
+    monkeypatch.setattr(committer, "prune_everywhere", look_fails)
+
+    @story
+    async def _(tier):
+        await with_best(tier, 2)
+        leader = await leading(tier)
+        await first_of(leader.finished.wait(), leader.poller.failure())
+        leader.poller.stop()
+        notice = read_commit(tier.cluster.registry)[0].final.notice
+        assert "registry" in leader.status().notice and notice and "registry" not in notice
+
+
 def test_a_running_job_gives_up_a_best_that_is_lost(story, monkeypatch):  # noqa: F811
     monkeypatch.setattr(committer, "LOSS_GAP_SECONDS", 0)
     monkeypatch.setattr(History, "diverged", False)

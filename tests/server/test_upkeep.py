@@ -370,6 +370,23 @@ def test_a_commit_that_the_registry_refuses_says_why(story, monkeypatch):
         assert not leader.unwritten
 
 
+def test_a_server_that_waits_for_a_recovery_prunes_nothing(story, monkeypatch):
+    @story
+    async def _(tier):
+        await tier.start("a")
+        older = tier.write(1, ["a"])
+        tier.kept = [tier.write(9, ["a"])]
+        tier.commit()
+        await tier.look()
+        node, store = tier.nodes["a"], store_of(Path("a"), "1")
+        for obstacle in "the registry is lost", "":
+            node.watch.obstacle = obstacle
+            with monkeypatch.context() as patch, pytest.raises(StopAsyncIteration):
+                patch.setattr(upkeep, "asyncio", SimpleNamespace(sleep=AsyncMock(side_effect=[0])))
+                await node.upkeep._keep_pruning()
+            assert store.has(older.reference) == bool(obstacle)
+
+
 def test_copies_of_generations_that_are_over_are_pruned(story):
     @story
     async def _(tier):
@@ -741,7 +758,7 @@ def test_an_office_that_was_greeted_before_a_recovery_is_greeted_again(story, re
         tier.nodes["a"].gathering.over.set()
         channel, before = await dialler.greet(dialler.home)
         if recovers:
-            recover(tier.cluster, [Path("a")])
+            await asyncio.to_thread(recover, tier.cluster, [Path("a")])
         await tier.look()
         tier.nodes["a"].tier.member = Training()
         channel.send(HELLO)

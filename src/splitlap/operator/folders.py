@@ -25,7 +25,7 @@ from splitlap.storage.checkpoints import JOB_FILE, BadCopy, CheckpointStore, Ref
 from splitlap.storage.commit import CHECKPOINTS_FOLDER, HEAD_FILE, Commit, Kept
 from splitlap.storage.files import read_sealed
 from splitlap.storage.jobs import KeptJob, job_folder, job_folders
-from splitlap.storage.ownership import store_of
+from splitlap.storage.ownership import among, store_of
 from splitlap.storage.registry_copy import REGISTRY_FILE, RegistryCopy, read_copy
 
 Choice = int | Literal["best", "last"] | None  # of a checkpoint; None: the job's model
@@ -54,7 +54,7 @@ class Folders:
                 ) from error
         for copy in self.copies.values():
             for _, found in self._found:
-                found.difference_update(copy.strays)
+                found.difference_update(among(found, copy.strays))
 
     def newest_commit(self, *others: Commit) -> Commit:
         return max([*others, *self._commits], key=attrgetter("recency"), default=Commit())

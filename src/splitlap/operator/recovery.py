@@ -203,7 +203,7 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
             raise UserError(f"{folder} belongs to another cluster. Leave it out.")
     with reaching_registry():
         _require_no_strangers(cluster, folders)
-        cluster.require_own_registry(claim=True)
+        cluster.require_own_registry()
         current, revision = read_commit(shared)
         known = folders.newest_commit(current)
         registry = JobRegistry(shared, known.job)
@@ -235,19 +235,23 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
         ended_at = {each.commit.job: each.commit.position for each in others}
         reached = [each for x in words for each in [(x.job, x.position), *x.positions.items()]]
         behind = {name for name, position in reached if position > ended_at.get(name, position)}
+        servers = cluster.known_servers()
+        census = asyncio.run(peers.census(servers, cluster.credentials))
         if number is None:
             _require_newest(folders, based, others, behind)
         else:
-            servers = cluster.roster.servers()
-            census = asyncio.run(peers.census(servers, cluster.credentials))
             based, others = _go_back(folders, based, others, behind, number, census)
             based = _past(based, reached)
             others = [
                 replace(x, commit=_past(x.commit, reached)) if x.commit.job in behind else x
                 for x in others
             ]
-            if based.newest and census and census.keys() == servers.keys():
-                _require_on_a_server(based.newest, based.job, census)
+        if census and census.keys() == servers.keys():
+            based = _unpruned(based, folders, census)
+            others = [replace(x, commit=_unpruned(x.commit, folders, census)) for x in others]
+            commits = [*(each.commit for each in others), based]
+            taken_back = [x for x in commits if x.recovered_at > known.recovered_at]
+            _require_on_a_server(taken_back, folders, census, is_waiting=bool(words or not stored))
         start = based.checkpoints[-1] if based.checkpoints else None
         files = (folders.files(start.reference) if start else None) or {}
         job_before = read_job(registry) if registry.get(keys.JOB_KEY) else None
@@ -280,11 +284,12 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
             final=known.final if ended else None,
             resumed_at=time.time(),
         )
+        cluster.require_own_registry(claim=True)  # the first write
+        cluster.refresh()
         _restore_dismissals(shared, folders, current, latest)
         _restore_other_jobs(shared, others)
         for each_rival in rivals:
             shared.delete(keys.ENDED_KEYS + each_rival.job)
-        cluster.refresh()
         # Servers wait until the job is there and the commit is new, so what is wrong comes last.
         if job != job_before:
             registry.put(keys.JOB_KEY if job_before else PENDING_JOB_KEY, msgspec.json.encode(job))
@@ -416,13 +421,38 @@ def _restore_other_jobs(shared: Registry, others: Sequence[KeptJob]) -> None:
             keep_ended(shared, kept.commit)
 
 
-def _require_on_a_server(start: Reference, job: str, census: Mapping[str, frozenset[str]]) -> None:
+def _unpruned(commit: Commit, folders: Folders, census: Mapping[str, frozenset[str]]) -> Commit:
+    """`census` is of all servers. A folder may be from before they pruned some."""
+    if not (commit.newest and peers.having(census, commit.newest)):
+        return commit
+    records = folders.histories(commit.job) if commit.best is None else [commit]
+    spared = {number for each in records for number in each.spared}
+
+    def stays(reference: Reference) -> bool:
+        is_wanted = reference.number in spared and folders.files(reference)
+        return bool(peers.having(census, reference) or reference in _needed(commit) or is_wanted)
+
+    return replace(commit, checkpoints=tuple(x for x in commit.checkpoints if stays(x.reference)))
+
+
+def _require_on_a_server(
+    commits: Sequence[Commit],
+    folders: Folders,
+    census: Mapping[str, frozenset[str]],
+    is_waiting: bool,
+) -> None:
     """`census` is of all servers. They take checkpoints only from each other."""
-    if not peers.having(census, start):
-        path = store_of(Path(), job).path(start)
+    paths = [
+        str(store_of(Path(), commit.job).path(kept.reference))
+        for commit in commits
+        for kept in commit.checkpoints
+        if not peers.having(census, kept.reference) and folders.files(kept.reference)
+    ]
+    if paths:
+        first = "Leave the servers waiting" if is_waiting else "Stop the job"  # or they prune it
         raise UserError(
-            f"no server has checkpoint {start.number}, so the job could not go on from it. Stop "
-            f"the job, copy {path} to the same place in a server's folder, and run this again."
+            f"no server has all that this goes back to. {first}, copy {' and '.join(paths)} to the "
+            "same place in a server's folder, and run this again."
         )
 
 

@@ -101,7 +101,7 @@ async def open_generation(
             shape=(engine.shape.width, engine.shape.client.size),
             rollbacks=commit.rollbacks + commit.running,
             running=True,
-            began_at=commit.began_at if commit.generation else time.time(),
+            began_at=commit.began_at if commit.has_begun else time.time(),
             score_in_seconds=commit.score_in_seconds if unbroken else 0,
         )
     )
@@ -157,6 +157,11 @@ class Committer:
         self._holders.set_result(holders)
 
     def status(self) -> Status:
+        status = self._figures()
+        status.notice = self.watch.obstacle or self.watch.unwritten or status.notice
+        return status
+
+    def _figures(self) -> Status:
         leader = self.leader
         now = (leader.seconds, leader.tokens, leader.progress)
         self._samples.append(now)
@@ -165,8 +170,7 @@ class Committer:
         status.time, status.rollbacks = time.time(), self.watch.own_commit.rollbacks
         status.began_at = self.watch.own_commit.began_at
         status.data = Path(self.job.local.data or "").name
-        notice = f"{status.notice} {_losses(self.watch.own_commit)}".strip()
-        status.notice = self.watch.obstacle or self.watch.unwritten or notice
+        status.notice = f"{status.notice} {_losses(self.watch.own_commit)}".strip()
         return status
 
     def _fallbacks(self) -> list[Kept]:
@@ -200,7 +204,7 @@ class Committer:
                 case KeepScores() if not self._swapping.locked():
                     self.poller.spawn(self._keep_scores())
                 case Finish():
-                    self.poller.spawn(self._finish(effect))
+                    self.poller.spawn(self._finish(effect, self.leader.measures.roster))
 
     async def _persist(self, effect: Persist) -> None:
         if len(effect.digests) != 1:
@@ -241,7 +245,7 @@ class Committer:
             verdict = Verdict(commit.newest, history.best_checkpoint, number, number, history)
             await self.watch.swap(replace(commit, verdict=verdict))
 
-    async def _finish(self, effect: Finish) -> None:
+    async def _finish(self, effect: Finish, offices: frozenset[str]) -> None:
         await self._swapping.acquire()  # for good
         commit = self.watch.own_commit
         if lost := [x.reference for x in self._fallbacks() if await self._is_lost(x, effect)]:
@@ -259,14 +263,14 @@ class Committer:
         )
         if effect.ending != "regroup":
             await prune_everywhere(self.watch, self.copies)
-            final = self.status()
+            final = self._figures()
             final.ending, final.seconds_left, final.bottleneck = effect.ending, None, None
             final.tokens_per_second = self.leader.measures.record.tokens_saved / (
                 final.seconds or 1
             )
             if effect.ending in ("complete", "limit"):
                 final.progress = 1
-            await self.watch.end(self.job, commit, final)
+            await self.watch.end(self.job, commit, final, offices)
         if self.watch.own_commit.final is None:
             await self.watch.swap(commit)
         self.finished.set()

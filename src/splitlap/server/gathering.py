@@ -34,7 +34,7 @@ class Gathering:
     def __init__(self, watch: Watch) -> None:
         self.watch, self.registry = watch, watch.registry
         self.over = asyncio.Event()
-        if watch.commit.generation:
+        if watch.commit.has_begun:
             self.over.set()
         self._introduced, self._newcomer_at = 0, time.monotonic()
 
@@ -78,7 +78,7 @@ class Gathering:
 
     async def _stop(self) -> None:
         commit = await self.watch.take_commit()
-        if not (commit.final or commit.generation):
+        if not (commit.final or commit.has_begun):
             final = Status(mode=self.watch.job.train.mode, ending="stopped")
             await self.watch.end(self.watch.job, commit, final)
         if ended := self.watch.own_commit.final:

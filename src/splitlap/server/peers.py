@@ -198,16 +198,15 @@ async def ask_known(address: str, credentials: Credentials, endpoints: bool) -> 
 
 
 def believed_endpoints(
-    by_source: Mapping[str, TellKnown], known: Iterable[Member], credentials: Credentials
+    by_serial: Mapping[str, TellKnown], known: Iterable[Member], credentials: Credentials
 ) -> list[str]:
-    """A source is an address or a serial. One that anybody shows as revoked is passed over."""
-    members = [*known, *(member for told in by_source.values() for member in told.members)]
+    """An invite that anybody shows as revoked is passed over."""
+    members = [*known, *(member for told in by_serial.values() for member in told.members)]
     claims = {each for member in members for each in member.revocations}
-    signed = [each for each in claims if each.is_signed_by(credentials.root)]
-    revoked = {source for each in signed for source in (each.address, each.serial)}
-    revoked.discard("")
-    believed = (told for at, told in by_source.items() if not {at, told.serial} & revoked)
-    return [each for told in believed for each in told.endpoints]
+    revoked = {each.serial for each in claims if each.is_signed_by(credentials.root)}
+    return [
+        x for serial, told in by_serial.items() if serial not in revoked for x in told.endpoints
+    ]
 
 
 async def tell(addresses: Iterable[str], credentials: Credentials, news: TellKnown) -> bool:

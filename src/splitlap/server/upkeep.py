@@ -103,7 +103,8 @@ class Upkeep:
     async def _keep_pruning(self) -> NoReturn:
         while True:
             await asyncio.sleep(TICK_SECONDS)
-            await self._current.prune(self._watch.record)
+            if not self._watch.obstacle:  # a recovery may need what the operator has copied in
+                await self._current.prune(await self._watch.settled_record())
 
     async def _keep_repairing(self) -> NoReturn:
         watch, seen, due_at = self._watch, None, 0.0

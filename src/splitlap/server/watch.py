@@ -9,7 +9,6 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Executor, Future, ThreadPoolExecutor, wait
 from contextlib import contextmanager, suppress
-from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -380,15 +379,23 @@ class Watch:
         self._show_commit()
         self.publish(keys.HEAD_FILE, commit)
 
-    async def end(self, job: Job, commit: Commit, final: Status) -> None:
-        """Commits that ending, unless a `resume` has overruled it.
+    async def end(
+        self, job: Job, commit: Commit, final: Status, offices: frozenset[str] | None = None
+    ) -> None:
+        """Commits that ending, unless a `resume`, or an invite beyond `offices`, has overruled it.
 
         `resume` stores its request and then rewrites the record. So either it finds the ending and
         clears it, or the swap fails and the request is seen here.
         """
-        assert final.ending
-        overruled = partial(keys.is_overruled, self.registry, job, final.ending)
-        await self.swap(replace(commit, final=final), overruled)
+        roster, known = self.server.roster, self.roster.clients if offices is None else offices
+
+        def is_overruled() -> bool:
+            assert final.ending
+            if final.ending in ("complete", "incomplete") and roster.read().clients - known:
+                return True
+            return keys.is_overruled(self.registry, job, final.ending)
+
+        await self.swap(replace(commit, final=final), is_overruled)
 
     def _swap(
         self, commit: Commit, base: Commit, revision: int, unless: Callable[[], bool]

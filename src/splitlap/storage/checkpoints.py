@@ -26,7 +26,7 @@ MANIFEST = "manifest.json"
 RECORD_FILE = "record.json"  # the audit reads it without torch
 JOB_FILE = "job.json"
 MANIFEST_LIMIT = 1 << 20
-COPY_NAME = re.compile(r"(\d+)-(\d+)-[0-9a-f]{16}")
+COPY_NAME = re.compile(r"(\d+)-(\d+)-([0-9a-f]{16})")
 PARTIAL = ".draft-"
 
 Number = Annotated[int, Meta(ge=0, le=2**63 - 1)]
@@ -134,14 +134,21 @@ class CheckpointStore:
         return set()
 
     def references(self) -> list[Reference]:
-        """Of the copies whose manifests match their names. `read` checks their other files."""
+        """Of the copies whose manifests match their names. `read` checks their other files.
+
+        One that cannot be read may yet be good. It has a stand-in with its name, to spare it by.
+        """
         found = []
         for copy in self.folder.iterdir() if self.folder.is_dir() else ():
             if name := COPY_NAME.fullmatch(copy.name):
-                with suppress(FileNotFoundError, NotADirectoryError, BadCopy):
+                try:
                     digest = _listing(_read_at_most(copy / MANIFEST, MANIFEST_LIMIT)).sha256
-                    reference = Reference(int(name[1]), int(name[2]), digest)
-                    found += [reference] if self.path(reference) == copy else []
+                except (FileNotFoundError, NotADirectoryError, BadCopy):
+                    continue
+                except OSError:
+                    digest = name[3].ljust(64, "0")
+                reference = Reference(int(name[1]), int(name[2]), digest)
+                found += [reference] if self.path(reference) == copy else []
         return found
 
     def has(self, reference: Reference) -> bool:

@@ -127,6 +127,11 @@ class Commit(Struct, frozen=True, kw_only=True):
         return replace(record, absent_seconds={}) if self.renews_grace else record
 
     @property
+    def has_begun(self) -> bool:
+        """A step back to before its start keeps only the count of a job's generations."""
+        return bool(self.leader or self.checkpoints or (self.generation and not self.gone_back_to))
+
+    @property
     def is_incomplete(self) -> bool:
         return self.final is not None and self.final.ending == "incomplete"
 

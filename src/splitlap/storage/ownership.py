@@ -5,12 +5,13 @@ such a folder is adopted: what the registry does not list stays there, as strays
 """
 
 import logging
+from collections.abc import Collection, Iterable
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from splitlap.errors import UserError
-from splitlap.storage.checkpoints import CheckpointStore, Reference
+from splitlap.storage.checkpoints import CheckpointStore, Reference, copy_name
 from splitlap.storage.commit import CHECKPOINTS_FOLDER, Commit, Kept
 from splitlap.storage.jobs import job_folder, job_folders
 from splitlap.storage.registry_copy import RegistryCopy
@@ -99,22 +100,33 @@ def _then_and_now(old: RegistryCopy, new: RegistryCopy) -> list[tuple[Commit, Co
 def _strays(
     folder: Path, old: RegistryCopy | None, new: RegistryCopy, dropped: set[Reference]
 ) -> tuple[Reference, ...]:
-    listed = {kept.reference for job in new.jobs for kept in job.commit.checkpoints}
-    strays = tuple(each for each in (old.strays if old else ()) if each not in listed)
+    listed = [kept.reference for job in new.jobs for kept in job.commit.checkpoints]
+    strays = tuple(_without(old.strays if old else (), listed))
     # Part of a damaged copy may be of use, and a backup or a returning disk may have a whole one.
     for seen, commit in _then_and_now(old, new) if old else ():
         dropped = dropped | {*commit.lost} - {*seen.lost}
-    if not (more := dropped - listed - {*strays}):
+    if not (more := _without(dropped, [*listed, *strays])):
         return strays
     found = _found(folder)
-    if numbers := sorted(each.number for each in found if each in more):
+    if numbers := sorted(each.number for each in among(found, more)):
         _log.warning(STRAYS, numbers, folder)
-    return tuple(each for each in found if each in more or each in strays)
+    return tuple(among(found, [*more, *strays]))
 
 
 def strays_left(folder: Path, copy: RegistryCopy | None) -> list[Reference]:
     """Those that the operator has not removed."""
-    return [each for each in _found(folder) if each in copy.strays] if copy and copy.strays else []
+    return among(_found(folder), copy.strays) if copy and copy.strays else []
+
+
+def among(copies: Iterable[Reference], others: Iterable[Reference]) -> list[Reference]:
+    """By name, which is all that is known of a copy that cannot be read."""
+    names = set(map(copy_name, others))
+    return [each for each in copies if copy_name(each) in names]
+
+
+def _without(copies: Collection[Reference], others: Iterable[Reference]) -> list[Reference]:
+    same = among(copies, others)
+    return [each for each in copies if each not in same]
 
 
 def _found(folder: Path) -> list[Reference]:

@@ -35,7 +35,7 @@ def read_servers(registry: Registry) -> dict[str, Speed]:
 
 def is_resolved(registry: Registry) -> bool:
     """A job that release 0.1.0 began has no mark, and keeps the values that it had."""
-    return registry.get(_RESOLVED) is not None or read_commit(registry)[0].generation > 0
+    return registry.get(_RESOLVED) is not None or read_commit(registry)[0].has_begun
 
 
 def store_resolved(registry: Registry, job: Job, resolved: Job) -> None:
