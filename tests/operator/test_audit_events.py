@@ -3,7 +3,9 @@
 import gzip
 import json
 import re
+from pathlib import Path
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -12,8 +14,12 @@ from splitlap.errors import UserError
 from splitlap.job import Job, Model, Server, Train
 from splitlap.operator.audit import audit_events
 from splitlap.operator.audit.handed_in import read_ledger
+from splitlap.operator.cluster import init_cluster
 from splitlap.protocol.ledger import Account, Record, Rereads, all_numbers
 from splitlap.protocol.ranges import Ranges
+from splitlap.protocol.status import Status
+from splitlap.storage.commit import HEAD_KEY, Commit
+from splitlap.storage.registry import RegistrySettings
 
 JOB = Job(
     model=Model(name="any"), train=Train(epochs=2, max_staleness=2), server=Server(memory_mib=1)
@@ -233,6 +239,27 @@ def test_lines_that_a_full_disk_cost_are_no_violation():
     report = story.audit()
     assert report.violations == []
     assert any("server-1" in what for what in report.unchecked)
+
+
+@pytest.mark.parametrize("has_last_cut", [False, True])
+def test_a_log_that_came_back_from_an_older_copy_is_named_and_is_no_violation(has_last_cut):
+    story = Story()
+    story.find("server-1", "resume", 2)["logs_cuts"] = True
+    story.logs["server-1"][-2:] = [line("cut", 2, checkpoint=2)] * has_last_cut
+    report = story.audit()
+    assert report.broken == ({"saved"} if has_last_cut else set())
+    assert any("server-1" in what for what in report.unchecked) != has_last_cut
+
+
+@pytest.mark.parametrize("running", [False, True])
+def test_a_job_that_ended_with_no_leader_may_have_unended_work(tmp_path, monkeypatch, running):
+    monkeypatch.chdir(tmp_path)
+    cluster = init_cluster(Path("cluster"), JOB, RegistrySettings(path="cluster/registry.sqlite"))
+    ended = Commit(generation=1, running=running, final=Status(mode="async", ending="stopped"))
+    cluster.shared.put(HEAD_KEY, msgspec.json.encode(ended))
+    (log := Path("cluster/nodes/server-0/events.jsonl")).parent.mkdir(parents=True)
+    log.write_text("".join(json.dumps(x) + "\n" for x in (begin(1, 0, 0), about("accept", 1, 0))))
+    assert main(["audit", "cluster"]) == (0 if running else 1)
 
 
 def test_logs_from_before_the_digests_pass_and_the_gap_is_named():

@@ -5,7 +5,7 @@ import fcntl
 import itertools
 import os
 import shutil
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from pathlib import Path
 from unittest.mock import AsyncMock
 
@@ -21,6 +21,7 @@ from splitlap.operator import control, recovery
 from splitlap.operator.cluster import Cluster, init_cluster
 from splitlap.operator.folders import Folders
 from splitlap.operator.recovery import recover
+from splitlap.protocol.ledger import Account, Record
 from splitlap.protocol.status import Status
 from splitlap.server import enrol
 from splitlap.server.enrol import open_server
@@ -1151,3 +1152,61 @@ def test_an_unreadable_manifest_stops_no_record_and_costs_no_stray(cluster, is_s
     store.prune([each.reference for each in record.commit.checkpoints], 9, record.strays)
     assert manifest.parent.exists() == is_stray
     assert control.kept_checkpoints(S0) == ([1] if is_stray else [1, 3])
+
+
+def test_a_backup_that_failed_still_restores_what_it_had(cluster, monkeypatch):
+    commit(cluster, write(S0, 3))
+    back_up(monkeypatch, S0)
+    commit(cluster, write(S0, 10), final=ENDED)
+    next_job(cluster, 2)
+    with pytest.raises(UserError, match="job 1's model"):
+        back_up(monkeypatch)
+    lose(cluster)
+    with pytest.raises(UserError, match=r"checkpoint 10 of job 1 was saved.*Here: 3 of job 1"):
+        recovered(BACKUP)
+    recovered(BACKUP, number=3)
+    assert control.kept_checkpoints(Path("cluster"), 1) == [3]
+
+
+def test_a_ruined_checkpoint_does_not_stand_in_for_a_best_that_a_backup_lacks(cluster, monkeypatch):
+    best, ruined = write(S1, 8), write(S0, 20)
+    commit(cluster, best, ruined, verdict=Verdict(ruined.reference, 8, 8, 8), final=ENDED)
+    back_up(monkeypatch, S0, S1)
+    shutil.rmtree(CheckpointStore(BACKUP / "checkpoints").path(best.reference))
+    recovered(BACKUP, number=20)
+    assert control.last_commit(Path("cluster")).preferred != ruined.reference
+
+
+@pytest.mark.parametrize("proof", ["a checkpoint", "the address", None])
+def test_a_cluster_of_the_first_release_moves_to_its_own_etcd_with_its_roster(cluster, proof):
+    if proof == "a checkpoint":
+        commit(cluster, write(S0, 1))
+    write(S0, 1)
+    cluster.shared.delete("cluster")
+    Path("cluster/roster.json").unlink()
+    moving = Cluster.open(Path("cluster"))
+    moving.is_moving, moving._first_settings = True, RegistrySettings(endpoints=("http://a:1",))
+    host = "a" if proof == "the address" else "b"
+    moving._kept = replace(
+        moving._kept, registry=RegistrySettings(endpoints=(f"https://{host}:1",))
+    )
+    with nullcontext() if proof else pytest.raises(UserError, match="another cluster"):
+        recover(moving, [S0])
+    assert cluster.roster.read().clients == {"office"}
+
+
+def test_a_recovery_names_the_offices_that_no_roster_has(cluster, caplog):
+    record = Record(number=1, accounts=dict.fromkeys(["office", "ashby"], Account("digest", 9)))
+    files = {"job.json": msgspec.json.encode(JOB), "record.json": msgspec.json.encode(record)}
+    CheckpointStore(S0 / "checkpoints").write(*seal(1, 1, files))
+    lose(cluster)
+    recovered(S0)
+    assert "trained with 'ashby', which no copy" in caplog.text
+
+
+def test_a_registry_that_is_lost_before_the_first_generation_is_recovered(cluster):
+    cluster.shared.put(HEAD_KEY, msgspec.json.encode(Commit(model="its fingerprint")))
+    look(S0)
+    lose(cluster)
+    recovered(S0)
+    assert (look(S1).job, look(S1).commit.model) == (JOB, "its fingerprint")

@@ -155,6 +155,17 @@ def test_the_gathering_does_not_wait_for_a_dismissed_office(leader, tmp_path):
         assert gathering._resolve_if_gathered(base) == bool(dismissed)
 
 
+def test_a_gathering_outlasts_the_loss_of_its_profiles(leader, tmp_path):
+    write_builtin_model(tmp_path / "base", layers=2, width=32)
+    gathering, base = Gathering(leader), Base(tmp_path / "base", JOB)
+    asyncio.run(gathering._note_speed(base, 1, "cuda"))
+    asyncio.run(gathering.introduce("office", OfficeProfile(100)))
+    for key in leader.registry.scan("profiles/"):
+        leader.registry.delete(key)
+    assert any(gathering._resolve_if_gathered(base) for _ in range(2))
+    assert read_job(leader.registry).train.batch
+
+
 def test_a_job_that_ended_with_no_leader_shows_its_checkpoints_figures(leader, monkeypatch):
     saved = Account("digest", 9, Ranges.below(4), Ranges.below(4))
     record = msgspec.json.encode(Record(number=5, accounts={"office": saved}))

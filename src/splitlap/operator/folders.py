@@ -57,7 +57,9 @@ class Folders:
                 found.difference_update(among(found, copy.strays))
 
     def newest_commit(self, *others: Commit) -> Commit:
-        return max([*others, *self._commits], key=attrgetter("recency"), default=Commit())
+        """Before the first generation, only its model tells a record from an empty registry's."""
+        commits = [*others, *self._commits]
+        return max(commits, key=lambda each: (each.recency, bool(each.model)), default=Commit())
 
     def jobs(self) -> dict[str, KeptJob]:
         """The newest that is known of each, by id."""
@@ -109,10 +111,11 @@ class Folders:
         return [replace(x, checkpoints=self.listed(x)) for x, _ in reversed(self._of(job))]
 
     def know_of(self, reference: Reference) -> bool:
-        """Whether one has it, or its record lists it. A backup's lists only its own."""
-        return any(
-            reference in copies or any(x.reference == reference for x in record.checkpoints)
-            for record, copies in self._found
+        """Whether one has it, or a server's record lists it. A backup's lists what it lacks too."""
+        return any(reference in copies for _, copies in self._found) or any(
+            each.reference == reference
+            for record in self._of_servers
+            for each in record.checkpoints
         )
 
     def _of(self, job: str) -> list[tuple[Commit, set[Reference]]]:

@@ -18,10 +18,11 @@ from splitlap.job import Job, job_number
 from splitlap.operator.cluster import Cluster, reaching_registry, writing
 from splitlap.operator.control import fetch_copy, open_cluster, require_current
 from splitlap.operator.folders import Folders, choose, listed
+from splitlap.protocol.ledger import Record
 from splitlap.protocol.status import Status
 from splitlap.server import peers
 from splitlap.storage import commit as keys
-from splitlap.storage.checkpoints import JOB_FILE, CheckpointStore, Reference
+from splitlap.storage.checkpoints import JOB_FILE, RECORD_FILE, CheckpointStore, Reference
 from splitlap.storage.commit import (
     Ahead,
     Commit,
@@ -51,6 +52,10 @@ INCOMING = (
 )
 PENDING_JOB_KEY = "pending-job"  # what a recovery that is cut short was about to store
 TAKEN_BACK = "A recovery took it back, and it shows no figures until it is resumed."
+FORGOTTEN = (
+    "The job has trained with %s, which no copy of the roster lists. Invite them again before it "
+    "goes on, or it ends without the rest of their text."
+)
 LOST = "No server has a good copy of checkpoint %d of job %d, so the backup lacks it."
 
 _log = logging.getLogger(__name__)
@@ -238,7 +243,7 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
         servers = cluster.known_servers()
         census = asyncio.run(peers.census(servers, cluster.credentials))
         if number is None:
-            _require_newest(folders, based, others, behind)
+            _require_newest(folders, based, others, behind, census)
         else:
             based, others = _go_back(folders, based, others, behind, number, census)
             based = _past(based, reached)
@@ -306,9 +311,17 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
         if not job_before:
             registry.put(keys.JOB_KEY, msgspec.json.encode(job))
         registry.delete(PENDING_JOB_KEY)
+    _name_forgotten_offices(cluster, files)
     for name in sorted({name for name, _ in reached} - {known.job, *ended_at}, key=job_number):
         _log.warning("A server had gone on to job %d, which is given up.", job_number(name))
     return commit
+
+
+def _name_forgotten_offices(cluster: Cluster, files: Mapping[str, bytes]) -> None:
+    if RECORD_FILE in files:
+        trained = msgspec.json.decode(files[RECORD_FILE], type=Record).accounts
+        if names := sorted(trained.keys() - cluster.roster.last_read().members.keys()):
+            _log.warning(FORGOTTEN, ", ".join(map(repr, names)))
 
 
 def _past(commit: Commit, reached: Sequence[tuple[str, keys.Position]]) -> Commit:
@@ -341,7 +354,10 @@ def _require_no_strangers(cluster: Cluster, folders: Folders) -> None:
     if cluster.is_moving and not cluster.shared.get(keys.OWNER_KEY):
         theirs = {each.serial for each in Roster(cluster.shared).read().members.values()}
         ours = {each.serial for copy in folders.copies.values() for each in copy.members.values()}
-        if theirs and not theirs & ours:
+        # That release's folders have no roster.
+        saved = (each.reference for each in read_commit(cluster.shared)[0].checkpoints)
+        is_ours = theirs & ours or any(map(folders.know_of, saved)) or cluster.is_at_first_place
+        if theirs and not is_ours:
             raise UserError(
                 f"{cluster.settings} already serves another cluster. Choose another --etcd-prefix."
             )
@@ -466,9 +482,7 @@ def _go_back(
 ) -> tuple[Commit, list[KeptJob]]:
     """`number` is a checkpoint of the current job, or if none is here, an earlier job's last."""
     at = max(time.time(), commit.recovered_at + 1)
-
-    def is_left(reference: Reference) -> bool:
-        return folders.know_of(reference) or bool(peers.having(census, reference))
+    is_left = partial(_is_left, folders=folders, census=census)
 
     def back(job: Commit, to: Kept | None = None, history: Commit | None = None) -> Commit:
         for each in [history] if history else [job, *folders.histories(job.job)]:
@@ -503,7 +517,11 @@ def _go_back(
 
 
 def _require_newest(
-    folders: Folders, commit: Commit, others: Sequence[KeptJob], behind: set[str]
+    folders: Folders,
+    commit: Commit,
+    others: Sequence[KeptJob],
+    behind: set[str],
+    census: Mapping[str, frozenset[str]],
 ) -> None:
     """Saved steps are given up only if the operator names an older checkpoint."""
     for job in behind:
@@ -513,11 +531,22 @@ def _require_newest(
         )
     if commit.newest and not folders.files(commit.newest):
         raise _lacking(folders, commit.checkpoints[-1], commit, others)
+    for job in (each.commit for each in others):
+        # With nothing older here, there is no choice to make.
+        if job.newest and not _is_left(job.newest, folders, census) and _whole(folders, job):
+            raise _lacking(folders, job.checkpoints[-1], commit, others, job.job)
 
 
-def _lacking(folders: Folders, kept: Kept, commit: Commit, others: Sequence[KeptJob]) -> UserError:
+def _is_left(reference: Reference, folders: Folders, census: Mapping[str, frozenset[str]]) -> bool:
+    return folders.know_of(reference) or bool(peers.having(census, reference))
+
+
+def _lacking(
+    folders: Folders, kept: Kept, commit: Commit, others: Sequence[KeptJob], earlier: str = ""
+) -> UserError:
+    which = f"{_number(kept)} of job {job_number(earlier)}" if earlier else _number(kept)
     return UserError(
-        f"checkpoint {_number(kept)} was saved, but these folders have no good copy of it. Add the "
+        f"checkpoint {which} was saved, but these folders have no good copy of it. Add the "
         f"folder of {' or '.join(kept.holders) or 'another server'}. If none is left, go back with "
         f"--checkpoint N, and offices do the rest again. Here: {_here(folders, commit, others)}."
     )

@@ -101,6 +101,7 @@ class Engine:
             rollback=begin.rollback,
             members=list(begin.members),
             bound=job.train.bound,
+            logs_cuts=True,
             budget_bytes=member.shard.budget.total,
         )
         _log.info(

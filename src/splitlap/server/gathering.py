@@ -6,6 +6,7 @@ once a step is saved. So they are filled in once, and no server loads its layers
 
 import asyncio
 import time
+from collections.abc import Container
 from contextlib import suppress
 from pathlib import Path
 
@@ -37,14 +38,18 @@ class Gathering:
         if watch.commit.has_begun:
             self.over.set()
         self._introduced, self._newcomer_at = 0, time.monotonic()
+        # What this server has stored, in case the registry loses it.
+        self._offices: dict[str, OfficeProfile] = {}
+        self._speed: Speed | None = None
 
     async def introduce(self, name: str, profile: OfficeProfile) -> None:
         """Returns once the job is resolved. Raises `RegistryUnavailable`."""
         await asyncio.to_thread(profiles.note_office, self.registry, name, profile)
+        self._offices = {**self._offices, name: profile}
         await self.over.wait()
 
     async def run(self, folder: Path, cores: int, device: str) -> None:
-        base, noted = await asyncio.to_thread(Base, folder, self.watch.job), False
+        base = await asyncio.to_thread(Base, folder, self.watch.job)
         while not self.over.is_set():
             began = time.monotonic()
             with suppress(RegistryUnavailable, GenerationOver):
@@ -53,9 +58,8 @@ class Gathering:
                     self.over.set()
                 elif self.watch.stop_requested:
                     await self._stop()
-                elif not noted:
+                elif self._speed is None:
                     await self._note_speed(base, cores, device)
-                    noted = True
                     continue
                 elif await asyncio.to_thread(self._resolve_if_gathered, base):
                     continue
@@ -75,6 +79,7 @@ class Gathering:
             passes = COST_WITHOUT_GRAPHS if values <= NARROW_VALUES else 1  # those keep none
             speed = Speed(passes * one.layer_seconds / lanes, one.fixed_seconds / lanes)
         await asyncio.to_thread(profiles.note_server, self.registry, self.watch.server.name, speed)
+        self._speed = speed
 
     async def _stop(self) -> None:
         commit = await self.watch.take_commit()
@@ -86,20 +91,35 @@ class Gathering:
 
     def _resolve_if_gathered(self, base: Base) -> bool:
         job, roster, now = self.watch.job, self.watch.roster, time.monotonic()
-        offices = profiles.read_offices(self.registry)
+        offices, servers = (
+            profiles.read_offices(self.registry),
+            profiles.read_servers(self.registry),
+        )
+        if self.watch.obstacle or self._store_again(offices, servers):
+            return False
         known = [each for name, each in offices.items() if name in roster.clients]
         awaited = roster.clients - offices.keys() - self.watch.not_awaited
-        if len(known) > self._introduced:
+        if len(known) != self._introduced:
             self._introduced, self._newcomer_at = len(known), now
         waited = now - self._newcomer_at >= job.clients.gather_seconds
         if not known or (awaited and not waited):
             return False
-        speeds = list(profiles.read_servers(self.registry).values())
+        speeds = list(servers.values())
         invited = len(known) + len(awaited)
         facts = gathered_facts(base, job, known, invited, speeds, len(roster.servers))
         resolved = resolve(choose_cut(job, facts), facts)
         profiles.store_resolved(self.registry, job, resolved)
         return True
+
+    def _store_again(self, offices: Container[str], servers: Container[str]) -> bool:
+        """Whether the registry lacked any."""
+        name, lost = self.watch.server.name, [x for x in self._offices if x not in offices]
+        for office in lost:
+            profiles.note_office(self.registry, office, self._offices[office])
+        if self._speed and name not in servers:
+            profiles.note_server(self.registry, name, self._speed)
+            return True
+        return bool(lost)
 
 
 def gathered_facts(

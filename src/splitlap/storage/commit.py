@@ -155,9 +155,13 @@ class Commit(Struct, frozen=True, kw_only=True):
         """To the last of `kept`. No checkpoint of a later number is an ancestor any more."""
         number = kept[-1].reference.number if kept else 0
         lineage = *(x for x in self.lineage if x[0] <= number), (number + 1, f"back at {at:.0f}")
+        verdict, left = self.verdict, {0, *(each.reference.number for each in kept)}
+        if verdict and verdict.preferred not in left:  # the newest, which is worse, is no stand-in
+            verdict = replace(verdict, best=0, preferred=0)
         return replace(
             self,
             checkpoints=(*kept,),
+            verdict=verdict,
             next_checkpoint=max(self.next_checkpoint, number + 1),  # it may be another history's
             generation=max(self.generation, kept[-1].reference.generation if kept else 0),
             lineage=lineage,

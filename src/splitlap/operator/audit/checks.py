@@ -140,7 +140,7 @@ def _name_gaps(evidence: Evidence, nodes: Collection[str], report: Report) -> No
     if absent:
         report.pass_over(f"The work of {listed(absent)}: no log is here.")
     if partial := evidence.partial:
-        cause = "old events were deleted to bound the log, or a disk was full"
+        cause = "old events were deleted to bound the log, or a disk was full or was restored"
         report.pass_over(f"Part of the work of {listed(partial)}: {cause}.")
     report.has_gaps = bool(absent or partial or report.counts["unlogged"])
     if count := report.counts["unlogged"]:

@@ -53,11 +53,13 @@ def audit_folder(folder: Path, which: int | None = None) -> Report:
     handed_in = {path.stem: read_ledger(path) for path in sorted(folder.glob(f"nodes/*{SUFFIX}"))}
     ledgers = {name: events for name, (its_job, events) in handed_in.items() if its_job == job_id}
     commit = control.last_commit(folder, which)
+    # A `submit` or a recovery may have ended it, with no leader to bring it to rest.
+    has_ended = not (lost_newest or commit.running)
     report = audit_events(
         {**ledgers, **read_together(nodes)},
         job,
         records,
-        ending=status.ending if status and not lost_newest else None,
+        ending=status.ending if status and has_ended else None,
         roster=[client.name for client in clients if client.state != "removed"],
         partial={name for name, node in nodes.items() if not is_complete(node)} | _filled(folder),
         gone_back_to=commit.gone_back_to,

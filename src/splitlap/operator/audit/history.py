@@ -70,6 +70,8 @@ class History:
             self._add_chain(number, bound)
         for _, checkpoint in sorted(self.checkpoints.items()):
             self.chains[checkpoint.generation].checkpoints.append(checkpoint)
+        for chain in self.chains.values():
+            self._note_lost_tails(chain)
 
     @property
     def has_every_leader(self) -> bool:
@@ -155,6 +157,15 @@ class History:
         self.chains[number] = Chain(
             number, start, line.get("bound", bound), all(whole), all(whole[:1])
         )
+
+    def _note_lost_tails(self, chain: Chain) -> None:
+        """A server syncs its log at each cut, so one without the last has come back from a copy."""
+        logged, last = self.evidence.generations[chain.number], chain.checkpoints[-1:]
+        for name, line in logged.resumes.items():
+            if line.get("logs_cuts") and last and logged.cuts.get(name, 0) < last[0].number:
+                self.evidence.partial.add(name)
+                chain.whole = False
+                chain.has_leader &= name != line["members"][0]
 
     def _doubt_lives(self) -> None:
         """A restore uses numbers again, so an office's log may have two generations of one number.

@@ -36,6 +36,7 @@ class Applied:
 @dataclass
 class Generation:
     resumes: dict[str, Event] = field(default_factory=dict)  # by server
+    cuts: dict[str, int] = field(default_factory=dict)  # each server's last checkpoint
     diverged: bool = False
     commits: list[Event] = field(default_factory=list)
     applied: dict[str, Applied] = field(default_factory=lambda: defaultdict(Applied))
@@ -135,6 +136,8 @@ class LogReader:
             case "commit":
                 merged = {name: Ranges(tuple(edges)) for name, edges in event["merged"].items()}
                 evidence.generations[generation].commits.append(event | {"merged": merged})
+            case "cut":
+                evidence.generations[generation].cuts[self.node] = event["checkpoint"]
             case "share":
                 evidence.shared[_block(event)][event["digest"]] = self.node
             case "adopt":
