@@ -157,3 +157,10 @@ def test_a_ruin_that_nobody_could_compare_does_not_get_the_loss_of_the_best():
     assert [each.loss for each in leader.history.points] == [9, 3]
     evaluate(leader, 4, {1: at(3, "abc")}, **at(6, "abc"))
     assert leader.history.loss_of(4) == pytest.approx(6)
+
+
+@pytest.mark.parametrize("again", [Candidate(1), Candidate(2, same_as=1)])
+def test_new_text_joins_the_curve_at_weights_that_are_on_it(again):
+    history = finished("a").without("a")
+    history = history.with_scores(replace(again, scores={"a": Sums(300 * 5, 300)}), 1)
+    assert scored(history, 3, 1, a=10).loss_of(3) == pytest.approx(6)

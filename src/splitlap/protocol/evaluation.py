@@ -338,15 +338,17 @@ class History(Struct, frozen=True):
             earlier = (each for each in points if each.checkpoint != scored.number)
             point = LossPoint(scored.number, scored.tokens, scored.seconds, loss)
             points = _thinned([*earlier, point], history.best_checkpoint)
-        # If all are new, they stay off the curve. To take it as level would hide a ruin.
-        placed = _sane(scores) if loss is not None else {}
+        else:  # all are new, and to take the curve as level would hide a ruin
+            same = {scored.number, scored.same_as or scored.number}
+            loss = next((each.loss for each in points if each.checkpoint in same), None)
+        placed = {} if loss is None else _ratios(_sane(scores), loss)
         return replace(
             history,
             first=history.first if self.points else _sane(scores),
             latest=scores,
             latest_is_open=is_open or history.is_unchecked,
             points=points,
-            ratios=history.ratios | _ratios(placed, points[-1].loss),
+            ratios=history.ratios | placed,
         )
 
     def back_at_best(self) -> "History":
