@@ -60,6 +60,13 @@ def test_a_thread_is_learnt_once_even_where_its_start_was_not_kept(tmp_path, rep
     assert quoted.split() == SAID[0].split()
 
 
+def test_a_quotation_keeps_what_an_unrelated_mail_has_by_chance(tmp_path):
+    other = "Dear Mr. Lane,\nCan you keep a dog? No.\nWe cannot accept the offer from Mr. Venn."
+    quoted = "Dear Mr. Roe,\nCan you sell it? No.\nWe cannot accept the offer from Mr. Shah today."
+    files = {"a.eml": mail(other), "b.eml": mail(outlook("Thanks.", quoted))}
+    assert texts(tmp_path, files)[-1] == quoted
+
+
 def test_answers_between_quoted_lines_stay_the_writers_own():
     body = "On 2 June, Orla wrote:\n> Monday?\nYes.\n> At nine?\nAt ten.\n>= 3 days is fine."
     assert read_back("a.eml", bytes(mail(body)))[0] == "Roof\n\nYes.\nAt ten.\n>= 3 days is fine."

@@ -33,6 +33,7 @@ def aligned(
         if i and j and then[i - 1] != now[j - 1] and not new[j].asks
         if now[j] in common or (old[i - 1].asks and new[j - 1].asks)
     }
+    doubtful |= _strays(old, new, [(i, j) for i, j in unique if j not in doubtful])
     anchors = [(i, j) for i, j in unique if j not in doubtful]
     # A name takes its label along, though every record has one like it.
     labels = [(i - 1, j - 1) for i, j in anchors if i and j and old[i - 1].asks]
@@ -57,6 +58,25 @@ def aligned(
     for j in _in_new_records(old, new, anchors):
         was.pop(j, None)
     return was
+
+
+def _strays(old: Sequence[Line], new: Sequence[Line], anchors: list[tuple[int, int]]) -> set[int]:
+    """Answers that one record has lost and another has gained, as a status may pass on.
+
+    Such a one has other anchors on both sides. So has a name in a sorted register, but there one
+    anchor follows another under the same label.
+    """
+    then, now = ([(-1, -1), *x, (len(old), len(new))] for x in (sorted(anchors), anchors))
+    around = {then[at]: (then[at - 1], then[at + 1]) for at in range(1, len(then) - 1)}
+    labels = {j: new[j - 1].key for _, j in anchors if j and new[j - 1].asks and not new[j].asks}
+    pairs = (pair for order in (then, now) for pair in pairwise(labels.get(j) for _, j in order))
+    naming = {first for first, second in pairs if first == second}
+    return {
+        j
+        for above, (i, j), below in zip(now, now[1:], now[2:], strict=False)
+        if j in labels and labels[j] not in naming
+        if around[i, j][0] != above and around[i, j][1] != below
+    }
 
 
 def differ_twice(old: Sequence[Line], new: Sequence[Line]) -> bool:

@@ -15,10 +15,14 @@ from msgspec import field
 
 from splitlap.records.edited_chats import Answer
 from splitlap.records.folder import NO_TEXT, ONLY_QUOTES, list_files
-from splitlap.records.formats.found import CONCEALED
+from splitlap.records.formats.delimited import STRAY_QUOTE
+from splitlap.records.formats.found import CONCEALED, DAMAGED, FILTERED, TORN, UNCOMPUTED
+from splitlap.records.formats.guard import TOO_HARD
+from splitlap.records.formats.json import INVALID
 from splitlap.records.formats.mail import DELETED
 from splitlap.records.formats.readers import reader
-from splitlap.records.layouts import BAD_ANSWER, NO_ANSWER
+from splitlap.records.formats.rows import NO_HEADER
+from splitlap.records.layouts import BAD_ANSWER, NO_ANSWER, NO_PROSE
 from splitlap.records.repeats import Piece
 from splitlap.records.report import PLACES_NAMED, Report
 from splitlap.records.versions import Version
@@ -27,6 +31,9 @@ from splitlap.text import counted
 UNMOUNTED = "is empty, where a disk or share was mounted; mount it again, or remove the folder"
 # A file that gives nothing for one of these reasons was read, and its author took the text out.
 TAKEN_OUT = {NO_TEXT, ONLY_QUOTES, CONCEALED, DELETED, BAD_ANSWER, NO_ANSWER}
+# These begin the reasons for which a sheet, a page or many rows can be there and yet unread.
+FAULTS = NO_PROSE, NO_HEADER, STRAY_QUOTE, INVALID, DAMAGED, TORN, TOO_HARD, UNCOMPUTED
+IN_PART = "can no longer be read whole, so its deleted text is not withdrawn; mend it and reread"
 
 
 class Stamp(NamedTuple):
@@ -53,6 +60,7 @@ class Contents(msgspec.Struct):
     columns: tuple[str, ...] = ()
     versions: list[Version] = field(default_factory=list)
     first_names: dict[str, str] = field(default_factory=dict)  # from before there were versions
+    faults: dict[str, int] | None = None  # each file's, when its text last followed it
 
     def first_name(self, file: str) -> str:
         """A manifest without versions knows short lines by it."""
@@ -71,17 +79,31 @@ class Contents(msgspec.Struct):
         for name in sorted(away):
             report.skip(name, UNMOUNTED)
         unread = {name for name, why in report.skipped.items() if TAKEN_OUT.isdisjoint(why)}
+        faults = {name: count for name in report.skipped if (count := _faults(report, name))}
+        before = dict(faults) if self.faults is None else self.faults
         for name, old in self.held.items():
             is_same = name in files and files[name].digest == self.files[name].digest
             if name not in held and not unread.isdisjoint([name, *_folders(name)]):
                 held[name], files[name] = old, self.files[name]
+                faults[name] = before.get(name, 0)
             elif is_same and tuple(columns) == self.columns:
-                held[name] = held.get(name, set()) | old
+                held[name], faults[name] = held.get(name, set()) | old, before.get(name, 0)
+            # A row that was always bad must not keep its file's deleted text for ever.
+            elif faults.get(name, 0) > before.get(name, 0) or FILTERED in report.skipped.get(
+                name, ()
+            ):
+                held[name], faults[name] = held.get(name, set()) | old, before.get(name, 0)
+                report.skip(name, IN_PART)
+        self.faults = {name: count for name, count in faults.items() if count}
         self.held = {name: held[name] for name in held if name in files}
         self.files, self.columns = files, tuple(columns)
         folders = {folder for name in held for folder in _folders(name)}
         self.mounts = away | {name for name in folders if _mounted(data, name)}
         return set().union(*held.values())
+
+
+def _faults(report: Report, name: str) -> int:
+    return sum(each.count for why, each in report.skipped[name].items() if why.startswith(FAULTS))
 
 
 def _folders(name: str) -> list[str]:

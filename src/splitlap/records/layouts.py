@@ -56,6 +56,7 @@ FIELDS = "`text`, `messages`, or `prompt` and `completion`"
 NOT_TEXT = "has a picture, a recording or another part that is not text; remove it"
 BAD_ANSWER = "is labelled as a bad answer, which is not learnt"
 NO_ANSWER = "has no answer; add a message whose role is `assistant`"
+NO_PROSE = "has no one column of prose"
 NO_PROMPT = "has an answer but no prompt; add the question"
 
 
@@ -98,9 +99,7 @@ def for_table(
     if len(prose) == 1 and not nested and prose[0] not in (*QUESTIONS, *SYSTEMS, "rejected"):
         return partial(_from_columns, prose)
     listed = ", ".join(f"`{name[:30]}`" for name in names[:MOST_COLUMNS_NAMED])
-    raise Unusable(
-        f"has no one column of prose among {listed}; choose with --column, or name them {FIELDS}"
-    )
+    raise Unusable(f"{NO_PROSE} among {listed}; choose with --column, or name them {FIELDS}")
 
 
 def from_fields(row: Row) -> Document | None:

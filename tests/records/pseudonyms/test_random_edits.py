@@ -243,6 +243,21 @@ def test_a_name_under_a_label_stays_when_the_record_above_it_changes(office, new
     assert reread(office, [written(range(5))], [written(new)]) == sorted(filter(None, expected))
 
 
+@pytest.mark.parametrize("lead", [[], ["Name:"]])
+@pytest.mark.parametrize("later", ["Settled", "Open"])
+def test_an_answer_that_passes_to_another_record_takes_no_lines_along(office, lead, later):
+    def written(*statuses):
+        records = [register([number]) for number in range(4)]
+        each = zip(records, [*statuses, "Closed", "Closed"], strict=True)
+        return [
+            x for (name, *rest), status in each for x in [*lead, name, "Status:", status, *rest]
+        ]
+
+    old = written("Open", "Stayed")
+    kept = [x for x in old if x not in ("Open", "Stayed")]
+    assert reread(office, [old], [written("Stayed", later)]) == sorted([kept, ["Stayed", later]])
+
+
 def test_a_log_under_a_new_title_keeps_its_lines(office):
     log = ["Filed", "Paid"] * 50
     found = reread(office, [["Monday", "Paid", *log]], [["Tuesday", *log]])

@@ -6,6 +6,7 @@ import shutil
 from collections import Counter
 from pathlib import Path
 
+import openpyxl
 import pytest
 from msgspec.structs import replace
 
@@ -249,6 +250,49 @@ def test_text_that_cannot_be_read_today_is_kept_until_it_is_deleted(folder, faul
     folder.open(reread="changes")
     (folder.data / "share").unlink()
     assert folder.marks(folder.open(reread="changes")) == Counter("#*" * EPOCHS)
+
+
+def write_log(data, marks, fault, is_faulty):
+    notes = [
+        f"the client rang about bill {MARKS.index(mark)} {mark} for the roof" for mark in marks
+    ]
+    if fault == "quote":
+        lines = ["Notes", notes[0], *['"he said'] * is_faulty, *notes[1:]]
+        (data / "log.csv").write_text("\n".join(lines))
+        return
+    book, more = openpyxl.Workbook(), is_faulty and fault == "column"
+    book.active.append(["Notes"])
+    book.active.append(notes[:1])
+    (sheet := book.create_sheet()).append(["Notes", *["Next"] * more])
+    for at, note in enumerate(notes[1:], 2):
+        sheet.append([note, *["write to the other side"] * more])
+        sheet.row_dimensions[at].hidden = is_faulty and fault == "filter"
+    sheet.auto_filter.ref = "A1:B9"
+    book.save(data / "log.xlsx")
+
+
+@pytest.mark.parametrize("fault", ["column", "filter", "quote"])
+def test_a_part_of_a_file_that_can_no_longer_be_read_keeps_its_text(office, fault):
+    folder = Folder(office, KEEP_NAMES, 1)
+    steps = [
+        ("#$%", False, "#$%"),
+        ("#$%", True, "#$%"),
+        ("&$%", True, "#$%&"),
+        ("&$", False, "$&"),
+    ]
+    for marks, is_faulty, due in steps:
+        write_log(folder.data, marks, fault, is_faulty)
+        snapshot = folder.open(reread="changes")
+        assert folder.marks(snapshot) == Counter(due * EPOCHS)
+        assert ("mend it and reread" in str(snapshot.report)) == is_faulty
+
+
+def test_a_row_that_was_always_bad_does_not_keep_deleted_ones(office):
+    folder = Folder(office, KEEP_NAMES, 1)
+    for marks in "#$%", "#$", "#":
+        rows = [f'{{"text": "The client rang about the bill {mark}."}}' for mark in marks]
+        (folder.data / "log.jsonl").write_text("\n".join([*rows, "{torn"]))
+        assert folder.marks(folder.open(reread="changes")) == Counter(marks * EPOCHS)
 
 
 def test_a_file_whose_text_is_all_struck_out_loses_it(folder):

@@ -26,6 +26,10 @@ CHOICES = "has tick boxes or lists whose choices are not read; save it as DOCX o
 ATTACHED = "has an attachment, which is not read; save it as a file if it is to be learnt"
 LOCKED = "is encrypted; save a copy without the password"
 SCANNED = "has pictures but no text, like a scan; run text recognition (OCR) on it"
+DAMAGED = "is damaged, or not what its name says; save it again"
+TORN = "has a damaged part, so some of its text may be missing or wrong; find a whole copy"
+UNCOMPUTED = "has formulas with no stored result, which are left out; open it and save it again"
+FILTERED = "has rows that a filter hides, which are left out; clear the filter"
 
 
 class Attachment(msgspec.Struct, frozen=True):
@@ -122,4 +126,4 @@ def damage(error: Exception) -> Unusable:
         return Unusable("is nested too deeply; flatten it")
     if isinstance(error, MemoryError):
         return Unusable("needs too much memory to read; split it")
-    return Unusable("is damaged, or not what its name says; save it again")
+    return Unusable(DAMAGED)

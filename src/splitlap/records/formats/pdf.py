@@ -32,6 +32,7 @@ from splitlap.records.formats.found import (
     CONCEALED,
     LOCKED,
     SCANNED,
+    TORN,
     Found,
     damage,
     prose,
@@ -54,7 +55,6 @@ UNMAPPED = "has text in fonts that do not map to letters; run text recognition (
 PENNED = "has a scanned page, and any words that a pen crosses out there are learnt; check it"
 TURNED = "has text at an angle to the rest of its page, which is left out"
 EMPTY = "has a page with nothing on it; if that is not meant to be blank, the file is damaged"
-TORN = "has a damaged part, so some of its text may be missing or wrong; find a whole copy"
 LIGATURES = {code: unicodedata.normalize("NFKC", chr(code)) for code in range(0xFB00, 0xFB07)}
 # PDFium follows a font's map of all codes to themselves only up to 255, and then gives the bare
 # code. That is the letter in Tesseract's font. These lie beyond any Latin font's glyph numbers.

@@ -9,11 +9,13 @@ import hashlib
 import re
 from collections import defaultdict
 from collections.abc import Iterator
+from itertools import groupby
 
 from splitlap.records.documents import Text, tidy
 from splitlap.records.formats.found import Found, Mail
 
 PHRASE = 4  # words
+OWN_WORDS = 6  # two threads may well share a shorter sentence
 FILTER_BYTES = 2**26
 LINK = re.compile(r"<(mailto|https?|tel):[^<>]*>|\[(cid|image):[^\[\]]*\]")
 QUOTE_MARK = "> "
@@ -46,7 +48,9 @@ BANNER = (
 FIELD = r"\*?(?:Sent|Date|To|Cc|Bcc|Subject|Importance|Attachments|Reply-To):[^\n]*"
 HEADERS = rf"\*?From:[^\n]*(?:\n+{FIELD}(?:\n[^\n@;]*[@;][^\n]*(?=\n{FIELD}))*){{2,}}"
 EARLIER = re.compile(rf"^[ \t]*(?:({WROTE})|{BANNER}|({HEADERS}))[ \t\0]*$", re.M | re.I)
-SENTENCE = re.compile(r".*?(?:(?<![.!?])[.!?]+[\"'\u201d\u2019)]*\s+|\Z)", re.S)
+SHORT_FORMS = "[A-Z]", "v", "vs", "Mrs", "(?:Mr|Ms|Mx|Dr|St)", "Prof", "[ei]\\.[ge]"
+NO_END = "".join(rf"(?<!\b{each}\.)" for each in SHORT_FORMS)
+SENTENCE = re.compile(rf".*?(?:(?<![.!?])[.!?]+{NO_END}[\"'\u201d\u2019)]*\s+|\Z)", re.S)
 
 
 def mail(subject: str, body: str, parties: str, forwarded: bool = False) -> Iterator[Found]:
@@ -133,10 +137,18 @@ class Threads:
     def unsaid(self) -> Iterator[tuple[str, Text]]:
         """What only quotations say, each with a file that has it. File names decide nothing."""
         for text, file in sorted(self._quoted.values(), key=lambda pair: (-len(pair[0]), pair)):
-            new = "".join(each for each in SENTENCE.findall(text) if not self._was_said(each))
+            new = "".join(self._new_sentences(SENTENCE.findall(text)))
             self._note(text)
             if _words(new):
                 yield file, Text(tidy(new))
+
+    def _new_sentences(self, sentences: list[str]) -> Iterator[str]:
+        """Some mail always has "No.", so a short sentence stays with a new one beside it."""
+        judged = [(each, self._was_said(each)) for each in sentences]
+        for _, group in groupby(judged, lambda x: x[1] and len(_words(x[0])) >= OWN_WORDS):
+            run = list(group)
+            if any(_words(each) and not was_said for each, was_said in run):
+                yield from (each for each, _ in run)
 
     def _note(self, text: str) -> None:
         self._phrases = self._phrases or bytearray(FILTER_BYTES)

@@ -9,6 +9,7 @@ from typing import IO, Any
 import openpyxl
 from openpyxl.cell.rich_text import CellRichText
 from openpyxl.styles.colors import COLOR_INDEX
+from openpyxl.utils import range_boundaries
 
 from splitlap.records.documents import Unusable
 from splitlap.records.formats import rows, xlsx_formats
@@ -22,7 +23,17 @@ from splitlap.records.formats.colours import (
     theme,
     tinted,
 )
-from splitlap.records.formats.found import CONCEALED, LOCKED, OLE, Found, unzipped, whole, xml
+from splitlap.records.formats.found import (
+    CONCEALED,
+    FILTERED,
+    LOCKED,
+    OLE,
+    UNCOMPUTED,
+    Found,
+    unzipped,
+    whole,
+    xml,
+)
 from splitlap.records.formats.shapes import Theme
 from splitlap.records.formats.xlsx_overlays import Overlays, sheet_parts
 
@@ -31,7 +42,6 @@ CONDITIONAL = (
     "has a conditional format that conceals cells, or may do so, and those are left out; "
     "to teach them, clear that rule"
 )
-UNCOMPUTED = "has formulas with no stored result, which are left out; open it and save it again"
 NARROWEST = 0.5  # of a column that shows anything, in characters
 
 
@@ -95,6 +105,10 @@ def _visible(
     ]
     used, table = sorted({cell.column for cell in shown}), {}
     problems = {CONCEALED} if len(shown) < len(cells) else set()
+    filters = [sheet.auto_filter, *(each.autoFilter for each in sheet.tables.values())]
+    areas = [range_boundaries(each.ref) for each in filters if each and each.ref]
+    if any((top or 0) < at <= (bottom or at) for _, top, _, bottom in areas for at in flat):
+        problems.add(FILTERED)
     for number, row in groupby(shown, lambda cell: cell.row):
         texts = dict.fromkeys(used, "")
         for cell in row:
