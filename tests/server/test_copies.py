@@ -6,6 +6,7 @@ import socket
 import threading
 import weakref
 from contextlib import asynccontextmanager
+from functools import partial
 
 import pytest
 import torch
@@ -163,6 +164,26 @@ def test_a_disk_that_hangs_holds_up_only_its_own_copy(here, there, monkeypatch):
     finally:
         mended.set()
     assert [each.number for each in written] == [1, 2, 7]
+
+
+@pytest.mark.parametrize("call", ["size", "read"])
+def test_a_server_whose_disk_hangs_on_reads_sends_the_asker_to_another(there, monkeypatch, call):
+    """It must not say that it has no copy, since it may have the last."""
+    mended = threading.Event()
+
+    async def ask():
+        async with door(there) as (source, _):
+            asking = partial(peers.download, source["there"], credentials_of("here"), REFERENCE)
+            with monkeypatch.context() as patch, pytest.raises(ChannelClosed):
+                patch.setattr(copies_module, "HUNG_SECONDS", 0.01)
+                patch.setattr(there.store, call, lambda _: mended.wait())
+                await asking()
+            assert (await asking()).files == FILES
+
+    try:
+        uvloop.run(ask())
+    finally:
+        mended.set()
 
 
 def test_a_holder_repairs_its_damaged_copy(here, there):

@@ -13,7 +13,7 @@ import hashlib
 import time
 from collections import deque
 from collections.abc import Callable, Coroutine, Iterable, Mapping
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -40,6 +40,8 @@ from splitlap.wire.channel import Channel, ChannelClosed
 from splitlap.wire.credentials import Credentials
 
 PATIENCE_SECONDS = 5.0  # with a source that sends nothing
+HUNG_SECONDS = 20.0  # for a read that somebody waits for, beyond the time for its bytes
+SLOWEST_BYTES_A_SECOND = 2e6
 REMEMBERED = 2  # the committed checkpoint and the open one
 
 T = TypeVar("T")
@@ -73,6 +75,7 @@ class Copies:
         self._loads: dict[Reference, asyncio.Task[Files | None]] = {}
         self._searches: dict[Reference, asyncio.Task[Search]] = {}
         self._readers, self._writer = ThreadPoolExecutor(2, "disk"), ThreadPoolExecutor(1, "disk")
+        self._lenders = ThreadPoolExecutor(8, "disk")  # so that no queue passes for a hang
         self._keeping = asyncio.Lock()
         self._to_keep: Reference | None = None
         self._damaged: set[str] = set()
@@ -99,10 +102,22 @@ class Copies:
         return self._in_use.setdefault(reference, Files(files))
 
     async def lend(self, reference: Reference) -> Files | None:
-        """From this server's memory or disk."""
+        """From this server's memory or disk.
+
+        Raises `ChannelClosed` if the disk hangs, so that whoever asks goes on to another server.
+        """
 
         async def load() -> Files | None:
-            return (await self._recall(reference)).files or await self._read(reference)
+            if files := (await self._recall(reference)).files:
+                return files
+            with suppress(TimeoutError):
+                async with asyncio.timeout(HUNG_SECONDS):
+                    size = await asyncio.wrap_future(
+                        self._lenders.submit(self.store.size, reference)
+                    )
+                async with asyncio.timeout(HUNG_SECONDS + size / SLOWEST_BYTES_A_SECOND):
+                    return await self._read(reference, self._lenders)
+            raise ChannelClosed("this server's disk does not answer")
 
         return await _joined(self._loads, reference, load)
 
@@ -219,7 +234,7 @@ class Copies:
         had, whole = await asyncio.to_thread(rebuild, self._remembered[reference])
         return Search(self.share(reference, had)) if whole else Search(had=had)
 
-    async def _read(self, reference: Reference) -> Files | None:
+    async def _read(self, reference: Reference, threads: Executor | None = None) -> Files | None:
         def read() -> dict[str, bytes] | None:
             name = copy_name(reference)
             is_there = name in self.store.names()
@@ -232,7 +247,7 @@ class Copies:
             self._damaged.discard(name)
             return files
 
-        files = await asyncio.wrap_future(self._readers.submit(read))
+        files = await asyncio.wrap_future((threads or self._readers).submit(read))
         return self.share(reference, files) if files else None
 
     async def _search(self, reference: Reference, sources: Mapping[str, str]) -> Search:

@@ -127,6 +127,12 @@ class CheckpointStore:
         verify(reference, files)
         return files
 
+    def size(self, reference: Reference) -> int:
+        """Of the copy's files, none of which is read."""
+        with suppress(OSError):
+            return sum(each.stat().st_size for each in self.path(reference).iterdir())
+        return 0
+
     def names(self) -> set[str]:
         """Of the copies, none of which is read."""
         with suppress(OSError):
