@@ -9,7 +9,9 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 import torch
+from msgspec.structs import replace
 
+from splitlap.job import Job, Model
 from splitlap.protocol.shard.pipeline import Outcome
 from splitlap.server import lanes
 from splitlap.server.lanes import Lane
@@ -57,6 +59,25 @@ def test_a_pass_that_hangs_ends_its_server(one_core, monkeypatch):
 
     with pytest.raises(lanes.PassHung, match="a forward pass has hung"):
         asyncio.run(serve())
+
+
+def test_a_hang_over_new_settings_ends_its_server(one_core, monkeypatch, tmp_path):
+    job, freed, began = Job(Model("m")), threading.Event(), threading.Event()
+    monkeypatch.setattr(lanes, "KnownAnswer", Mock())
+    monkeypatch.setattr(lanes, "_yield_to_other_threads", Mock())
+    monkeypatch.setattr(lanes, "time", Mock(**{"monotonic.return_value": 0}))
+    monkeypatch.setattr(Lane, "load", Mock())
+    one_core._load(tmp_path, job)
+    monkeypatch.setattr(Lane, "load", lambda *_: began.set() or freed.wait())
+    loading = one_core._threads.submit(one_core._load, tmp_path, replace(job, seed=5))
+    began.wait()
+    monkeypatch.setattr(asyncio, "sleep", AsyncMock(side_effect=[None] * 30))
+    try:
+        with pytest.raises(lanes.PassHung, match="a loading pass has hung for 21 s"):
+            asyncio.run(one_core.watch_for_hangs())
+    finally:
+        freed.set()
+        loading.result()
 
 
 def test_a_pass_that_spanned_a_pause_excuses_no_later_hang(one_core, monkeypatch):

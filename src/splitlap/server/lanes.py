@@ -52,6 +52,7 @@ HUNG_FACTOR = 20  # times the longest that such a pass has lately taken
 LONGEST_FADE = 0.9  # with each pass, or one that spanned a pause would excuse every later hang
 LEAST_HUNG_SECONDS, FIRST_HUNG_SECONDS = 20.0, 900.0
 LOOK_SECONDS = 1.0
+LOAD = "loading"  # as a kind of pass
 
 
 class PassHung(RunError):
@@ -281,13 +282,20 @@ class Lanes:
             _yield_to_other_threads()
         with self._loading:
             lanes = [self._free.get() for _ in self._all]
+            with self._counting:  # it is watched like a pass, since the whole tier waits for it
+                self._running_since[lanes[0]], self._kinds[lanes[0]] = time.monotonic(), (LOAD, 1)
             try:
                 with executor("loading", self._cores_a_lane, len(lanes)) as threads:
                     list(threads.map(lambda lane: lane.load(folder, job), lanes))
                 # Not beside them: two teams of threads on the same cores take many times as long.
                 self.known_answer = KnownAnswer(folder, job)
-                self._job, self._longest = job, {}
+                was, self._job = self._job, job
+                if was and (was.model, was.wire) != (job.model, job.wire):  # passes may take longer
+                    self._longest = {LOAD: self._longest[LOAD]}
             finally:
+                with self._counting:
+                    took = time.monotonic() - self._running_since.pop(lanes[0])
+                    self._longest[LOAD] = max(took, self._longest.get(LOAD, 0))
                 for lane in lanes:
                     self._free.put(lane)
 
