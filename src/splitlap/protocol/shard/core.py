@@ -233,6 +233,8 @@ class Shard(Core):
         self.feed.catch_up(session)
 
     def _close_version(self, close: t.Close) -> None:
+        if close.cut is not None:  # so that the audit can tell a log that has lost its end
+            self.log("cut", checkpoint=close.cut)
         self.emit(Step(close, self.collection.close_version(close.merge, close.cut is not None)))
         self.pipeline.version += 1
         self.trips.close_version(self.now)
