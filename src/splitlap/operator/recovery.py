@@ -531,10 +531,10 @@ def _require_newest(
         )
     if commit.newest and not folders.files(commit.newest):
         raise _lacking(folders, commit.checkpoints[-1], commit, others)
-    for job in (each.commit for each in others):
+    for ended in (each.commit for each in others):
         # With nothing older here, there is no choice to make.
-        if job.newest and not _is_left(job.newest, folders, census) and _whole(folders, job):
-            raise _lacking(folders, job.checkpoints[-1], commit, others, job.job)
+        if ended.newest and not _is_left(ended.newest, folders, census) and _whole(folders, ended):
+            raise _lacking(folders, ended.checkpoints[-1], commit, others, ended.job)
 
 
 def _is_left(reference: Reference, folders: Folders, census: Mapping[str, frozenset[str]]) -> bool:
