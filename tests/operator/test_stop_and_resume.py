@@ -61,6 +61,13 @@ def test_more_epochs_in_the_last_second_overrule_the_end(leader, settings, endin
     assert end(leader, "complete") == ending
 
 
+@pytest.mark.parametrize("ending", ["complete", "incomplete", "limit"])
+def test_an_office_that_is_invited_in_the_last_second_is_awaited(leader, ending):
+    Cluster.open(CLUSTER).invite_client("late", Path("late.invite"))
+    resume()
+    assert end(leader, ending) == (ending if ending == "limit" else None)
+
+
 def test_so_do_more_epochs_between_the_leaders_last_look_and_its_swap(leader, monkeypatch):
     def late(*arguments):
         monkeypatch.setattr("splitlap.server.watch.swap_commit", swap_commit)
@@ -146,6 +153,17 @@ def test_the_gathering_does_not_wait_for_a_dismissed_office(leader, tmp_path):
         control.dismiss(CLUSTER, dismissed)
         asyncio.run(leader.look())
         assert gathering._resolve_if_gathered(base) == bool(dismissed)
+
+
+def test_a_gathering_outlasts_the_loss_of_its_profiles(leader, tmp_path):
+    write_builtin_model(tmp_path / "base", layers=2, width=32)
+    gathering, base = Gathering(leader), Base(tmp_path / "base", JOB)
+    asyncio.run(gathering._note_speed(base, 1, "cuda"))
+    asyncio.run(gathering.introduce("office", OfficeProfile(100)))
+    for key in leader.registry.scan("profiles/"):
+        leader.registry.delete(key)
+    assert any(gathering._resolve_if_gathered(base) for _ in range(2))
+    assert read_job(leader.registry).train.batch
 
 
 def test_a_job_that_ended_with_no_leader_shows_its_checkpoints_figures(leader, monkeypatch):

@@ -25,7 +25,7 @@ from splitlap.storage.checkpoints import JOB_FILE, BadCopy, CheckpointStore, Ref
 from splitlap.storage.commit import CHECKPOINTS_FOLDER, HEAD_FILE, Commit, Kept
 from splitlap.storage.files import read_sealed
 from splitlap.storage.jobs import KeptJob, job_folder, job_folders
-from splitlap.storage.ownership import store_of
+from splitlap.storage.ownership import among, store_of
 from splitlap.storage.registry_copy import REGISTRY_FILE, RegistryCopy, read_copy
 
 Choice = int | Literal["best", "last"] | None  # of a checkpoint; None: the job's model
@@ -54,10 +54,12 @@ class Folders:
                 ) from error
         for copy in self.copies.values():
             for _, found in self._found:
-                found.difference_update(copy.strays)
+                found.difference_update(among(found, copy.strays))
 
     def newest_commit(self, *others: Commit) -> Commit:
-        return max([*others, *self._commits], key=attrgetter("recency"), default=Commit())
+        """Before the first generation, only its model tells a record from an empty registry's."""
+        commits = [*others, *self._commits]
+        return max(commits, key=lambda each: (each.recency, bool(each.model)), default=Commit())
 
     def jobs(self) -> dict[str, KeptJob]:
         """The newest that is known of each, by id."""
@@ -109,10 +111,11 @@ class Folders:
         return [replace(x, checkpoints=self.listed(x)) for x, _ in reversed(self._of(job))]
 
     def know_of(self, reference: Reference) -> bool:
-        """Whether one has it, or its record lists it. A backup's lists only its own."""
-        return any(
-            reference in copies or any(x.reference == reference for x in record.checkpoints)
-            for record, copies in self._found
+        """Whether one has it, or a server's record lists it. A backup's lists what it lacks too."""
+        return any(reference in copies for _, copies in self._found) or any(
+            each.reference == reference
+            for record in self._of_servers
+            for each in record.checkpoints
         )
 
     def _of(self, job: str) -> list[tuple[Commit, set[Reference]]]:

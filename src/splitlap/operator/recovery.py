@@ -18,10 +18,11 @@ from splitlap.job import Job, job_number
 from splitlap.operator.cluster import Cluster, reaching_registry, writing
 from splitlap.operator.control import fetch_copy, open_cluster, require_current
 from splitlap.operator.folders import Folders, choose, listed
+from splitlap.protocol.ledger import Record
 from splitlap.protocol.status import Status
 from splitlap.server import peers
 from splitlap.storage import commit as keys
-from splitlap.storage.checkpoints import JOB_FILE, CheckpointStore, Reference
+from splitlap.storage.checkpoints import JOB_FILE, RECORD_FILE, CheckpointStore, Reference
 from splitlap.storage.commit import (
     Ahead,
     Commit,
@@ -51,6 +52,10 @@ INCOMING = (
 )
 PENDING_JOB_KEY = "pending-job"  # what a recovery that is cut short was about to store
 TAKEN_BACK = "A recovery took it back, and it shows no figures until it is resumed."
+FORGOTTEN = (
+    "The job has trained with %s, which no copy of the roster lists. Invite them again before it "
+    "goes on, or it ends without the rest of their text."
+)
 LOST = "No server has a good copy of checkpoint %d of job %d, so the backup lacks it."
 
 _log = logging.getLogger(__name__)
@@ -203,7 +208,7 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
             raise UserError(f"{folder} belongs to another cluster. Leave it out.")
     with reaching_registry():
         _require_no_strangers(cluster, folders)
-        cluster.require_own_registry(claim=True)
+        cluster.require_own_registry()
         current, revision = read_commit(shared)
         known = folders.newest_commit(current)
         registry = JobRegistry(shared, known.job)
@@ -235,19 +240,23 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
         ended_at = {each.commit.job: each.commit.position for each in others}
         reached = [each for x in words for each in [(x.job, x.position), *x.positions.items()]]
         behind = {name for name, position in reached if position > ended_at.get(name, position)}
+        servers = cluster.known_servers()
+        census = asyncio.run(peers.census(servers, cluster.credentials))
         if number is None:
-            _require_newest(folders, based, others, behind)
+            _require_newest(folders, based, others, behind, census)
         else:
-            servers = cluster.roster.servers()
-            census = asyncio.run(peers.census(servers, cluster.credentials))
             based, others = _go_back(folders, based, others, behind, number, census)
             based = _past(based, reached)
             others = [
                 replace(x, commit=_past(x.commit, reached)) if x.commit.job in behind else x
                 for x in others
             ]
-            if based.newest and census and census.keys() == servers.keys():
-                _require_on_a_server(based.newest, based.job, census)
+        if census and census.keys() == servers.keys():
+            based = _unpruned(based, folders, census)
+            others = [replace(x, commit=_unpruned(x.commit, folders, census)) for x in others]
+            commits = [*(each.commit for each in others), based]
+            taken_back = [x for x in commits if x.recovered_at > known.recovered_at]
+            _require_on_a_server(taken_back, folders, census, is_waiting=bool(words or not stored))
         start = based.checkpoints[-1] if based.checkpoints else None
         files = (folders.files(start.reference) if start else None) or {}
         job_before = read_job(registry) if registry.get(keys.JOB_KEY) else None
@@ -280,11 +289,12 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
             final=known.final if ended else None,
             resumed_at=time.time(),
         )
+        cluster.require_own_registry(claim=True)  # the first write
+        cluster.refresh()
         _restore_dismissals(shared, folders, current, latest)
         _restore_other_jobs(shared, others)
         for each_rival in rivals:
             shared.delete(keys.ENDED_KEYS + each_rival.job)
-        cluster.refresh()
         # Servers wait until the job is there and the commit is new, so what is wrong comes last.
         if job != job_before:
             registry.put(keys.JOB_KEY if job_before else PENDING_JOB_KEY, msgspec.json.encode(job))
@@ -301,9 +311,17 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
         if not job_before:
             registry.put(keys.JOB_KEY, msgspec.json.encode(job))
         registry.delete(PENDING_JOB_KEY)
+    _name_forgotten_offices(cluster, files)
     for name in sorted({name for name, _ in reached} - {known.job, *ended_at}, key=job_number):
         _log.warning("A server had gone on to job %d, which is given up.", job_number(name))
     return commit
+
+
+def _name_forgotten_offices(cluster: Cluster, files: Mapping[str, bytes]) -> None:
+    if RECORD_FILE in files:
+        trained = msgspec.json.decode(files[RECORD_FILE], type=Record).accounts
+        if names := sorted(trained.keys() - cluster.roster.last_read().members.keys()):
+            _log.warning(FORGOTTEN, ", ".join(map(repr, names)))
 
 
 def _past(commit: Commit, reached: Sequence[tuple[str, keys.Position]]) -> Commit:
@@ -336,7 +354,10 @@ def _require_no_strangers(cluster: Cluster, folders: Folders) -> None:
     if cluster.is_moving and not cluster.shared.get(keys.OWNER_KEY):
         theirs = {each.serial for each in Roster(cluster.shared).read().members.values()}
         ours = {each.serial for copy in folders.copies.values() for each in copy.members.values()}
-        if theirs and not theirs & ours:
+        # That release's folders have no roster.
+        saved = (each.reference for each in read_commit(cluster.shared)[0].checkpoints)
+        is_ours = theirs & ours or any(map(folders.know_of, saved)) or cluster.is_at_first_place
+        if theirs and not is_ours:
             raise UserError(
                 f"{cluster.settings} already serves another cluster. Choose another --etcd-prefix."
             )
@@ -416,13 +437,38 @@ def _restore_other_jobs(shared: Registry, others: Sequence[KeptJob]) -> None:
             keep_ended(shared, kept.commit)
 
 
-def _require_on_a_server(start: Reference, job: str, census: Mapping[str, frozenset[str]]) -> None:
+def _unpruned(commit: Commit, folders: Folders, census: Mapping[str, frozenset[str]]) -> Commit:
+    """`census` is of all servers. A folder may be from before they pruned some."""
+    if not (commit.newest and peers.having(census, commit.newest)):
+        return commit
+    records = folders.histories(commit.job) if commit.best is None else [commit]
+    spared = {number for each in records for number in each.spared}
+
+    def stays(reference: Reference) -> bool:
+        is_wanted = reference.number in spared and folders.files(reference)
+        return bool(peers.having(census, reference) or reference in _needed(commit) or is_wanted)
+
+    return replace(commit, checkpoints=tuple(x for x in commit.checkpoints if stays(x.reference)))
+
+
+def _require_on_a_server(
+    commits: Sequence[Commit],
+    folders: Folders,
+    census: Mapping[str, frozenset[str]],
+    is_waiting: bool,
+) -> None:
     """`census` is of all servers. They take checkpoints only from each other."""
-    if not peers.having(census, start):
-        path = store_of(Path(), job).path(start)
+    paths = [
+        str(store_of(Path(), commit.job).path(kept.reference))
+        for commit in commits
+        for kept in commit.checkpoints
+        if not peers.having(census, kept.reference) and folders.files(kept.reference)
+    ]
+    if paths:
+        first = "Leave the servers waiting" if is_waiting else "Stop the job"  # or they prune it
         raise UserError(
-            f"no server has checkpoint {start.number}, so the job could not go on from it. Stop "
-            f"the job, copy {path} to the same place in a server's folder, and run this again."
+            f"no server has all that this goes back to. {first}, copy {' and '.join(paths)} to the "
+            "same place in a server's folder, and run this again."
         )
 
 
@@ -436,9 +482,7 @@ def _go_back(
 ) -> tuple[Commit, list[KeptJob]]:
     """`number` is a checkpoint of the current job, or if none is here, an earlier job's last."""
     at = max(time.time(), commit.recovered_at + 1)
-
-    def is_left(reference: Reference) -> bool:
-        return folders.know_of(reference) or bool(peers.having(census, reference))
+    is_left = partial(_is_left, folders=folders, census=census)
 
     def back(job: Commit, to: Kept | None = None, history: Commit | None = None) -> Commit:
         for each in [history] if history else [job, *folders.histories(job.job)]:
@@ -473,7 +517,11 @@ def _go_back(
 
 
 def _require_newest(
-    folders: Folders, commit: Commit, others: Sequence[KeptJob], behind: set[str]
+    folders: Folders,
+    commit: Commit,
+    others: Sequence[KeptJob],
+    behind: set[str],
+    census: Mapping[str, frozenset[str]],
 ) -> None:
     """Saved steps are given up only if the operator names an older checkpoint."""
     for job in behind:
@@ -483,11 +531,22 @@ def _require_newest(
         )
     if commit.newest and not folders.files(commit.newest):
         raise _lacking(folders, commit.checkpoints[-1], commit, others)
+    for ended in (each.commit for each in others):
+        # With nothing older here, there is no choice to make.
+        if ended.newest and not _is_left(ended.newest, folders, census) and _whole(folders, ended):
+            raise _lacking(folders, ended.checkpoints[-1], commit, others, ended.job)
 
 
-def _lacking(folders: Folders, kept: Kept, commit: Commit, others: Sequence[KeptJob]) -> UserError:
+def _is_left(reference: Reference, folders: Folders, census: Mapping[str, frozenset[str]]) -> bool:
+    return folders.know_of(reference) or bool(peers.having(census, reference))
+
+
+def _lacking(
+    folders: Folders, kept: Kept, commit: Commit, others: Sequence[KeptJob], earlier: str = ""
+) -> UserError:
+    which = f"{_number(kept)} of job {job_number(earlier)}" if earlier else _number(kept)
     return UserError(
-        f"checkpoint {_number(kept)} was saved, but these folders have no good copy of it. Add the "
+        f"checkpoint {which} was saved, but these folders have no good copy of it. Add the "
         f"folder of {' or '.join(kept.holders) or 'another server'}. If none is left, go back with "
         f"--checkpoint N, and offices do the rest again. Here: {_here(folders, commit, others)}."
     )
