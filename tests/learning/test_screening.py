@@ -20,7 +20,7 @@ from splitlap.learning.blocks import NO_LOSS, ClientBlock, ServerBlock
 from splitlap.learning.known_answer import KnownAnswer
 from splitlap.learning.model import initial_weights
 from splitlap.learning.model_files import resolve_model
-from splitlap.learning.screening import ABSURD, REPEAT, SURPRISE, ContributionScreen
+from splitlap.learning.screening import ABSURD, REPEAT, SURPRISE, ContributionScreen, TripScreen
 from splitlap.protocol.shard.conduct import MISFIT, OVERFLOW
 from splitlap.server.worker import Item, Sizes, Task, Worker
 from splitlap.wire.codec import output_kind
@@ -194,6 +194,26 @@ def test_a_negated_rare_answer_among_short_ones_is_refused(way):
     batch = answered(*[[0]] * 20, [6279, 0])
     refusals = [desk.refusal(batch, kind, examine=False) for kind in (None, "negated")]
     assert refusals == ["", MISFIT]
+
+
+@pytest.mark.parametrize("bits", [2, 3, 4, 8])
+def test_a_lone_token_that_the_codec_rounds_worst_still_fits(bits):
+    sizes, head = (
+        Sizes(with_settings(JOB, [f"wire.bits=[4,4,{bits},2]"]), 128, "cpu"),
+        pythia()[1].head,
+    )
+    sizes.codec._seeds.seed(0)
+    true = (
+        1.5
+        * head.mean_square**0.5
+        * torch.nn.functional.normalize(
+            torch.randn(400 * LENGTH, 128, generator=torch.Generator().manual_seed(0))
+        )
+    )
+    sent = sizes.codec.decode(3, sizes.codec.encode(3, true)).flatten(0, 1)
+    worst, screen = (sent - true).norm(dim=1).argmax(), TripScreen(head, sizes.codec_errors()[0])
+    given = sent[worst, None], true[worst] + head.rows([0])
+    assert screen.fits(*given) and screen.each_fits(*given) and screen.ends_in([0], *given)
 
 
 def test_text_that_need_not_end_in_a_stop_token_is_not_refused():

@@ -17,7 +17,7 @@ from splitlap.learning.export import export
 from splitlap.learning.export_folder import ExportFolder
 from splitlap.operator import control
 from splitlap.records.pseudonyms.options import KEEP_NAMES
-from splitlap.records.snapshot import Snapshot, _accepted, open_snapshot
+from splitlap.records.snapshot import Snapshot, open_snapshot, read_accepted
 from splitlap.storage.commit import HEAD_FILE, Commit
 from splitlap.storage.files import read_sealed
 from splitlap.storage.ownership import strays_left
@@ -64,7 +64,7 @@ def test_a_snapshot_still_knows_its_files_and_fits_the_servers_account():
     contents = snapshot.manifest.read_contents()
     assert contents.files.keys() == contents.held.keys() == {x.name for x in STORED.glob("files/*")}
     assert contents.first_name("renamed.txt") == "0.txt" and contents.withdrawn
-    assert _accepted(STORED / "north").rereads == snapshot.manifest.rereads != ()
+    assert read_accepted(STORED / "north").rereads == snapshot.manifest.rereads != ()
 
 
 def test_a_reread_of_a_stored_snapshot_withdraws_a_deleted_file_and_adds_nothing(tmp_path, model):

@@ -45,7 +45,8 @@ PROMPT_TOKENS = 3  # at least. Prose has only a tokenizer's start tokens between
 FEWEST_TO_FOLLOW = 128  # tokens: with fewer, `follows_text` may miss that true labels are true
 NEIGHBOURS = 4  # tokens this near are alike for being near
 CHANCE_DEVIATIONS, CHANCE_LIKENESS = 3, 0.02
-TOKEN_NOISE = 3  # times the codec's usual, that one token may have
+TOKEN_NOISE = 2  # times the codec's usual, that one token may have
+CLIPPED = 0.2  # of a token's squared length: the codec now and then cuts one large value short
 END_ROUNDING = 0.1  # in rows; another row is about 2 off
 LONGEST_TOKENS, TOKEN_ROUNDING = 4, 0.03  # in rows: ten times the most seen between unlike machines
 GROWTH_FACTOR = 100
@@ -80,7 +81,8 @@ class TripScreen:
         row = self._head.mean_square
         noise = self._codec_error * sent.square().sum() + ROUNDING * row * tokens
         margin = 1 + FIT_DEVIATIONS * math.sqrt(2 / width)
-        return bool(error <= margin * noise + SHARED_ROUNDING * row * tokens**2)
+        clipped = CLIPPED * sent.square().sum(1).max() if tokens else 0
+        return bool(error <= margin * noise + clipped + SHARED_ROUNDING * row * tokens**2)
 
     def each_fits(self, sent: Tensor, expected: Tensor) -> bool:
         """Given as for `fits`, whose room for the rounding of many tokens could hide one."""
@@ -95,7 +97,7 @@ class TripScreen:
 
     def _beyond_noise(self, errors: Tensor, sent: Tensor) -> Tensor:
         """What the codec cannot explain of each token's squared error, in rows."""
-        noise = TOKEN_NOISE * self._codec_error * sent.square().sum(1)
+        noise = (TOKEN_NOISE * self._codec_error + CLIPPED) * sent.square().sum(1)
         return (errors - noise) / self._head.mean_square
 
     def surprised(self, gradients: Tensor, outputs: Tensor, mask: Tensor) -> set[int]:
