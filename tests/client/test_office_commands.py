@@ -13,14 +13,17 @@ import pytest
 from peft import AutoPeftModelForCausalLM
 
 from splitlap.cli.main import main
+from splitlap.client import checkup
 from splitlap.client.node import TOOK_NO_PART
-from splitlap.client.preparation import office_snapshot
+from splitlap.client.preparation import office_snapshot, reading_at_once
 from splitlap.job import with_settings
 from splitlap.learning.builtin import write_builtin_model
 from splitlap.learning.card import read_provenance
 from splitlap.operator.control import read_status, resume
 from splitlap.records import snapshot
 from splitlap.records.snapshot import SNAPSHOT, Snapshot
+from splitlap.storage.folder import occupy
+from splitlap.wire.codec import Codec
 from splitlap.wire.sockets import split_address
 
 
@@ -58,6 +61,23 @@ def test_with_no_server_up_each_command_ends_and_names_the_cure(site, capsys):
     for words in (site.words("leave"), site.words("fetch", "--out", str(site.folder / "out"))):
         assert main(words) == 2
         assert "firewall" in capsys.readouterr().err
+
+
+def test_check_names_a_file_that_went_after_a_waiting_client_read_it(site, monkeypatch):
+    def files():
+        job, model = site.job, options.model
+        return checkup._files(options, model, job, Codec(job, 32))[0]
+
+    options = site.options
+    monkeypatch.setattr(checkup, "_running_client_bytes", lambda folder: 1)
+    monkeypatch.setattr(checkup, "_joined_with_other_text", lambda *_: False)
+    (secret := options.data / "secret.txt").write_text("Not meant for the model.")
+    with occupy(options.folder), reading_at_once(options) as waiting:
+        waiting.early.take()
+        assert files().verdict == "ok"
+        secret.unlink()
+        assert files().verdict == "STALE" and "1 file deleted (secret.txt)" in files().text
+    assert files().verdict == "ok"
 
 
 def test_an_office_checks_trains_fetches_and_leaves(site, capsys, caplog):

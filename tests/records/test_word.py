@@ -1,6 +1,7 @@
 """Word processors' files, workbooks and web pages give what they show, and nothing concealed."""
 
 import io
+import re
 from pathlib import Path
 
 import docx
@@ -25,7 +26,8 @@ from splitlap.records.formats.found import CHOICES, CONCEALED, SYMBOLS
 from splitlap.records.formats.html import LINKED
 from splitlap.records.formats.xlsx import CONDITIONAL, UNCOMPUTED
 
-# LibreOffice saved each `.fodt` file in each format. The lease conceals SECRET in eight ways.
+# LibreOffice saved each `.fodt` file, and `clauses.docx`, in each format.
+# The lease conceals SECRET in eight ways.
 SAMPLES = Path(__file__).parent / "samples"
 LEASE = (
     "Mr Łukasz\u2019s fee is £1,200 \u2013 see underlined inverse § 4¹ of the lease.\n"
@@ -39,6 +41,33 @@ def test_each_format_gives_numbers_tables_boxes_and_notes_but_nothing_concealed(
     assert text.startswith(LEASE) and text.endswith("\n¹ Footnote text.")
     assert text.count("In a box.") == 1 and "SECRET" not in text
     assert (None, CONCEALED) in problems
+
+
+UNCOUNTED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="anydoc skips them")
+
+
+@pytest.mark.parametrize("ending", ["docx", pytest.param("doc", marks=UNCOUNTED), "odt", "rtf"])
+def test_clauses_keep_their_numbers_after_a_break_in_a_table_and_without_text(ending):
+    text, _ = read_back("a.doc", (SAMPLES / f"clauses.{ending}").read_bytes())
+    labels = re.findall(r"(?m)^(?:\d\S+|INTERROGATORY NO. \d)", text)
+    assert labels[:8] == ["1.", "1.1", "1.2", "2.", "2.1", "1.", "2.", "3."]
+    assert labels[8:] == ["INTERROGATORY NO. 1", "INTERROGATORY NO. 2"]
+
+
+@pytest.mark.parametrize(
+    ("label", "item", "shown"),
+    [
+        (rb"\pard\plain\f3 \'b7\tab", b"Rent", "- Rent"),
+        (rb"\pard\plain\hich\af2\dbch\af0\loch\f2 o\tab", b"Rent", "- Rent"),
+        (b"\t\\uc0\\u8226 \t", b"Rent", "- Rent"),
+        (rb"\pard\plain\f1 (a)\tab", b"Rent", "(a) Rent"),
+        (rb"\pard\plain \'a7 4\tab", b"Rent", "§ 4 Rent"),
+        (rb"\pard\plain 2.\tab", rb"{\strike Rent}", ""),
+    ],
+)
+def test_an_rtf_file_gives_the_labels_that_its_writer_spelt_out(label, item, shown):
+    content = rb"{\rtf1\ansi{\*\listtable}{\listtext%b}\pard\ls1 %b\par\pard End.}" % (label, item)
+    assert read_back("a.rtf", content)[0] == f"{shown}\nEnd.".strip()
 
 
 @pytest.mark.parametrize("ending", ["docx", "doc", "odt", "rtf"])

@@ -27,6 +27,7 @@ from splitlap.learning.threads import SpareCores, use_cores
 from splitlap.protocol.leader.directory import OTHER_DATA
 from splitlap.protocol.ledger import Account
 from splitlap.protocol.messages import Settings
+from splitlap.records.early import changes_since_reading
 from splitlap.records.snapshot import SNAPSHOT
 from splitlap.wire.channel import ChannelClosed
 from splitlap.wire.codec import Codec
@@ -185,6 +186,8 @@ def _files(options: OfficeOptions, model: Path, job: Job, codec: Codec) -> tuple
     text = f"{steps:,} steps, which send about {up:,.1f} MB and receive {down:,.1f} MB."
     if changes := outdated(options, snapshot) if kept else "":
         text = f"{changes} It has {text}"
+    elif changes := "" if kept else _unseen_by_client(options):
+        text = f"{changes} It would then have {text}"
     details = (
         f"{snapshot.describe()}\n\n{snapshot.describe_replaced(MOST_REPLACED)}"
         f"A sample, as it is trained on:\n{snapshot.sample_text(model)}"
@@ -194,6 +197,18 @@ def _files(options: OfficeOptions, model: Path, job: Job, codec: Codec) -> tuple
     if not kept and _joined_with_other_text(options, own):
         verdict, text = "FAILED", f"`client` would be refused, because {OTHER_DATA}"
     return Finding(verdict, "files", text, details), size
+
+
+def _unseen_by_client(options: OfficeOptions) -> str:
+    """A client that waits to join has read the folder already."""
+    assert options.data is not None
+    if not _running_client_bytes(options.folder):
+        return ""
+    changes = changes_since_reading(options.data, options.folder)
+    return changes and (
+        f"The folder differs from what the running client has read: {changes}. It will teach the "
+        "text as it was. To take the folder as it is now, restart it."
+    )
 
 
 def _joined_with_other_text(options: OfficeOptions, own: Account) -> bool:

@@ -7,18 +7,21 @@ import pickle
 import threading
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from copy import deepcopy
 from itertools import takewhile
 from pathlib import Path
 from tempfile import TemporaryFile
 from typing import IO
 
-from splitlap.records.contents import Stamp, stamps
+import msgspec
+
+from splitlap.records.contents import Stamp, differences, stamps
 from splitlap.records.documents import Document
 from splitlap.records.folder import read_with_places
 from splitlap.records.report import Report
 
+STAMPS = "reading.msgpack"  # of the files that a waiting client has read, for `check`
 Reading = tuple[dict[str, Stamp], Report, Iterator[tuple[str, str | None, Document]]]
 
 
@@ -29,6 +32,15 @@ def read_now(
     # First, so that a file that changes while it is read is seen to have changed.
     files, report = stamps(data, node_dir, known), Report()
     return files, report, read_with_places(data, report, node_dir, columns, cores)
+
+
+def changes_since_reading(data: Path, node_dir: Path) -> str:
+    """Of the client that runs there. Older stamps were left by one that was killed."""
+    with suppress(OSError, msgspec.DecodeError):
+        if (node_dir / STAMPS).stat().st_mtime >= (node_dir / "pid").stat().st_mtime:
+            read = msgspec.msgpack.decode((node_dir / STAMPS).read_bytes(), type=dict[str, Stamp])
+            return differences(read, stamps(data, node_dir, read))
+    return ""
 
 
 class EarlyReading:
@@ -55,6 +67,9 @@ class EarlyReading:
     ) -> tuple[dict[str, Stamp], Report, IO[bytes], int]:
         file = self._open.enter_context(TemporaryFile(dir=node_dir))  # noqa: SIM115
         files, report, found = read_now(data, node_dir, columns, cores, {})
+        self._open.callback((node_dir / STAMPS).unlink, missing_ok=True)
+        (node_dir / STAMPS).touch(0o600)
+        (node_dir / STAMPS).write_bytes(msgspec.msgpack.encode(files))
         count = 0
         for each in takewhile(lambda _: not self._closed.is_set(), found):
             pickle.dump(each, file)

@@ -189,6 +189,22 @@ def test_a_family_takes_the_surrogate_of_its_name(replace):
     assert replace("Pages 3 and 4 are lost.", listed=["Jo Page"]) == "Pages 3 and 4 are lost."
 
 
+def test_a_transcripts_speakers_are_no_initials(replace):
+    result = replace("Q. Who drove?\nA. Orla Venkatrell.\n3 Q. Tobias said so? A. Tobias did.")
+    assert re.fullmatch(r"Q. Who drove\?\nA. \w+ \w+.\n3 Q. (\w+) said so\? A. \1 did.", result)
+    assert "Orla" not in result and "Tobias" not in result
+
+
+@pytest.mark.parametrize("name", ["Lord", "Justice", "Friday", "To"])
+def test_a_listed_surname_that_is_seldom_a_name_goes_after_a_title_or_before_a_comma(replace, name):
+    listed = [f"Denise {name}"]
+    assert name not in replace(
+        f"We wrote to Ms. {name} today.\nClient: {name}, Denise", listed=listed
+    )
+    text = "To be heard on Friday, as the Lord Chief Justice said."
+    assert replace(text, listed=listed) == text
+
+
 def test_a_listed_firm_or_council_leaves_the_law_its_words(replace):
     text = "The Human Rights Act applies in the Leeds County Court and the Central Family Court."
     listed = ["Human Rights Watch", "Kent County Council", "Family Dollar"]

@@ -7,6 +7,7 @@ from typing import Any
 from lxml import etree
 
 from splitlap.records.documents import Unusable
+from splitlap.records.formats import odt_lists
 from splitlap.records.formats.colours import (
     LINED,
     blends,
@@ -43,7 +44,8 @@ def clean(content: bytes) -> Cleaned:
     if b"encryption-data" in parts.get("META-INF/manifest.xml", b""):
         raise Unusable(LOCKED)
     root = xml(parts["content.xml"])
-    shared = xml(parts.get("styles.xml", b"<none/>")).iterfind("{*}styles/{*}style")
+    common = xml(parts.get("styles.xml", b"<none/>"))
+    shared = common.iterfind("{*}styles/{*}style")
     styles = {}
     for style in [*shared, *root.iter("{*}style")]:
         names = _attributes(style)
@@ -55,6 +57,7 @@ def clean(content: bytes) -> Cleaned:
     if re.search(rb"FORMCHECKBOX|FORMDROPDOWN|<form:checkbox", parts["content.xml"]):
         cleaned.problems.append(CHOICES)
     etree.strip_elements(root, "{*}annotation", "{*}tracked-changes", with_tail=False)
+    odt_lists.resume(root, [*common.iter("{*}list-style"), *root.iter("{*}list-style")])
     _visit(root.find("{*}body"), {}, styles, cleaned)
     parts["content.xml"] = etree.tostring(root, encoding="utf-8")
     cleaned.content = zipped(parts)

@@ -39,6 +39,8 @@ SYMBOL_FONT = re.compile(rb"\\f(\d+)[^;]{0,200}?[ }](Symbol|Wingdings)\s*[;{]")
 SYMBOL_FIELD = re.compile(
     rb'\\field\s*\{\\\*\\fldinst\W*SYMBOL (\d+) \\\\f "(\w+)"[^{}]*\}+\s*\{\\fldrslt[^{}]*\}'
 )
+LABEL = re.compile(rb"\{\\listtext\b((?:[^{}]|\{[^{}]*\}){0,400}+)\}")
+LABEL_END = "\u2063"
 SHAPE_END = re.compile(rb"\\(?:shptxt|shprslt|shpinst|par)\b")
 SETTING = re.compile(rb"(?:\\shp|\\sn )([a-zA-Z]+)(?:\}\s*\{\\sv )?(-?\d+)")
 
@@ -46,6 +48,10 @@ SETTING = re.compile(rb"(?:\\shp|\\sn )([a-zA-Z]+)(?:\}\s*\{\\sv )?(-?\d+)")
 def clean(content: bytes) -> Cleaned:
     if rb"\listtable" not in content:  # WordPad spells out its numbers, which anydoc would lose
         content = re.sub(rb"\\pn\b", rb"\\unread", re.sub(rb"\\pntext\b ?", b"", content))
+    # The writer's own labels, since anydoc does not count clauses that are empty or in a table.
+    content, labels = LABEL.subn(_label, content)
+    if labels:
+        content = re.sub(rb"(?<!\\)\\ls(?=\d)", rb"\\unread", content)
     content = SYMBOL_FIELD.sub(lambda m: _escaped(symbol(m[2].decode(), int(m[1]))), content)
     colours, fonts = (
         _colours(content),
@@ -142,6 +148,15 @@ def wrapped_html(content: bytes) -> str:
             kept += re.sub(rb"^\\|[\r\n]", b"", text)[stand_in:]
         stand_in = word == b"u"
     return kept.decode(encoding)
+
+
+def _label(found: re.Match[bytes]) -> bytes:
+    """As ordinary text. A bullet may be a letter in a symbol font."""
+    tokens = [x for x in TOKEN.finditer(found[1]) if x[1] in (None, b"u", b"uc")]
+    plain = b"".join(x[0] for x in tokens if x[0][:1] not in b"\\{}").strip()
+    is_number = re.search(rb"[\dA-Z]|[a-z]\S", plain)
+    text = b"".join(x[0] for x in tokens).strip() if is_number else b"-"
+    return b"{" + text + _escaped(LABEL_END) + b"}"
 
 
 def _shape(content: bytes, in_margin: bool, cleaned: Cleaned) -> Colour | None:

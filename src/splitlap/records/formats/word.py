@@ -29,6 +29,7 @@ from splitlap.records.formats.numerals import SUPERSCRIPT, ordinal
 
 CLEANERS = {"docx": docx.clean, "doc": doc.clean, "odt": odt.clean, "rtf": rtf.clean}
 FIRST = {"lower_alpha": "a", "upper_alpha": "A", "lower_roman": "i", "upper_roman": "I"}
+HEADING = re.compile(r"[^\W\d_]{3}\S*\s")  # such as "SCHEDULE 1", which needs no text after it
 PRIVATE = re.compile("[\ue000-\uf8ff]")
 
 
@@ -54,7 +55,7 @@ def read(file: IO[bytes]) -> Iterator[Found]:
         raise Unusable("is too large or nested too deeply; split it") from error
     writer = _Writer(document)
     text = "\n".join([*writer.lines(document.blocks), *cleaned.boxes, *writer.notes()])
-    text, symbols = PRIVATE.subn("", text.replace("\u2011", "-"))
+    text, symbols = PRIVATE.subn("", text.replace("\u2011", "-").replace(rtf.LABEL_END, " "))
     happened = {CONCEALED: writer.struck, SYMBOLS: symbols, SCANNED: document.assets and not text}
     problems = [*cleaned.problems, *(why for why, did in happened.items() if did)]
     yield from ((None, Unusable(why)) for why in dict.fromkeys(problems))
@@ -83,8 +84,11 @@ class _Writer:
                 yield from self.lines(block.blocks)
             elif block.kind == "math":
                 yield _formula(block.text or "")
-            elif (text := block.text or self._inline(block.content or [])).strip():
-                yield text
+            else:
+                text = block.text or self._inline(block.content or [])
+                label, _, rest = text.rpartition(rtf.LABEL_END)
+                if rest.strip() or HEADING.search(label):
+                    yield f"{label} {rest}" if label else rest
 
     def notes(self) -> Iterator[str]:
         """Only those that the visible text cites."""
@@ -98,6 +102,8 @@ class _Writer:
             lines = list(self.lines(item.blocks))
             if lines and not item.blocks[0].list:
                 lines[0] = f"{'-' if items.marker == 'bullet' else label} {lines[0]}"
+            elif not lines and HEADING.search(label):
+                lines = [label]
             yield from lines
 
     def _inline(self, pieces: list[anydoc.Inline]) -> str:

@@ -9,7 +9,7 @@ ordinary one.
 import re
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
-from itertools import pairwise
+from itertools import pairwise, zip_longest
 
 from splitlap.records.pseudonyms import authorities, births, patterns, words
 from splitlap.records.pseudonyms.detector import Tag
@@ -21,6 +21,7 @@ NO_TAG = Tag(0, 0, 0, 0, 0, False)
 JOINED = re.compile(r"[-'\u2019]|[ \n]| {2}")
 AFTER_SHORT_FORM = re.compile(r"\.?[ \n]?")
 IN_FIRM = re.compile(r"[-'\u2019]|,? |\. | ?& ?")
+SPEAKER = re.compile(r"(?:^[ \t\d]{0,12}|\?\s)([QA])[.\s]", re.M)  # in a transcript, no initial
 # These are names far less often than they are words, so they need the detector's word for it.
 MOSTLY_WORDS = (
     words.MONTHS
@@ -42,6 +43,7 @@ class Known:
     words: dict[str, Kind] = field(default_factory=dict)
     phrases: dict[tuple[str, ...], Kind] = field(default_factory=dict)
     listed: set[str] = field(default_factory=set)  # those words that surely name a listed party
+    surnames: set[str] = field(default_factory=set)  # listed, though words that are seldom names
 
 
 @dataclass(slots=True)
@@ -77,8 +79,8 @@ class Word:
     def may_be_name(self) -> bool:
         ending = self.gap in ("'", "\u2019") and self.key in ("s", "t", "d", "m", "ve")
         ordinal = len(self.key) < 3 and self.gap[-1:].isdigit()
-        after_name = self.follows(FORMS_OF_ADDRESS) or bool(self.before and self.before.kind)
-        surname = self.key in words.ONLY_SURNAMES and self.gap == " " and after_name
+        after_name = self.gap == " " and bool(self.before and self.before.kind)
+        surname = self.key in words.ONLY_SURNAMES and (after_name or self.follows(FORMS_OF_ADDRESS))
         possible = self.key not in words.NEVER or surname
         return self.state == FREE and possible and not ending and not ordinal
 
@@ -104,6 +106,7 @@ def find(texts: list[str], tags: list[dict[int, Tag]], known: Known) -> list[lis
     no_capitals = not any(word.stands_out for word in everything)
     for string in strings:
         _mark_listed(string, known)
+        _mark_listed_surnames(string, known)
         _mark_before_institutions(string)
         for word in string:
             if word.may_be_name and not word.kind:
@@ -163,6 +166,8 @@ def _read(text: str, tags: dict[int, Tag], previous: str) -> tuple[list[Span], l
     protect((match.span() for match in patterns.INNOCENT.finditer(plain)), INNOCENT)
     take(patterns.matches(patterns.LIKELY, plain))
     protect(authorities.laws_and_terms(text), INNOCENT)
+    if any(mark[1] == "Q" for mark in SPEAKER.finditer(text)):
+        protect((mark.span(1) for mark in SPEAKER.finditer(text)), INNOCENT)
     protect(authorities.institutions(text), INSTITUTION)
     string: list[Word] = []
     for match in words.WORD.finditer(text):
@@ -195,6 +200,18 @@ def _mark_listed(string: list[Word], known: Known) -> None:
                     named = kind is Kind.PERSON and word.capital and not title
                     if word.state != TAKEN and (surname or named or is_distinctive(word.key, kind)):
                         word.kind = kind
+
+
+def _mark_listed_surnames(string: list[Word], known: Known) -> None:
+    """Such as Lord or To: after a title, before the given name, or on the detector's word."""
+    for word, after in zip_longest(string, string[1:]):
+        if word.key in known.surnames and word.capital and word.state != TAKEN:
+            leads = word.key in words.TITLES and after and after.gap == " " and after.text.istitle()
+            titled = word.follows(FORMS_OF_ADDRESS | {"miss", "dr"})
+            inverted = after and after.gap == ", " and (after.key, word.key) in known.phrases
+            tagged = word.state == FREE and word.tag.person >= POSSIBLE
+            if inverted or ((titled or tagged) and not leads):
+                word.state, word.kind = FREE, Kind.PERSON
 
 
 def _mark_before_institutions(string: list[Word]) -> None:

@@ -78,6 +78,9 @@ def known_names(lines: Iterable[str]) -> Known:
         known.listed.update(
             key for key in own if person or not (words.is_common(key) or key in words.regions())
         )
+        if person:
+            is_titled = bool(keys) and keys[0] in words.TITLES and "," not in line
+            known.surnames |= words.NEVER.intersection(keys[is_titled:])
         if keys:
             known.phrases[keys] = kind
     return known

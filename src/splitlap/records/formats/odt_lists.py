@@ -1,0 +1,52 @@
+"""Numbers the sub-clauses that go on after a break in an OpenDocument list.
+
+Such a list opens with an item that only holds them, which anydoc would count as a new clause.
+"""
+
+from collections.abc import Iterable
+from typing import Any
+
+TEXT = "{urn:oasis:names:tc:opendocument:xmlns:text:1.0}"
+START = f"{TEXT}start-value"
+
+
+def resume(root: Any, styles: Iterable[Any]) -> None:
+    """`styles` are the file's `list-style` elements."""
+    starts = {
+        (name, level.get(f"{TEXT}level")): _number(level.get(START), 1)
+        for style in styles
+        for key, name in style.items()
+        if key.endswith("}name")
+        for level in style.iterchildren("{*}*")
+    }
+    counts: dict[tuple[str, str | None], list[int]] = {}  # at each level, by a list's id and style
+    for each in root.iter(f"{TEXT}list"):
+        if each.getparent().tag not in (f"{TEXT}list-item", f"{TEXT}list-header"):
+            style, numbers = each.get(f"{TEXT}style-name"), []
+            if name := each.get(f"{TEXT}continue-list"):
+                numbers = counts.get(("id", name), [])
+            elif each.get(f"{TEXT}continue-numbering") == "true":
+                numbers = counts.get(("style", style), [])
+            name = each.get("{http://www.w3.org/XML/1998/namespace}id")
+            counts["id", name] = counts["style", style] = numbers
+            firsts = [starts.get((style, str(level)), 1) for level in range(1, 11)]
+            _count(each, 0, numbers, firsts, resumes=bool(numbers))
+
+
+def _count(items: Any, level: int, numbers: list[int], firsts: list[int], resumes: bool) -> None:
+    for at, item in enumerate(items.iterchildren(f"{TEXT}list-item")):
+        is_counted = len(numbers) > level
+        only_holds = (
+            resumes and not at and is_counted and len(item) and item[0].tag == f"{TEXT}list"
+        )
+        if not only_holds:
+            following = numbers[level] + 1 if is_counted else firsts[min(level, len(firsts) - 1)]
+            numbers[level:] = [_number(item.get(START), following)]
+        if resumes and not at:
+            item.set(START, str(numbers[level]))
+        for inner in item.iterchildren(f"{TEXT}list"):
+            _count(inner, level + 1, numbers, firsts, resumes=bool(only_holds))
+
+
+def _number(written: str | None, default: int) -> int:
+    return int(written) if written and written.isdecimal() else default
