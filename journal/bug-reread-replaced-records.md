@@ -20,7 +20,7 @@ With each answer on its question's line, 8, 8 and 18 are left.
 
 **Tests.** In `tests/records/pseudonyms/test_random_edits.py`: `test_replaced_records_go_whole_and_come_whole` and `test_a_name_under_a_label_stays_when_the_record_above_it_changes`. That file's oracle also held for 4,000 seeds on the versions alone.
 
-**What failed.** Dropping every line below the name taught a single form's labels again, in 145 of 2,000 seeds. Only lines that recur in the document are dropped now.
+**What failed.** Dropping every line below the name taught a single form's labels again, in 145 of 2,000 seeds. Only lines that recur in the document are dropped now. Taking any unique answer for a name made a record new after two corrections, in 2.3% of small registers. An answer now counts only under the label that opens a record.
 
 **Cost.** A record whose name and an answer are corrected at once has its short lines taught again. So has a register whose names all change.
 

@@ -16,6 +16,7 @@ from splitlap.cli.main import main
 from splitlap.client import checkup
 from splitlap.client.node import TOOK_NO_PART
 from splitlap.client.preparation import office_snapshot, reading_at_once
+from splitlap.errors import UserError
 from splitlap.job import with_settings
 from splitlap.learning.builtin import write_builtin_model
 from splitlap.learning.card import read_provenance
@@ -78,6 +79,16 @@ def test_check_names_a_file_that_went_after_a_waiting_client_read_it(site, monke
         secret.unlink()
         assert files().verdict == "STALE" and "1 file deleted (secret.txt)" in files().text
     assert files().verdict == "ok"
+
+
+def test_a_reading_that_failed_at_the_start_is_made_again(site):
+    data = site.options.data
+    away = data.rename(data.with_name("away"))
+    with occupy(site.options.folder), reading_at_once(site.options) as options:
+        with pytest.raises(UserError, match="cannot read the data"):
+            office_snapshot(options, options.model, site.job)
+        away.rename(data)
+        assert office_snapshot(options, options.model, site.job).report.read
 
 
 def test_an_office_checks_trains_fetches_and_leaves(site, capsys, caplog):

@@ -43,6 +43,24 @@ def test_each_format_gives_numbers_tables_boxes_and_notes_but_nothing_concealed(
     assert (None, CONCEALED) in problems
 
 
+def test_cells_keep_their_columns_beside_empty_and_spanning_ones():
+    rows = [
+        "<td><p>&nbsp;</p><td colspan=2>Offer<td>Due",
+        "<td rowspan=2>Roof<td>900<td>500<td>May",
+        "<td>800<td>400<td>June",
+    ]
+    shown = "\tOffer\t\tDue\nRoof\t900\t500\tMay\n\t800\t400\tJune"
+    page = "<table><tr><td></td><td><table><tr>" + "<tr>".join(rows) + "</table></table>"
+    assert read_back("a.html", page.encode())[0] == shown
+    table = (document := docx.Document()).add_table(3, 4)
+    table.cell(0, 1).merge(table.cell(0, 2))
+    table.cell(1, 0).merge(table.cell(2, 0))
+    for row, line in zip(table.rows, shown.split("\n"), strict=True):
+        for cell, text in zip(row.cells, line.split("\t"), strict=True):
+            cell.text = text or cell.text
+    assert read_back("a.docx", saved(document.save))[0] == shown
+
+
 UNCOUNTED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="anydoc skips them")
 
 

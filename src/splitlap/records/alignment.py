@@ -89,9 +89,22 @@ def _in_new_records(
 ) -> Iterator[int]:
     """A register's recurring lines, from a name that has replaced another up to the next anchor."""
     counts = Counter(x.key for x in (*old, *new))
+    opening = next((x.key for x in old if x.asks and counts[x.key] > 2), None)
+
+    def names(lines: Sequence[Line], stretch: range) -> list[int]:
+        """An answer is one only under a record's first label, and with no heading above that."""
+        is_bare = stretch.start < 2 or lines[0].key == opening
+        headed = not (is_bare or lines[stretch.start - 2].asks)
+        return [
+            at
+            for at in stretch
+            if counts[lines[at].key] == 1
+            if not (at and lines[at - 1].asks)
+            or (lines[at - 1].key == opening and not (headed and at == stretch.start + 1))
+        ]
+
     for before, after in _stretches(len(old), len(new), anchors):
-        lost = [i for i in before if counts[old[i].key] == 1]
-        fresh = [j for j in after if counts[new[j].key] == 1]
+        lost, fresh = names(old, before), names(new, after)
         is_record = lost and fresh and after.stop - fresh[0] <= LONGEST_RECORD * len(fresh)
         if is_record and differ_twice(old[lost[0] : before.stop], new[fresh[0] : after.stop]):
             start = fresh[0] - (fresh[0] > after.start and new[fresh[0] - 1].asks)  # its label

@@ -51,8 +51,8 @@ class EarlyReading:
         thread.shutdown(wait=False)
 
     def take(self) -> Reading | None:
-        """Waits until all is read. None once it is closed."""
-        if self._closed.is_set():
+        """Waits until all is read. None once it is closed, or after a fault that may have passed."""
+        if self._closed.is_set() or self._read.exception():
             return None
         files, report, file, count = self._read.result()
         file.seek(0)
@@ -67,11 +67,11 @@ class EarlyReading:
     ) -> tuple[dict[str, Stamp], Report, IO[bytes], int]:
         file = self._open.enter_context(TemporaryFile(dir=node_dir))  # noqa: SIM115
         files, report, found = read_now(data, node_dir, columns, cores, {})
-        self._open.callback((node_dir / STAMPS).unlink, missing_ok=True)
-        (node_dir / STAMPS).touch(0o600)
-        (node_dir / STAMPS).write_bytes(msgspec.msgpack.encode(files))
         count = 0
         for each in takewhile(lambda _: not self._closed.is_set(), found):
             pickle.dump(each, file)
             count += 1
+        self._open.callback((node_dir / STAMPS).unlink, missing_ok=True)
+        (node_dir / STAMPS).touch(0o600)
+        (node_dir / STAMPS).write_bytes(msgspec.msgpack.encode(files))
         return files, report, file, count

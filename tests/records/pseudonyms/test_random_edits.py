@@ -258,6 +258,15 @@ def test_an_answer_that_passes_to_another_record_takes_no_lines_along(office, le
     assert reread(office, [old], [written("Stayed", later)]) == sorted([kept, ["Stayed", later]])
 
 
+def test_two_corrected_answers_do_not_make_a_record_new(office):
+    def written(rent, fee):
+        rows = ("A", "1", "2"), ("B", rent, fee), ("C", "3", "4")
+        return [x for name, a, b in rows for x in (name, "Rent:", a, "Fee:", b, "Paid?", "No")]
+
+    kept = [x for x in written("", "") if x]
+    assert reread(office, [written("5", "6")], [written("7", "8")]) == [["7", "8"], kept]
+
+
 def test_a_log_under_a_new_title_keeps_its_lines(office):
     log = ["Filed", "Paid"] * 50
     found = reread(office, [["Monday", "Paid", *log]], [["Tuesday", *log]])

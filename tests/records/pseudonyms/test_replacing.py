@@ -195,7 +195,7 @@ def test_a_transcripts_speakers_are_no_initials(replace):
     assert "Orla" not in result and "Tobias" not in result
 
 
-@pytest.mark.parametrize("name", ["Lord", "Justice", "Friday", "To"])
+@pytest.mark.parametrize("name", ["Lord", "Justice", "Friday", "To", "March"])
 def test_a_listed_surname_that_is_seldom_a_name_goes_after_a_title_or_before_a_comma(replace, name):
     listed = [f"Denise {name}"]
     assert name not in replace(
@@ -203,6 +203,7 @@ def test_a_listed_surname_that_is_seldom_a_name_goes_after_a_title_or_before_a_c
     )
     text = "To be heard on Friday, as the Lord Chief Justice said."
     assert replace(text, listed=listed) == text
+    assert "on Friday, " in replace("It came on Friday, Denise says.", listed=listed)
 
 
 def test_a_listed_firm_or_council_leaves_the_law_its_words(replace):

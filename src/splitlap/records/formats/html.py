@@ -116,7 +116,7 @@ class Page:
             raise RecursionError  # the parser forgives all else
         if root is not None:
             root.extend(list(root.itersiblings()))  # what follows </html>, which browsers show
-            self._styles = _styles(root)
+            self._styles, self._spanned = _styles(root), dict(_spanned(root))
             self._visit(root, Look())
             self._end_line(Look())
             imports = any("@import" in (each.text or "").lower() for each in root.iter("style"))
@@ -142,6 +142,9 @@ class Page:
         look, block = _look(element, style, around), BLOCKS.fullmatch(tag)
         if block and not (self._line.endswith("\t") or re.fullmatch(r"\w+\. ", self._line)):
             self._end_line(around)
+        if tag == "tr" and self._line.isspace():  # of a table that is laid out inside another
+            self._line = ""
+        self._line += "\t" * self._spanned.get(element, 0)
         if tag == "li" and (items := element.getparent()).tag == "ol":
             self._line = f"{_number(items, next(self._items[items]))}. "
         if tag == "input" and element.get("type", "text") == "text":
@@ -154,7 +157,7 @@ class Page:
         for child in element:
             self._visit(child, look)
             self._add(child.tail, look)
-        if tag in ("td", "th") and self._line.strip():
+        if tag in ("td", "th") and (self._line.strip() or not element.text_content().strip()):
             self._line = self._line.rstrip(" ") + "\t"
         elif block and tag != "br" and not _ends_cell(element):
             self._end_line(look)
@@ -176,6 +179,24 @@ class Page:
         if self._line.strip():
             self._lines.append(self._quote_mark * look.quoted + self._line.rstrip())
         self._line = ""
+
+
+def _spanned(root: Any) -> Iterator[tuple[Any, int]]:
+    """Each cell, and how many places just before it are taken by cells that span several."""
+    for table in root.iter("table"):
+        until: dict[int, int] = {}  # the first free row of each column
+        for at, row in enumerate(table.xpath("tr | thead/tr | tbody/tr | tfoot/tr")):
+            column = 0
+            for cell in row.iterchildren("td", "th"):
+                free = next(each for each in count(column) if until.get(each, 0) <= at)
+                yield cell, free - column
+                across, down = (_span(cell.get(name, "")) for name in ("colspan", "rowspan"))
+                until |= dict.fromkeys(range(free, free + across), at + down)
+                column = free + 1
+
+
+def _span(written: str) -> int:
+    return int(written) if re.fullmatch(r"[1-9]\d?", written) else 1
 
 
 def _ends_cell(element: Any) -> bool:

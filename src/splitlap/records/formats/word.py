@@ -77,7 +77,7 @@ class _Writer:
                 yield from self._items(block.list)
             elif block.table:
                 for row in block.table.grid:
-                    cells = [list(self.lines(slot.cell.blocks)) for slot in row if slot.cell]
+                    cells = [list(self.lines(x.cell.blocks)) if x.cell else [] for x in row]
                     if any(cells):
                         yield "\t".join("\n".join(cell) for cell in cells)
             elif block.blocks:

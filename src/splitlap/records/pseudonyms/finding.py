@@ -205,13 +205,16 @@ def _mark_listed(string: list[Word], known: Known) -> None:
 def _mark_listed_surnames(string: list[Word], known: Known) -> None:
     """Such as Lord or To: after a title, before the given name, or on the detector's word."""
     for word, after in zip_longest(string, string[1:]):
-        if word.key in known.surnames and word.capital and word.state != TAKEN:
+        if not word.capital or word.state == TAKEN:
+            continue
+        opens = word.before is None or any(mark in word.gap for mark in ":;|\t\n")
+        is_name = opens and after and after.gap == ", " and (after.key, word.key) in known.phrases
+        if word.key in known.surnames and not is_name:
             leads = word.key in words.TITLES and after and after.gap == " " and after.text.istitle()
-            titled = word.follows(FORMS_OF_ADDRESS | {"miss", "dr"})
-            inverted = after and after.gap == ", " and (after.key, word.key) in known.phrases
             tagged = word.state == FREE and word.tag.person >= POSSIBLE
-            if inverted or ((titled or tagged) and not leads):
-                word.state, word.kind = FREE, Kind.PERSON
+            is_name = not leads and (tagged or word.follows(FORMS_OF_ADDRESS | {"miss", "dr"}))
+        if is_name:
+            word.state, word.kind = FREE, Kind.PERSON
 
 
 def _mark_before_institutions(string: list[Word]) -> None:

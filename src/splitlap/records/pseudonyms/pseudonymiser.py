@@ -12,7 +12,7 @@ from dataclasses import replace
 
 from splitlap.records.pseudonyms import words
 from splitlap.records.pseudonyms.detector import Detector
-from splitlap.records.pseudonyms.finding import LIKELY, Known, find, is_distinctive
+from splitlap.records.pseudonyms.finding import LIKELY, MOSTLY_WORDS, Known, find, is_distinctive
 from splitlap.records.pseudonyms.patterns import Kind, Span
 from splitlap.records.pseudonyms.surrogates import Surrogates
 
@@ -80,7 +80,7 @@ def known_names(lines: Iterable[str]) -> Known:
         )
         if person:
             is_titled = bool(keys) and keys[0] in words.TITLES and "," not in line
-            known.surnames |= words.NEVER.intersection(keys[is_titled:])
+            known.surnames |= (words.NEVER | MOSTLY_WORDS).intersection(keys[is_titled:])
         if keys:
             known.phrases[keys] = kind
     return known
