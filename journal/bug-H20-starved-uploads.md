@@ -36,5 +36,11 @@ Before the last change, to how steady loss is counted, an office alone sent 4.8 
 A route that lengthens during a spell holds the office at half of its old rate until the spell ends. The upload gets a tenth to a third of the link between spells.
 An office that has only ever shared its link with a BBR upload gives way more than it need: a bare socket sent 1.7 of 5 Mbit/s, against 2.3 with no rule.
 
-**Limits.** The best rate is that of the whole connection, so an office leaves less on a link that has since become slower. Only shaped links were measured.
+**A link that becomes slower.** An independent retest found uploads starved again there, since half of the old best rate was no cap. The office now forgets that rate after 40 s of a full link at under 45% of it (`test_an_office_leaves_room_on_a_link_that_has_become_slower`). With bare sockets in two namespaces, at 100 ms, 15 Mbit/s became 5. A cubic upload got 0.4 to 0.6 Mbit/s before, in one run of 180 s, and 1.8 to 2.6 from the 60th second of two runs now. Alone, the office kept 4.6 to 4.8. Beside a BBR upload it had 2.0 to 2.5 from then on, with and without the change.
+
+Taking the best of the last 15 s before each spell failed. Beside a BBR upload each cap lowered the next, and the office fell to 0.5 of 5 Mbit/s.
+
+**Still open.** A link that falls to about half gives just what the cap does, so the office leaves little of it. A download's queue adds to the round trip like an upload's, and TCP's figures do not say which way it stands. Both have expected failures on the model. On real sockets a download that began before the first spell left the office 4.4 to 4.7 of 4.8 Mbit/s. The model has no rival that shows the loss to a BBR upload.
+
+**Limits.** Only shaped links were measured.
 Under the second rule a cubic upload got only 15% at 250 ms with a short queue, and 9% with 0.5% loss, where cubic is poor by itself. Those links, and small tensors, were not measured again.

@@ -8,4 +8,6 @@
 
 **Test.** `test_an_answer_that_passes_to_another_record_takes_no_lines_along`.
 
+**Left.** If an answer is edited while a record beside it is added or removed, equal lines of the two can still change places: in 8% and 5% of the finder's small registers, from 11% and 8%. `test_a_record_that_is_added_below_a_corrected_one_is_taught_whole` is expected to fail.
+
 **What failed.** Making that exception only for the anchor just above broke 14 of 100 sorted registers in which some records have a note.

@@ -60,6 +60,20 @@ def test_an_office_goes_on_leaving_room_for_a_long_upload():
     assert fmean(shares(Line(has_rival=True))[150:]) < 0.65
 
 
+AS_CAPPED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its cap gives that rate")
+
+
+@pytest.mark.parametrize("speed", [0.3, pytest.param(0.5, marks=AS_CAPPED)])
+def test_an_office_leaves_room_on_a_link_that_has_become_slower(speed):
+    assert fmean(shares(Line(loss=0.01), Line(speed, has_rival=True))[250:]) < 0.65
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both directions add to a round trip")
+def test_an_office_keeps_its_link_beside_a_download():
+    """The download's queue, in the other direction, delays each acknowledgement."""
+    assert fmean(shares(Line(loss=0.01), Line(loss=0.01, delay=0.1))[100:150]) > 0.9
+
+
 @pytest.mark.parametrize(
     "line",
     [

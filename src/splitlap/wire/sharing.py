@@ -25,6 +25,9 @@ LEAST_SHARE = 0.5
 OVERFLOW_LOSS = 0.03  # of the packets: more than a poor line loses by itself
 FREE_LOOKS = 30  # at a full link before each spell, which show its rate
 GROWTH = 1.1  # a best rate that grows by more is still being found
+# A full link that gives less than this share of the best rate for so long has become slower. It is
+# below LEAST_SHARE, or a rate that the cap has lowered would lower the cap.
+SHRUNK, SHRUNK_LOOKS = 0.45, 80
 EMPTYING_LOOKS = 4  # at the start of a spell
 STANDING_LOOKS = 3  # a briefer queue may be a burst of the server's, in the other direction
 SPELL_SECONDS = 60
@@ -62,6 +65,7 @@ class Share:
         self._best = self._longest_rtt = 0.0
         self._overflowed_at = -math.inf
         self._rises = self._free_looks = 0
+        self._full_rates: deque[float] = deque(maxlen=SHRUNK_LOOKS)
         self._rtts: deque[float] = deque(maxlen=STANDING_LOOKS)
 
     def note(self, reading: Reading, now: float) -> None:
@@ -82,6 +86,10 @@ class Share:
         is_full = bool(reading.unsent_bytes and last.unsent_bytes)
         if is_full and lost > OVERFLOW_LOSS * delivered:
             self._overflowed_at = now
+        self._full_rates += [rate] * is_full
+        if len(self._full_rates) == SHRUNK_LOOKS and max(self._full_rates) < SHRUNK * self._best:
+            self._best, self._spell = max(self._full_rates), None
+            self.most = self._cap = math.inf
         least = LEAST_SHARE * self._best
         if not (spell := self._spell):
             self._free_looks += is_full

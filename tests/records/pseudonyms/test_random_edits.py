@@ -292,6 +292,13 @@ def test_a_record_without_a_name_that_replaces_another_is_taught_whole(office):
     assert new in reread(office, [kept, gone], [kept, new])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the two have the same last lines")
+def test_a_record_that_is_added_below_a_corrected_one_is_taught_whole(office):
+    first, second = ([name, "Fee:", "Fixed", "Paid?", "Yes"] for name in "AB")
+    corrected, added = ([name, "Fee:", "Hourly", "Paid?", "Yes"] for name in "BC")
+    assert ["Hourly", *added] in reread(office, [first + second], [first + corrected + added])
+
+
 @pytest.mark.parametrize("kinds", [2, 10**9])
 def test_a_long_log_is_aligned_though_it_changes_throughout(kinds):
     draw = random.Random(0)
