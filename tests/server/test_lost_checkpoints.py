@@ -1,26 +1,29 @@
 """A checkpoint is given up only when every server is sure that it has no good copy."""
 
+import asyncio
 from pathlib import Path
 from unittest.mock import Mock
 
 import msgspec
 import pytest
-from test_upkeep import ENDED, OLD, story  # noqa: F401
+from test_upkeep import CLUSTER, ENDED, OLD, story  # noqa: F401
 
 from splitlap.job import Train
 from splitlap.lab.simulator.scenario import make_job
 from splitlap.operator.control import kept_checkpoints
+from splitlap.operator.monitoring.fleet import with_fleet
 from splitlap.protocol.evaluation import Candidate, History, Sums
 from splitlap.protocol.ledger import Account, Record
 from splitlap.protocol.ranges import Ranges
-from splitlap.server import committer
+from splitlap.server import committer, peers
 from splitlap.server.committer import Committer
 from splitlap.server.peers import Begin
 from splitlap.server.poller import first_of
 from splitlap.server.upkeep import find_lost
-from splitlap.storage.commit import JOB_KEY, Verdict, read_commit
+from splitlap.storage.commit import ALIVE_LEASES, JOB_KEY, Verdict, read_commit
 from splitlap.storage.contents import WEIGHTS_FILE
 from splitlap.storage.ownership import store_of
+from splitlap.storage.registry import RegistryUnavailable
 
 BACKUP, BACK_UP = Path("backup"), "backup cluster --out backup"
 
@@ -145,3 +148,29 @@ def test_a_running_job_gives_up_a_best_that_is_lost(story, monkeypatch):  # noqa
         leader.poller.stop()
         commit = read_commit(tier.cluster.registry)[0]
         assert (commit.final, commit.lost, commit.best) == (None, (best.reference,), 5)
+
+
+def test_servers_with_no_lease_still_have_their_copies_and_say_why(story, monkeypatch):  # noqa: F811
+    monkeypatch.setattr(peers, "KNOCK_SECONDS", 600)
+
+    @story
+    async def _(tier):
+        await tier.start("a")
+        tier.save(1, "a")
+        watch = tier.nodes["a"].watch
+        for lease in watch.registry.holders(ALIVE_LEASES).items():
+            watch.registry.release(*lease)
+        full = RegistryUnavailable("the disk is full")
+        monkeypatch.setattr(watch.server.registry, "hold", Mock(side_effect=full))
+        with pytest.raises(RegistryUnavailable):
+            await watch.look()
+        status = await asyncio.to_thread(with_fleet, CLUSTER, None, None)
+        assert "the disk is full" in status.notice and "short" not in status.notice
+
+
+def test_a_full_disk_is_named_though_it_lets_no_server_start(story, monkeypatch):  # noqa: F811
+    @story
+    async def _(tier):
+        full = RegistryUnavailable("the disk is full")
+        monkeypatch.setattr(type(tier.cluster.shared), "hold", Mock(side_effect=full))
+        assert "disk is full" in (await asyncio.to_thread(with_fleet, CLUSTER, None, None)).notice

@@ -255,7 +255,7 @@ class Node:
                     self._doubt(news.members)
                     self.watch.hear(channel.peer.serial, news)
                 case peers.AskStatus():
-                    channel.send(peers.TellStatus(self.tier.notices.status))
+                    channel.send(peers.TellStatus(self.tier.notices.status, self.watch.obstacle))
 
     def _greet(self, channel: Channel, job: Job, commit: Commit, resolved: bool = True) -> None:
         # An office is never told a path to read.

@@ -128,6 +128,7 @@ class AskStatus(Message, frozen=True):
 
 class TellStatus(Message, frozen=True):
     status: Status | None
+    obstacle: str = ""  # why it cannot use the registry
 
 
 DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
@@ -246,6 +247,13 @@ async def all_lack(
     asking = (ask(at, credentials, AskCopies(missed=kept), seconds) for at in servers.values())
     answers = await asyncio.gather(*asking)
     return all(isinstance(told, TellCopies) and told.surely_lacks for told in answers)
+
+
+async def obstacles(servers: Mapping[str, str], credentials: Credentials) -> dict[str, str]:
+    """Of each server that answers at once."""
+    asking = (ask(at, credentials, AskStatus(), KNOCK_SECONDS) for at in servers.values())
+    answers = zip(servers, await asyncio.gather(*asking), strict=True)
+    return {server: told.obstacle for server, told in answers if isinstance(told, TellStatus)}
 
 
 def having(census: Mapping[str, frozenset[str]], reference: Reference) -> list[str]:

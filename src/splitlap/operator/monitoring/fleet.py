@@ -1,5 +1,6 @@
 """Adds to the leader's status what it cannot know: every box that is not there, and why."""
 
+import asyncio
 import secrets
 import time
 from pathlib import Path
@@ -19,6 +20,7 @@ from splitlap.protocol.status import (
     Sighting,
     Status,
 )
+from splitlap.server import peers
 from splitlap.storage.commit import ALIVE_LEASES, UNWRITABLE, read_job
 from splitlap.storage.registry import RegistryUnavailable
 from splitlap.storage.roster import Member
@@ -42,16 +44,20 @@ def with_fleet(folder: Path, job: int | None, status: Status | None) -> Status |
         roster, seen = cluster.roster.read(), read_sightings(cluster.shared)
         leases = cluster.shared.holders(ALIVE_LEASES)
         alive = {key.removeprefix(ALIVE_LEASES) for key in leases}
-        if not is_run(folder) and (notice := shortage(cluster, roster.servers, alive)):
+        # A registry that can only be read gives no leases, though the servers are up.
+        up = {} if alive else asyncio.run(peers.obstacles(roster.servers, cluster.credentials))
+        if status.notice == NO_STATUS and any(up.values()):
+            status = replace(status, notice=max(up.values()))
+        if not is_run(folder) and (notice := shortage(cluster, roster.servers, {*alive, *up})):
             status = replace(status, notice=f"{status.notice} {notice}".strip())
     return joined(status, roster.members, seen, alive, time.time())
 
 
 def _why_none(cluster: Cluster) -> str:
-    """An etcd at its quota is still read, but gives no server the lease."""
+    """A registry at its quota, or on a full disk, is still read but gives no server the lease."""
     try:
-        if cluster.settings.endpoints:
-            cluster.shared.hold(f"probe/{secrets.token_hex(8)}", "operator", 1)
+        cluster.shared.hold(probe := f"probe/{secrets.token_hex(8)}", "operator", 1)
+        cluster.shared.release(probe, "operator")
     except RegistryUnavailable as error:
         return UNWRITABLE.format(error)
     return NO_STATUS
