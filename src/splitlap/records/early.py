@@ -51,7 +51,7 @@ class EarlyReading:
         thread.shutdown(wait=False)
 
     def take(self) -> Reading | None:
-        """Waits until all is read. None once it is closed, or after a fault that may have passed."""
+        """Waits until all is read. None once it is closed, or after a fault, which may pass."""
         if self._closed.is_set() or self._read.exception():
             return None
         files, report, file, count = self._read.result()
