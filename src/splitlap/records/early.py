@@ -7,18 +7,21 @@ import pickle
 import threading
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from copy import deepcopy
 from itertools import takewhile
 from pathlib import Path
 from tempfile import TemporaryFile
 from typing import IO
 
-from splitlap.records.contents import Stamp, stamps
+import msgspec
+
+from splitlap.records.contents import Stamp, differences, stamps
 from splitlap.records.documents import Document
 from splitlap.records.folder import read_with_places
 from splitlap.records.report import Report
 
+STAMPS = "reading.msgpack"  # of the files that a waiting client has read, for `check`
 Reading = tuple[dict[str, Stamp], Report, Iterator[tuple[str, str | None, Document]]]
 
 
@@ -31,6 +34,15 @@ def read_now(
     return files, report, read_with_places(data, report, node_dir, columns, cores)
 
 
+def changes_since_reading(data: Path, node_dir: Path) -> str:
+    """Of the client that runs there. Older stamps were left by one that was killed."""
+    with suppress(OSError, msgspec.DecodeError):
+        if (node_dir / STAMPS).stat().st_mtime >= (node_dir / "pid").stat().st_mtime:
+            read = msgspec.msgpack.decode((node_dir / STAMPS).read_bytes(), type=dict[str, Stamp])
+            return differences(read, stamps(data, node_dir, read))
+    return ""
+
+
 class EarlyReading:
     def __init__(self, data: Path, node_dir: Path, columns: Sequence[str], cores: int) -> None:
         self._closed, self._open = threading.Event(), ExitStack()
@@ -39,8 +51,8 @@ class EarlyReading:
         thread.shutdown(wait=False)
 
     def take(self) -> Reading | None:
-        """Waits until all is read. None once it is closed."""
-        if self._closed.is_set():
+        """Waits until all is read. None once it is closed, or after a fault, which may pass."""
+        if self._closed.is_set() or self._read.exception():
             return None
         files, report, file, count = self._read.result()
         file.seek(0)
@@ -59,4 +71,7 @@ class EarlyReading:
         for each in takewhile(lambda _: not self._closed.is_set(), found):
             pickle.dump(each, file)
             count += 1
+        self._open.callback((node_dir / STAMPS).unlink, missing_ok=True)
+        (node_dir / STAMPS).touch(0o600)
+        (node_dir / STAMPS).write_bytes(msgspec.msgpack.encode(files))
         return files, report, file, count

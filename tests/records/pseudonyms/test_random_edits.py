@@ -258,6 +258,15 @@ def test_an_answer_that_passes_to_another_record_takes_no_lines_along(office, le
     assert reread(office, [old], [written("Stayed", later)]) == sorted([kept, ["Stayed", later]])
 
 
+def test_two_corrected_answers_do_not_make_a_record_new(office):
+    def written(rent, fee):
+        rows = ("A", "1", "2"), ("B", rent, fee), ("C", "3", "4")
+        return [x for name, a, b in rows for x in (name, "Rent:", a, "Fee:", b, "Paid?", "No")]
+
+    kept = [x for x in written("", "") if x]
+    assert reread(office, [written("5", "6")], [written("7", "8")]) == [["7", "8"], kept]
+
+
 def test_a_log_under_a_new_title_keeps_its_lines(office):
     log = ["Filed", "Paid"] * 50
     found = reread(office, [["Monday", "Paid", *log]], [["Tuesday", *log]])
@@ -281,6 +290,13 @@ def test_an_answer_in_words_of_its_own_under_a_bare_label_is_corrected(office):
 def test_a_record_without_a_name_that_replaces_another_is_taught_whole(office):
     kept, gone, new = (register([number])[1:] for number in range(3))
     assert new in reread(office, [kept, gone], [kept, new])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the two have the same last lines")
+def test_a_record_that_is_added_below_a_corrected_one_is_taught_whole(office):
+    first, second = ([name, "Fee:", "Fixed", "Paid?", "Yes"] for name in "AB")
+    corrected, added = ([name, "Fee:", "Hourly", "Paid?", "Yes"] for name in "BC")
+    assert ["Hourly", *added] in reread(office, [first + second], [first + corrected + added])
 
 
 @pytest.mark.parametrize("kinds", [2, 10**9])
