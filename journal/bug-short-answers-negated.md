@@ -11,16 +11,19 @@ It does not always do harm: seed 6, with the shaper, gave 100%, though nobody wa
 
 **Fix.** There are two parts.
 
-1. In every trip with answers, the four tokens with the longest tensor 3 must each lie at a row of the head, within three times the codec's usual noise and 0.03 of a row's squared length.
+1. In every trip with answers, the four tokens with the longest tensor 3 must each lie at a row of the head, within twice the codec's usual noise, a fifth of its own squared length, and 0.03 of a row's.
 2. Three such refusals in a session pause the office. With the first part alone it was never paused, since its harmless trips cleared the doubt, and its trips with the rare answer could be retired.
 
-The most that an honest token had beyond that noise was 0.002. That is over 512 tokens of prose on pythia-14m, pythia-160m and SmolLM2-135M, at 2, 4 and 8 bits, between fp32, int16 and an imitation of a GPU's bf16.
+The most that an honest token had beyond three times the usual noise was 0.002 of a row. That is over 512 tokens of prose on pythia-14m, pythia-160m and SmolLM2-135M, at 2, 4 and 8 bits, between fp32, int16 and an imitation of a GPU's bf16.
+
+That bound was tried first, and a system test then had an honest trip declined. At 4 bits the codec clips a large value in about one token of 5,000 to 30,000, with up to eight times the usual error.
+So the checks of a trip's fit and of its answers' ends, which may now see one short chat, allow the fifth too. `test_a_lone_token_that_the_codec_rounds_worst_still_fits` holds that.
 
 **Not chosen.** A test of the sign alone would see smaller gradients. But it could refuse an honest label whose row nearly equals another's, as untrained control tokens' do.
 
 **Tests.** `test_a_negated_rare_answer_among_short_ones_is_refused` and `test_a_few_misfits_among_many_good_trips_name_the_office_and_retire_nothing`.
 
-**Afterwards.** The same kind of job, with the fault from the 40th or 60th update on. The rare answer, in % right:
+**Afterwards.** The same kind of job, with the fault from the 40th or 60th update on, and under the first bound. The rare answer, in % right:
 
 | | runs | right |
 |---|---|---|

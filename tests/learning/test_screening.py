@@ -20,7 +20,15 @@ from splitlap.learning.blocks import NO_LOSS, ClientBlock, ServerBlock
 from splitlap.learning.known_answer import KnownAnswer
 from splitlap.learning.model import initial_weights
 from splitlap.learning.model_files import resolve_model
-from splitlap.learning.screening import ABSURD, REPEAT, SURPRISE, ContributionScreen, TripScreen
+from splitlap.learning.screening import (
+    ABSURD,
+    REPEAT,
+    SURPRISE,
+    ContributionScreen,
+    TripScreen,
+    follows_text,
+    tokens_to_fit,
+)
 from splitlap.protocol.shard.conduct import MISFIT, OVERFLOW
 from splitlap.server.worker import Item, Sizes, Task, Worker
 from splitlap.wire.codec import output_kind
@@ -334,3 +342,14 @@ def test_damaged_weights_give_a_wrong_answer(adapter, precision, monkeypatch):
     assert not known.accepts(ClientBlock(folder, job).known_answer)
     assert not known.accepts(honest[:-4])
     assert not known.accepts(np.full(len(honest) // 4, np.nan, "<f4").tobytes())
+
+
+@pytest.mark.parametrize("distinct", [12, 256])
+def test_true_labels_are_seen_to_follow_a_layer_that_a_few_directions_dominate(distinct):
+    """As pythia-70m's middle layers are. Those directions say nothing of the token."""
+    torch.manual_seed(0)
+    ids, rows = torch.randint(distinct, (257,)), torch.randn(distinct, 128)
+    loud = 20 * torch.randn(256, 3) @ torch.randn(3, 128)
+    activations, at = (rows[ids[:-1]] + loud)[None], tokens_to_fit(torch.ones(1, 256))
+    labels = ids[1:], ids[:-1], ids[1:].roll(-1), torch.randint(distinct, (256,))
+    assert [follows_text(rows[x], activations, at) for x in labels] == [True, False, False, False]

@@ -44,6 +44,7 @@ OPENING_TOKENS = 16  # of an answer, which may be a code, a list of tags or anyt
 PROMPT_TOKENS = 3  # at least. Prose has only a tokenizer's start tokens between its documents.
 FEWEST_TO_FOLLOW = 128  # tokens: with fewer, `follows_text` may miss that true labels are true
 NEIGHBOURS = 4  # tokens this near are alike for being near
+LOUD_DIRECTIONS, QUIET_DIRECTION = 32, 0.01  # the mean direction has 1
 CHANCE_DEVIATIONS, CHANCE_LIKENESS = 3, 0.02
 TOKEN_NOISE = 2  # times the codec's usual, that one token may have
 CLIPPED = 0.2  # of a token's squared length: the codec now and then cuts one large value short
@@ -186,7 +187,7 @@ def follows_text(labels: Tensor, activations: Tensor, at: tuple[Tensor, ...]) ->
 
     def likenesses(vectors: Tensor) -> Tensor:
         units = normalize(vectors - vectors.median(0).values)  # one token may be very long
-        units = normalize(units - units.mean(0))
+        units = _without_loud_directions(normalize(units - units.mean(0)))
         cosines = (units @ units.T)[pairs]
         return normalize(cosines - cosines.mean(), dim=0)
 
@@ -195,6 +196,13 @@ def follows_text(labels: Tensor, activations: Tensor, at: tuple[Tensor, ...]) ->
     chance = CHANCE_LIKENESS + CHANCE_DEVIATIONS / math.sqrt(len(pairs[0]))
     # A deep layer also holds the token before, and foresees the one after.
     return bool(next_ > max(max(0, 2 * here) + chance, after / 1.4))
+
+
+def _without_loud_directions(units: Tensor) -> Tensor:
+    """The same likenesses, with the loudest directions turned down: they can drown the token."""
+    loudness, axes = torch.linalg.eigh((units @ units.T).nan_to_num().double())
+    most = loudness[-LOUD_DIRECTIONS:][0].clamp_min(QUIET_DIRECTION)
+    return normalize(axes * loudness.clamp_min(0).minimum(most).sqrt()).float()
 
 
 def tokens_to_fit(mask: Tensor) -> tuple[Tensor, ...]:
