@@ -1210,3 +1210,22 @@ def test_a_registry_that_is_lost_before_the_first_generation_is_recovered(cluste
     lose(cluster)
     recovered(S0)
     assert (look(S1).job, look(S1).commit.model) == (JOB, "its fingerprint")
+
+
+@pytest.mark.parametrize("is_empty", [True, False])
+def test_a_restore_does_not_undo_a_stop_that_saved_nothing_new(cluster, monkeypatch, is_empty):
+    monkeypatch.setattr("splitlap.server.watch.AHEAD_SECONDS", 600)
+    save(cluster, S0, 1)
+    back_up(monkeypatch, S0)
+    snapshot = {} if is_empty else cluster.shared.scan("")
+    control.request_stop(Path("cluster"))
+    leader = Watch(open_server(S0.with_suffix(".invite")), S0)
+    asyncio.run(
+        leader.end(JOB, asyncio.run(leader.take_commit()), replace(ENDED, ending="stopped"))
+    )
+    leader._disk.shutdown()
+    set_back(cluster, snapshot)
+    with pytest.raises(UserError, match="has seen the job end or stop"):
+        recovered(BACKUP)
+    recovered(BACKUP, S0)
+    assert look(S0).commit.final.ending == "stopped"

@@ -12,6 +12,7 @@ from splitlap.cli.main import main
 from splitlap.job import Clients, Job, Model, with_settings
 from splitlap.learning.base import Base
 from splitlap.learning.builtin import write_builtin_model
+from splitlap.learning.model_files import fingerprint
 from splitlap.operator import control
 from splitlap.operator.cluster import Cluster, init_cluster
 from splitlap.profiles import OfficeProfile, Speed
@@ -178,3 +179,24 @@ def test_a_job_that_ended_with_no_leader_shows_its_checkpoints_figures(leader, m
     status = control.read_status(CLUSTER)
     assert (status.ending, status.saved, status.micro_batches) == ("stopped", 4, 9)
     assert [(each.name, each.saved) for each in status.clients] == [("office", 4)]
+
+
+@pytest.fixture
+def unbegun(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    for name, width in ("base", 32), ("other", 16):
+        write_builtin_model(tmp_path / name, layers=2, width=width)
+    monkeypatch.setattr(control, "base_folder", lambda x: tmp_path / (x.model.revision or "base"))
+    settings = RegistrySettings(path="cluster/registry.sqlite")
+    return init_cluster(CLUSTER, JOB, settings, fingerprint(tmp_path / "base")).registry
+
+
+@pytest.mark.parametrize(
+    ("key", "wrong", "right"),
+    [("train.sequence_length", 100_000, 32), ("model.revision", "other", "base")],
+)
+def test_a_setting_that_no_node_could_use_is_not_stored(unbegun, key, wrong, right):
+    assert main(["resume", "cluster", "--set", f"{key}={wrong}"]) == 2
+    assert read_job(unbegun) == JOB
+    resume(f"{key}={right}")
+    assert read_job(unbegun) != JOB

@@ -30,7 +30,7 @@ from splitlap.protocol.ledger import Record
 from splitlap.protocol.messages import Message
 from splitlap.protocol.status import ClientLoad, ClientStatus, Status
 from splitlap.server import peers
-from splitlap.server.model_check import mark_checked
+from splitlap.server.model_check import check_job, mark_checked
 from splitlap.storage import commit as keys
 from splitlap.storage import profiles
 from splitlap.storage.checkpoints import RECORD_FILE, BadCopy, CheckpointStore, Reference, verify
@@ -252,14 +252,14 @@ def resume(
 ) -> None:
     """Stores the job, and clears a stop or an ending. An earlier job becomes the current one.
 
-    `job` may be a change to the stored one. A stop that came after `asked_at` stands.
+    `job` has passed `check_job`, or is a change to the stored one. A stop that came after `asked_at` stands.
     """
     with open_cluster(folder, number) as cluster:
         require_current(cluster)
         cluster.refresh()  # the registry may have been restored from before a revocation
         registry = cluster.registry
         ended = None if registry.current else _ended(cluster)
-        before, after = _change_job(registry, job if callable(job) else lambda _: job)
+        before, after = _change_job(registry, job)
         if keys.stop_asked_at(registry) < asked_at:
             registry.delete(keys.STOP_KEY)
         # A job that still runs is rewritten too, or its leader could end it by what it saw before.
@@ -282,11 +282,11 @@ def _own_commit(registry: JobRegistry) -> tuple[Commit, int]:
     return commit, revision
 
 
-def _change_job(registry: JobRegistry, change: Callable[[Job], Job]) -> tuple[Job, Job]:
+def _change_job(registry: JobRegistry, change: Job | Callable[[Job], Job]) -> tuple[Job, Job]:
     """Returns it as it was, and as it is."""
     while True:
         saved, revision = keys.read_job_entry(registry)
-        job, commit = change(saved), _own_commit(registry)[0]
+        job, commit = change(saved) if callable(change) else change, _own_commit(registry)[0]
         saved = _after_moves(saved, job, commit.model)
         if commit.model:
             _require_same_base(saved, job)
@@ -294,12 +294,28 @@ def _change_job(registry: JobRegistry, change: Callable[[Job], Job]) -> tuple[Jo
             job = continued(saved, job)
         elif job.model.start_from and not job.model.start_digest:
             job = with_start(job)
+        if callable(change) and commit.model:
+            _require_usable(saved, job, commit.model, profiles.is_resolved(registry))
         if commit.shape and (job.server, job.wire) != (saved.server, saved.wire):
             from splitlap.server.worker import require_room  # torch, which is slow to import
 
             require_room(job, *commit.shape)
         if registry.swap(keys.JOB_KEY, revision, msgspec.json.encode(job)):
             return saved, job
+
+
+def _require_usable(saved: Job, new: Job, model: str, is_resolved: bool) -> None:
+    """Every node would exit on such a change. Only one that could needs the base model here."""
+
+    def shape(job: Job) -> tuple[object, ...]:
+        train = job.train
+        return job.model, job.server, train.sequence_length, train.micro_batch, train.optimizer
+
+    revision = new.model.revision
+    if revision and revision != saved.model.revision and not is_model(model, base_folder(new)):
+        raise UserError(f"model.revision {revision!r} is not this job's base model. Check it.")
+    if not is_resolved and shape(new) != shape(saved):
+        check_job(base_folder(new), new)
 
 
 def _await_stop(registry: Registry) -> None:

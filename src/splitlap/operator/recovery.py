@@ -244,6 +244,12 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
         census = asyncio.run(peers.census(servers, cluster.credentials))
         if number is None:
             _require_newest(folders, based, others, behind, census)
+            if any(x.position > known.position and x.position[4] > known.endings for x in ahead):
+                raise UserError(
+                    "a server has seen the job end or stop, and these folders have not. Add a new "
+                    "copy of a server's folder, or go on without that with --checkpoint N. Here: "
+                    f"{_here(folders, based, others)}."
+                )
         else:
             based, others = _go_back(folders, based, others, behind, number, census)
             based = _past(based, reached)
@@ -276,9 +282,9 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
 
         seen = [each.reference for each in [*safe, *told]]
         # What has been used of both counters, whoever used it.
-        used = [based.position[2:], *(each.position[2:] for each in ahead)]
+        used = [based.position[2:4], *(each.position[2:4] for each in ahead)]
         used += [(each.number + 1, each.generation) for each in seen]
-        used += [current.position[2:]] * (current.job == known.job)
+        used += [current.position[2:4]] * (current.job == known.job)
         newest = start.reference if start else None
         ended = known.final and known.final.ending != "failed" and newest == known.newest
         commit = replace(

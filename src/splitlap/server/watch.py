@@ -395,7 +395,8 @@ class Watch:
                 return True
             return keys.is_overruled(self.registry, job, final.ending)
 
-        await self.swap(replace(commit, final=final), is_overruled)
+        endings = commit.endings + (final.ending != "failed")  # which a recovery clears anyway
+        await self.swap(replace(commit, final=final, endings=endings), is_overruled)
 
     def _swap(
         self, commit: Commit, base: Commit, revision: int, unless: Callable[[], bool]

@@ -37,7 +37,7 @@ CHECKPOINTS_FOLDER = "checkpoints"
 HEAD_FILE = "head.json"  # a copy, for when the registry is not running
 STATUS_FILE = "status.json"
 
-Position = tuple[float, int, int, int]
+Position = tuple[float, int, int, int, int]
 LINEAGE_KEPT = 200
 
 
@@ -78,6 +78,7 @@ class Commit(Struct, frozen=True, kw_only=True):
     score_in_seconds: float = 0  # from a regrouping until the next evaluation is due
     began_at: float | None = None  # Unix time of the first generation
     final: Status | None = None
+    endings: int = 0  # so far, since one may come with no new checkpoint or generation
     # A restored backup uses generation and checkpoint numbers again, so offices go by this too.
     resumed_at: float = 0
     recovered_at: float = 0  # when the operator last went back to a checkpoint
@@ -214,7 +215,7 @@ class Commit(Struct, frozen=True, kw_only=True):
     @property
     def position(self) -> Position:
         """Never goes down, unless the registry has lost data. Saved work counts before tries."""
-        return self.recovered_at, self.turn, self.next_checkpoint, self.generation
+        return self.recovered_at, self.turn, self.next_checkpoint, self.generation, self.endings
 
     @property
     def recency(self) -> tuple[Position, float, bool]:
