@@ -252,7 +252,8 @@ def resume(
 ) -> None:
     """Stores the job, and clears a stop or an ending. An earlier job becomes the current one.
 
-    `job` has passed `check_job`, or is a change to the stored one. A stop that came after `asked_at` stands.
+    `job` has passed `check_job`, or is a change to the stored one. A stop that came after
+    `asked_at` stands.
     """
     with open_cluster(folder, number) as cluster:
         require_current(cluster)
