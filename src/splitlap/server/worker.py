@@ -16,15 +16,15 @@ from splitlap.learning.model import base_weights
 from splitlap.learning.rehearsal import Rehearsal
 from splitlap.learning.screening import (
     FEWEST_TO_FOLLOW,
-    MISFIT,
     SURPRISE,
     TripScreen,
     ends_of_answers,
     follows_text,
+    longest_tokens,
     tokens_to_fit,
 )
 from splitlap.protocol.shard.admission import Costs
-from splitlap.protocol.shard.conduct import OVERFLOW
+from splitlap.protocol.shard.conduct import MISFIT, OVERFLOW
 from splitlap.protocol.shard.pipeline import Outcome
 from splitlap.wire.codec import Codec, held_out_codec, output_kind
 
@@ -253,7 +253,10 @@ class Worker(Sizes):
             or not (finite and all(self.codec.check(4, payload) for payload in payloads))
         ):
             return OVERFLOW
-        outcomes = [Outcome(payload) for payload in payloads]
+        outcomes = [
+            Outcome(payload, padding=padding)
+            for payload, padding in zip(payloads, self._paddings(items), strict=True)
+        ]
         if self.job.train.has_limit:
             counted = mask.view(len(items), -1, 1)
             channels = outputs[..., :SKETCH_CHANNELS].float().reshape(*counted.shape[:2], -1)
@@ -301,8 +304,12 @@ class Worker(Sizes):
             examined = could_harm or item.examine
             if examined and not screen.fits(*picked(index, tokens_to_fit(learnt))):
                 return MISFIT
-            ends = ends_of_answers(learnt) if item.stops and not learnt.all() else ()
-            if ends and len(ends[0]):
+            ends = () if learnt.all() else ends_of_answers(learnt)
+            if not (ends and len(ends[0])):
+                continue
+            if not screen.each_fits(*picked(index, longest_tokens(sent[index], learnt))):
+                return MISFIT
+            if item.stops:
                 if not screen.ends_in(item.stops, *picked(index, ends)):
                     return SURPRISE
                 if learnt.sum() < FEWEST_TO_FOLLOW:
@@ -342,6 +349,12 @@ class Worker(Sizes):
         """Tensor 2, exactly as the office decoded it."""
         payloads = [item.output for item in items]
         return self.codec.decode(output_kind(task.draft), payloads, self.device)
+
+    def _paddings(self, items: list[Item]) -> list[float]:
+        """For each trip with chats, the share of places that follow their sequence's last loss."""
+        after = self.codec.decode_masks([item.mask for item in items]).flip(1).cumsum(1) == 0
+        has_chats = self._opens(items).view(len(items), -1).any(1)
+        return (after.view(len(items), -1).double().mean(1) * has_chats).tolist()
 
     def _mask(self, items: list[Item]) -> Tensor:
         return self.codec.decode_masks([item.mask for item in items]).to(self.device)

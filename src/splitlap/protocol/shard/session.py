@@ -33,6 +33,7 @@ class Unmerged(NamedTuple):
 
     base: Base
     tokens: int
+    padding: float
 
 
 @dataclass(slots=True, eq=False)
