@@ -1,6 +1,6 @@
 # With short answers, an office with negated gradients goes unnoticed
 
-**Found by** the independent retest of the model.
+**Found by** the independent retest of the model. **The office is now noticed, but a rare answer can still be lost.**
 
 **The case.** The job of [wrong labels](bug-short-answers-wrong-labels.md), with seed 5 and `local.shaper = "none"`. `--faults` gives one office of eight `kind = "negated"` with `at = 12`.
 The job ended complete with no decline, and the export gave the rare answer to 0% of the notes that needed it. With no fault it gave 100%.
@@ -29,10 +29,14 @@ So the checks of a trip's fit and of its answers' ends, which may now see one sh
 |---|---|---|
 | Before | 11, over eight seeds; one began at the 120th | 100 in nine, 83 and **0**. No office ended paused. |
 | Both parts, at the two seeds that had missed | 8 | 100 in seven, and **0** in one |
+| The same, under the final bound | 2 | 100 and **0** |
 | No fault | 10 | 100 in all |
+| Random labels from then on, all declined, at the seed that misses | 3 | 100 in all |
 
-The run that missed ended as incomplete and named the office. We did not find why it missed: the job has about 70 rare rows, and had not learnt them when the office was paused.
-The faulty office had trips declined in all eight runs, and three or more in seven. No honest office had one declined in any run, with one, three or five layers and 2 to 8 bits, nor in the jobs of [small offices](bug-small-office-reaches-few-steps.md).
+Both runs that missed ended as incomplete and named the office. The last row shows that losing the office is not the cause, so the small negated gradients that pass likely are.
+The faulty office had trips declined in all ten runs, and three or more in nine. No honest office had one declined in any of these runs, with one, three or five layers and 2 to 8 bits, nor in the jobs of [small offices](bug-small-office-reaches-few-steps.md).
 
 **Cost.** One more sweep of the head, for four tokens, in each trip with answers. A box that now and then flips a bit is paused for 10 s at its third misfit.
-A negated token still passes if it is nearly certain, and so harmless, or as likely as one other, where it equals a false label.
+
+**Open.** A negated token still passes if it is nearly certain, or as likely as one other, where it equals a false label. `test_a_negated_trip_of_answers_that_are_nearly_certain_is_refused` is expected to fail.
+Left to try: the test of the sign, only for an office that has already had a misfit. It could then refuse no honest office.

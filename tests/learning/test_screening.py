@@ -204,6 +204,15 @@ def test_a_negated_rare_answer_among_short_ones_is_refused(way):
     assert refusals == ["", MISFIT]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is as small as rounding")
+def test_a_negated_trip_of_answers_that_are_nearly_certain_is_refused():
+    head = pythia()[1].head
+    common, rare = head.rows([642, 4754])
+    expected = common.lerp(rare, 0.01).repeat(20, 1)
+    screen, negated = TripScreen(head, 0.01), common - expected
+    assert not (screen.fits(negated, expected) and screen.each_fits(negated, expected))
+
+
 @pytest.mark.parametrize("bits", [2, 3, 4, 8])
 def test_a_lone_token_that_the_codec_rounds_worst_still_fits(bits):
     sizes, head = (
