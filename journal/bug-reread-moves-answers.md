@@ -8,6 +8,6 @@
 
 **Test.** `test_an_answer_that_passes_to_another_record_takes_no_lines_along`.
 
-**Left.** If an answer is edited while a record beside it is added or removed, equal lines of the two can still change places: in 8% and 5% of the finder's small registers, from 11% and 8%. `test_a_record_that_is_added_below_a_corrected_one_is_taught_whole` is expected to fail.
+**Neighbours.** If an answer is edited while the record below is added or removed, equal lines of the two could change places, in 11% and 8% of the finder's small registers. Matching a stretch's common end first was one cause, and is now done only to divide long stretches (`test_a_record_that_is_added_below_a_corrected_one_is_taught_whole`). That leaves 4% and 3%, where the neighbour has the very answer that was changed, so that the wrong reading is the smaller edit. `test_a_record_that_is_added_with_the_old_answers_of_the_one_above_is_taught_whole` is expected to fail.
 
 **What failed.** Making that exception only for the anchor just above broke 14 of 100 sorted registers in which some records have a note.

@@ -113,6 +113,13 @@ def test_a_font_that_maps_all_codes_to_themselves_is_read(font, said):
     assert read_back("a.pdf", saved(writer.write))[0] == f"{said} is due."
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="cells are joined by one space")
+def test_a_cross_under_yes_differs_from_one_under_no():
+    table = words(b"Question") + words(b"Yes", 250) + words(b"No", 400) + words(b"Insured", y=585)
+    yes, no = (read_back("a.pdf", pdf(table + words(b"X", x, 585)))[0] for x in (250, 400))
+    assert yes != no
+
+
 def test_broken_words_are_mended_and_compounds_keep_their_hyphen():
     page = column(rb"He must indem-|nify the self-|employed of\256cer.")
     assert read_back("a.pdf", pdf(page))[0] == "He must indemnify the self-employed officer."

@@ -153,7 +153,9 @@ def _in_order(old: list[bytes], new: list[bytes], i: int, j: int) -> Iterator[tu
     while start < most and old[start] == new[start]:
         yield i + start, j + start
         start += 1
-    while start + end < most and old[-1 - end] == new[-1 - end]:
+    # Only to save work, since a record that was added or removed may end as the one above it does.
+    is_long = (len(old) - start) * (len(new) - start) > MOST_CELLS
+    while is_long and start + end < most and old[-1 - end] == new[-1 - end]:
         end += 1
         yield i + len(old) - end, j + len(new) - end
     old, new = old[start : len(old) - end], new[start : len(new) - end]

@@ -292,10 +292,16 @@ def test_a_record_without_a_name_that_replaces_another_is_taught_whole(office):
     assert new in reread(office, [kept, gone], [kept, new])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the two have the same last lines")
 def test_a_record_that_is_added_below_a_corrected_one_is_taught_whole(office):
     first, second = ([name, "Fee:", "Fixed", "Paid?", "Yes"] for name in "AB")
     corrected, added = ([name, "Fee:", "Hourly", "Paid?", "Yes"] for name in "BC")
+    assert ["Hourly", *added] in reread(office, [first + second], [first + corrected + added])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it reads as inserted lines")
+def test_a_record_that_is_added_with_the_old_answers_of_the_one_above_is_taught_whole(office):
+    first, second, added = ([name, "Fee:", "Fixed", "Paid?", "Yes"] for name in "ABC")
+    corrected = ["B", "Fee:", "Hourly", "Paid?", "Yes"]
     assert ["Hourly", *added] in reread(office, [first + second], [first + corrected + added])
 
 
