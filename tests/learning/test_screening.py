@@ -20,8 +20,16 @@ from splitlap.learning.blocks import NO_LOSS, ClientBlock, ServerBlock
 from splitlap.learning.known_answer import KnownAnswer
 from splitlap.learning.model import initial_weights
 from splitlap.learning.model_files import resolve_model
-from splitlap.learning.screening import ABSURD, MISFIT, REPEAT, SURPRISE, ContributionScreen
-from splitlap.protocol.shard.conduct import OVERFLOW
+from splitlap.learning.screening import (
+    ABSURD,
+    REPEAT,
+    SURPRISE,
+    ContributionScreen,
+    TripScreen,
+    follows_text,
+    tokens_to_fit,
+)
+from splitlap.protocol.shard.conduct import MISFIT, OVERFLOW
 from splitlap.server.worker import Item, Sizes, Task, Worker
 from splitlap.wire.codec import output_kind
 
@@ -187,13 +195,33 @@ def test_an_office_whose_short_answers_have_wrong_labels_is_noticed(way, kind):
         assert desk.refusal(batch, kind, examine=False) == SURPRISE
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a trip looks harmless")
-def test_a_negated_rare_answer_among_short_ones_is_refused():
+@pytest.mark.parametrize("way", WAYS)
+def test_a_negated_rare_answer_among_short_ones_is_refused(way):
     client, server, (lower, _), _ = pythia()
-    desk = Desk("drafts", (client, server, (lower, sure_of_short_answers())))
+    desk = Desk(way, (client, server, (lower, sure_of_short_answers())))
     batch = answered(*[[0]] * 20, [6279, 0])
     refusals = [desk.refusal(batch, kind, examine=False) for kind in (None, "negated")]
     assert refusals == ["", MISFIT]
+
+
+@pytest.mark.parametrize("bits", [2, 3, 4, 8])
+def test_a_lone_token_that_the_codec_rounds_worst_still_fits(bits):
+    sizes, head = (
+        Sizes(with_settings(JOB, [f"wire.bits=[4,4,{bits},2]"]), 128, "cpu"),
+        pythia()[1].head,
+    )
+    sizes.codec._seeds.seed(0)
+    true = (
+        1.5
+        * head.mean_square**0.5
+        * torch.nn.functional.normalize(
+            torch.randn(400 * LENGTH, 128, generator=torch.Generator().manual_seed(0))
+        )
+    )
+    sent = sizes.codec.decode(3, sizes.codec.encode(3, true)).flatten(0, 1)
+    worst, screen = (sent - true).norm(dim=1).argmax(), TripScreen(head, sizes.codec_errors()[0])
+    given = sent[worst, None], true[worst] + head.rows([0])
+    assert screen.fits(*given) and screen.each_fits(*given) and screen.ends_in([0], *given)
 
 
 def test_text_that_need_not_end_in_a_stop_token_is_not_refused():
@@ -314,3 +342,14 @@ def test_damaged_weights_give_a_wrong_answer(adapter, precision, monkeypatch):
     assert not known.accepts(ClientBlock(folder, job).known_answer)
     assert not known.accepts(honest[:-4])
     assert not known.accepts(np.full(len(honest) // 4, np.nan, "<f4").tobytes())
+
+
+@pytest.mark.parametrize("distinct", [12, 256])
+def test_true_labels_are_seen_to_follow_a_layer_that_a_few_directions_dominate(distinct):
+    """As pythia-70m's middle layers are. Those directions say nothing of the token."""
+    torch.manual_seed(0)
+    ids, rows = torch.randint(distinct, (257,)), torch.randn(distinct, 128)
+    loud = 20 * torch.randn(256, 3) @ torch.randn(3, 128)
+    activations, at = (rows[ids[:-1]] + loud)[None], tokens_to_fit(torch.ones(1, 256))
+    labels = ids[1:], ids[:-1], ids[1:].roll(-1), torch.randint(distinct, (256,))
+    assert [follows_text(rows[x], activations, at) for x in labels] == [True, False, False, False]

@@ -2,7 +2,8 @@
 
 1. Fit. An honest tensor 3 is m(h) - W[label], so m(h) - g is a row of the head but for the codec's
    noise, and noise averages out. That takes a sweep of the head, so it is checked only when the
-   shard asks, and whenever a gradient is long or one-sided enough to do harm on its own.
+   shard asks, and whenever a gradient is long or one-sided enough to do harm on its own. Among
+   answers a few tokens may be all that is left to learn, so each of the longest must always fit.
 2. Surprise. <g, h> is a token's loss less the model's entropy. It is large for labels that do not
    belong to the text, which fit as well as true ones. But so it is for a rare answer. So it counts
    only deep in a run of learnt tokens, and only if the base model is surprised too. An answer of
@@ -30,7 +31,6 @@ from torch.nn.functional import normalize
 from splitlap.learning.head import Head
 
 # Each completes "declined, because ...".
-MISFIT = "its gradient was not that of the loss for any label"
 SURPRISE = "its labels did not belong to its text"
 REPEAT = "it sent the same contribution for different text"
 ABSURD = "its contribution was absurdly large"
@@ -44,8 +44,12 @@ OPENING_TOKENS = 16  # of an answer, which may be a code, a list of tags or anyt
 PROMPT_TOKENS = 3  # at least. Prose has only a tokenizer's start tokens between its documents.
 FEWEST_TO_FOLLOW = 128  # tokens: with fewer, `follows_text` may miss that true labels are true
 NEIGHBOURS = 4  # tokens this near are alike for being near
+LOUD_DIRECTIONS, QUIET_DIRECTION = 32, 0.01  # the mean direction has 1
 CHANCE_DEVIATIONS, CHANCE_LIKENESS = 3, 0.02
-END_NOISE, END_ROUNDING = 3, 0.1  # times the codec's noise, and in rows; another row is about 2 off
+TOKEN_NOISE = 2  # times the codec's usual, that one token may have
+CLIPPED = 0.2  # of a token's squared length: the codec now and then cuts one large value short
+END_ROUNDING = 0.1  # in rows; another row is about 2 off
+LONGEST_TOKENS, TOKEN_ROUNDING = 4, 0.03  # in rows: ten times the most seen between unlike machines
 GROWTH_FACTOR = 100
 RECENT_TRIPS = 64
 CONTRIBUTION_FACTOR, ABSURD_FACTOR = 4, 100
@@ -78,13 +82,24 @@ class TripScreen:
         row = self._head.mean_square
         noise = self._codec_error * sent.square().sum() + ROUNDING * row * tokens
         margin = 1 + FIT_DEVIATIONS * math.sqrt(2 / width)
-        return bool(error <= margin * noise + SHARED_ROUNDING * row * tokens**2)
+        clipped = CLIPPED * sent.square().sum(1).max() if tokens else 0
+        return bool(error <= margin * noise + clipped + SHARED_ROUNDING * row * tokens**2)
+
+    def each_fits(self, sent: Tensor, expected: Tensor) -> bool:
+        """Given as for `fits`, whose room for the rounding of many tokens could hide one."""
+        points = expected - sent
+        errors = (points - self._head.nearest(points)).square().sum(1)
+        return bool(self._beyond_noise(errors, sent).max() <= TOKEN_ROUNDING)
 
     def ends_in(self, stops: Sequence[int], sent: Tensor, expected: Tensor) -> bool:
         """Whether at least half of these tokens, given as for `fits`, are labelled as stops."""
         errors = torch.cdist(expected - sent, self._head.rows(stops)).amin(1).square()
-        noise = END_NOISE * self._codec_error * sent.square().sum(1)
-        return bool((errors - noise).median() <= END_ROUNDING * self._head.mean_square)
+        return bool(self._beyond_noise(errors, sent).median() <= END_ROUNDING)
+
+    def _beyond_noise(self, errors: Tensor, sent: Tensor) -> Tensor:
+        """What the codec cannot explain of each token's squared error, in rows."""
+        noise = (TOKEN_NOISE * self._codec_error + CLIPPED) * sent.square().sum(1)
+        return (errors - noise) / self._head.mean_square
 
     def surprised(self, gradients: Tensor, outputs: Tensor, mask: Tensor) -> set[int]:
         """By which trips."""
@@ -172,7 +187,7 @@ def follows_text(labels: Tensor, activations: Tensor, at: tuple[Tensor, ...]) ->
 
     def likenesses(vectors: Tensor) -> Tensor:
         units = normalize(vectors - vectors.median(0).values)  # one token may be very long
-        units = normalize(units - units.mean(0))
+        units = _without_loud_directions(normalize(units - units.mean(0)))
         cosines = (units @ units.T)[pairs]
         return normalize(cosines - cosines.mean(), dim=0)
 
@@ -183,10 +198,23 @@ def follows_text(labels: Tensor, activations: Tensor, at: tuple[Tensor, ...]) ->
     return bool(next_ > max(max(0, 2 * here) + chance, after / 1.4))
 
 
+def _without_loud_directions(units: Tensor) -> Tensor:
+    """The same likenesses, with the loudest directions turned down: they can drown the token."""
+    loudness, axes = torch.linalg.eigh((units @ units.T).nan_to_num().double())
+    most = loudness[-LOUD_DIRECTIONS:][0].clamp_min(QUIET_DIRECTION)
+    return normalize(axes * loudness.clamp_min(0).minimum(most).sqrt()).float()
+
+
 def tokens_to_fit(mask: Tensor) -> tuple[Tensor, ...]:
     """Indices of those with a loss, thinned evenly."""
     found = mask.nonzero()
     return found[:: max(1, math.ceil(len(found) / FIT_TOKENS))].unbind(1)
+
+
+def longest_tokens(sent: Tensor, mask: Tensor) -> tuple[Tensor, ...]:
+    """Indices of those with a loss whose tensor 3 is longest."""
+    order = sent[mask].norm(dim=1).argsort(descending=True)
+    return mask.nonzero()[order[:LONGEST_TOKENS]].unbind(1)
 
 
 def ends_of_answers(mask: Tensor) -> tuple[Tensor, ...]:
