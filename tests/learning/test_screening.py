@@ -208,7 +208,7 @@ def test_a_negated_rare_answer_among_short_ones_is_refused(way):
 def test_a_negated_trip_of_answers_that_are_nearly_certain_is_refused():
     head = pythia()[1].head
     common, rare = head.rows([642, 4754])
-    expected = common.lerp(rare, 0.01).repeat(20, 1)
+    expected = common.lerp(rare, 0.003).repeat(20, 1)
     screen, negated = TripScreen(head, 0.01), common - expected
     assert not (screen.fits(negated, expected) and screen.each_fits(negated, expected))
 
