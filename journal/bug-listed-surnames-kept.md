@@ -7,3 +7,5 @@
 **Fix.** Such a listed word, with a capital, is replaced after a title, before a comma and its given name, or where the detector sees a person. A title before a name, as in "Mr Justice Hill", stays.
 
 **Test.** `test_a_listed_surname_that_is_seldom_a_name_goes_after_a_title_or_before_a_comma`.
+
+**Still open.** Alone, and missed by the detector, it stays: `test_a_listed_surname_that_is_seldom_a_name_goes_alone` is an expected failure. Only the meaning tells "owed to Friday" from "moved to Friday", and replacing both would teach wrong dates.

@@ -8,4 +8,4 @@
 
 **Tests.** New cases of `test_authorities_dates_and_sums_stay` and `test_identifiers_go_and_the_words_around_them_stay`.
 
-**Left as it is.** One of the 21, `12Mar2024`, is still replaced. It has a reference's shape, and the patterns for births do not know it, so shielding it would let those through.
+`12Mar2024` is a date to all the patterns, so it stays unless it is one of birth. That also catches `DOB 12MAR84`, which had too few digits for a reference and was left in.

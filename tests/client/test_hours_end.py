@@ -1,10 +1,13 @@
-"""The search for names can take hours, and keeps to the office's own."""
+"""What an office does outside its hours."""
 
+import asyncio
 from dataclasses import replace
 
+import pytest
 from test_office_client import in_turn, with_servers
 
-from splitlap.client import node, preparation
+from splitlap.client import node, preparation, requests
+from splitlap.client.dialler import TurnedAway
 from splitlap.client.hours import Hours
 from splitlap.protocol import messages as m
 from splitlap.records.pseudonyms import detector
@@ -18,7 +21,7 @@ def test_the_search_for_names_stops_with_the_hours_and_goes_on_from_there(site, 
         searched.append(window)
         return []
 
-    async def wait(hours):
+    async def wait(options):
         waits.append(len(searched))
 
     for n in range(60):
@@ -32,3 +35,25 @@ def test_the_search_for_names_stops_with_the_hours_and_goes_on_from_there(site, 
     assert with_servers(site, script, lambda: node.run_client(options)) == "limit"
     assert waits and waits[0] < 40 < len(searched)
     assert len(searched) - len(set(searched)) < 10
+
+
+def test_a_client_that_waits_for_its_hours_stops_when_the_office_leaves(site, monkeypatch, caplog):
+    caplog.set_level("INFO", "splitlap")
+    monkeypatch.setattr(node, "LOAD_SECONDS", 0.01)
+    monkeypatch.setattr(Hours, "are_now", lambda self: False)
+
+    async def refuse(channel, request):
+        channel.send(m.Refused("it has left"))
+
+    async def leave_twice():
+        for _ in range(2):  # an office may come back with a new invite
+            caplog.clear()
+            client = asyncio.create_task(node.run_client(site.options))
+            while "Outside the hours" not in caplog.text:
+                await asyncio.sleep(0.01)
+            assert not client.done()
+            await requests.leave(site.options)
+            with pytest.raises(TurnedAway, match="has left"):
+                await asyncio.wait_for(client, 60)
+
+    with_servers(site, refuse, leave_twice)

@@ -361,6 +361,11 @@ def test_html_keeps_an_empty_cell_and_drops_what_has_no_width():
     assert read_back("a.html", page.encode()) == ("Drains\t\t40", [])
 
 
+def test_an_html_list_goes_on_from_an_items_own_number():
+    page = b"<ol start=2><li>Rent<li value=7>Repair<ol type=a><li value=x>Roof</ol><li>Notice</ol>"
+    assert read_back("a.html", page) == ("2. Rent\n7. Repair\na. Roof\n8. Notice", [])
+
+
 def test_markdown_conceals_what_it_strikes_or_comments_out():
     kept = "~~~\n~~a~~\n~~~\nAbout ~~5, or `<!--`.\n\nPay~~ "
     struck = "~~SECRET\nSECRET~~<!-- SECRET\n\nSECRET --><DEL class=a>SECRET</DEL>"

@@ -22,7 +22,6 @@ from splitlap.client.dialler import (
     Refusal,
     TurnedAway,
 )
-from splitlap.client.hours import Hours
 from splitlap.client.introduction import introduce
 from splitlap.client.learner import Learner
 from splitlap.client.preparation import (
@@ -32,7 +31,7 @@ from splitlap.client.preparation import (
     prepare,
     reading_at_once,
 )
-from splitlap.client.requests import LEDGER_BYTES
+from splitlap.client.requests import LEDGER_BYTES, LEFT_FILE
 from splitlap.client.tracing import STAGES, Tracer
 from splitlap.client.trouble import report
 from splitlap.errors import RunError, UserError
@@ -137,7 +136,7 @@ async def _connect(dialler: Dialler, to_train: bool = True) -> tuple[Channel, m.
         if hours.are_now():
             return channel, settings
         await channel.finish()
-        await _wait_for_hours(hours)
+        await _wait_for_hours(dialler.options)
 
 
 async def _stand_by(dialler: Dialler, channel: Channel, why: str) -> None:
@@ -233,10 +232,14 @@ def _lasting(settings: m.Settings) -> m.Settings:
     return replace(settings, servers=[], ending=None, is_current=True)
 
 
-async def _wait_for_hours(hours: Hours) -> None:
+async def _wait_for_hours(options: OfficeOptions) -> None:
+    hours, left = options.hours, options.folder / LEFT_FILE
+    left.unlink(missing_ok=True)  # a server has just let the office in
     start = time.strftime("%H:%M on %A", time.localtime(hours.next_start(time.time())))
     _log.info("Outside the hours given with --hours. Waiting until %s.", start)
     while not hours.are_now():  # the clock may be set, or the box may sleep
+        if left.exists():
+            raise TurnedAway("this office has left the job.")
         await asyncio.sleep(LOAD_SECONDS)
 
 

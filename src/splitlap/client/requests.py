@@ -5,7 +5,7 @@ import io
 import random
 import time
 from collections.abc import Callable
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 from types import UnionType
 
@@ -23,6 +23,7 @@ from splitlap.wire.transfer import FILES_PATH, Wanted, receive_folder
 
 RETRY_SECONDS = 5.0
 LEDGER_BYTES = 2**24
+LEFT_FILE = "left"  # for a client that no server can tell, since it waits for its hours
 REACH_CURE = (
     "Let this box out through the firewall to the servers' ports, or give your proxy with "
     "--proxy. If the way is open, ask the operator whether the servers are running."
@@ -97,6 +98,8 @@ async def ask_folder(
 
 async def leave(options: OfficeOptions) -> None:
     await _first_answer(options, m.Leave(), m.Refused)
+    with suppress(OSError):  # the servers will say so when its hours begin
+        (options.folder / LEFT_FILE).touch()
 
 
 async def _first_answer(

@@ -59,6 +59,7 @@ def replace(tagged, tmp_path):
         "Dates of birth: [14/02/2012], [28/11/2016]\nDate of birth\t[13/05/1977]\t[30/06/1975]",
         "He was born on the [24th day of March, 1988]. DOB [10 / 03 / 1993]",
         "She was born on [March the 16th, 1997], and he was born on [4th March '81].",
+        "DOB [12MAR84], born [3Jun1979], under ref [12MAR20241] and [12MAR2024-17].",
         "Quote CRS [4417023], R.C. [88213-4] and sections 5 and 6, [90817263].",
         "Filed [Quillfeather]_lease.pdf under [QUILLFEATHER], for [quillfeather]'s son.",
     ],
@@ -89,6 +90,7 @@ def test_identifiers_go_and_the_words_around_them_stay(replace, marked):
         "Name Date of birth\nx unknown\nAddress Date of hearing\ny 4 May 2021",
         "See 735 ILCS 5/2-619, RCW 59.18.280, N.J.S.A. 46:8-21.1 and NRS 118A.242.",
         "It is in 29 CFR 1910.1200, Fla. Stat. 768.0755 and §§ 1950.5(b), 1942.4 and 17200.",
+        "It was signed on 12Mar2024, served on 03APR2024 and heard on 7May24.",
         "It ran 01/04/2020-31/03/2025 and 3/1/2024\u20132/28/2025, at 1,250.00/month.",
         "On 17 April 2021, at 10:30, she paid $12,500.00 and £25000 for 2019-2020; due 04/17/2022.",
     ],
@@ -101,6 +103,10 @@ def test_a_date_that_answers_a_question_about_a_birth_goes(replace):
     assert "1936" not in replace("What is her date of birth?", "It is 12/03/1936.")
     for question in "When was the deed signed?", "He was born here. When is the appeal due?":
         assert "1936" in replace(question, "It was 12/03/1936.")
+
+
+def test_a_date_of_birth_without_spaces_keeps_nothing_of_itself(replace):
+    assert re.fullmatch(r"DOB \d\d?(?!Mar)[A-Za-z]+(?!1936)\d{4}", replace("DOB 28Mar1936"))
 
 
 def test_a_case_without_a_report_is_the_offices_own(replace):
@@ -204,6 +210,12 @@ def test_a_listed_surname_that_is_seldom_a_name_goes_after_a_title_or_before_a_c
     text = "To be heard on Friday, as the Lord Chief Justice said."
     assert replace(text, listed=listed) == text
     assert "on Friday, " in replace("It came on Friday, Denise says.", listed=listed)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the detector sees no person")
+@pytest.mark.parametrize("name", ["Friday", "Her"])
+def test_a_listed_surname_that_is_seldom_a_name_goes_alone(replace, name):
+    assert name not in replace(f"The deposit is owed to {name}.", listed=[f"Denise {name}"])
 
 
 def test_a_listed_firm_or_council_leaves_the_law_its_words(replace):

@@ -109,7 +109,7 @@ class Page:
         self._quote_mark = quote_mark
         self._lines: list[str] = []
         self._line = ""
-        self._items: dict[Any, Iterator[int]] = defaultdict(count)  # of each list
+        self._numbers: dict[Any, int] = {}  # of each list's next item
         parser = lxml.html.HTMLParser(encoding="utf-8", huge_tree=True)
         root = lxml.etree.fromstring(source.encode(), parser) if source.strip() else None
         if any(error.level_name == "FATAL" for error in parser.error_log):
@@ -146,7 +146,10 @@ class Page:
             self._line = ""
         self._line += "\t" * self._spanned.get(element, 0)
         if tag == "li" and (items := element.getparent()).tag == "ol":
-            self._line = f"{_number(items, next(self._items[items]))}. "
+            due = self._numbers.get(items, _number(items.get("start", ""), 1))
+            number = _number(element.get("value", ""), due)
+            self._line = f"{ordinal(number, items.get('type', '1'))}. "
+            self._numbers[items] = number + 1
         if tag == "input" and element.get("type", "text") == "text":
             self._add(f" {element.get('value', '')} ", look)
         if tag == "input" and element.get("type") in ("checkbox", "radio"):
@@ -205,9 +208,8 @@ def _ends_cell(element: Any) -> bool:
     return last and parent is not None and parent.tag in ("td", "th")
 
 
-def _number(items: Any, before: int) -> str:
-    start, kind = items.get("start", "1"), items.get("type", "1")
-    return ordinal(before + (int(start) if start.isdecimal() else 1), kind)
+def _number(written: str, default: int) -> int:
+    return int(written) if re.fullmatch(r"\d{1,9}", written) else default
 
 
 def _hides(style: dict[str, str]) -> bool:

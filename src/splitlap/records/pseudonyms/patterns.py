@@ -25,11 +25,13 @@ class Span(NamedTuple):
     kind: Kind
 
 
-MONTH = rf"(?:{'|'.join(sorted(words.MONTHS, key=lambda month: (-len(month), month)))})\b\.?"
+MONTHS = "|".join(sorted(words.MONTHS, key=lambda month: (-len(month), month)))
+MONTH = rf"(?:{MONTHS})\b\.?"
 DAY = r"\d{1,2}(?:st|nd|rd|th)?"
 YEAR = r"(?:1[6-9]|20)\d\d"
 DATE = rf"""(?:{YEAR}[-/.]\d\d?[-/.]\d\d?|\d\d?[-/.]\d\d?[-/.](?:{YEAR}|\d\d)
     |\d\d?\ /\ \d\d?\ /\ (?:{YEAR}|\d\d)|{MONTH}\s(?:the\s)?{DAY},?\s(?:{YEAR}|['\u2019]\d\d)
+    |\b\d\d?(?:{MONTHS})(?:{YEAR}|\d\d)(?![/:.-]?\w)
     |{DAY}[\s-]*(?:(?:day\s)?of\s)?{MONTH},?[\s-]*(?:{YEAR}|['\u2019]?\d\d\b))(?!\d)"""
 PART_OF_DATE = rf"(?:{DAY}\s(?:of\s)?{MONTH}|{MONTH}\s(?:{YEAR}|{DAY})|{YEAR})\b"
 BORN = r"born|birth\s?(?:date|day)?|d[./]?o[./]?b"

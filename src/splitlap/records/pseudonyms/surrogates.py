@@ -147,7 +147,8 @@ class Surrogates:
             key = match["month"] or match["number"].lstrip("0")
             return _cased(self._others.setdefault((Kind.BIRTH, key[:4].lower()), drawn), match[0])
 
-        pattern = rf"(?P<month>{patterns.MONTH})|(?P<number>\d+)(?:st|nd|rd|th)?"
+        month = rf"{patterns.MONTH}|(?:{patterns.MONTHS})(?=\d)"
+        pattern = rf"(?P<month>{month})|(?P<number>\d+)(?:st|nd|rd|th)?"
         return re.sub(pattern, part, original, flags=re.IGNORECASE)
 
     def _site(self, kind: Kind) -> str:
