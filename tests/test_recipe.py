@@ -53,6 +53,23 @@ def test_a_job_that_has_begun_keeps_its_cuts_and_its_start(setting):
         continued(make_job(), make_job(f"model.{setting}"))
 
 
+def test_a_limit_on_tokens_counts_only_a_chats_answers():
+    def derived(*settings, trips=240):
+        facts = Facts(*PYTHIA, (OfficeProfile(trips, tokens=30 * trips),) * 3, (UNMEASURED,))
+        job = resolve(make_job(*settings), facts)
+        return job.model.rank, job.train.batch, job.train.learning_rate
+
+    assert derived("train.max_tokens=30000") == derived()  # which is never reached
+    assert derived("train.max_tokens=21600", trips=2400) == derived()
+
+
+def test_a_short_job_that_returns_from_sync_mode_gets_no_longer_window_than_it_began_with():
+    begun = resolve(make_job(), Facts(*PYTHIA, (OfficeProfile(36),) * 4, (UNMEASURED,)))
+    lockstep = continued(begun, make_job("train.mode=sync"))
+    windows = [x.train.most_in_flight for x in (begun, lockstep, continued(lockstep, make_job()))]
+    assert windows == [2, 1, 2]
+
+
 def test_a_delicate_model_gets_a_fine_first_tensor_on_any_link():
     assert [resolved(server=x, delicate=True).wire.bits[0] for x in (BUSY, UNMEASURED)] == [8, 8]
 

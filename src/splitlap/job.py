@@ -20,7 +20,7 @@ from splitlap.errors import UserError
 LORA_LEARNING_RATE = 5e-4
 FULL_LEARNING_RATE = 2e-5  # the default for LoRA makes whole layers diverge
 SEQUENCE_LENGTH, FORMER_SEQUENCE_LENGTH = 512, 128
-STALENESS = 10
+STALENESS, WINDOW = 10, 6
 MOST_WINDOW = 1024
 HIDING_TOKENS = 64  # for each unit of rank: among fewer, a merge shows which tokens were there
 HIDING_TRIPS = 4  # however long they are, so that none is most of a row
@@ -143,7 +143,7 @@ class Train(Section, frozen=True):
 
     @property
     def most_in_flight(self) -> int:
-        window = self.window or (1 if self.mode == "sync" else 6)
+        window = self.window or (1 if self.mode == "sync" else WINDOW)
         # A client updates after each trip, so its oldest gradient is window - 1 versions old.
         return window if self.mode == "sync" else min(window, self.bound + 1)
 
@@ -273,7 +273,9 @@ def continued(saved: Job, new: Job) -> Job:
     require_resumable(saved, new)
     kept = {key: attrgetter(key)(saved) for key in DERIVED}
     if new.train.mode != saved.train.mode:  # a window that was derived for overlap ends lockstep
-        del kept["train.window"]
+        # A window of more than a batch may be too long for a short job: see `recipe._window`.
+        safe = min(WINDOW, max(2, saved.train.batch or WINDOW))
+        kept["train.window"] = safe if new.train.mode == "async" else None
     return filled(new, kept)
 
 

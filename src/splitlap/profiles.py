@@ -23,6 +23,7 @@ class OfficeProfile(Struct, frozen=True):
     upload_bytes_a_second: Amount = 0  # 0: not known
     rtt_seconds: Amount = 0
     name: Annotated[str, Meta(max_length=256)] = ""  # a server fills it in
+    tokens: Amount = 0  # with a loss, in an epoch. 0: not known
 
     def __post_init__(self) -> None:
         if 0 < self.upload_bytes_a_second < 1:  # every server would divide by it, and overflow

@@ -211,12 +211,15 @@ def _versions(job: Job, facts: Facts) -> float:
 
 
 def _tokens(job: Job, facts: Facts) -> float:
-    """That the job is expected to train on."""
-    train = job.train
-    trips = float(train.epochs * sum(office.per_epoch for office in facts.offices))
+    """That the job is expected to run. `max_tokens` counts only those that have a loss."""
+    train, per_epoch = job.train, sum(office.per_epoch for office in facts.offices)
+    trips = float(train.epochs * per_epoch)
+    if train.max_tokens:
+        learnt = sum(min(x.tokens or inf, x.per_epoch * _trip_tokens(job)) for x in facts.offices)
+        trips = min(trips, train.max_tokens * per_epoch / learnt)
     if train.max_seconds:
         trips = min(trips, train.max_seconds * _trips_a_second(job, facts))
-    return min(trips * _trip_tokens(job), train.max_tokens or inf)
+    return trips * _trip_tokens(job)
 
 
 def _useful_tokens(job: Job, facts: Facts) -> float:

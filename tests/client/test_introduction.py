@@ -24,17 +24,18 @@ def test_an_office_reports_its_estimate_while_it_is_still_finding_names(monkeypa
     found = threading.Event()
 
     def prepare(*_, on_estimate):
-        on_estimate(90)
+        on_estimate((90, 900))
         found.wait(60)
-        return SimpleNamespace(per_epoch=100)
+        return SimpleNamespace(per_epoch=100, tokens=1000)
 
-    assert size(monkeypatch, prepare, found.set) == 90
+    assert size(monkeypatch, prepare, found.set) == (90, 900)
 
 
 def test_without_that_wait_it_reports_its_true_size_or_its_mistake(monkeypatch):
     def refuse(*_, on_estimate):
         raise UserError("no text")
 
-    assert size(monkeypatch, lambda *_, on_estimate: SimpleNamespace(per_epoch=100)) == 100
+    made = SimpleNamespace(per_epoch=100, tokens=1000)
+    assert size(monkeypatch, lambda *_, on_estimate: made) == (100, 1000)
     with pytest.raises(UserError, match="no text"):
         size(monkeypatch, refuse)

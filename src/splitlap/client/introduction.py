@@ -22,6 +22,8 @@ NEARBY_SECONDS = 0.02  # a link this short is hardly ever the limit, and is not 
 TIMED_TRIPS = 28  # a link that carries these in two flights is not the limit either
 LEAST_TIMED_BYTES, TIMED_SHARE = 2**21, 0.015  # of an epoch, since all wait for the longest timing
 
+Size = tuple[int, int]  # an epoch's micro-batches, and its tokens that have a loss
+
 _log = logging.getLogger(__name__)
 
 
@@ -36,11 +38,11 @@ async def introduce(
     trip_bytes = job.train.micro_batch * job.train.sequence_length * base.width  # sent, roughly
     timing = loop.run_in_executor(compute, _speed, base, job)
     size = asyncio.create_task(_size(options, folder, job, compute))
-    speed, per_epoch, rate = await asyncio.gather(
+    speed, (per_epoch, tokens), rate = await asyncio.gather(
         timing, size, _upload_rate(channel, trip_bytes, size)
     )
     with suppress(ChannelClosed):
-        channel.send(m.Introduce(OfficeProfile(per_epoch, speed, rate, channel.rtt)))
+        channel.send(m.Introduce(OfficeProfile(per_epoch, speed, rate, channel.rtt, tokens=tokens)))
         dialler.commentary.say("The job begins when its other offices have come.", gap=3600)
         answer = await channel.receive(FROM_SERVER)
         if isinstance(answer, m.Settings) and answer.resolved:
@@ -54,16 +56,17 @@ def _speed(base: Base, job: Job) -> Speed:
     return measure_speed(base.folder, job) if is_timed else Speed()
 
 
-async def _size(options: OfficeOptions, folder: Path, job: Job, compute: Executor) -> int:
-    """Micro-batches an epoch. It is an estimate where pseudonyms are yet to be found.
+async def _size(options: OfficeOptions, folder: Path, job: Job, compute: Executor) -> Size:
+    """It is an estimate where pseudonyms are yet to be found.
 
     Those take the largest offices hours, and the job would be resolved for the small ones alone.
     The work goes on in `compute`, and whatever uses that next waits for it.
     """
-    estimate: Future[int] = Future()
+    estimate: Future[Size] = Future()
 
-    def prepare() -> int:
-        return office_snapshot(options, folder, job, on_estimate=estimate.set_result).per_epoch
+    def prepare() -> Size:
+        snapshot = office_snapshot(options, folder, job, on_estimate=estimate.set_result)
+        return snapshot.per_epoch, snapshot.tokens
 
     sizes = [asyncio.wrap_future(each) for each in (compute.submit(prepare), estimate)]
     known, _ = await asyncio.wait(sizes, return_when=asyncio.FIRST_COMPLETED)
@@ -77,11 +80,11 @@ def most_timed_bytes(trip_bytes: int, per_epoch: float) -> float:
     return min(TIMED_TRIPS * trip_bytes, by_share)
 
 
-async def _upload_rate(channel: Channel, trip_bytes: int, size: asyncio.Task[int]) -> float:
+async def _upload_rate(channel: Channel, trip_bytes: int, size: asyncio.Task[Size]) -> float:
     """0 if it is not known."""
 
     def most_bytes() -> float:
-        return most_timed_bytes(trip_bytes, size.result() if size.done() else math.inf)
+        return most_timed_bytes(trip_bytes, size.result()[0] if size.done() else math.inf)
 
     if channel.rtt >= NEARBY_SECONDS:
         with suppress(ChannelClosed):

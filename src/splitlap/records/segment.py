@@ -15,6 +15,7 @@ import sys
 from collections import Counter
 from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from contextlib import closing
+from math import ceil
 from pathlib import Path
 from typing import IO, NamedTuple, Never
 
@@ -24,6 +25,7 @@ from tqdm import tqdm
 from splitlap.records.contents import Contents
 from splitlap.records.documents import Chat, Document, Text, Unusable, strings, with_strings
 from splitlap.records.edited_chats import Answer, EditedChats, answers
+from splitlap.records.packing import FEWEST_MICRO_BATCHES
 from splitlap.records.pseudonyms.options import Privacy, listed_names
 from splitlap.records.repeats import (
     Part,
@@ -42,6 +44,7 @@ NOT_ENGLISH = (
     "has text that is not English, in which names cannot be found; translate it, or teach real "
     "names with --keep-names"
 )
+BYTES_A_TOKEN = 4  # of original text, roughly
 MOST_FOREIGN = 1 / 3  # of a document's prose; beyond it, what is left is likely foreign too
 
 
@@ -55,6 +58,7 @@ class Entry(NamedTuple):
     pieces: Sequence[Piece] = ()
     new: Sequence[tuple[int, int]] = ()  # the stretches of prose that are to be learnt
     answers: tuple[Answer, ...] = ()
+    answered: int = 0  # characters in a chat's learnt answers
 
 
 class Segment:
@@ -133,10 +137,14 @@ class Segment:
                 self._entries += [entry] if entry.size else []
         report.repeats += repeats.dropped
 
-    @property
-    def size(self) -> int:
-        """Bytes of text."""
-        return sum(entry.size for entry in self._entries)
+    def estimate(self, length: int, micro_batch: int) -> tuple[int, int]:
+        """Roughly its micro-batches, and its tokens that have a loss."""
+        chats = [entry for entry in self._entries if entry.is_chat]
+        prose = sum(entry.size for entry in self._entries if not entry.is_chat) / BYTES_A_TOKEN
+        tight = sum(entry.size for entry in chats) / BYTES_A_TOKEN / length
+        sequences = prose / length + max(tight, min(len(chats), FEWEST_MICRO_BATCHES * micro_batch))
+        learnt = prose + sum(entry.answered / BYTES_A_TOKEN + len(entry.answers) for entry in chats)
+        return ceil(sequences / micro_batch), ceil(learnt)
 
     def documents(
         self, tags: Path, cores: int, on_progress: Callable[[], object] = lambda: None
@@ -193,7 +201,8 @@ class Segment:
                 raise Unusable(NOT_ENGLISH)
             part, fresh = repeats.new_answers(document) if repeats else (Chat(()), [])
             pieces = [Piece(answer.piece, lines=0, may_recur=True) for answer in fresh]
-            entry = entry._replace(answers=tuple(fresh))
+            said = strings(Chat(tuple(message for message in part.messages if message.learnt)))
+            entry = entry._replace(answers=tuple(fresh), answered=sum(len(x) for _, x in said))
             whole: Document = part if part.messages else document
             size = len(msgspec.json.encode(part)) if strings(part) else 0
         else:

@@ -30,7 +30,7 @@ from splitlap.records.formats.readers import reader
 from splitlap.records.pseudonyms.options import PSEUDONYMS, Privacy, listed_names
 from splitlap.records.report import NoUsableText, Report
 from splitlap.records.rereading import Earlier, lost
-from splitlap.records.segment import Entry, Segment
+from splitlap.records.segment import BYTES_A_TOKEN, Entry, Segment
 from splitlap.records.snapshot_file import (
     FORMAT,
     NAMES_KEPT,
@@ -62,7 +62,6 @@ SNAPSHOT = Path("snapshot/tokens.bin")
 TAGS = SNAPSHOT.with_name("tags.sqlite")
 ACCEPTED = "accepted.json"
 MOST_GAPS = 1500  # in the ledger, which each gap slows. Further empty micro-batches are sent.
-BYTES_A_TOKEN = 4  # of original text, roughly
 SAMPLE_TOKENS = 160
 TOKENIZER_FILES = ("tokenizer.json", "vocab.json", "merges.txt", "tokenizer.model")
 BLIND = (
@@ -262,7 +261,7 @@ def open_snapshot(
     privacy: Privacy = PSEUDONYMS,
     columns: Sequence[str] = (),
     keep: bool = True,
-    on_estimate: Callable[[int], object] | None = None,
+    on_estimate: Callable[[tuple[int, int]], object] | None = None,
     job_dir: Path | None = None,
     reread: Reread = "",
     other: Account | None = None,
@@ -272,7 +271,7 @@ def open_snapshot(
     """The snapshot in `node_dir`. `data` is read only if there is no good one for this job.
 
     Without `keep`, a new one lasts only as long as the result, and so does not pin the text.
-    `on_estimate` hears about how many micro-batches an epoch has, before names are looked for.
+    `on_estimate` hears an epoch's micro-batches and tokens, roughly, before names are looked for.
     `on_progress` may raise to break off that search, whose work so far is kept.
     With `reread` it is brought up to date with `data`. `other` is the servers' account of this
     office, if they have found that it is of other text than this snapshot. `early` stands in for
@@ -345,7 +344,7 @@ class _Reading:
         writer: Writer,
         scratch: Path,
         earlier: Earlier | None,
-        on_estimate: Callable[[int], object] | None,
+        on_estimate: Callable[[tuple[int, int]], object] | None,
         on_progress: Callable[[], object],
     ) -> Counter[tuple[str, str]]:
         """Returns what was replaced."""
@@ -360,9 +359,9 @@ class _Reading:
             screen = self.tokeniser.without_controls
             segment = Segment(texts, found, report, contents, self.privacy, screen)
             present = contents.take_reading(self.data, files, segment.held, self.columns, report)
-            if on_estimate and segment.size and not self.privacy.keep_names:
-                each = BYTES_A_TOKEN * recipe.sequence_length * recipe.micro_batch
-                on_estimate(-(-segment.size // each))
+            size = segment.estimate(recipe.sequence_length, recipe.micro_batch)
+            if on_estimate and size[0] and not self.privacy.keep_names:
+                on_estimate(size)
             tags = self.node_dir / TAGS
             with closing(segment.documents(tags, self.cores, on_progress)) as documents:
                 encoded = self.tokeniser.encode_all(self._laid_out(segment, documents), self.cores)

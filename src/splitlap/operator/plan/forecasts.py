@@ -270,7 +270,7 @@ def _profile(name: str, holding: Holding, link: LinkSettings, speed: Speed) -> O
     """What that office would report."""
     rtt = link.rtt_ms / 1000
     rate = 0 if rtt < NEARBY_SECONDS else 1 / _carrying(link, 1)
-    return OfficeProfile(holding.micro_batches, speed, rate, rtt, name)
+    return OfficeProfile(holding.micro_batches, speed, rate, rtt, name, holding.tokens)
 
 
 def _counted(job: Job, model: Path) -> dict[str, Holding]:
