@@ -92,3 +92,21 @@ The simulator and its referee did not change.
 could fail it. They are now 0.12 to 0.5 apart, and every repeated score is checked. The heap's strict xfail is steady: 38 of its 64 seeds
 fail, the same in four runs, and one is enough.
 In `test_moved_etcd.py` most tests gave a real etcd 2 s to answer, which a busy disk can miss. They now give it 60 s.
+
+## The fourth check: from 8a68185 to a06ce34
+
+| Test | Why it changed | Verdict |
+|---|---|---|
+| `test_no_loss_of_scores_frees...` | It demanded that every checkpoint handed over stays, which was the unbounded growth. | Outdated, but too loose: it passed if too many were freed. Three must now remain, and the first and last may not go. A new test covers the oldest, whose protection could be removed with no seed failing. |
+| `test_a_server_listens_beside_an_empty_etcd...` | The renewal has its own task. | Right, and it fails without the renewal. It no longer checked that the text is the same, and does again. |
+| Two tests in `test_machines.py` | A caller must now know the invite. | As strict: the revoked caller knows it, so only the revocation refuses it. |
+| `test_packed_neighbours.py` | Few chats are now packed loosely. | As strict, on the same tight packing. |
+| `test_changes_between_runs.py`, `test_upkeep.py`, `test_format_2_recovered.py`, `test_system_rogues.py` | A stub, a thread and two imports. | As strict. |
+| The former xfails of a negated rare answer, a replaced record and a bare label | Fixed. | As strict or stricter. |
+
+Can the bound on held checkpoints lose a best model? Random histories were run with seven offices, of which two disagree with the rest.
+In 2,500, the best of those that most had chosen was always kept. In 24 of 1,500, the kept ones were at some point worse for most offices than without the bound.
+In the two that were traced, a stop had handed over a checkpoint that only the two had scored, and their own scores freed it, as the manual says.
+
+`test_lost_checkpoints.py` left the leader 5 s for a census and 10 s before a second search, and now no deadline passes.
+`test_reasons.py` compared everything that was logged, and now only its own logger's lines.

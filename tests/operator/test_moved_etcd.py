@@ -251,7 +251,7 @@ def test_a_server_keeps_its_word_on_an_empty_etcd_while_it_asks_for_another(two_
     words, renewed = [], threading.Event()
 
     def hold(key, word, _):
-        words.append((key, msgspec.json.decode(word, type=Ahead).position))
+        words.append((key, word))
         if len(words) == 2:
             renewed.set()
 
@@ -263,5 +263,7 @@ def test_a_server_keeps_its_word_on_an_empty_etcd_while_it_asks_for_another(two_
     monkeypatch.setattr(ServerIdentity, "ask_endpoints", silent_peers)
     with pytest.raises(UserError, match="enough"):
         asyncio.run(node._first_look(server, Path("state")))
-    assert words[:2] == [("ahead/s0", seen.position)] * 2
+    (key, word), again = words[:2]
+    assert again == (key, word)  # only the same text renews a lease
+    assert (key, msgspec.json.decode(word, type=Ahead).position) == ("ahead/s0", seen.position)
     assert not asyncio.run(absentees._answers(server))  # so it listens

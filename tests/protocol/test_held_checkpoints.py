@@ -114,9 +114,10 @@ def test_no_loss_of_scores_frees_a_good_checkpoint_or_crowns_a_worse_one(seed):
         assert min(truth[each] for each in history.to_keep) <= lowest + 1e-9
         if is_most:
             promised -= {x for x in promised if x < number and truth[number] <= truth[x] + 1e-9}
-        if len(held | (still := {each.number for each in history.held})) > 3:
-            # Only for want of room may one go for an earlier one that is no worse.
-            promised -= {x for x in held - still if min(map(truth.get, still)) <= truth[x] + 1e-9}
+        if len(still := {each.number for each in history.held}) >= 3:
+            # For want of room, one may go for another that is no worse. Never the first or last.
+            inner = {x for x in held - still if min(still) < x < number}
+            promised -= {x for x in inner if min(map(truth.get, still)) <= truth[x] + 1e-9}
         assert promised <= history.to_keep
 
 
@@ -130,6 +131,14 @@ def test_stops_hold_no_more_than_three_checkpoints(there):
         history = finish.history
         assert finish.preferred == number and len(history.held) <= 3
         assert {1, number} <= history.to_keep
+
+
+def test_the_oldest_the_best_and_the_latest_never_go_for_want_of_room():
+    """One office prefers checkpoint 3 to each of them."""
+    losses = {1: 5, 2: 4, 3: 2, 4: 3}
+    *held, last = (Candidate(n, scores={"a": Sums(300 * x, 300)}) for n, x in losses.items())
+    history = replace(finished("abc").with_best(held[1]), batches=1, held=tuple(held))
+    assert [each.number for each in history.handing_over(4, last).held] == [1, 2, 3, 4]
 
 
 def test_stops_with_no_step_between_them_hold_no_more_than_three_checkpoints():

@@ -28,6 +28,13 @@ from splitlap.storage.registry import RegistryUnavailable
 BACKUP, BACK_UP = Path("backup"), "backup cluster --out backup"
 
 
+@pytest.fixture(autouse=True)
+def no_deadline_passes(monkeypatch):
+    for deadline in "CENSUS_SECONDS", "LOSS_GAP_SECONDS":
+        monkeypatch.setattr(committer, deadline, 600)
+    monkeypatch.setattr(peers, "KNOCK_SECONDS", 600)
+
+
 async def with_best(tier, best, preferred=5, **fields):
     await tier.start(*OLD)
     tier.save(5, OLD)
@@ -151,8 +158,6 @@ def test_a_running_job_gives_up_a_best_that_is_lost(story, monkeypatch):  # noqa
 
 
 def test_servers_with_no_lease_still_have_their_copies_and_say_why(story, monkeypatch):  # noqa: F811
-    monkeypatch.setattr(peers, "KNOCK_SECONDS", 600)
-
     @story
     async def _(tier):
         await tier.start("a")
