@@ -133,7 +133,7 @@ def office_snapshot(
     model: Path,
     job: Job,
     keep: bool = True,
-    on_estimate: Callable[[int], object] | None = None,
+    on_estimate: Callable[[tuple[int, int]], object] | None = None,
     other: Account | None = None,
 ) -> Snapshot:
     """Pseudonyms follow the office's options alone. `job.local` is the operator's to write."""
