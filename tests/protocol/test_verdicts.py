@@ -326,6 +326,13 @@ def evaluate(leader, number, kept=None, **losses):
         leader.from_shard("server", Scored(), 0)
 
 
+def test_the_curve_goes_on_when_all_its_offices_have_gone():
+    leader = leader_with(scored(scored(History(), 0, 2, a=9), 1, 2, a=6), 1, "ab")
+    evaluate(leader, 2, {0: {"b": 6}}, b=2)
+    evaluate(leader, 3, b=4)
+    assert [each.loss for each in leader.history.points] == pytest.approx([9, 6, 3, 6])
+
+
 def train_up_to(leader, **steps):
     accounts = {x: Account("digest", 9, *[Ranges.below(n)] * 2) for x, n in steps.items()}
     record = leader.measures.record

@@ -1,6 +1,8 @@
 """A checkpoint is given up only when every server is sure that it has no good copy."""
 
 import asyncio
+import shutil
+from functools import partial
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -8,10 +10,12 @@ import msgspec
 import pytest
 from test_upkeep import CLUSTER, ENDED, OLD, story  # noqa: F401
 
+from splitlap.errors import UserError
 from splitlap.job import Train
 from splitlap.lab.simulator.scenario import make_job
-from splitlap.operator.control import kept_checkpoints
+from splitlap.operator.control import kept_checkpoints, load_record
 from splitlap.operator.monitoring.fleet import with_fleet
+from splitlap.operator.recovery import recover
 from splitlap.protocol.evaluation import Candidate, History, Sums
 from splitlap.protocol.ledger import Account, Record
 from splitlap.protocol.ranges import Ranges
@@ -78,6 +82,52 @@ def test_no_copy_of_a_lost_checkpoint_is_removed(story):  # noqa: F811
         await tier.nodes["a"].copies.prune(tier.nodes["a"].watch.record)
         assert await tier.run(BACK_UP) == 0
         assert all(store_of(each, "1").has(best.reference) for each in (BACKUP, Path("a")))
+
+
+async def with_lost_best(tier):
+    """Only the backup has a good copy, and it has been written again since the loss."""
+    best = await with_best(tier, 2)
+    assert await tier.run(BACK_UP) == 0
+    for name, node in tier.nodes.items():
+        tier.damage(name, best)
+        await node.upkeep.scrub()
+    tier.kept.remove(best)
+    tier.save(1, OLD, lost=(best.reference,))
+    await tier.look()
+    assert await tier.run(BACK_UP) == 0
+    return best.reference
+
+
+def put_back(lost):
+    shutil.copytree(*(store_of(x, "1").path(lost) for x in (BACKUP, Path("a"))), dirs_exist_ok=True)
+
+
+def test_a_good_copy_of_a_lost_checkpoint_is_read_if_it_is_named(story):  # noqa: F811
+    @story
+    async def _(tier):
+        lost = await with_lost_best(tier)
+        assert load_record(BACKUP, 2).number == 2
+        with pytest.raises(UserError, match="no good copy of checkpoint 2"):
+            await asyncio.to_thread(load_record, CLUSTER, 2)
+        put_back(lost)
+        assert (await asyncio.to_thread(load_record, CLUSTER, 2)).number == 2
+
+
+@pytest.mark.parametrize("number", [2, 6, None])
+def test_a_recovery_takes_up_a_lost_checkpoint_only_if_it_is_named(story, number):  # noqa: F811
+    @story
+    async def _(tier):
+        lost = await with_lost_best(tier)
+        go_back = partial(asyncio.to_thread, recover, tier.cluster, [BACKUP], number)
+        if number == 2:
+            with pytest.raises(UserError, match="copy checkpoints/00000002"):
+                await go_back()
+        put_back(lost)
+        await tier.nodes["a"].upkeep.scrub()
+        commit = await go_back()
+        is_listed = any(each.reference == lost for each in commit.checkpoints)
+        assert commit.start.number == (number or 6)
+        assert (is_listed, commit.lost) == ((True, ()) if number == 2 else (False, (lost,)))
 
 
 @pytest.mark.parametrize("fields", [{"spared": (3,)}, {"history": History(held=(Candidate(3),))}])

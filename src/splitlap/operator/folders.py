@@ -107,12 +107,24 @@ class Folders:
         return [*self.listed(commit), *chain]
 
     def histories(self, job: str) -> list[Commit]:
-        """As each folder's record has it, the most recent first."""
-        return [replace(x, checkpoints=self.listed(x)) for x, _ in reversed(self._of(job))]
+        """As each folder's record has it, the most recent first. Then any to a lost checkpoint."""
+        told = [replace(x, checkpoints=self.listed(x)) for x, _ in reversed(self._of(job))]
+        return told + [
+            replace(each, checkpoints=(*_before(each, lost), Kept(lost, ())))
+            for each in told
+            for lost in each.lost
+            if each.newest and lost.number < each.newest.number and self._has_lost(lost)
+        ]
+
+    def _has_lost(self, reference: Reference) -> bool:
+        """The servers gave it up, but here is a good copy."""
+        is_lost = any(reference in record.lost for record, _ in self._found)
+        return is_lost and any(store.has(reference) for store in self._stores)
 
     def know_of(self, reference: Reference) -> bool:
         """Whether one has it, or a server's record lists it. A backup's lists what it lacks too."""
-        return any(reference in copies for _, copies in self._found) or any(
+        is_here = any(reference in x for _, x in self._found) or self._has_lost(reference)
+        return is_here or any(
             each.reference == reference
             for record in self._of_servers
             for each in record.checkpoints
@@ -183,6 +195,10 @@ class Folders:
             self._found.append((records.get(job, Commit(job=job)), found))
 
 
+def _before(commit: Commit, later: Reference) -> list[Kept]:
+    return [each for each in commit.checkpoints if each.reference.number < later.number]
+
+
 def _has_missed_a_step_back(record: Commit, commit: Commit) -> bool:
     """An empty record says nothing: the folder has lost its own."""
     return bool(record.generation) and record.recovered_at < commit.recovered_at
@@ -223,6 +239,9 @@ def pick(commit: Commit, choice: Choice, where: Path | str) -> Reference:
             f"no checkpoint of the job in {where} is known to score better than the base model. "
             "`--checkpoint last` gives the newest all the same."
         )
+    lost = {each.number: each for each in commit.lost}  # a backup may have a good copy
+    if number and number in lost.keys() - {each.reference.number for each in commit.checkpoints}:
+        return lost[number]
     return choose(commit.checkpoints, number, where).reference
 
 

@@ -291,6 +291,14 @@ class History(Struct, frozen=True):
         is_unknown = best.speaks_for(voters) and 2 * len(offices) > len(scored.scores)
         return {best.number: offices if is_unknown else offices & set(history.best_lacks)}
 
+    def off_curve(self, scored: Candidate) -> set[str]:
+        """The offices whose scores would make no point, unless they score the base too."""
+        scores = _sane(scored.scores)
+        weights = scored.number, scored.same_as or scored.number
+        if not self.began_untrained or any(each.checkpoint in weights for each in self.points):
+            return set()
+        return set(scores) if self._on_same_text(scores)._on_curve(scores) is None else set()
+
     def with_kept(self, number: int, scores: Scores) -> "History":
         """More scores of the base, or of a checkpoint that is kept."""
         history, more = self._on_same_text(scores), Candidate(number, scores=_sane(scores))

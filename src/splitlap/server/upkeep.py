@@ -96,8 +96,11 @@ class Upkeep:
 
     async def scrub(self) -> None:
         """Reads every copy once, at a pace that leaves the disk to the job."""
-        for commit, kept in list(self._kept()):
-            size = await self._copies[commit.job].check(kept.reference)
+        kept = [(commit.job, each.reference) for commit, each in self._kept()]
+        # The operator may have put a good copy of a lost one back.
+        lost = [(self._watch.commit.job, each) for each in self._watch.commit.lost]
+        for job, reference in kept + lost:
+            size = await self._copies[job].check(reference)
             await asyncio.sleep(size / SCRUB_BYTES_A_SECOND)
 
     async def _keep_pruning(self) -> NoReturn:

@@ -162,6 +162,7 @@ class Commit(Struct, frozen=True, kw_only=True):
         return replace(
             self,
             checkpoints=(*kept,),
+            lost=tuple(x for x in self.lost if all(x != each.reference for each in kept)),
             verdict=verdict,
             next_checkpoint=max(self.next_checkpoint, number + 1),  # it may be another history's
             generation=max(self.generation, kept[-1].reference.generation if kept else 0),

@@ -227,7 +227,11 @@ class Evaluator:
 
     def _scores_kept(self, record: Record, now: float) -> bool:
         """Whether the verdict waits for scores of a kept checkpoint. It asks for them."""
-        for kept, lacking in self.history.lacking(self._gathered(record), self._voters()).items():
+        scored = replace(self._gathered(record), same_as=record.same_as)
+        owed = [*self.history.lacking(scored, self._voters()).items()]
+        if not self._order.last:  # `score_last` has asked for the base
+            owed.append((0, self.history.off_curve(scored)))
+        for kept, lacking in owed:
             lacking = {each for each in lacking if self._kept_tries[kept, each] < MOST_TRIES}
             if here := sorted(lacking & self._present()):
                 self._kept, self._awaited, self._outdated = kept, set(self.servers), set()
