@@ -8,4 +8,4 @@
 
 **Tests.** `test_a_cluster_of_the_first_release_moves_to_its_own_etcd_with_its_roster` and `test_a_recovery_names_the_offices_that_no_roster_has`.
 
-**Cost.** Such a cluster that moves to an empty etcd still has to invite its offices again.
+**Cost.** Such a cluster that moves to an empty etcd still has to invite its offices again. `test_a_cluster_of_the_first_release_keeps_its_offices_on_an_empty_etcd` is expected to fail.

@@ -12,4 +12,4 @@
 
 **Cost.** A disk that reads less than 2 MB/s cannot serve a large checkpoint.
 
-**Left.** By reading, a server that is asked for a base model on a hung disk still keeps the asker waiting.
+**Left.** A request for [the base model](bug-hung-disk-blocks-base-model.md) still waits.

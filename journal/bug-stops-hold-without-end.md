@@ -6,7 +6,7 @@
 
 **Fix.** Beyond three, one is freed if another held one has the same weights, or if its own scorers find another no worse. The oldest, the latest and the best stay.
 
-**Tried.** A hard cap of three. In the seeded test, seed 142 then lost a model at 2.4 and kept none better than 3.0, since nobody could compare them. A full disk loses nothing, so checkpoints that no office can compare are still all held. That takes a reread or other offices before each stop, with most offices never there together.
+**Tried.** A hard cap of three. In the seeded test, seed 142 then lost a model at 2.4 and kept none better than 3.0, since nobody could compare them. A full disk loses nothing, so checkpoints that no office can compare are still all held. That takes a reread or other offices before each stop, with most offices never there together. `test_stops_that_no_office_can_compare_hold_no_more_than_three_checkpoints` is expected to fail.
 
 **Tests.** `test_stops_hold_no_more_than_three_checkpoints` and `test_stops_with_no_step_between_them_hold_no_more_than_three_checkpoints`. The seeded test had demanded that every handed-over checkpoint stays. It now lets one go only beyond three, and only if one is kept that is truly no worse.
 

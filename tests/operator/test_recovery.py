@@ -1229,3 +1229,60 @@ def test_a_restore_does_not_undo_a_stop_that_saved_nothing_new(cluster, monkeypa
         recovered(BACKUP)
     recovered(BACKUP, S0)
     assert look(S0).commit.final.ending == "stopped"
+
+
+@pytest.mark.parametrize("since", ["nothing", "a recovery", "the ending", "a resume"])
+def test_a_recovery_keeps_a_stop_only_if_it_has_yet_to_be_obeyed(cluster, since):
+    kept = write(S0, 1), write(S0, 2)
+    commit(cluster, *kept)
+    control.request_stop(Path("cluster"))
+    if since in ("the ending", "a resume"):
+        commit(cluster, *kept, final=replace(ENDED, ending="stopped"))
+    snapshot = cluster.shared.scan("")
+    if since == "a resume":
+        control.resume(Path("cluster"), JOB)
+    look(S0)
+    for key, entry in snapshot.items():
+        cluster.shared.put(key, entry.value)
+    if since == "a recovery":
+        recovered(S0)
+    recovered(S0, number=1)
+    assert look(S0).stop_requested == (since in ("nothing", "a recovery"))
+
+
+def test_a_prefix_without_an_etcd_is_refused(cluster, capsys):
+    commit(cluster, write(S0, 1)), look(S0)
+    assert main(["recover", "cluster", "--from", "s0", "--etcd-prefix", "new/"]) == 2
+    assert "need --etcd" in capsys.readouterr().err
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the silent one may have them")
+def test_a_recovery_beside_a_silent_server_lists_nothing_that_was_pruned(cluster, monkeypatch):
+    save(cluster, S0, 3)
+    look(S0), shutil.copytree(S0, "old")
+    kept = save(cluster, S0, 4)
+    back_up(monkeypatch, S0)
+    census = {"s0": {copy_name(each.reference) for each in kept}}
+    monkeypatch.setattr(recovery.peers, "census", AsyncMock(return_value=census))
+    lose(cluster)
+    assert set(recovered(BACKUP, Path("old"))) <= set(kept)
+
+
+@pytest.mark.xfail(strict=True, raises=UserError, reason="it does not wait for them")
+def test_a_backup_outwaits_the_servers_restart_after_a_submit(cluster, monkeypatch):
+    commit(cluster, first := write(S0, 1), final=ENDED)
+    next_job(cluster, 2)
+    up = []
+    monkeypatch.setattr(recovery.time, "sleep", lambda _: up.append(S0))
+    monkeypatch.setattr(recovery, "fetch_copy", lambda _, it: Folders(up).files(it))
+    recovery.back_up(Path("cluster"), BACKUP)
+    assert Folders([BACKUP]).files(first.reference)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the old etcd has its roster")
+def test_a_cluster_of_the_first_release_keeps_its_offices_on_an_empty_etcd(cluster):
+    commit(cluster, write(S0, 1))
+    Path("cluster/roster.json").unlink()
+    empty = RegistrySettings(path=str(Path("empty.sqlite").resolve()))
+    recover(moving := Cluster.open(Path("cluster"), empty), [S0])
+    assert moving.roster.read().clients == {"office"}

@@ -1,7 +1,12 @@
 """A server gives out only what has the digest that was asked for."""
 
 import asyncio
+import threading
+from contextlib import suppress
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
+
+import pytest
 
 from splitlap.job import Job, Model
 from splitlap.learning.builtin import write_builtin_model
@@ -9,6 +14,8 @@ from splitlap.learning.model_files import ADAPTER_FILES, adapter_digest, fingerp
 from splitlap.server.supplies import Supplies
 from splitlap.storage.commit import Commit
 from splitlap.storage.jobs import KeptJob
+from splitlap.wire.channel import ChannelClosed
+from splitlap.wire.transfer import Wanted
 
 
 def supplies(folder, job, earlier=()):
@@ -32,3 +39,25 @@ def test_an_earlier_jobs_base_is_sent_from_where_that_job_had_it(tmp_path):
     earlier = KeptJob(Commit(model=fingerprint(base)), Job(Model(str(base))))
     server = supplies(tmp_path / "server", Job(Model("another")), [earlier])
     assert asyncio.run(server._listing(fingerprint(base)))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its reads have no time limit")
+def test_a_server_whose_disk_hangs_does_not_keep_an_office_waiting(tmp_path, monkeypatch):
+    server, mended = supplies(tmp_path, Job(Model("any"))), threading.Event()
+    wanted = AsyncMock(return_value=Wanted("current"))
+    office = SimpleNamespace(peer=SimpleNamespace(role="client"), receive=wanted)
+    monkeypatch.setattr("splitlap.server.supplies.has_digest", lambda *_: not mended.wait())
+
+    async def hangs_up():
+        loop, hours = asyncio.get_running_loop(), iter(range(0, 10**9, 3600))
+        loop.time = lambda: next(hours)  # any limit runs out at once
+        serving = asyncio.create_task(server.serve(office))
+        for _ in range(100):
+            await asyncio.sleep(0)
+        has_ended = serving.done()
+        mended.set()
+        with suppress(ChannelClosed):
+            await serving
+        return has_ended
+
+    assert asyncio.run(hangs_up())

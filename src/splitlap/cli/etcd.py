@@ -6,6 +6,8 @@ from pathlib import Path
 from splitlap.errors import UserError
 from splitlap.storage.registry import RegistrySettings
 
+PREFIX = RegistrySettings().prefix
+
 
 def add_etcd_arguments(parser: argparse.ArgumentParser, description: str) -> None:
     etcd = parser.add_argument_group("etcd", description)
@@ -13,7 +15,7 @@ def add_etcd_arguments(parser: argparse.ArgumentParser, description: str) -> Non
         "--etcd", nargs="+", action="extend", default=[], metavar="URL", help="its members"
     )
     etcd.add_argument(
-        "--etcd-prefix", default="splitlap/", metavar="TEXT", help="where this cluster's keys go"
+        "--etcd-prefix", default=PREFIX, metavar="TEXT", help="where this cluster's keys go"
     )
     etcd.add_argument("--etcd-ca", type=Path, metavar="FILE", help="its authority, in PEM")
     etcd.add_argument("--etcd-cert", type=Path, metavar="FILE", help="a client certificate for it")
@@ -23,8 +25,8 @@ def add_etcd_arguments(parser: argparse.ArgumentParser, description: str) -> Non
 def etcd_settings(arguments: argparse.Namespace) -> RegistrySettings | None:
     files = [arguments.etcd_ca, arguments.etcd_cert, arguments.etcd_key]
     if not arguments.etcd:
-        if any(files):
-            raise UserError("--etcd-ca, --etcd-cert and --etcd-key need --etcd URL too.")
+        if any(files) or arguments.etcd_prefix != PREFIX:
+            raise UserError("--etcd-prefix, --etcd-ca, --etcd-cert and --etcd-key need --etcd URL.")
         return None
     ca, certificate, key = (read_pem(path) if path else None for path in files)
     return RegistrySettings(

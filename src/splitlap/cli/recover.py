@@ -9,7 +9,7 @@ from splitlap.job import job_number
 from splitlap.operator.cluster import Cluster, reaching_registry
 from splitlap.operator.control import cluster_folder
 from splitlap.operator.recovery import recover
-from splitlap.storage.commit import APPROVED_KEY, read_job
+from splitlap.storage.commit import APPROVED_KEY, STOP_KEY, read_job
 from splitlap.storage.jobs import JobRegistry
 
 
@@ -46,6 +46,7 @@ def run(arguments: argparse.Namespace) -> int:
         roster = cluster.roster.read()
         *earlier, _ = commits = cluster.commits()
         held = [each.job for each in commits if _is_held(JobRegistry(cluster.shared, each.job))]
+        is_stopping = JobRegistry(cluster.shared, commit.job).get(STOP_KEY) is not None
     number = commit.start.number if commit.start else 0
     print(
         f"The registry is at checkpoint {number}, with {len(roster.servers)} servers and "
@@ -60,6 +61,8 @@ def run(arguments: argparse.Namespace) -> int:
         print("Invite each server again, and start it with the folder that it had.")
     if commit.final is not None:
         print(f"The job had ended ({commit.final.ending}). `splitlap resume` goes on with it.")
+    elif is_stopping:
+        print("The job has been asked to stop. `splitlap resume` goes on with it.")
     else:
         print("Training goes on once a server that has this checkpoint is up.")
     return 0

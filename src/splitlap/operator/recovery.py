@@ -313,7 +313,10 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
                 _undo_settings(shared, stored, [*others, KeptJob(commit, job)])
                 _undo_dismissals(shared, stored)
             raise UserError("the job has just saved, so its registry works and needs no recovery.")
-        registry.delete(keys.STOP_KEY)
+        if known.final is None and keys.stop_asked_at(registry) > known.resumed_at:
+            keys.ask_to_stop(registry)  # it has yet to be obeyed, and must postdate this commit
+        else:
+            registry.delete(keys.STOP_KEY)
         if not job_before:
             registry.put(keys.JOB_KEY, msgspec.json.encode(job))
         registry.delete(PENDING_JOB_KEY)
