@@ -10,6 +10,6 @@
 
 **Test.** `test_a_server_whose_disk_hangs_on_reads_sends_the_asker_to_another`.
 
-**Cost.** A disk that reads less than 2 MB/s cannot serve a large checkpoint.
+**Cost.** At first [a slow disk](bug-slow-disk-taken-for-hung.md) could serve nothing.
 
 **Left.** A request for [the base model](bug-hung-disk-blocks-base-model.md) still waits.

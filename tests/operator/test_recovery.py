@@ -1286,3 +1286,16 @@ def test_a_cluster_of_the_first_release_keeps_its_offices_on_an_empty_etcd(clust
     empty = RegistrySettings(path=str(Path("empty.sqlite").resolve()))
     recover(moving := Cluster.open(Path("cluster"), empty), [S0])
     assert moving.roster.read().clients == {"office"}
+
+
+@pytest.mark.parametrize("number", [None, 1])
+def test_a_backup_of_an_ended_job_does_not_undo_its_resume(cluster, monkeypatch, number):
+    monkeypatch.setattr("splitlap.server.watch.AHEAD_SECONDS", 600)
+    commit(cluster, kept := write(S0, 1), final=ENDED, endings=1)
+    back_up(monkeypatch, S0)
+    control.resume(Path("cluster"), longer := replace(JOB, train=replace(JOB.train, epochs=3)))
+    commit(cluster, kept, generation=2, endings=1), look(S0)
+    set_back(cluster, {})
+    recovered(BACKUP, number=number)
+    watch = look(S0)
+    assert (watch.commit.final, watch.job.train.epochs) == (None, longer.train.epochs)

@@ -1,20 +1,26 @@
 """`stop` and `resume` against a leader that is just ending the job, and against each other."""
 
 import asyncio
+import shutil
 import time
 from pathlib import Path
 
 import msgspec
 import pytest
 from msgspec.structs import replace
+from peft import LoraConfig, get_peft_model
+from transformers import AutoModelForCausalLM
 
 from splitlap.cli.main import main
+from splitlap.errors import UserError
 from splitlap.job import Clients, Job, Model, with_settings
 from splitlap.learning.base import Base
 from splitlap.learning.builtin import write_builtin_model
 from splitlap.learning.model_files import fingerprint
+from splitlap.learning.start import with_start
 from splitlap.operator import control
 from splitlap.operator.cluster import Cluster, init_cluster
+from splitlap.operator.delivery import keep_start
 from splitlap.profiles import OfficeProfile, Speed
 from splitlap.protocol.ledger import Account, Record
 from splitlap.protocol.ranges import Ranges
@@ -200,3 +206,17 @@ def test_a_setting_that_no_node_could_use_is_not_stored(unbegun, key, wrong, rig
     assert read_job(unbegun) == JOB
     resume(f"{key}={right}")
     assert read_job(unbegun) != JOB
+
+
+@pytest.mark.parametrize("wrong", ["lora_rank=4", "adapter=full", 'lora_targets=["dense"]'])
+def test_a_setting_that_the_starting_adapter_does_not_fit_is_not_stored(unbegun, wrong):
+    base = AutoModelForCausalLM.from_pretrained("base")
+    get_peft_model(base, LoraConfig(r=8, target_modules="all-linear")).save_pretrained("start")
+    job = with_start(replace(JOB, model=Model(str(Path("base").resolve()), start_from="start")))
+    keep_start(CLUSTER, job), shutil.rmtree("start")
+    unbegun.put("job", msgspec.json.encode(job))
+    with pytest.raises(UserError, match=r"model\.start_from"):
+        control.resume(CLUSTER, lambda job: with_settings(job, [f"model.{wrong}"]))
+    assert read_job(unbegun) == job
+    resume("model.lora_rank=8")
+    assert (read_job(unbegun).model.lora_rank, read_job(unbegun).model.start_from) == (8, "start")

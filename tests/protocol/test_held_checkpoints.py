@@ -164,3 +164,15 @@ def test_new_text_joins_the_curve_at_weights_that_are_on_it(again):
     history = finished("a").without("a")
     history = history.with_scores(replace(again, scores={"a": Sums(300 * 5, 300)}), 1)
     assert scored(history, 3, 1, a=10).loss_of(3) == pytest.approx(6)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any of them may be the best")
+def test_stops_that_no_office_can_compare_hold_no_more_than_three_checkpoints():
+    history = finished("abc")
+    for number in range(2, 8):
+        for name in "abc":
+            history = history.without(name)
+        leader = leader_with(history, number, "abc")
+        score_last(leader, {number: at(3, "abc")})
+        history = end(leader).history
+    assert len(history.held) <= 3

@@ -2,11 +2,14 @@
 
 import asyncio
 import gc
+import itertools
+import math
 import socket
 import threading
 import weakref
 from contextlib import asynccontextmanager
 from functools import partial
+from types import SimpleNamespace
 
 import pytest
 import torch
@@ -184,6 +187,28 @@ def test_a_server_whose_disk_hangs_on_reads_sends_the_asker_to_another(there, mo
         uvloop.run(ask())
     finally:
         mended.set()
+
+
+def test_a_slow_disk_is_given_as_long_as_its_last_read_took(there, monkeypatch):
+    """It may have the only copy."""
+    read, clock = there.store.read, itertools.count(step=1000)
+    monkeypatch.setattr(copies_module, "time", SimpleNamespace(monotonic=lambda: next(clock)))
+    monkeypatch.setattr(copies_module, "HUNG_SECONDS", 0)
+    monkeypatch.setattr(copies_module, "SLOWEST_BYTES_A_SECOND", math.inf)
+
+    async def ask():
+        await there.check(REFERENCE)
+        gc.collect()
+        loop = asyncio.get_running_loop()
+
+        def late(reference):
+            asyncio.run_coroutine_threadsafe(asyncio.sleep(0.001), loop).result()
+            return read(reference)
+
+        monkeypatch.setattr(there.store, "read", late)
+        return await there.lend(REFERENCE)
+
+    assert asyncio.run(ask()) == FILES
 
 
 def test_a_holder_repairs_its_damaged_copy(here, there):

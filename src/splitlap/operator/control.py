@@ -30,7 +30,7 @@ from splitlap.protocol.ledger import Record
 from splitlap.protocol.messages import Message
 from splitlap.protocol.status import ClientLoad, ClientStatus, Status
 from splitlap.server import peers
-from splitlap.server.model_check import check_job, mark_checked
+from splitlap.server.model_check import check_new_job, mark_checked
 from splitlap.storage import commit as keys
 from splitlap.storage import profiles
 from splitlap.storage.checkpoints import RECORD_FILE, BadCopy, CheckpointStore, Reference, verify
@@ -260,7 +260,7 @@ def resume(
         cluster.refresh()  # the registry may have been restored from before a revocation
         registry = cluster.registry
         ended = None if registry.current else _ended(cluster)
-        before, after = _change_job(registry, job)
+        before, after = _change_job(registry, job, cluster.folder)
         if keys.stop_asked_at(registry) < asked_at:
             registry.delete(keys.STOP_KEY)
         # A job that still runs is rewritten too, or its leader could end it by what it saw before.
@@ -283,7 +283,9 @@ def _own_commit(registry: JobRegistry) -> tuple[Commit, int]:
     return commit, revision
 
 
-def _change_job(registry: JobRegistry, change: Job | Callable[[Job], Job]) -> tuple[Job, Job]:
+def _change_job(
+    registry: JobRegistry, change: Job | Callable[[Job], Job], cluster: Path
+) -> tuple[Job, Job]:
     """Returns it as it was, and as it is."""
     while True:
         saved, revision = keys.read_job_entry(registry)
@@ -296,7 +298,7 @@ def _change_job(registry: JobRegistry, change: Job | Callable[[Job], Job]) -> tu
         elif job.model.start_from and not job.model.start_digest:
             job = with_start(job)
         if callable(change) and commit.model:
-            _require_usable(saved, job, commit.model, profiles.is_resolved(registry))
+            _require_usable(saved, job, commit.model, profiles.is_resolved(registry), cluster)
         if commit.shape and (job.server, job.wire) != (saved.server, saved.wire):
             from splitlap.server.worker import require_room  # torch, which is slow to import
 
@@ -305,7 +307,7 @@ def _change_job(registry: JobRegistry, change: Job | Callable[[Job], Job]) -> tu
             return saved, job
 
 
-def _require_usable(saved: Job, new: Job, model: str, is_resolved: bool) -> None:
+def _require_usable(saved: Job, new: Job, model: str, is_resolved: bool, cluster: Path) -> None:
     """Every node would exit on such a change. Only one that could needs the base model here."""
 
     def shape(job: Job) -> tuple[object, ...]:
@@ -316,7 +318,10 @@ def _require_usable(saved: Job, new: Job, model: str, is_resolved: bool) -> None
     if revision and revision != saved.model.revision and not is_model(model, base_folder(new)):
         raise UserError(f"model.revision {revision!r} is not this job's base model. Check it.")
     if not is_resolved and shape(new) != shape(saved):
-        check_job(base_folder(new), new)
+        start = new.model.start_digest
+        if start and (kept := cluster / FILES_FOLDER / start).is_dir():  # the user's may be gone
+            new = replace(new, model=replace(new.model, start_from=str(kept)))
+        check_new_job(new, base_folder(new))
 
 
 def _await_stop(registry: Registry) -> None:

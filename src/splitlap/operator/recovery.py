@@ -286,7 +286,9 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
         used += [(each.number + 1, each.generation) for each in seen]
         used += [current.position[2:4]] * (current.job == known.job)
         newest = start.reference if start else None
-        ended = known.final and known.final.ending != "failed" and newest == known.newest
+        if any(each.position[1:] > known.position[1:] for each in ahead):
+            based = based.resumed(time.time())  # nothing else takes a job past its ending
+        ended = based.final and based.final.ending != "failed" and newest == known.newest
         commit = replace(
             based,
             next_checkpoint=max(number for number, _ in used),

@@ -80,6 +80,7 @@ class Copies:
         self._to_keep: Reference | None = None
         self._damaged: set[str] = set()
         self._most_remembered = REMEMBERED
+        self._read_seconds = 0.0  # of the last good read, even if nobody waited for it
         self.download_seconds = 0.0  # of the last one
 
     def of_earlier_job(self, store: CheckpointStore) -> "Copies":
@@ -110,12 +111,13 @@ class Copies:
         async def load() -> Files | None:
             if files := (await self._recall(reference)).files:
                 return files
+            patience = HUNG_SECONDS + 2 * self._read_seconds  # a slow disk may have the only copy
             with suppress(TimeoutError):
-                async with asyncio.timeout(HUNG_SECONDS):
+                async with asyncio.timeout(patience):
                     size = await asyncio.wrap_future(
                         self._lenders.submit(self.store.size, reference)
                     )
-                async with asyncio.timeout(HUNG_SECONDS + size / SLOWEST_BYTES_A_SECOND):
+                async with asyncio.timeout(patience + size / SLOWEST_BYTES_A_SECOND):
                     return await self._read(reference, self._lenders)
             raise ChannelClosed("this server's disk does not answer")
 
@@ -236,7 +238,7 @@ class Copies:
 
     async def _read(self, reference: Reference, threads: Executor | None = None) -> Files | None:
         def read() -> dict[str, bytes] | None:
-            name = copy_name(reference)
+            name, began = copy_name(reference), time.monotonic()
             is_there = name in self.store.names()
             try:
                 files = self.store.read(reference)
@@ -245,6 +247,7 @@ class Copies:
                     self._damaged.add(name)
                 return None
             self._damaged.discard(name)
+            self._read_seconds = time.monotonic() - began
             return files
 
         files = await asyncio.wrap_future((threads or self._readers).submit(read))

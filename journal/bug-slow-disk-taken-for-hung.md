@@ -1,0 +1,13 @@
+# A slow disk with the only copy could never give it
+
+**Found by** the independent retest of the fix for hung disks, which caused it. Each read took 25 s. The job waited for ever, and `export`, `backup` and `fetch` always failed.
+
+**Cause.** Every try had the same limit, and the read that ended after it counted for nothing.
+
+**Fix.** The limit grows by twice the time of the last good read, also of one that nobody waited for. A server reads its copies all the time, so it soon knows. A hung disk ends no read, and keeps its short limit.
+
+**Rejected.** Doubling the limit at each try, since a hung disk would then hold up each command longer than the last.
+
+**Test.** `test_a_slow_disk_is_given_as_long_as_its_last_read_took`.
+
+**Cost.** A command can fail once if the disk has only just turned slow, or the server has just started.
