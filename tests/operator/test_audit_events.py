@@ -143,6 +143,15 @@ def test_work_that_a_rollback_undid_may_be_done_again():
     assert "8 accepted = 5 applied + 1 replayed + 1 stale + 1 lost with" in report.describe()
 
 
+def test_a_job_that_was_taken_back_to_its_start_is_not_blamed_for_its_later_epochs():
+    """No checkpoint is left to say how long an epoch is."""
+    story = Story()
+    story.logs["office"][-1:-1] = [line("discard", 2, seqs=[3, 4]), update(2, 3)]
+    report = audit_events(story.logs, JOB, gone_back_to=[0])
+    assert report.violations == []
+    assert any("halves of the steps of office" in each for each in report.unchecked)
+
+
 def test_a_leader_may_die_between_its_commit_and_the_line():
     story = Story()
     story.remove("server-0", "commit", 1)

@@ -98,6 +98,9 @@ class History:
         clients |= {c for each in self.checkpoints.values() for c in each.merged or ()}
         for client in sorted(clients | self.evidence.per_epoch.keys()):
             self._replay(client, lives[client])
+        if self.checkpoints and (unsized := clients - self.evidence.per_epoch.keys()):
+            names = listed(unsized)
+            self.report.pass_over(f"The halves of the steps of {names}: no checkpoint has them.")
         if self._unseen:
             names = listed(self._unseen)
             self.report.pass_over(f"Some of the own updates of {names}: no log has them.")
@@ -238,7 +241,8 @@ class History:
     # One client's ledger.
 
     def _replay(self, client: str, lives: list[Life]) -> None:
-        ledgers = {0: Ledger()}
+        # A trip's number depends on an epoch's length, which only a kept checkpoint has.
+        ledgers = {0: Ledger(server_exact=client in self.evidence.per_epoch)}
         for chain in self.chains.values():
             ledger = UNKNOWN if chain.start is None else ledgers.get(chain.start, UNKNOWN)
             applied = self.evidence.generations[chain.number].applied.get(client, Applied())

@@ -199,7 +199,8 @@ class LogReader:
         if life.checkpoint is not None and life.generation != event["generation"]:
             self._lacks("saved", f"entered generation {event['generation']} without resuming")
             self._end_life(event["generation"], None)
-        if seq in self._held:
+        is_readable = event["client"] in self.evidence.per_epoch  # or no discard can be matched
+        if seq in self._held and (is_readable or not event["epoch"]):
             trip = _trip(event["client"], event["epoch"], event["index"])
             self.report.violate("once", f"{self.node} applied {trip} to its block twice.")
         if seq in self._withdrawn:
