@@ -8,7 +8,8 @@ from unittest.mock import Mock
 
 import msgspec
 import pytest
-from test_upkeep import CLUSTER, ENDED, OLD, story  # noqa: F401
+from msgspec.structs import replace
+from test_upkeep import CLUSTER, ENDED, JOB, OLD, story  # noqa: F401
 
 from splitlap.errors import UserError
 from splitlap.job import Train
@@ -24,8 +25,9 @@ from splitlap.server.committer import Committer
 from splitlap.server.peers import Begin
 from splitlap.server.poller import first_of
 from splitlap.server.upkeep import find_lost
-from splitlap.storage.commit import ALIVE_LEASES, JOB_KEY, Verdict, read_commit
+from splitlap.storage.commit import ALIVE_LEASES, JOB_KEY, Commit, Verdict, read_commit
 from splitlap.storage.contents import WEIGHTS_FILE
+from splitlap.storage.jobs import add_job, move_on
 from splitlap.storage.ownership import store_of
 from splitlap.storage.registry import RegistryUnavailable
 
@@ -128,6 +130,29 @@ def test_a_recovery_takes_up_a_lost_checkpoint_only_if_it_is_named(story, number
         is_listed = any(each.reference == lost for each in commit.checkpoints)
         assert commit.start.number == (number or 6)
         assert (is_listed, commit.lost) == ((True, ()) if number == 2 else (False, (lost,)))
+
+
+@pytest.mark.parametrize("is_earlier", [False, True])
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_a_recovery_shows_no_figures_of_a_model_that_it_lacks(story, is_lost, is_earlier):  # noqa: F811
+    @story
+    async def _(tier):
+        best, shared = await with_best(tier, 2, preferred=2), tier.cluster.shared
+        final = replace(ENDED, loss_after=3.0, notice="Checkpoint 2 is handed over.")
+        tier.commit(verdict=read_commit(shared)[0].verdict, final=final)
+        for name in OLD * is_lost:
+            tier.damage(name, best)
+        assert await tier.run(BACK_UP) == 0
+        tier.stop(*OLD)
+        if is_earlier:
+            ended, revision = read_commit(shared)
+            move_on(shared, ended, revision, Commit(job=add_job(shared, ended, JOB).job))
+        await asyncio.to_thread(recover, tier.cluster, [BACKUP], 5)
+        commit = tier.cluster.commits()[0]
+        assert (commit.preferred, commit.final.ending, commit.final.loss_after) == (
+            (None, "complete", None) if is_lost else (best.reference, "complete", 3.0)
+        )
+        assert ("handed over" in commit.final.notice) != is_lost
 
 
 @pytest.mark.parametrize("fields", [{"spared": (3,)}, {"history": History(held=(Candidate(3),))}])

@@ -52,6 +52,7 @@ INCOMING = (
 )
 PENDING_JOB_KEY = "pending-job"  # what a recovery that is cut short was about to store
 TAKEN_BACK = "A recovery took it back, and it shows no figures until it is resumed."
+MODEL_LEFT_OUT = "A recovery lacked the job's model, so it shows no figures until it is resumed."
 FORGOTTEN = (
     "The job has trained with %s, which no copy of the roster lists. Invite them again before it "
     "goes on, or it ends without the rest of their text."
@@ -294,7 +295,7 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
             next_checkpoint=max(number for number, _ in used),
             generation=max(generation for _, generation in used),
             running=not ended,
-            final=known.final if ended else None,
+            final=_final(known, based) if ended else None,
             resumed_at=time.time(),
         )
         cluster.require_own_registry(claim=True)  # the first write
@@ -326,6 +327,14 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
     for name in sorted({name for name, _ in reached} - {known.job, *ended_at}, key=job_number):
         _log.warning("A server had gone on to job %d, which is given up.", job_number(name))
     return commit
+
+
+def _final(before: Commit, now: Commit) -> Status | None:
+    """An ending's figures and notice are of the model that it handed over."""
+    if (final := before.final) is None or now.preferred == before.preferred:
+        return final
+    last = now.newest.number if now.newest else 0
+    return Status(mode=final.mode, ending=final.ending, checkpoint=last, notice=MODEL_LEFT_OUT)
 
 
 def _name_forgotten_offices(cluster: Cluster, files: Mapping[str, bytes]) -> None:
@@ -512,6 +521,8 @@ def _go_back(
             mode, last = each.job.train.mode, now.gone_back_to[-1]
             final = Status(mode=mode, ending="stopped", checkpoint=last, notice=TAKEN_BACK)
             now = replace(now, final=final, resumed_at=at)
+        elif (kept := _final(each.commit, now)) != now.final:
+            now = replace(now, final=kept, resumed_at=at)
         return replace(each, commit=now)
 
     others = [*map(earlier, others)]
