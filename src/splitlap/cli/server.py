@@ -36,7 +36,7 @@ def run(arguments: argparse.Namespace) -> int:
     try:
         run_node(run_server(options))
     except JobChanged:
-        _start_again(arguments.words, "The cluster has moved to another job.")
+        _start_again(arguments.words, "The cluster has moved to another job, or taken one back.")
     except PassHung as error:
         _start_again(arguments.words, f"Starting again, since {error}. Check this machine.")
     return 0

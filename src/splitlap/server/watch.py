@@ -37,6 +37,7 @@ from splitlap.storage.commit import (
 from splitlap.storage.files import encode_sealed, write_file
 from splitlap.storage.jobs import JobRegistry, KeptJob, job_folder, lacking_work, other_jobs
 from splitlap.storage.ownership import require_known, require_unused, server_strays, strays_left
+from splitlap.storage.profiles import is_resolved
 from splitlap.storage.registry import RegistryUnavailable
 from splitlap.storage.registry_copy import (
     REGISTRY_FILE,
@@ -62,7 +63,7 @@ NOTICE_GAP_SECONDS = 15.0
 
 
 class JobChanged(Exception):
-    """The cluster has moved to another job. A server's process serves only one."""
+    """The cluster has moved to another job, or taken this one back. A process serves only one."""
 
 
 class Witness:
@@ -101,7 +102,8 @@ class Witness:
         if copy is None:
             require_known(folder, commit)
         self.registry, self._turn = JobRegistry(server.registry, commit.job), commit.turn
-        self._resumed_at = commit.resumed_at
+        self._resumed_at, self._recovered_at = commit.resumed_at, commit.recovered_at
+        self._was_resolved = False
         with _unless_lost():
             self.other_jobs = other_jobs(server.registry, self.registry.job)
 
@@ -117,9 +119,16 @@ class Witness:
             return read_job(self.registry)
 
     def read_commit(self) -> tuple[Commit, int]:
-        asked_at = time.monotonic()
+        asked_at, was_resolved = time.monotonic(), self._was_resolved
         commit, revision = self._read_any_commit()
         if (commit.job, commit.turn) != (self.registry.job, self._turn):  # away and back counts too
+            raise JobChanged
+        # The layers are loaded for settings that were derived, and may now be derived again.
+        if commit.recovered_at != self._recovered_at:
+            raise JobChanged
+        if commit.has_begun or is_resolved(self.registry):
+            self._was_resolved = True
+        elif was_resolved:
             raise JobChanged
         if commit.resumed_at != self._resumed_at:  # `recover` may have mended an earlier job too
             now = other_jobs(self._server.registry, commit.job)
