@@ -220,3 +220,19 @@ def test_a_setting_that_the_starting_adapter_does_not_fit_is_not_stored(unbegun,
     assert read_job(unbegun) == job
     resume("model.lora_rank=8")
     assert (read_job(unbegun).model.lora_rank, read_job(unbegun).model.start_from) == (8, "start")
+
+
+@pytest.mark.parametrize("command", ["init", "submit"])
+def test_settings_are_checked_with_the_folder_that_the_job_was_given(unbegun, monkeypatch, command):
+    def no_hub(_):
+        raise UserError("the hub does not have it")
+
+    monkeypatch.setattr(control, "base_folder", no_hub)
+    Path("job.toml").write_text('[model]\nname = "our/own"\n[train]\nsequence_length = 32\n')
+    control.request_stop(CLUSTER)
+    folder = "new" if command == "init" else "cluster"
+    words = ["job.toml", "--out", folder] if command == "init" else [folder, "job.toml"]
+    assert main([command, *words, "--model", "base"]) == 0
+    assert main(["resume", folder, "--set", "train.sequence_length=100000"]) == 2
+    assert main(["resume", folder, "--set", "server.memory_mib=77"]) == 0
+    assert control.current_job(Path(folder)).server.memory_mib == 77

@@ -10,7 +10,7 @@ from splitlap.cli.main import import_quickly
 from splitlap.job import load_job
 from splitlap.learning.model_files import fingerprint
 from splitlap.operator.cluster import init_cluster, make_cluster_folder, reaching_registry
-from splitlap.operator.delivery import keep_start
+from splitlap.operator.delivery import keep_start, note_given
 from splitlap.server.model_check import check_new_job
 from splitlap.storage.commit import JOB_KEY
 from splitlap.storage.registry import RegistrySettings, open_registry
@@ -39,7 +39,10 @@ def run(arguments: argparse.Namespace) -> int:
     import_quickly("splitlap.learning.model")
     job, base = check_new_job(job, arguments.model)
     keep_start(arguments.out, job)
-    init_cluster(arguments.out, job, registry, fingerprint(base))
+    model = fingerprint(base)
+    if arguments.model:
+        note_given(arguments.out, model, base)
+    init_cluster(arguments.out, job, registry, model)
     folder = shlex.quote(str(arguments.out))
     print(f"Made {folder}. It holds the cluster's root key: keep it private, and back it up.")
     if not arguments.etcd:

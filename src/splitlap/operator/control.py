@@ -22,7 +22,7 @@ from splitlap.job import Job, continued, job_number
 from splitlap.learning.model_files import base_folder, fingerprint, has_digest, is_model, relocated
 from splitlap.learning.start import with_start
 from splitlap.operator.cluster import CLUSTER_FILE, Cluster, reaching_registry
-from splitlap.operator.delivery import deliver, deliver_wanted, keep_start
+from splitlap.operator.delivery import deliver, deliver_wanted, given_folder, keep_start, note_given
 from splitlap.operator.folders import Choice, Folders, is_server_folder, listed, pick
 from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.leader.overview import overview
@@ -208,6 +208,8 @@ def submit(folder: Path, job: Job, base: Path, given: bool = False) -> int:
     model = fingerprint(base)
     with open_cluster(folder) as cluster:
         keep_start(cluster.folder, job)
+        if given:
+            note_given(cluster.folder, model, base)
         if start := job.model.start_digest:
             deliver(cluster, start, cluster.folder / FILES_FOLDER / start)
         if given or Path(job.model.name).is_absolute():
@@ -321,7 +323,7 @@ def _require_usable(saved: Job, new: Job, model: str, is_resolved: bool, cluster
         start = new.model.start_digest
         if start and (kept := cluster / FILES_FOLDER / start).is_dir():  # the user's may be gone
             new = replace(new, model=replace(new.model, start_from=str(kept)))
-        check_new_job(new, base_folder(new))
+        check_new_job(new, given_folder(cluster, model) or base_folder(new))
 
 
 def _await_stop(registry: Registry) -> None:

@@ -1,6 +1,7 @@
 """Sends the servers what only the operator has: a starting adapter, or a base model's folder."""
 
 import asyncio
+import os
 from contextlib import closing, suppress
 from pathlib import Path
 
@@ -10,7 +11,7 @@ from splitlap.learning.model_files import ADAPTER_FILES, has_digest, resolve_mod
 from splitlap.operator.cluster import Cluster, writing
 from splitlap.server.peers import SILENCE_SECONDS
 from splitlap.storage.commit import WANTS_LEASES, read_job
-from splitlap.storage.files import copy_files
+from splitlap.storage.files import copy_files, write_file
 from splitlap.wire import transfer as t
 from splitlap.wire.channel import ChannelClosed
 from splitlap.wire.connect import dial
@@ -24,6 +25,24 @@ def keep_start(cluster: Path, job: Job) -> None:
             copy_files(ADAPTER_FILES, Path(job.model.start_from), kept)
         if not has_digest(kept.name, kept):
             raise UserError(f"{job.model.start_from} changed while it was read. Run this again.")
+
+
+def note_given(cluster: Path, model: str, folder: Path) -> None:
+    """Where `--model` had the base model with that fingerprint, for commands that lack it."""
+    with writing(note := _note(cluster, model)):
+        write_file(note, os.fsencode(folder))
+
+
+def given_folder(cluster: Path, model: str) -> Path | None:
+    """Unless it has changed or gone."""
+    with suppress(OSError):
+        folder = Path(os.fsdecode(_note(cluster, model).read_bytes()))
+        return folder if has_digest(model, folder) else None
+    return None
+
+
+def _note(cluster: Path, model: str) -> Path:
+    return cluster / t.FILES_FOLDER / f"{model}.path"
 
 
 def deliver(cluster: Cluster, key: str, folder: Path, path: str = "") -> None:
