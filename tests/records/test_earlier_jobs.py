@@ -1,6 +1,7 @@
 """A job that goes on from an earlier one's model scores no text that the earlier one taught."""
 
 import json
+from itertools import cycle
 
 import pytest
 from test_snapshot import TOKENIZER, held_out, model  # noqa: F401
@@ -9,6 +10,7 @@ from splitlap.job import Job, Model, Train
 from splitlap.records.earlier_jobs import inherit, leave_taught_unscored
 from splitlap.records.pseudonyms.options import KEEP_NAMES
 from splitlap.records.snapshot import open_snapshot
+from splitlap.records.tokenising import Tokeniser
 from splitlap.storage.jobs import job_folder
 
 JOB = Job(Model("unused"), train=Train(sequence_length=256))
@@ -31,7 +33,7 @@ def take(tmp_path, model):  # noqa: F811
         own = job_folder(tmp_path / node, job)
         text = open_snapshot(data, tmp_path / node, model, JOB, 1, privacy=KEEP_NAMES, job_dir=own)
         text.note_accepted(own)
-        return text, (tmp_path / node, own)
+        return text, (tmp_path / node, own, Tokeniser(model))
 
     return take
 
@@ -55,6 +57,68 @@ def test_only_what_it_did_not_teach_is_scored(take, tmp_path, first, second, nod
     leave_taught_unscored(snapshot, *folders)
     assert before != scored(snapshot) == before & unseen != set()
     assert (snapshot.rows == rows).all()
+
+
+def later(take, first, second):
+    """The numbers that the first job did not teach, and those that the second scores."""
+    unseen = scored(take(first)[0])
+    snapshot, folders = take(second, job="2-abcdef")
+    held = scored(snapshot)
+    leave_taught_unscored(snapshot, *folders)
+    return unseen, held, scored(snapshot)
+
+
+def notes(*paragraphs):
+    lines = ([each.format(n, n + 200) for each in paragraphs] for n in range(200))
+    return [{"text": "\n\n".join(each)} for each in lines]
+
+
+def talks(system, *exchanges):
+    def one(n):
+        said = [each.format(n, n + 200) for pair in exchanges for each in pair]
+        turns = [("system", system.format(n)), *zip(cycle(["user", "assistant"]), said)]
+        return {"messages": [{"role": x, "content": y} for x, y in turns]}
+
+    return [one(n) for n in range(200)]
+
+
+FIRST, ADDED = LINE + ".", LINE.format("{1}") + "."
+ASKED = "Which is {}?", "<{}>"
+
+
+@pytest.mark.parametrize(
+    ("first", "second"),
+    [
+        (notes(FIRST), notes(FIRST, ADDED)),
+        (notes(FIRST), notes(ADDED, FIRST)),
+        (talks("Help.", ASKED), talks("Help.", ASKED, ("And?", "<{1}>"))),
+    ],
+)
+def test_what_was_added_to_a_taught_document_is_still_scored(take, first, second):
+    unseen, held, left = later(take, first, second)
+    assert held != left == held & (unseen | set(range(200, 400))) != set()
+
+
+@pytest.mark.parametrize(
+    ("first", "second"),
+    [
+        (notes(FIRST, ADDED), notes(FIRST, ADDED.replace("Friday", "Monday"))),
+        (talks("It is 2026.", ASKED), talks("It is 2027.", ASKED)),
+    ],
+)
+def test_a_small_edit_does_not_make_taught_text_new(take, first, second):
+    unseen, held, left = later(take, first, second)
+    assert held != left == held & unseen
+
+
+def test_a_common_exchange_does_not_make_new_chats_taught(take):
+    stock = "Is it due?", "<7>"
+    assert later(take, talks("Old case {}.", stock), talks("New case {}.", stock))[2] == {7}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an edit may be nearly the old text")
+def test_an_office_that_has_edited_every_document_has_something_to_score(take):
+    assert len(later(take, notes(FIRST, ADDED), notes(FIRST, ADDED + " So it was."))[2]) > 8
 
 
 def test_unchanged_text_is_scored_as_before(take):

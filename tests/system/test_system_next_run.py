@@ -1,10 +1,12 @@
 """What one local run leaves for the next."""
 
 import json
+from pathlib import Path
 
 import pytest
 
 from splitlap.errors import UserError
+from splitlap.records.snapshot import Snapshot
 
 
 def test_a_run_whose_text_fails_its_check_can_take_the_cure_that_it_names(lab):
@@ -22,10 +24,14 @@ def test_a_run_scores_nothing_that_its_starting_model_was_taught(lab):
     lines = [f"The tenant of flat {n} wrote to say that the rent will be paid." for n in range(4)]
     for number, line in enumerate(lines):
         (notes / f"{number}.txt").write_text(line)
-    assert lab.complete(lab.job("local.servers=1")).loss_before
+    assert lab.complete(job := lab.job("local.servers=1")).loss_before
+    sequences = Snapshot.load(lab.out / "nodes/north").sequences(Path(job.model.name))
+    taught = "".join(each.learnt for each in sequences if not each.held_out)
+    lines = [line for number, line in enumerate(lines) if f"flat {number}" in taught]
     (notes / "0.txt").write_text("\n\n".join(lines[:2]))
     (notes / "1.txt").write_text("\n\n".join(lines[2:]))
     for name in "2.txt", "3.txt":
         (notes / name).unlink()
     start, lab.out = lab.out / "model", lab.folder / "next"
-    assert lab.complete(lab.job("local.servers=1", f"model.start_from={start}")).loss_before is None
+    summary = lab.complete(lab.job("local.servers=1", f"model.start_from={start}"))
+    assert summary.loss_before is None and "unchecked" in summary.notice

@@ -27,7 +27,7 @@ from splitlap.errors import UserError
 from splitlap.protocol.ledger import MOST_REREADS, Account, all_numbers, place
 from splitlap.protocol.ranges import Ranges
 from splitlap.records.contents import Contents, Source
-from splitlap.records.packing import OWNER, Owned
+from splitlap.records.packing import OWNER, Indices, Owned
 from splitlap.records.report import Report
 from splitlap.records.snapshot_file import NAMES_KEPT, Manifest, Part, Recipe, Writer
 from splitlap.records.tokenising import NO_LOSS, Tokeniser, Tokens
@@ -101,23 +101,29 @@ class Earlier:
     def _withdraw(
         self, source: Source, tokens: Tokens, present: Container[bytes], tokeniser: Tokeniser
     ) -> NDArray[np.bool_]:
-        """Which of its tokens go. Pieces are found by line breaks, which pseudonyms keep."""
+        """Which of its tokens go."""
         stays = np.array(
             [any(each in present for each in piece.digests) for piece in source.pieces], bool
         )
         if stays.all():
             return np.zeros(len(tokens), bool)
-        ends, gone = np.cumsum([piece.lines for piece in source.pieces]), np.ones(len(tokens), bool)
-        if stays.any() and not source.is_chat:
-            count = cache(lambda token: tokeniser.decode([token]).count("\n"))
-            breaks = np.array([count(t) if t < NO_LOSS else 0 for t in tokens.tolist()], int)
-            if breaks.sum() == ends[-1]:
-                piece = np.searchsorted(ends[:-1], np.cumsum(breaks) - breaks, "right")
-                gone = ~stays[piece] & (tokens != tokeniser.end_of_text)
+        gone, is_partial = np.ones(len(tokens), bool), stays.any() and not source.is_chat
+        if is_partial and (piece := pieces_of_prose(source, tokens, tokeniser)) is not None:
+            gone = ~stays[piece] & (tokens != tokeniser.end_of_text)
         stays &= not gone.all()
         self.contents.withdrawn.update(*(each.digests for each in compress(source.pieces, ~stays)))
         source.pieces = list(compress(source.pieces, stays))
         return gone
+
+
+def pieces_of_prose(source: Source, tokens: Tokens, tokeniser: Tokeniser) -> Indices | None:
+    """Each token's, if that can be told. They are found by line breaks, which pseudonyms keep."""
+    ends = np.cumsum([piece.lines for piece in source.pieces])
+    count = cache(lambda token: tokeniser.decode([token]).count("\n"))
+    breaks = np.array([count(t) if t < NO_LOSS else 0 for t in tokens.tolist()], int)
+    if breaks.sum() != ends[-1]:
+        return None
+    return np.searchsorted(ends[:-1], np.cumsum(breaks) - breaks, "right")
 
 
 def _without(row: Owned, columns: list[int], tokeniser: Tokeniser) -> Owned:

@@ -178,6 +178,12 @@ def _shortfall(leader: Leader) -> str:
         if 2 * len(history.latest) > len(leader.measures.roster):
             scorers = "too few offices could compare it with the best"
         return f"The last checkpoint is unchecked ({scorers}). `resume` asks again."
+    job = leader.job
+    if last and job.model.start_from and job.train.scored_batches and not history.points:
+        return (
+            "The model is unchecked: no office scored text that is new to the starting model. "
+            "Use `evaluate` on new files before you use it."
+        )
     return ""
 
 
