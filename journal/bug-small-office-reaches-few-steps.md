@@ -45,7 +45,8 @@ Filling each version by its text gained 1.05, and would have changed the leader'
 | Three offices of prose | 0.100 | 0.101 | 169 | 33 to 33 |
 | Those, and four with 60 pairs of one answer each | 0.104; three answers at 0% | 0.117; the worst at 99% | 181 to 397 | 46 to 58 |
 
-**Cost.** Padding is sent and computed like text. An office with few chats has up to 63 micro-batches where it had as few as one, so a job of only such offices takes many times as long.
+**Cost.** Padding is sent and computed like text. An office with few chats has up to 63 micro-batches where it had as few as one, so a job of only such offices takes many times as long, or [learns less in a set time](bug-timed-job-of-few-chats-learns-less.md).
+An office with few chats cannot make again a snapshot that was packed tightly, so it must keep its state folder until that job ends. No release is affected beyond what the changelog says of 0.1.0.
 A checkpoint's waiting merge has a new `waiting_padding`, and the servers' protocol a new number.
 
 **Not covered.** A rare answer within a large office's chats is spread by chance alone. An office of more than 32 full micro-batches is packed as before, however long the job.
