@@ -24,7 +24,8 @@ def test_a_run_scores_nothing_that_its_starting_model_was_taught(lab):
     lines = [f"The tenant of flat {n} wrote to say that the rent will be paid." for n in range(4)]
     for number, line in enumerate(lines):
         (notes / f"{number}.txt").write_text(line)
-    assert lab.complete(job := lab.job("local.servers=1")).loss_before
+    job = lab.job("local.servers=1")
+    assert lab.complete(job).loss_before
     sequences = Snapshot.load(lab.out / "nodes/north").sequences(Path(job.model.name))
     taught = "".join(each.learnt for each in sequences if not each.held_out)
     lines = [line for number, line in enumerate(lines) if f"flat {number}" in taught]
