@@ -8,4 +8,4 @@
 
 **Test.** `test_a_backup_of_an_ended_job_does_not_undo_its_resume`.
 
-**Left.** By reading, a resume that no generation has followed is lost with the registry, settings and all, unless a server's folder is given. `recover` then says that the job had ended.
+**Left.** A resume that no generation has followed is lost with the registry, settings and all, unless a server's folder is given. `recover` then says that the job had ended. `test_a_restore_keeps_a_resume_that_no_generation_has_followed` is expected to fail.

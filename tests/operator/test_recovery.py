@@ -1299,3 +1299,14 @@ def test_a_backup_of_an_ended_job_does_not_undo_its_resume(cluster, monkeypatch,
     recovered(BACKUP, number=number)
     watch = look(S0)
     assert (watch.commit.final, watch.job.train.epochs) == (None, longer.train.epochs)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a resume moves no position")
+def test_a_restore_keeps_a_resume_that_no_generation_has_followed(cluster, monkeypatch):
+    monkeypatch.setattr("splitlap.server.watch.AHEAD_SECONDS", 600)
+    commit(cluster, write(S0, 1), final=ENDED, endings=1)
+    back_up(monkeypatch, S0)
+    control.resume(Path("cluster"), JOB), look(S0)
+    set_back(cluster, {})
+    recovered(BACKUP)
+    assert look(S0).commit.final is None

@@ -211,6 +211,23 @@ def test_a_slow_disk_is_given_as_long_as_its_last_read_took(there, monkeypatch):
     assert asyncio.run(ask()) == FILES
 
 
+@pytest.mark.xfail(strict=True, raises=ChannelClosed, reason="it looks like a hung one")
+def test_a_disk_that_has_just_turned_slow_serves_its_first_request(there, monkeypatch):
+    read, ended = there.store.read, threading.Event()
+    monkeypatch.setattr(copies_module, "HUNG_SECONDS", 0)
+    monkeypatch.setattr(copies_module, "SLOWEST_BYTES_A_SECOND", math.inf)
+    monkeypatch.setattr(there.store, "read", lambda it: ended.wait() and read(it))
+
+    async def ask():
+        lending = asyncio.create_task(there.lend(REFERENCE))
+        for _ in range(100):
+            await asyncio.sleep(0)
+        ended.set()
+        return await lending
+
+    assert asyncio.run(ask()) == FILES
+
+
 def test_a_holder_repairs_its_damaged_copy(here, there):
     async def scrub():
         async with door(there) as (source, _):
