@@ -123,7 +123,8 @@ def pieces_of_prose(source: Source, tokens: Tokens, tokeniser: Tokeniser) -> Ind
     breaks = np.array([count(t) if t < NO_LOSS else 0 for t in tokens.tolist()], int)
     if breaks.sum() != ends[-1]:
         return None
-    return np.searchsorted(ends[:-1], np.cumsum(breaks) - breaks, "right")
+    found: Indices = np.searchsorted(ends[:-1], np.cumsum(breaks) - breaks, "right")
+    return found
 
 
 def _without(row: Owned, columns: list[int], tokeniser: Tokeniser) -> Owned:
