@@ -8,4 +8,4 @@
 
 **Tests.** New cases of `test_identifiers_go_and_the_words_around_them_stay` and `test_authorities_dates_and_sums_stay`.
 
-**Cost.** In a PDF's row with no date of birth, another date is replaced. So are all of a row's dates if their years have two digits.
+**Cost.** In a PDF's row with no date of birth, another date is replaced. So is each date whose year has two digits.

@@ -8,4 +8,4 @@
 
 **Test.** `test_a_family_takes_the_surrogate_of_its_name`.
 
-**Cost.** With a client called Price, "the Prices" of a contract is replaced too.
+**Cost.** It replaced [a contract's terms](bug-terms-taken-for-families.md) too.

@@ -61,6 +61,20 @@ def test_cells_keep_their_columns_beside_empty_and_spanning_ones():
     assert read_back("a.docx", saved(document.save))[0] == shown
 
 
+def test_cells_keep_their_columns_where_the_borders_of_rows_do_not_line_up():
+    shown = "Child\tBorn\tSchool\nfirst\t2014\tprimary"
+    page = "<tr><td colspan=2>Child<td>Born<td>School<tr><td>first<td colspan=2>2014<td>primary"
+    assert read_back("a.html", f"<table>{page}</table>".encode())[0] == shown
+    table = (document := docx.Document()).add_table(2, 4)
+    table.cell(0, 0).merge(table.cell(0, 1))
+    table.cell(1, 1).merge(table.cell(1, 2))
+    for place, text in zip(
+        [(0, 0), (0, 2), (0, 3), (1, 0), (1, 1), (1, 3)], shown.split(), strict=True
+    ):
+        table.cell(*place).text = text
+    assert read_back("a.docx", saved(document.save))[0] == shown
+
+
 UNCOUNTED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="anydoc skips them")
 
 
@@ -81,11 +95,21 @@ def test_clauses_keep_their_numbers_after_a_break_in_a_table_and_without_text(en
         (rb"\pard\plain\f1 (a)\tab", b"Rent", "(a) Rent"),
         (rb"\pard\plain \'a7 4\tab", b"Rent", "§ 4 Rent"),
         (rb"\pard\plain 2.\tab", rb"{\strike Rent}", ""),
+        (rb"\pard\plain\f1 v\tab", b"Rent", "v Rent"),
+        (rb"\pard\plain\tab", b"Rent", "Rent"),
+        (rb"\pard\plain\deleted Article 2\tab", rb"{\deleted Rent}", ""),
     ],
 )
 def test_an_rtf_file_gives_the_labels_that_its_writer_spelt_out(label, item, shown):
     content = rb"{\rtf1\ansi{\*\listtable}{\listtext%b}\pard\ls1 %b\par\pard End.}" % (label, item)
     assert read_back("a.rtf", content)[0] == f"{shown}\nEnd.".strip()
+
+
+def test_an_rtf_label_has_its_own_look_and_font():
+    head = rb"{\rtf1\ansi{\fonttbl{\f3\fnil Wingdings;}}{\*\listtable}\pard\v Note\par"
+    item = rb"{\listtext\pard\plain%b\tab}\pard\plain\ls1 Rent\par"
+    content = head + item % b" 1." + item % rb"\f3 v" + b"}"
+    assert read_back("a.rtf", content)[0] == "1. Rent\n- Rent"
 
 
 @pytest.mark.parametrize("ending", ["docx", "doc", "odt", "rtf"])

@@ -2,7 +2,7 @@
 
 from collections import Counter
 from collections.abc import Container, Hashable, Iterator, Sequence
-from itertools import groupby, pairwise
+from itertools import accumulate, groupby, pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -81,7 +81,24 @@ def _strays(old: Sequence[Line], new: Sequence[Line], anchors: list[tuple[int, i
 
 def differ_twice(old: Sequence[Line], new: Sequence[Line]) -> bool:
     """A record with a new name is a corrected one only if nothing else in it is different."""
-    return sum(x.key != y.key for x, y in zip(old, new, strict=False)) > 1
+    # Lines may have come or gone at one place, so those below it are compared from the end.
+    down, up = (
+        list(accumulate((x.key != y.key for x, y in zip(a, b, strict=False)), initial=0))
+        for a, b in ((old, new), (old[::-1], new[::-1]))
+    )
+    return min(map(sum, zip(down, reversed(up), strict=True))) > 1
+
+
+def _record_length(lines: Sequence[Line]) -> int:
+    """The usual distance between two uses of a label, or failing that of any line."""
+    last: dict[bytes, int] = {}
+    gaps: dict[bool, Counter[int]] = {True: Counter(), False: Counter()}
+    for at, line in enumerate(lines):
+        if line.key in last:
+            gaps[line.asks][at - last[line.key]] += 1
+        last[line.key] = at
+    usual = gaps[True] or gaps[False]
+    return max(usual, key=usual.__getitem__, default=0)
 
 
 def _in_new_records(
@@ -90,6 +107,7 @@ def _in_new_records(
     """A register's recurring lines, from a name that has replaced another up to the next anchor."""
     counts = Counter(x.key for x in (*old, *new))
     opening = next((x.key for x in old if x.asks and counts[x.key] > 2), None)
+    length = _record_length(old)
 
     def names(lines: Sequence[Line], stretch: range) -> list[int]:
         """An answer is one only under a record's first label, and with no heading above that."""
@@ -105,7 +123,11 @@ def _in_new_records(
 
     for before, after in _stretches(len(old), len(new), anchors):
         lost, fresh = names(old, before), names(new, after)
-        is_record = lost and fresh and after.stop - fresh[0] <= LONGEST_RECORD * len(fresh)
+        if not (lost and fresh):
+            continue
+        # Less than a record is gone if only a note under its heading was rewritten.
+        is_whole = before.stop - lost[0] + (lost[0] > 0 and old[lost[0] - 1].asks) >= length
+        is_record = is_whole and after.stop - fresh[0] <= LONGEST_RECORD * len(fresh)
         if is_record and differ_twice(old[lost[0] : before.stop], new[fresh[0] : after.stop]):
             start = fresh[0] - (fresh[0] > after.start and new[fresh[0] - 1].asks)  # its label
             yield from (j for j in range(start, after.stop) if counts[new[j].key] > 2)

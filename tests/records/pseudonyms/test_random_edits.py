@@ -267,6 +267,24 @@ def test_two_corrected_answers_do_not_make_a_record_new(office):
     assert reread(office, [written("5", "6")], [written("7", "8")]) == [["7", "8"], kept]
 
 
+@pytest.mark.parametrize("number", range(3))
+def test_a_new_note_and_status_under_a_kept_heading_do_not_make_a_record_new(office, number):
+    def written(note, status):
+        rows = [(name, f"Rang{name}", "Open") for name in "ABC"]
+        rows[number] = rows[number][0], note, status
+        return [x for name, a, b in rows for x in (name, a, "Status:", b, "Paid?", "No")]
+
+    kept = [x for x in written("", "") if x]
+    found = reread(office, [written("Waiting", "Open")], [written("Wrote", "Stayed")])
+    assert found == [kept, ["Wrote", "Stayed"]]
+
+
+def test_a_mended_note_with_one_more_line_is_no_new_record(office):
+    old = [["Note", own, "Billed?", "Yes", "Done?", "No"] for own in ("Roof", "Depsoit", "Boiler")]
+    new = [old[0], ["Note", "Deposit", "Chased", *old[1][2:]], old[2]]
+    assert ["Deposit", "Chased"] in reread(office, old, new)
+
+
 def test_a_log_under_a_new_title_keeps_its_lines(office):
     log = ["Filed", "Paid"] * 50
     found = reread(office, [["Monday", "Paid", *log]], [["Tuesday", *log]])

@@ -60,6 +60,15 @@ def replace(tagged, tmp_path):
         "He was born on the [24th day of March, 1988]. DOB [10 / 03 / 1993]",
         "She was born on [March the 16th, 1997], and he was born on [4th March '81].",
         "DOB [12MAR84], born [3Jun1979], under ref [12MAR20241] and [12MAR2024-17].",
+        "Our ref RC [21/4471], Case No. RC [23-1187], Policy RSA [4471-2231-9981].",
+        "Her account is ARS [1234-5678]. Office HRS [555-1234].",
+        "Account number\t\t\t\t\t[4417]\nRef:\t\t[4418]\nDOB\t\t\t\t\t[September 2014]",
+        "Name Date of birth Hearing\nx [14/07/1979] [03/03/11]",
+        "Name Date of birth Seen\nx [14/07/1979] 03/03/2011\nIt was listed for 4 May 2022 and then",
+        "DOB: [12/06/1980]\t03/03/2021\tHearing\nDOB [04/05/1980]; 09/06/2022 client rang",
+        "She was born on [4 May 1980] and 9 June 2022 is the trial date.",
+        "The twins, born [4 May 2010] and [5 May 2010] live here. DOB [1/2/80], [3/4/82] and more",
+        "Name DOB School\nfirst of\n[23/09/2014] primary\ny [14/07/2012] none",
         "Quote CRS [4417023], R.C. [88213-4] and sections 5 and 6, [90817263].",
         "Filed [Quillfeather]_lease.pdf under [QUILLFEATHER], for [quillfeather]'s son.",
     ],
@@ -91,6 +100,8 @@ def test_identifiers_go_and_the_words_around_them_stay(replace, marked):
         "See 735 ILCS 5/2-619, RCW 59.18.280, N.J.S.A. 46:8-21.1 and NRS 118A.242.",
         "It is in 29 CFR 1910.1200, Fla. Stat. 768.0755 and §§ 1950.5(b), 1942.4 and 17200.",
         "It was signed on 12Mar2024, served on 03APR2024 and heard on 7May24.",
+        "Name x DOB Unknown\nAdmitted 3 March 2021\nDischarged 5 May 2021",
+        "It is in 20 ILCS 2630/5.2, HRS 521-44 and OAR 581-21-60.",
         "It ran 01/04/2020-31/03/2025 and 3/1/2024\u20132/28/2025, at 1,250.00/month.",
         "On 17 April 2021, at 10:30, she paid $12,500.00 and £25000 for 2019-2020; due 04/17/2022.",
     ],
@@ -107,6 +118,21 @@ def test_a_date_that_answers_a_question_about_a_birth_goes(replace):
 
 def test_a_date_of_birth_without_spaces_keeps_nothing_of_itself(replace):
     assert re.fullmatch(r"DOB \d\d?(?!Mar)[A-Za-z]+(?!1936)\d{4}", replace("DOB 28Mar1936"))
+
+
+def test_a_chronology_is_no_column_of_births(replace):
+    later = "he left the home\n5 May 2021 she applied\n9 June 2021 it was heard"
+    assert replace(f"Child Born\n3 March 2021 {later}").endswith(later)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows its column")
+def test_a_date_beside_a_missing_date_of_birth_stays(replace):
+    assert "03/03/2011" in replace("Name Date of birth Admitted\nx unknown 03/03/2011")
+
+
+def test_an_illness_is_no_title(replace):
+    text = "He has MS. Her doctor agreed."
+    assert replace(text, listed=["Pa Her"]) == text
 
 
 def test_a_case_without_a_report_is_the_offices_own(replace):
@@ -193,6 +219,20 @@ def test_a_family_takes_the_surrogate_of_its_name(replace):
     assert "Hill" not in replace("Mr Hill rang. The Hills owe rent.")
     assert "the Wills" in replace("Mr Will signed the Wills.")
     assert replace("Pages 3 and 4 are lost.", listed=["Jo Page"]) == "Pages 3 and 4 are lost."
+
+
+def test_a_contracts_terms_are_no_families(replace):
+    text = "It shall use the Marks only on the Goods, and on the Pages."
+    assert replace(text, listed=["Mark Evans", "John Good", "Ann Page"]) == text
+    assert replace("Grant Hill applied for the Grants.").endswith("the Grants.")
+    assert replace("Ms Park rang the Parks Department.").endswith("the Parks Department.")
+    assert "Page" not in replace("We met Ann Page. The Pages owe rent.", listed=["Ann Page"])
+    assert "King" not in replace("The Kings owe rent.", listed=["Martin King"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be her family")
+def test_a_term_that_is_the_plural_of_a_surname_in_its_document_stays(replace):
+    assert replace("Ms Bond holds the Bonds.").endswith("the Bonds.")
 
 
 def test_a_transcripts_speakers_are_no_initials(replace):

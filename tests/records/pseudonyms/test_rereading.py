@@ -266,8 +266,10 @@ def write_log(data, marks, fault, is_faulty):
     (sheet := book.create_sheet()).append(["Notes", *["Next"] * more])
     for at, note in enumerate(notes[1:], 2):
         sheet.append([note, *["write to the other side"] * more])
-        sheet.row_dimensions[at].hidden = is_faulty and fault == "filter"
+        sheet.row_dimensions[at].hidden = is_faulty and fault in ("filter", "hand")
     sheet.auto_filter.ref = "A1:B9"
+    if is_faulty and fault == "filter":
+        sheet.auto_filter.add_filter_column(0, ["none"])
     book.save(data / "log.xlsx")
 
 
@@ -285,6 +287,13 @@ def test_a_part_of_a_file_that_can_no_longer_be_read_keeps_its_text(office, faul
         snapshot = folder.open(reread="changes")
         assert folder.marks(snapshot) == Counter(due * EPOCHS)
         assert ("mend it and reread" in str(snapshot.report)) == is_faulty
+
+
+def test_rows_that_are_hidden_by_hand_go_though_their_table_has_a_filters_arrows(office):
+    folder = Folder(office, KEEP_NAMES, 1)
+    for is_hidden, due in (False, "#$%"), (True, "#"):
+        write_log(folder.data, "#$%", "hand", is_hidden)
+        assert folder.marks(folder.open(reread="changes")) == Counter(due * EPOCHS)
 
 
 def test_a_row_that_was_always_bad_does_not_keep_deleted_ones(office):

@@ -8,7 +8,7 @@ import re
 from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
-from itertools import count
+from itertools import count, pairwise
 from typing import IO, Any, NamedTuple
 
 import cssselect
@@ -31,6 +31,7 @@ from splitlap.records.formats.colours import (
     points,
     refuse_cover,
 )
+from splitlap.records.formats.columns import seen_columns
 from splitlap.records.formats.found import (
     CONCEALED,
     DRAWN,
@@ -188,14 +189,20 @@ def _spanned(root: Any) -> Iterator[tuple[Any, int]]:
     """Each cell, and how many places just before it are taken by cells that span several."""
     for table in root.iter("table"):
         until: dict[int, int] = {}  # the first free row of each column
+        rows: list[dict[int, Any]] = []
         for at, row in enumerate(table.xpath("tr | thead/tr | tbody/tr | tfoot/tr")):
             column = 0
+            rows.append({})
             for cell in row.iterchildren("td", "th"):
                 free = next(each for each in count(column) if until.get(each, 0) <= at)
-                yield cell, free - column
+                rows[-1][free] = cell
                 across, down = (_span(cell.get(name, "")) for name in ("colspan", "rowspan"))
                 until |= dict.fromkeys(range(free, free + across), at + down)
                 column = free + 1
+        columns = seen_columns([list(cells) for cells in rows])
+        for cells in rows:
+            for left, place in pairwise([-1, *cells]):
+                yield cells[place], columns[place] - columns.get(left, -1) - 1
 
 
 def _span(written: str) -> int:

@@ -1,6 +1,7 @@
 """Takes the concealed text out of an RTF file. Each group starts with the look of its parent."""
 
 import re
+from collections.abc import Container
 from typing import Any
 
 from splitlap.records.formats.colours import (
@@ -48,15 +49,13 @@ SETTING = re.compile(rb"(?:\\shp|\\sn )([a-zA-Z]+)(?:\}\s*\{\\sv )?(-?\d+)")
 def clean(content: bytes) -> Cleaned:
     if rb"\listtable" not in content:  # WordPad spells out its numbers, which anydoc would lose
         content = re.sub(rb"\\pn\b", rb"\\unread", re.sub(rb"\\pntext\b ?", b"", content))
+    fonts = {int(n): f.decode() for n, f in SYMBOL_FONT.findall(content)}
     # The writer's own labels, since anydoc does not count clauses that are empty or in a table.
-    content, labels = LABEL.subn(_label, content)
+    content, labels = LABEL.subn(lambda found: _label(found[1], fonts), content)
     if labels:
         content = re.sub(rb"(?<!\\)\\ls(?=\d)", rb"\\unread", content)
     content = SYMBOL_FIELD.sub(lambda m: _escaped(symbol(m[2].decode(), int(m[1]))), content)
-    colours, fonts = (
-        _colours(content),
-        {int(n): f.decode() for n, f in SYMBOL_FONT.findall(content)},
-    )
+    colours = _colours(content)
     kept, cleaned, at = bytearray(), Cleaned(), 0
     groups: list[dict[bytes, Any]] = [{}]
     concealed = after_unicode = False
@@ -150,13 +149,18 @@ def wrapped_html(content: bytes) -> str:
     return kept.decode(encoding)
 
 
-def _label(found: re.Match[bytes]) -> bytes:
-    """As ordinary text. A bullet may be a letter in a symbol font."""
-    tokens = [x for x in TOKEN.finditer(found[1]) if x[1] in (None, b"u", b"uc")]
+def _label(label: bytes, symbol_fonts: Container[int]) -> bytes:
+    """As ordinary text. A bullet may be an "o", or a letter in a symbol font."""
+    every = list(TOKEN.finditer(label))
+    look = b"".join(x[0].strip() + b" " for x in every if x[1] in (b"plain", b"cf", *CONCEALING))
+    is_symbol = any(x[1] == b"f" and int(x[2] or 0) in symbol_fonts for x in every)
+    tokens = [x for x in every if x[1] in (None, b"u", b"uc")]
     plain = b"".join(x[0] for x in tokens if x[0][:1] not in b"\\{}").strip()
-    is_number = re.search(rb"[\dA-Z]|[a-z]\S", plain)
-    text = b"".join(x[0] for x in tokens).strip() if is_number else b"-"
-    return b"{" + text + _escaped(LABEL_END) + b"}"
+    is_letter = plain.isalpha() and plain != b"o" and not is_symbol
+    text = b"".join(x[0] for x in tokens).strip()
+    if text.strip(b"{}") and not (is_letter or re.search(rb"[\dA-Z]|[a-z]\S", plain)):
+        text = b"-"
+    return b"{" + look + text + _escaped(LABEL_END) + b"}"
 
 
 def _shape(content: bytes, in_margin: bool, cleaned: Cleaned) -> Colour | None:

@@ -14,6 +14,7 @@ import anydoc
 
 from splitlap.records.documents import Unusable
 from splitlap.records.formats import doc, docx, html, mail, odt, rtf
+from splitlap.records.formats.columns import seen_columns
 from splitlap.records.formats.found import (
     CONCEALED,
     LOCKED,
@@ -76,10 +77,7 @@ class _Writer:
             if block.list:
                 yield from self._items(block.list)
             elif block.table:
-                for row in block.table.grid:
-                    cells = [list(self.lines(x.cell.blocks)) if x.cell else [] for x in row]
-                    if any(cells):
-                        yield "\t".join("\n".join(cell) for cell in cells)
+                yield from self._rows(block.table)
             elif block.blocks:
                 yield from self.lines(block.blocks)
             elif block.kind == "math":
@@ -95,6 +93,14 @@ class _Writer:
         for number, name in enumerate(self._cited, 1):
             if text := "\n".join(self.lines(self._notes[name].blocks)).strip():
                 yield f"{str(number).translate(SUPERSCRIPT)} {text}"
+
+    def _rows(self, table: anydoc.Table) -> Iterator[str]:
+        rows = [{at: x.cell for at, x in enumerate(row) if x.cell} for row in table.grid]
+        columns = seen_columns([list(row) for row in rows])
+        for row in rows:
+            texts = {columns[at]: "\n".join(self.lines(x.blocks)) for at, x in row.items()}
+            if any(texts.values()):
+                yield "\t".join(texts.get(at, "") for at in range(max(texts) + 1))
 
     def _items(self, items: anydoc.List) -> Iterator[str]:
         for number, item in enumerate(items.items, items.start):

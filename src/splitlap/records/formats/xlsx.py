@@ -42,6 +42,7 @@ CONDITIONAL = (
     "has a conditional format that conceals cells, or may do so, and those are left out; "
     "to teach them, clear that rule"
 )
+CRITERIA = "filters", "customFilters", "dynamicFilter", "top10", "colorFilter", "iconFilter"
 NARROWEST = 0.5  # of a column that shows anything, in characters
 
 
@@ -86,6 +87,12 @@ def _lacks_results(sheet: bytes) -> bool:
     return any(cell.get("t") != "str" and not cell.findtext("{*}v") for cell in cells)
 
 
+def _is_set(auto_filter: Any) -> bool:
+    """Every table has a filter's arrows, which hide nothing by themselves."""
+    columns = auto_filter.filterColumn if auto_filter and auto_filter.ref else []
+    return any(getattr(column, name) is not None for column in columns for name in CRITERIA)
+
+
 def _visible(
     sheet: Any, overlays: Overlays, colours: Theme
 ) -> tuple[dict[int, dict[int, str]], set[str]]:
@@ -106,7 +113,7 @@ def _visible(
     used, table = sorted({cell.column for cell in shown}), {}
     problems = {CONCEALED} if len(shown) < len(cells) else set()
     filters = [sheet.auto_filter, *(each.autoFilter for each in sheet.tables.values())]
-    areas = [range_boundaries(each.ref) for each in filters if each and each.ref]
+    areas = [range_boundaries(each.ref) for each in filters if _is_set(each)]
     if any((top or 0) < at <= (bottom or at) for _, top, _, bottom in areas for at in flat):
         problems.add(FILTERED)
     for number, row in groupby(shown, lambda cell: cell.row):

@@ -13,13 +13,18 @@ ASKS_BIRTH = compiled(r"""
     \b(?:date\ of\ birth|birth\s?(?:date|day)|d[./]?o[./]?b)\b[^.?!\d]{0,40}
     |when\ (?:was|were)\b[^.?!\d]{0,60}\bborn)\W*\Z""")
 QUESTION = re.compile(r"^[\W\d]*Q\b|\?\W*\Z")
-NEXT_DATE = compiled(rf"(?:\ \([^()\d]{{1,30}}\))?(?:,?\s(?:and|&)\s|[,;]\ |\t)(?P<BIRTH>{DATE})")
+# Not one that opens a clause of its own.
+NEXT_DATE = compiled(rf"""(?:\ \([^()\d]{{1,30}}\))?(?:(?P<last>,?\s(?:and|&)\s)|[,;]\ |(?P<tab>\t))
+    (?P<BIRTH>{DATE})(?(last)(?!\ (?:is|was)\b)|(?!\ (?!and\b|respectively)[a-z]))""")
 # Among other headings, with only spaces between them.
 SPACED_HEADING = re.compile(
-    r"(?:[A-Z][^\d\t|:,?!]{0,80}\ )?(?:Date\ [Oo]f\ [Bb]irth|DATE\ OF\ BIRTH|Birth\ ?[Dd]ate|Born"
-    r"|D\.?[Oo]\.?B\.?)(?:\ [A-Z(][^\d\t|:,?!]{0,80})?"
+    r"(?P<before>[A-Z][^\d\t|:,?!]{0,80}\ )?"
+    r"(?:Date\ [Oo]f\ [Bb]irth|DATE\ OF\ BIRTH|Birth\ ?[Dd]ate|Born"
+    r"|D\.?[Oo]\.?B\.?)(?:\ (?!(?i:unknown|not|n/a|tbc|redacted|withheld)\b)"
+    r"[A-Z(][^\d\t|:,?!]{0,80})?"
 )
-ENDS_ROWS = compiled(r"\A\s*\Z|[.?!]\Z|:|\A\D*\bdate\b\D*\Z")
+ENDS_ROWS = compiled(rf"""\A\s*\Z|[.?!]\Z|:|\A\D*\bdate\b\D*\Z
+    |\A\D*\b(?-i:on|for|until|by|from|since|of)\ {DATE}""")
 CELL = re.compile(r"(?:^|(?<=[\t|]))[^\t|\n]*")
 
 
@@ -39,25 +44,29 @@ def birth_answers(text: str) -> Iterator[Span]:
 
 def further_births(text: str, found: list[Span]) -> Iterator[Span]:
     """The rest of each list whose first date is one of birth."""
-    for end in [span.end for span in found if span.kind is Kind.BIRTH]:
-        while date := NEXT_DATE.match(text, end):
+    for start, end, _ in [span for span in found if span.kind is Kind.BIRTH]:
+        shares_cell = text[start - 1 : start] == " "  # with its label, so the next cell has none
+        while (date := NEXT_DATE.match(text, end)) and not (date["tab"] and shares_cell):
             yield Span(date.start("BIRTH"), end := date.end(), Kind.BIRTH)
 
 
 def spaced_birth_columns(text: str) -> Iterator[Span]:
     """In a PDF's table nothing shows where a cell ends, so a row's earliest date is the birth."""
     spare = 0  # lines that may still pass without a date, as a wrapped cell's does
+    is_first = False  # of the columns; otherwise a line that a date opens is a chronology's
     for line in re.finditer(r"(?m)^.*", text):
         dates = list(ANY_DATE.finditer(line[0])) if spare else []
-        if SPACED_HEADING.fullmatch(line[0]):
-            spare = 2
-        elif not spare or ENDS_ROWS.search(line[0]) or (dates and dates[0][0] == line[0]):
+        opens = len(dates) == 1 and not dates[0].start()
+        is_no_row = opens and (dates[0][0] == line[0] or (spare == 2 and not is_first))
+        if heading := SPACED_HEADING.fullmatch(line[0]):
+            spare, is_first = 2, not heading["before"]
+        elif not spare or is_no_row or ENDS_ROWS.search(line[0]):
             spare = 0
         else:
             spare = 2 if dates else spare - 1
             years = ["".join(re.findall(r"\d{4}", date[0])) for date in dates]
             for date, year in zip(dates, years, strict=True):
-                if year == min(years):
+                if year in ("", min(filter(None, years), default="")):
                     yield Span(line.start() + date.start(), line.start() + date.end(), Kind.BIRTH)
 
 

@@ -212,7 +212,9 @@ def _mark_listed_surnames(string: list[Word], known: Known) -> None:
         if word.key in known.surnames and not is_name:
             leads = word.key in words.TITLES and after and after.gap == " " and after.text.istitle()
             tagged = word.state == FREE and word.tag.person >= POSSIBLE
-            is_name = not leads and (tagged or word.follows(FORMS_OF_ADDRESS | {"miss", "dr"}))
+            is_illness = word.before and word.before.text == "MS" and word.text.istitle()
+            titled = word.follows(FORMS_OF_ADDRESS | {"miss", "dr"}) and not is_illness
+            is_name = not leads and (tagged or titled)
         if is_name:
             word.state, word.kind = FREE, Kind.PERSON
 
@@ -435,12 +437,21 @@ def _continues(named: Word, word: Word, casual: bool) -> bool:
 
 
 def _mark_families(everything: list[Word], known: Known) -> None:
-    """The Kings, if King is listed or is a person here."""
-    people = {word.key for word in everything if word.kind is Kind.PERSON and len(word.key) > 1}
-    for word in everything:
+    """The Kings, if King is listed or is a person here. The Goods only if it is a surname here."""
+    # Each word, with the next if only a space is between them.
+    pairs = [
+        (x, y if y and y.gap == " " else None) for x, y in zip_longest(everything, everything[1:])
+    ]
+    named = [(x, y) for x, y in pairs if x.kind is Kind.PERSON and len(x.key) > 1]
+    people = {word.key for word, _ in named} | known.listed
+    surnames = {word.key for word, after in named if not (after and after.kind is Kind.PERSON)}
+    for word, after in pairs:
         if word.capital and word.follows(frozenset({"the"})) and word.key not in NOT_IN_PEOPLE:
             names = set(words.singulars(word.key)) - MOSTLY_WORDS
-            if word.may_be_name and (names & people or names & known.listed):
+            if word.key in words.DEFINED_TERMS:
+                goes_on = after and (after.capital or after.key == "of")
+                names = set() if goes_on else names & surnames
+            if word.may_be_name and names & people:
                 word.kind = Kind.PERSON
 
 

@@ -80,7 +80,7 @@ CERTAIN = [
         rf"""(?<![a-z])(?:{BORN}|b(?=\.\ ?\d))(?![a-z])
             (?:[^\d\n]{{0,40}}?|(?:\ (?:is|was))?[ :]*\n\s{{0,20}}|(?<=born)[^\d.:]{{0,40}}?)
             (?P<BIRTH>{DATE})""",
-        rf"""(?<![a-z])(?:{BORN})\W{{1,4}}(?:(?:on|in|is)\s)?
+        rf"""(?<![a-z])(?:{BORN})\W{{1,4}}\t*+(?:(?:on|in|is)\s)?
             (?P<BIRTH>{PART_OF_DATE})""",
         rf"""(?<![\w$£€.,/-])(?P<NUMBER>\d{{1,5}}[a-z]?(?:-\d{{1,4}})?),?\ 
             (?P<STREET>{STREET_WORD}(?:\ {STREET_WORD}){{0,2}}?)\ (?:{STREET})\b""",
@@ -110,11 +110,13 @@ CERTAIN = [
 ]
 # Its label makes it an identifier, though it looks like a sum or a range.
 LABELLED = [
-    compiled(rf"""(?<![a-z])(?:(?:{NUMBERED})\.?[ _](?:number|num|no|id)\.?[\s:\#]{{1,4}}
+    compiled(rf"""(?<![a-z])(?:(?:{NUMBERED})\.?[ _](?:number|num|no|id)\.?[\s:\#]{{1,4}}\t*+
         |(?!(?:account|policy)[:\s]{{1,3}}  # before a sum
             (?:\d{{1,3}}000|\d{{1,6}}(?:\.\d\d|\ (?:pounds|dollars|euros|{CURRENCY})))(?![/:.-]?\w))
-        (?:account|acct|a/c|policy|ref|reference)\.?(?:\ ?[:\#]\s?|\ (?=\d{{5}})))
-        (?!{DATE}|{YEAR}\b(?![-/]))(?=(?:[a-z/:.-]{{0,9}}\d){{3}})(?P<NUMBER>{CODE})(?!,?\d)""")
+        (?:account|acct|a/c|policy|ref|reference)\.?(?:\ ?[:\#]\s?\t*+|\ (?=\d{{5}})))
+        (?!{DATE}|{YEAR}\b(?![-/]))(?=(?:[a-z/:.-]{{0,9}}\d){{3}})(?P<NUMBER>{CODE})(?!,?\d)"""),
+    compiled(rf"""(?<![a-z])(?:(?:{NUMBERED})\.?\ (?:number|no)|account|policy|ref|docket)
+        [\s.:\#]{{1,4}}(?-i:{CODES_OF_LAW})\.?\ (?P<NUMBER>{CODE})"""),
 ]
 # Numbers that name nobody: dates, times, sums of money, measures, and parts of laws.
 INNOCENT = compiled(rf"""
@@ -130,7 +132,8 @@ INNOCENT = compiled(rf"""
     |(?<![\w/:-])\d{{1,6}}(?:\ ?[£€](?!\ ?\d)|\ ?(?:{CURRENCY})\b|\ in\ (?:{MONEY})s?\b)
     |\bat\ \d{{4}}-\d{{2,4}}\b(?!-)
     |\b\d{{1,9}}\ (?:dollars|pounds|euros|miles|acres|shares|words)\b
-    |\b(?-i:{CODES_OF_LAW}|Stats?\.|Code\ Ann)\.?\ (?!\d{{5}}){LAW_NUMBER}
+    |\b(?-i:{CODES_OF_LAW}|Stats?\.|Code\ Ann)\.?
+        \ (?!\d{{5}}|(?<!ILCS\ )\d{{4}}[-/]|\d{{3}}-\d{{4}}){LAW_NUMBER}
     |(?:§§|\bsections)\ ?{LAW_NUMBER}(?:(?:,?\ (?:and|or|to|through)|,)\ {LAW_NUMBER}){{1,20}}
     |(?:§|\b(?:sections?|articles?|rules?|regulations?|directive|forms?|law|act|decree|protocol
         |chapter|paragraphs?|clause|resolution|exhibit|pp?\.|executive\ order

@@ -27,6 +27,12 @@ TITLES = (
     warden foreman
 """)
 )
+# Plurals of names, which a contract writes with a capital.
+DEFINED_TERMS = word_set("""
+    banks bills bonds books cases commons courts days deeds fees fields goods grants houses lands
+    laws lords marks masters pages parks plans posts prices rights rules services stocks streets
+    terms wards works
+""")
 MONTHS = word_set("""
     january february march april may june july august september october november december jan feb
     mar apr jun jul aug sep sept oct nov dec

@@ -1,0 +1,9 @@
+# Merged cells let a date of birth and an account number through
+
+**Found by** the independent retest of the offices. Where a row's borders did not line up with the heading's, a date stood under no heading. A wide label was too many tabs from its number.
+
+**Cause.** [Each spanned place](bug-table-columns-shift.md) of the grid had a tab, though a person sees no column there.
+
+**Fix.** Neighbouring places are one column unless some row has a cell at both (`formats/columns.py`). A label may be any number of tabs from its value.
+
+**Tests.** `test_cells_keep_their_columns_where_the_borders_of_rows_do_not_line_up`, and a new case of `test_identifiers_go_and_the_words_around_them_stay`.
