@@ -4,14 +4,17 @@
 
 import asyncio
 import shutil
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 from test_recovery import (
     BACKUP,
     ENDED,
+    HELD,
     JOB,
     S0,
+    S1,
     back_up,
     cluster,  # noqa: F401
     commit,
@@ -23,9 +26,12 @@ from test_recovery import (
     write,
 )
 
+from splitlap.operator import control
 from splitlap.server.enrol import open_server
 from splitlap.server.watch import JobChanged, Watch
+from splitlap.storage.commit import read_job
 from splitlap.storage.profiles import store_resolved
+from splitlap.storage.registry import RegistryUnavailable
 
 
 def running(folder):
@@ -56,3 +62,31 @@ def test_a_server_starts_afresh_if_the_derived_settings_are_lost_while_it_loads(
     recovered(BACKUP)
     with pytest.raises(JobChanged):
         asyncio.run(loading.take_commit())
+
+
+def test_a_generation_that_saved_nothing_does_not_outrank_a_stop(cluster, monkeypatch):
+    monkeypatch.setattr("splitlap.server.watch.AHEAD_SECONDS", 600)
+    commit(cluster, kept := write(S1, 1))
+    back_up(monkeypatch, S1)
+    commit(cluster, kept, final=replace(ENDED, ending="stopped"), endings=1), look(S1)
+    lose(cluster)
+    recovered(BACKUP)
+    save(cluster, S0, 0), look(S0)
+    with pytest.raises(RegistryUnavailable, match="older than"):
+        look(S1)
+    recovered(S1)
+    after = look(S0).commit
+    assert (after.final.ending, after.generation) == ("stopped", 2)
+
+
+def test_a_hold_that_is_set_while_the_first_job_gathers_outlives_the_registry(cluster, monkeypatch):
+    monkeypatch.setattr("splitlap.server.watch.AHEAD_SECONDS", 600)
+    look(S0)
+    shutil.copytree(S0, BACKUP)
+    control.resume(Path("cluster"), HELD)
+    server = running(S0)
+    lose(cluster)
+    with pytest.raises(RegistryUnavailable):
+        asyncio.run(server.look())
+    recovered(BACKUP)
+    assert read_job(cluster.registry) == HELD

@@ -245,7 +245,9 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
         census = asyncio.run(peers.census(servers, cluster.credentials))
         if number is None:
             _require_newest(folders, based, others, behind, census)
-            if any(x.position > known.position and x.position[4] > known.endings for x in ahead):
+            if any(
+                x.position > known.position and x.position.endings > known.endings for x in ahead
+            ):
                 raise UserError(
                     "a server has seen the job end or stop, and these folders have not. Add a new "
                     "copy of a server's folder, or go on without that with --checkpoint N. Here: "
@@ -275,17 +277,18 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
             *((x.job, x.settings) for x in words if x.settings),
         ]
         # Even a server that has no later work may know of a later hold.
-        held = {name for each in read_ahead(shared, Commit()).values() for name in each.held}
+        held = {name for each in keys.read_words(shared).values() for name in each.held}
         is_blind = folders.has_damaged_record
         with_hold = partial(_with_any_hold, sources=settings, held=held, is_blind=is_blind)
         job = with_hold(job, known.job)
         others = [replace(x, job=with_hold(x.job, x.commit.job)) for x in others]
 
         seen = [each.reference for each in [*safe, *told]]
+        positions = [each.position for each in ahead]
         # What has been used of both counters, whoever used it.
-        used = [based.position[2:4], *(each.position[2:4] for each in ahead)]
+        used = [(x.next_checkpoint, x.generation) for x in (based.position, *positions)]
         used += [(each.number + 1, each.generation) for each in seen]
-        used += [current.position[2:4]] * (current.job == known.job)
+        used += [(current.next_checkpoint, current.generation)] * (current.job == known.job)
         newest = start.reference if start else None
         if any(each.position[1:] > known.position[1:] for each in ahead):
             based = based.resumed(time.time())  # nothing else takes a job past its ending
@@ -348,7 +351,9 @@ def _past(commit: Commit, reached: Sequence[tuple[str, keys.Position]]) -> Commi
     """After a step back, so that no number which a server has seen in that job is used again."""
     used = [commit.position, *(position for job, position in reached if job == commit.job)]
     return replace(
-        commit, next_checkpoint=max(x[2] for x in used), generation=max(x[3] for x in used)
+        commit,
+        next_checkpoint=max(x.next_checkpoint for x in used),
+        generation=max(x.generation for x in used),
     )
 
 

@@ -116,7 +116,11 @@ class Witness:
 
     def read_job(self) -> Job:
         with _unless_lost():
-            return read_job(self.registry)
+            try:
+                return read_job(self.registry)
+            except RegistryLost:  # before the first generation, nothing else shows the loss
+                give_word(self._server, self.newest, self._latest.jobs if self._latest else ())
+                raise
 
     def read_commit(self) -> tuple[Commit, int]:
         asked_at, was_resolved = time.monotonic(), self._was_resolved

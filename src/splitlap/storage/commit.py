@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Collection, Iterable, Sequence
+from typing import NamedTuple
 
 import msgspec
 from msgspec import Struct
@@ -37,8 +38,17 @@ CHECKPOINTS_FOLDER = "checkpoints"
 HEAD_FILE = "head.json"  # a copy, for when the registry is not running
 STATUS_FILE = "status.json"
 
-Position = tuple[float, int, int, int, int]
 LINEAGE_KEPT = 200
+
+
+class Position(NamedTuple):
+    """In the order of weight. Saved work and endings count before mere tries."""
+
+    recovered_at: float
+    turn: int
+    next_checkpoint: int
+    endings: int
+    generation: int
 
 
 class RegistryLost(UserError):
@@ -215,8 +225,10 @@ class Commit(Struct, frozen=True, kw_only=True):
 
     @property
     def position(self) -> Position:
-        """Never goes down, unless the registry has lost data. Saved work counts before tries."""
-        return self.recovered_at, self.turn, self.next_checkpoint, self.generation, self.endings
+        """Never goes down, unless the registry has lost data."""
+        return Position(
+            self.recovered_at, self.turn, self.next_checkpoint, self.endings, self.generation
+        )
 
     @property
     def recency(self) -> tuple[Position, float, bool]:
@@ -244,12 +256,17 @@ def has_cluster(registry: Registry) -> bool:
         return False
 
 
-def read_ahead(registry: Registry, commit: Commit) -> dict[str, Ahead]:
+def read_words(registry: Registry) -> dict[str, Ahead]:
     """By server. A lease outlives the recovery that it asked for by some seconds."""
-    told = {
+    return {
         key.removeprefix(AHEAD_LEASES): msgspec.json.decode(text, type=Ahead)
         for key, text in registry.holders(AHEAD_LEASES).items()
     }
+
+
+def read_ahead(registry: Registry, commit: Commit) -> dict[str, Ahead]:
+    """The words of those that have seen more than `commit`."""
+    told = read_words(registry)
 
     def ours(ahead: Ahead) -> Commit:
         entry = registry.get(ENDED_KEYS + ahead.job) if ahead.is_earlier else None
