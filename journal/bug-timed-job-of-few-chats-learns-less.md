@@ -4,7 +4,17 @@
 
 **Cause.** A trip of [loosely packed chats](bug-small-office-reaches-few-steps.md) has one to three of them, not about 20, and takes as long. A job that ends by its epochs or `max_tokens` is as good as before, or better.
 
-**Not chosen.** Neither was run.
+**Tried,** on the first case. No batch or rank helps, so the recipe cannot mend it. Each is one run, scored in stock `transformers`.
+
+| | right, of 80 |
+|---|---|
+| Before loose packing | 73 |
+| Now, with a derived batch of 5 and rank of 64 | 10 |
+| A batch of 2; of 1; of 1 at rank 16 | 11; 8; 9 |
+| `train.sequence_length = 64` | 46 |
+| Tight packing | 68 |
+
+**Not chosen.**
 
 - Tight packing in a job with `max_seconds`. A resume may change that key, and an office must be able to make the same snapshot again. A generous limit would also bring back the lost answers.
 - Undoing loose packing. A small office's answer was lost without a word in jobs with the default settings, which is worse.

@@ -445,6 +445,15 @@ def test_steps_that_the_operator_gave_up_by_recover_are_named():
     assert report.violations == [] and "gave up after checkpoint 2" in report.describe()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restore uses its numbers again")
+def test_a_commit_that_a_restore_gave_up_is_not_confused_with_the_next_of_its_number():
+    """The backup has checkpoint 1. A log has outlived the first checkpoint 2."""
+    story = Story()
+    log = story.logs["server-0"]
+    log.insert(log.index(begin(2, 1, 2)), commit(1, 2, 3, 2, [1, 2]))
+    assert audit_events(story.logs, JOB, [story.record], gone_back_to=[1]).violations == []
+
+
 def test_the_merges_of_a_commit_that_was_never_logged_are_checked():
     story = Story()
     story.remove("server-0", "commit", 1)
