@@ -58,6 +58,13 @@ That is no measurable cost. Both commits derive the same settings for this job, 
 With 400 offices, 16 one-core servers and the built-in model on shaped links, 516f320 trained 44,264, 45,681 and 44,525 tokens a second, and a4bbaf9 43,671, 46,178 and 44,329.
 All six jobs saved all 25,280 micro-batches with no rollback, and their exports scored alike in stock `transformers` (0.521 to 0.535).
 
+The overlapped arm of `links` (seed 1, 1.5M tokens), timed in the same way. Training is as quick, and it starts about 8 s later. Lockstep was not timed again.
+
+| commit | tokens a second | seconds in all | reported last loss |
+|---|---|---|---|
+| 74d567d | 15,417, 15,401, 15,126 | 131, 124, 124 | 3.809 to 3.811 |
+| 8a68185 | 15,059, 14,811, 15,628 | 138, 140, 129 | 3.805 |
+
 **Prose against the release,** by the independent test of the model, at 3c78b36, one run each in stock `transformers`: a gain of 0.255 with 16 offices and 0.252 with 100, where the release had 0.155 and 0.132, and plain LoRA 0.199.
 
 **On a GPU,** an H200 with torch 2.11, only the nine tests of the codec's payloads have run, and they passed. The other 40 stopped at a package that was missing there, so no server has run on one.
