@@ -46,6 +46,7 @@ Filling each version by its text gained 1.05, and would have changed the leader'
 | Those, and four with 60 pairs of one answer each | 0.104; three answers at 0% | 0.117; the worst at 99% | 181 to 397 | 46 to 58 |
 
 **Cost.** Padding is sent and computed like text. An office with few chats has up to 63 micro-batches where it had as few as one, so a job of only such offices takes many times as long.
+Timed alternately on 32 idle cores, 16 offices of 100 short pairs on pythia-14m took 47, 34 and 35 s at 8a68185, and 46, 44 and 43 s at a06ce34, with about three times the processor time. The first run shared its host.
 A checkpoint's waiting merge has a new `waiting_padding`, and the servers' protocol a new number.
 
 **Not covered.** A rare answer within a large office's chats is spread by chance alone. An office of more than 32 full micro-batches is packed as before, however long the job.
