@@ -286,7 +286,9 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
         used += [(each.number + 1, each.generation) for each in seen]
         used += [current.position[2:4]] * (current.job == known.job)
         newest = start.reference if start else None
-        ended = known.final and known.final.ending != "failed" and newest == known.newest
+        if any(each.position[1:] > known.position[1:] for each in ahead):
+            based = based.resumed(time.time())  # nothing else takes a job past its ending
+        ended = based.final and based.final.ending != "failed" and newest == known.newest
         commit = replace(
             based,
             next_checkpoint=max(number for number, _ in used),
@@ -313,7 +315,10 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
                 _undo_settings(shared, stored, [*others, KeptJob(commit, job)])
                 _undo_dismissals(shared, stored)
             raise UserError("the job has just saved, so its registry works and needs no recovery.")
-        registry.delete(keys.STOP_KEY)
+        if known.final is None and keys.stop_asked_at(registry) > known.resumed_at:
+            keys.ask_to_stop(registry)  # it has yet to be obeyed, and must postdate this commit
+        else:
+            registry.delete(keys.STOP_KEY)
         if not job_before:
             registry.put(keys.JOB_KEY, msgspec.json.encode(job))
         registry.delete(PENDING_JOB_KEY)

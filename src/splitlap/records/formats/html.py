@@ -8,7 +8,7 @@ import re
 from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
-from itertools import count
+from itertools import count, pairwise
 from typing import IO, Any, NamedTuple
 
 import cssselect
@@ -31,6 +31,7 @@ from splitlap.records.formats.colours import (
     points,
     refuse_cover,
 )
+from splitlap.records.formats.columns import seen_columns
 from splitlap.records.formats.found import (
     CONCEALED,
     DRAWN,
@@ -109,7 +110,7 @@ class Page:
         self._quote_mark = quote_mark
         self._lines: list[str] = []
         self._line = ""
-        self._items: dict[Any, Iterator[int]] = defaultdict(count)  # of each list
+        self._numbers: dict[Any, int] = {}  # of each list's next item
         parser = lxml.html.HTMLParser(encoding="utf-8", huge_tree=True)
         root = lxml.etree.fromstring(source.encode(), parser) if source.strip() else None
         if any(error.level_name == "FATAL" for error in parser.error_log):
@@ -146,7 +147,10 @@ class Page:
             self._line = ""
         self._line += "\t" * self._spanned.get(element, 0)
         if tag == "li" and (items := element.getparent()).tag == "ol":
-            self._line = f"{_number(items, next(self._items[items]))}. "
+            due = self._numbers.get(items, _number(items.get("start", ""), 1))
+            number = _number(element.get("value", ""), due)
+            self._line = f"{ordinal(number, items.get('type', '1'))}. "
+            self._numbers[items] = number + 1
         if tag == "input" and element.get("type", "text") == "text":
             self._add(f" {element.get('value', '')} ", look)
         if tag == "input" and element.get("type") in ("checkbox", "radio"):
@@ -185,14 +189,20 @@ def _spanned(root: Any) -> Iterator[tuple[Any, int]]:
     """Each cell, and how many places just before it are taken by cells that span several."""
     for table in root.iter("table"):
         until: dict[int, int] = {}  # the first free row of each column
+        rows: list[dict[int, Any]] = []
         for at, row in enumerate(table.xpath("tr | thead/tr | tbody/tr | tfoot/tr")):
             column = 0
+            rows.append({})
             for cell in row.iterchildren("td", "th"):
                 free = next(each for each in count(column) if until.get(each, 0) <= at)
-                yield cell, free - column
+                rows[-1][free] = cell
                 across, down = (_span(cell.get(name, "")) for name in ("colspan", "rowspan"))
                 until |= dict.fromkeys(range(free, free + across), at + down)
                 column = free + 1
+        columns = seen_columns([list(cells) for cells in rows])
+        for cells in rows:
+            for left, place in pairwise([-1, *cells]):
+                yield cells[place], columns[place] - columns.get(left, -1) - 1
 
 
 def _span(written: str) -> int:
@@ -205,9 +215,8 @@ def _ends_cell(element: Any) -> bool:
     return last and parent is not None and parent.tag in ("td", "th")
 
 
-def _number(items: Any, before: int) -> str:
-    start, kind = items.get("start", "1"), items.get("type", "1")
-    return ordinal(before + (int(start) if start.isdecimal() else 1), kind)
+def _number(written: str, default: int) -> int:
+    return int(written) if re.fullmatch(r"\d{1,9}", written) else default
 
 
 def _hides(style: dict[str, str]) -> bool:
