@@ -110,3 +110,20 @@ In the two that were traced, a stop had handed over a checkpoint that only the t
 
 `test_lost_checkpoints.py` left the leader 5 s for a census and 10 s before a second search, and now no deadline passes.
 `test_reasons.py` compared everything that was logged, and now only its own logger's lines.
+
+## The fifth check: from 3c144b8 to 9c74344
+
+No test was removed.
+
+| Test | Why it changed | Verdict |
+|---|---|---|
+| `test_a_run_scores_nothing_that_its_starting_model...` | Its second job had a line that the first never taught, which is now rightly scored. | Outdated, but the new one was weaker: it passed if only unchanged documents were known again. Both documents are regrouped again, and it now fails then. |
+| `test_the_size_is_estimated_before...` | A size is now micro-batches and tokens. | As strict. It now checks the tokens too. |
+| `test_introduction.py`, the fixture of `test_earlier_jobs.py` | The same pair, and a new argument. | As strict. |
+| `test_a_part_of_a_file_that_can_no_longer_be_read...[filter]` | Its filter had no criterion, so its rows were hidden by hand. | The old workbook was wrong. The assertions are the same, and a new test has the old workbook. |
+
+The tests of 0034e04 were run on a06ce34's source, without the new argument. The three cases of added text, the new system prompt and
+the notice fail there, each for its own reason. The edited paragraph and the common exchange pass: they guard against a fix that goes too far.
+
+The xfail `test_a_backup_outwaits...` replaced `time.sleep` for every thread, so any other thread's sleep made it pass, and so fail the suite.
+That was reproduced, and it now replaces only the recovery's clock. The new tests of recovery give the same results with leases that end at once.

@@ -7,7 +7,7 @@ import os
 import shutil
 from contextlib import nullcontext, suppress
 from pathlib import Path
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
@@ -1273,7 +1273,8 @@ def test_a_backup_outwaits_the_servers_restart_after_a_submit(cluster, monkeypat
     commit(cluster, first := write(S0, 1), final=ENDED)
     next_job(cluster, 2)
     up = []
-    monkeypatch.setattr(recovery.time, "sleep", lambda _: up.append(S0))
+    clock = Mock(wraps=recovery.time, sleep=lambda _: up.append(S0))  # other threads sleep too
+    monkeypatch.setattr(recovery, "time", clock)
     monkeypatch.setattr(recovery, "fetch_copy", lambda _, it: Folders(up).files(it))
     recovery.back_up(Path("cluster"), BACKUP)
     assert Folders([BACKUP]).files(first.reference)

@@ -21,7 +21,7 @@ def test_a_run_whose_text_fails_its_check_can_take_the_cure_that_it_names(lab):
 
 def test_a_run_scores_nothing_that_its_starting_model_was_taught(lab):
     (notes := lab.data / "north").mkdir(parents=True)
-    lines = [f"The tenant of flat {n} wrote to say that the rent will be paid." for n in range(4)]
+    lines = [f"The tenant of flat {n} wrote to say that the rent will be paid." for n in range(5)]
     for number, line in enumerate(lines):
         (notes / f"{number}.txt").write_text(line)
     job = lab.job("local.servers=1")
@@ -29,10 +29,12 @@ def test_a_run_scores_nothing_that_its_starting_model_was_taught(lab):
     sequences = Snapshot.load(lab.out / "nodes/north").sequences(Path(job.model.name))
     taught = "".join(each.learnt for each in sequences if not each.held_out)
     lines = [line for number, line in enumerate(lines) if f"flat {number}" in taught]
+    assert len(lines) == 4  # so that neither of the new documents is an old one
     (notes / "0.txt").write_text("\n\n".join(lines[:2]))
     (notes / "1.txt").write_text("\n\n".join(lines[2:]))
-    for name in "2.txt", "3.txt":
+    for name in "2.txt", "3.txt", "4.txt":
         (notes / name).unlink()
     start, lab.out = lab.out / "model", lab.folder / "next"
     summary = lab.complete(lab.job("local.servers=1", f"model.start_from={start}"))
     assert summary.loss_before is None and "unchecked" in summary.notice
+    assert Snapshot.load(lab.out / "nodes/north").manifest.held_out.sequences

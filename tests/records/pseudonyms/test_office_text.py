@@ -192,10 +192,11 @@ def test_the_size_is_estimated_before_any_name_is_looked_for(office, tagged):
     heard, data = [], office.write(["Orla wrote. " * 2000])
 
     def hear(size):
-        heard.append((size[0], len(tagged)))
+        heard.append((size, len(tagged)))
 
     open_snapshot(data, office.folder / "node", office.model, office.job, on_estimate=hear)
-    assert heard == [(3, 0)]  # 24,000 bytes, at 4 a token and 2,048 tokens a micro-batch
+    # 24,000 bytes, at 4 a token and 2,048 tokens a micro-batch
+    assert heard == [((3, pytest.approx(6000, abs=10)), 0)]
 
 
 @pytest.mark.parametrize("pairs", [10, 60])
