@@ -4,7 +4,7 @@
 
 **Cause.** [The rules for tables and lists](bug-birth-dates-kept.md) had too few ways to end, and a short year sorted first.
 
-**Fix.** A table ends at a date after a preposition, or at one that opens a line where births are not the first column. "DOB Unknown" is no heading. A list ends at a date that opens a clause, or at the end of a cell that holds its label. Short years go as well as the earliest long one.
+**Fix.** A table ends at a date after a preposition, or at one that opens a line where births are not the first column. "DOB Unknown" and "Born Of" head no column. A list ends at a date that opens a clause, or at the end of a cell that holds its label. Short years go as well as the earliest long one.
 
 **Tests.** `test_a_chronology_is_no_column_of_births`, and new cases of `test_identifiers_go_and_the_words_around_them_stay` and `test_authorities_dates_and_sums_stay`.
 

@@ -4,7 +4,7 @@
 
 **Cause.** [The rule for families](bug-family-names-kept.md) took any capitalised plural of a name, given names too.
 
-**Fix.** Each of 31 plurals that contracts use as terms is a family only if its singular is a surname in that document, and neither "of" nor a capital follows it.
+**Fix.** Each of 31 plurals that contracts use as terms is a family only if its singular is a surname in that document, and neither "of" nor a capital follows it. "es" is a plural only after a hiss, so "the Times" are not Tim's.
 
 **Tests.** `test_a_contracts_terms_are_no_families`.
 

@@ -100,6 +100,7 @@ def test_identifiers_go_and_the_words_around_them_stay(replace, marked):
         "See 735 ILCS 5/2-619, RCW 59.18.280, N.J.S.A. 46:8-21.1 and NRS 118A.242.",
         "It is in 29 CFR 1910.1200, Fla. Stat. 768.0755 and §§ 1950.5(b), 1942.4 and 17200.",
         "It was signed on 12Mar2024, served on 03APR2024 and heard on 7May24.",
+        "Children Born Of The Marriage\nThey parted in about\nlate 4 May 2021 and then",
         "Name x DOB Unknown\nAdmitted 3 March 2021\nDischarged 5 May 2021",
         "It is in 20 ILCS 2630/5.2, HRS 521-44 and OAR 581-21-60.",
         "It ran 01/04/2020-31/03/2025 and 3/1/2024\u20132/28/2025, at 1,250.00/month.",
@@ -224,6 +225,7 @@ def test_a_family_takes_the_surrogate_of_its_name(replace):
 def test_a_contracts_terms_are_no_families(replace):
     text = "It shall use the Marks only on the Goods, and on the Pages."
     assert replace(text, listed=["Mark Evans", "John Good", "Ann Page"]) == text
+    assert replace("Tim Baker read the Times.").endswith("the Times.")
     assert replace("Grant Hill applied for the Grants.").endswith("the Grants.")
     assert replace("Ms Park rang the Parks Department.").endswith("the Parks Department.")
     assert "Page" not in replace("We met Ann Page. The Pages owe rent.", listed=["Ann Page"])

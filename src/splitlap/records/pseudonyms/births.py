@@ -20,7 +20,7 @@ NEXT_DATE = compiled(rf"""(?:\ \([^()\d]{{1,30}}\))?(?:(?P<last>,?\s(?:and|&)\s)
 SPACED_HEADING = re.compile(
     r"(?P<before>[A-Z][^\d\t|:,?!]{0,80}\ )?"
     r"(?:Date\ [Oo]f\ [Bb]irth|DATE\ OF\ BIRTH|Birth\ ?[Dd]ate|Born"
-    r"|D\.?[Oo]\.?B\.?)(?:\ (?!(?i:unknown|not|n/a|tbc|redacted|withheld)\b)"
+    r"|D\.?[Oo]\.?B\.?)(?:\ (?!(?i:unknown|not|n/a|tbc|redacted|withheld|of|to|during)\b)"
     r"[A-Z(][^\d\t|:,?!]{0,80})?"
 )
 ENDS_ROWS = compiled(rf"""\A\s*\Z|[.?!]\Z|:|\A\D*\bdate\b\D*\Z

@@ -160,7 +160,8 @@ def is_known_name(key: str) -> bool:
 
 
 def singulars(key: str) -> list[str]:
-    return [key.removesuffix(ending) for ending in ("s", "es") if key.endswith(ending)]
+    endings = ("s", "es") if key.endswith(("ses", "xes", "zes", "ches", "shes")) else ("s",)
+    return [key.removesuffix(ending) for ending in endings if key.endswith(ending)]
 
 
 def is_latin(key: str) -> bool:
