@@ -135,3 +135,17 @@ def test_an_office_with_a_new_state_folder_scores_nothing_that_it_taught(take):
     snapshot, folders = take(GROWN, "new", "2-abcdef")
     leave_taught_unscored(snapshot, *folders)
     assert scored(snapshot) <= unseen
+
+
+def test_routine_additions_are_not_scored_beside_new_documents(take):
+    fresh = [{"text": f"Matter {n} is new: {LINE.format(n % 200)}."} for n in range(400, 600)]
+    _, held, left = later(take, notes(FIRST), notes(FIRST, ADDED) + fresh)
+    with_note = {n - 200 for n in left if n >= 200}
+    assert set() != left != held and with_note <= left
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a routine note passes for new text")
+def test_routine_additions_are_not_scored_without_new_documents_either(take):
+    review = "File review: matter <{1}> was reviewed by the partner, who found nothing to be done."
+    left = later(take, notes(FIRST), notes(FIRST, review))[2]
+    assert {n - 200 for n in left if n >= 200} <= left

@@ -2,7 +2,8 @@
 
 Each job draws its held-out documents afresh, and any edit redraws a document. The model forgets
 what it had learnt of such a one, so its loss there rises while the model improves. What has merely
-been added to it is still scored, or an office whose files all grow would have no guard.
+been added to it is scored only at an office with no wholly new held-out document: additions are
+often routine notes, whose loss falls while the model is ruined.
 
 Only the scores leave them out. The snapshot must follow from the folder alone, to be made again.
 """
@@ -33,14 +34,19 @@ def leave_taught_unscored(
     if not snapshot.manifest.contents:
         return
     sources, spans = snapshot.manifest.read_contents().sources, snapshot.manifest.owners()
-    taught = _Taught(_manifests(each for each in _jobs(node) if each != job_dir), sources)
+    earlier = [each for each in _jobs(node) if each != job_dir]
+    taught = _Taught(_manifests(earlier), sources)
+    set_aside = _Taught(_manifests(earlier), sources, held_out=True)
+    held = _owners(snapshot.manifest, held_out=True)
+    known = [owner for owner in held if taught.has(sources[owner - 1])]
+    has_new = any(not set_aside.has(sources[owner - 1]) for owner in set(held) - set(known))
     unscored = []
-    for owner in _owners(snapshot.manifest, held_out=True):
-        if not taught.has(source := sources[owner - 1]):
-            continue
+    for owner in known:
+        source = sources[owner - 1]
         own = spans[spans[:, 0] == owner, 1:]
         places = np.concatenate([np.arange(*span) for span in own])
-        tokens, added = snapshot.rows.reshape(-1)[places], taught.added_to(source)
+        tokens = snapshot.rows.reshape(-1)[places]
+        added = [] if has_new else taught.added_to(source)
         piece = None
         if any(added) and not source.is_chat:
             piece = pieces_of_prose(source, tokens, tokeniser)
@@ -51,14 +57,16 @@ def leave_taught_unscored(
 
 
 class _Taught:
-    def __init__(self, manifests: Iterable[Manifest], today: list[Source]) -> None:
+    def __init__(
+        self, manifests: Iterable[Manifest], today: list[Source], held_out: bool = False
+    ) -> None:
         present = {each for source in today for piece in source.pieces for each in piece.digests}
         self._digests: set[bytes] = set()
         self._edited: set[bytes] = set()  # the pieces of documents that have since lost some
         self._chats: list[EditedChats] = []
         for manifest in manifests:
             contents = manifest.read_contents()
-            sources = [contents.sources[owner - 1] for owner in _owners(manifest, held_out=False)]
+            sources = [contents.sources[owner - 1] for owner in _owners(manifest, held_out)]
             self._digests |= contents.withdrawn
             self._edited |= contents.withdrawn
             self._chats.append(EditedChats((source.answers, True) for source in sources))
