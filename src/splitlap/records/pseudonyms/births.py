@@ -14,17 +14,20 @@ ASKS_BIRTH = compiled(r"""
     |when\ (?:was|were)\b[^.?!\d]{0,60}\bborn)\W*\Z""")
 QUESTION = re.compile(r"^[\W\d]*Q\b|\?\W*\Z")
 # Not one that opens a clause of its own.
-NEXT_DATE = compiled(rf"""(?:\ \([^()\d]{{1,30}}\))?(?:(?P<last>,?\s(?:and|&)\s)|[,;]\ |(?P<tab>\t))
-    (?P<BIRTH>{DATE})(?(last)(?!\ (?:is|was)\b)|(?!\ (?!and\b|respectively)[a-z]))""")
+NEXT_DATE = compiled(rf"""(?:\ \([^()\d]{{1,30}}\))?
+    (?:,?\s(?:and|&)\s|,\ |(?P<stop>;\ )|(?P<tab>\t))
+    (?P<BIRTH>{DATE})(?!\ (?:is|was)\ the\ (?:\w+\ )?(?:date|day)\b)
+    (?(stop)(?!\ (?!and\b|respectively)[a-z]))""")
+WORDED_CELL = compiled(rf"\t(?!{DATE})[a-z]")
 # Among other headings, with only spaces between them.
 SPACED_HEADING = re.compile(
     r"(?P<before>[A-Z][^\d\t|:,?!]{0,80}\ )?"
     r"(?:Date\ [Oo]f\ [Bb]irth|DATE\ OF\ BIRTH|Birth\ ?[Dd]ate|Born"
     r"|D\.?[Oo]\.?B\.?)(?:\ (?!(?i:unknown|not|n/a|tbc|redacted|withheld|of|to|during)\b)"
-    r"[A-Z(][^\d\t|:,?!]{0,80})?"
+    r"(?P<after>[A-Z(])[^\d\t|:,?!]{0,80})?"
 )
-ENDS_ROWS = compiled(rf"""\A\s*\Z|[.?!]\Z|:|\A\D*\bdate\b\D*\Z
-    |\A\D*\b(?-i:on|for|until|by|from|since|of)\ {DATE}""")
+ENDS_ROWS = compiled(r"\A\s*\Z|[.?!]\Z|:|\A\D*\bdate\b\D*\Z")
+LEADS_TO_EVENT = re.compile(r"\D*\b(?:on|for|until|by|from|since|of) ")
 CELL = re.compile(r"(?:^|(?<=[\t|]))[^\t|\n]*")
 
 
@@ -46,28 +49,37 @@ def further_births(text: str, found: list[Span]) -> Iterator[Span]:
     """The rest of each list whose first date is one of birth."""
     for start, end, _ in [span for span in found if span.kind is Kind.BIRTH]:
         shares_cell = text[start - 1 : start] == " "  # with its label, so the next cell has none
-        while (date := NEXT_DATE.match(text, end)) and not (date["tab"] and shares_cell):
+        while date := NEXT_DATE.match(text, end):
+            if date["tab"] and shares_cell and WORDED_CELL.match(text, date.end()):
+                break
             yield Span(date.start("BIRTH"), end := date.end(), Kind.BIRTH)
 
 
 def spaced_birth_columns(text: str) -> Iterator[Span]:
     """In a PDF's table nothing shows where a cell ends, so a row's earliest date is the birth."""
     spare = 0  # lines that may still pass without a date, as a wrapped cell's does
-    is_first = False  # of the columns; otherwise a line that a date opens is a chronology's
+    may_open = False  # a row; otherwise a line that a date opens is a chronology's
     for line in re.finditer(r"(?m)^.*", text):
         dates = list(ANY_DATE.finditer(line[0])) if spare else []
         opens = len(dates) == 1 and not dates[0].start()
-        is_no_row = opens and (dates[0][0] == line[0] or (spare == 2 and not is_first))
+        is_no_row = opens and (dates[0][0] == line[0] or (spare == 2 and not may_open))
         if heading := SPACED_HEADING.fullmatch(line[0]):
-            spare, is_first = 2, not heading["before"]
+            spare, may_open = 2, not heading["before"] or bool(heading["after"])
         elif not spare or is_no_row or ENDS_ROWS.search(line[0]):
             spare = 0
         else:
             spare = 2 if dates else spare - 1
-            years = ["".join(re.findall(r"\d{4}", date[0])) for date in dates]
-            for date, year in zip(dates, years, strict=True):
-                if year in ("", min(filter(None, years), default="")):
-                    yield Span(line.start() + date.start(), line.start() + date.end(), Kind.BIRTH)
+            if dates and LEADS_TO_EVENT.fullmatch(line[0], 0, dates[0].start()):
+                del dates[0]
+            for date in _earliest(dates):
+                yield Span(line.start() + date.start(), line.start() + date.end(), Kind.BIRTH)
+
+
+def _earliest(dates: list[re.Match[str]]) -> list[re.Match[str]]:
+    """With every date whose year has two digits, since its century is a guess."""
+    years = [int(max(re.findall(r"\d+", date[0])[::-1], key=len)) for date in dates]
+    first = min((y if y > 99 else y + (1900 if y >= 50 else 2000) for y in years), default=0)
+    return [date for date, year in zip(dates, years, strict=True) if year <= first]
 
 
 def birth_columns(text: str) -> Iterator[Span]:
