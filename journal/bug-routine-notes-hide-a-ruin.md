@@ -8,6 +8,8 @@ With no new files it ended as complete, "6.056 to 0.460", while that loss went t
 
 **Fix, in part.** An office that holds out a wholly new document, one that none of its earlier jobs had, scores no additions to taught ones. `test_routine_additions_are_not_scored_beside_new_documents` shows it.
 
+**Afterwards.** The job with 20 new files ends as diverged at 65%, and says that no checkpoint beat the base model (one run).
+
 **Cost.** Such an office may be scored on a single document.
 
 **Tried.** Counting a document that an earlier job held out as new. One drawn again by chance then took the place of every addition, which fails `test_what_was_added_to_a_taught_document_is_still_scored`.
