@@ -5,6 +5,7 @@ import fcntl
 import itertools
 import os
 import shutil
+import time
 from contextlib import nullcontext, suppress
 from pathlib import Path
 from unittest.mock import AsyncMock, Mock
@@ -1311,3 +1312,45 @@ def test_a_restore_keeps_a_resume_that_no_generation_has_followed(cluster, monke
     set_back(cluster, {})
     recovered(BACKUP)
     assert look(S0).commit.final is None
+
+
+def test_a_job_that_was_stopped_again_after_its_backup_stays_stopped(cluster, monkeypatch):
+    monkeypatch.setattr("splitlap.server.watch.AHEAD_SECONDS", 600)
+    commit(cluster, kept := write(S0, 1), final=ENDED, endings=1)
+    back_up(monkeypatch, S0)
+    commit(cluster, kept, generation=2, final=ENDED, endings=2), look(S0)
+    set_back(cluster, {})
+    recovered(BACKUP, number=1)
+    assert look(S0).commit.final is not None
+
+
+@pytest.mark.parametrize("asks_again", [True, False])
+def test_only_a_new_stop_outlives_a_recovery_that_resumes_the_job(cluster, monkeypatch, asks_again):
+    monkeypatch.setattr("splitlap.server.watch.AHEAD_SECONDS", 600)
+    control.request_stop(Path("cluster"))
+    commit(cluster, kept := write(S0, 1), final=replace(ENDED, time=time.time() + 1e-6), endings=1)
+    back_up(monkeypatch, S0)
+    snapshot = cluster.shared.scan("")
+    commit(cluster, kept, generation=2, endings=1), look(S0)
+    lose(cluster)
+    for key, entry in snapshot.items():
+        cluster.shared.put(key, entry.value)
+    if asks_again:
+        assert main(["stop", "cluster"]) == 0
+    set_back(cluster, cluster.shared.scan(""))
+    recovered(BACKUP)
+    assert bool(cluster.registry.get("stop")) == asks_again
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing records the withdrawal")
+def test_a_stop_that_was_withdrawn_does_not_come_back_with_a_snapshot(cluster, monkeypatch):
+    monkeypatch.setattr("splitlap.server.watch.AHEAD_SECONDS", 600)
+    commit(cluster, first := write(S0, 1))
+    control.request_stop(Path("cluster"))
+    snapshot = cluster.shared.scan("")
+    control.resume(Path("cluster"), JOB)
+    resumed_at = read_commit(cluster.registry)[0].resumed_at
+    commit(cluster, first, write(S0, 2), resumed_at=resumed_at), look(S0)
+    set_back(cluster, snapshot)
+    recovered(S0)
+    assert cluster.registry.get("stop") is None

@@ -236,3 +236,17 @@ def test_settings_are_checked_with_the_folder_that_the_job_was_given(unbegun, mo
     assert main(["resume", folder, "--set", "train.sequence_length=100000"]) == 2
     assert main(["resume", folder, "--set", "server.memory_mib=77"]) == 0
     assert control.current_job(Path(folder)).server.memory_mib == 77
+
+
+def test_a_change_is_taken_though_another_model_is_where_the_adapters_base_was(unbegun):
+    Path("old").mkdir(), Path("old/config.json").write_text("{}")
+    adapted = get_peft_model(
+        AutoModelForCausalLM.from_pretrained("base"), LoraConfig(r=8, target_modules="all-linear")
+    )
+    adapted.peft_config["default"].base_model_name_or_path = "old"
+    adapted.save_pretrained("start", save_embedding_layers=False)
+    job = with_start(replace(JOB, model=Model(str(Path("base").resolve()), start_from="start")))
+    keep_start(CLUSTER, job)
+    unbegun.put("job", msgspec.json.encode(job))
+    resume("model.lora_rank=8")
+    assert read_job(unbegun).model.lora_rank == 8

@@ -4,7 +4,7 @@ import argparse
 
 from splitlap.cli.common import add_folder_argument, add_job_number_argument
 from splitlap.lab.run_folder import is_in_use
-from splitlap.operator.control import read_status, request_stop
+from splitlap.operator.control import is_run, read_status, request_stop
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -15,6 +15,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(arguments: argparse.Namespace) -> int:
     status = read_status(arguments.dir, arguments.job)
     if status and status.ending and not is_in_use(arguments.dir):  # or a run is resuming it
+        if not is_run(arguments.dir):  # a restored registry may have missed a resume
+            request_stop(arguments.dir, arguments.job)
         print(f"The job has already ended, at checkpoint {status.checkpoint}.")
         return 0
     request_stop(arguments.dir, arguments.job)

@@ -30,7 +30,7 @@ from splitlap.protocol.ledger import Record
 from splitlap.protocol.messages import Message
 from splitlap.protocol.status import ClientLoad, ClientStatus, Status
 from splitlap.server import peers
-from splitlap.server.model_check import check_new_job, mark_checked
+from splitlap.server.model_check import check_job, mark_checked
 from splitlap.storage import commit as keys
 from splitlap.storage import profiles
 from splitlap.storage.checkpoints import RECORD_FILE, BadCopy, CheckpointStore, Reference, verify
@@ -323,7 +323,12 @@ def _require_usable(saved: Job, new: Job, model: str, is_resolved: bool, cluster
         start = new.model.start_digest
         if start and (kept := cluster / FILES_FOLDER / start).is_dir():  # the user's may be gone
             new = replace(new, model=replace(new.model, start_from=str(kept)))
-        check_new_job(new, given_folder(cluster, model) or base_folder(new))
+        new, base = with_start(new), base_folder(new, given_folder(cluster, model))
+        check_job(base, new)
+        if new.model.start_from:  # its base was checked when the job was made, and cannot change
+            from splitlap.learning.model import initial_weights  # torch, which is slow to import
+
+            initial_weights(base, new, Path(new.model.start_from))
 
 
 def _await_stop(registry: Registry) -> None:

@@ -290,7 +290,9 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
         used += [(each.number + 1, each.generation) for each in seen]
         used += [(current.next_checkpoint, current.generation)] * (current.job == known.job)
         newest = start.reference if start else None
-        if any(each.position[1:] > known.position[1:] for each in ahead):
+        has_ended_since = any(each.endings > known.endings for each in positions)
+        is_resumed = not has_ended_since and any(x[1:] > known.position[1:] for x in positions)
+        if is_resumed:
             based = based.resumed(time.time())  # nothing else takes a job past its ending
         ended = based.final and based.final.ending != "failed" and newest == known.newest
         commit = replace(
@@ -319,7 +321,8 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
                 _undo_settings(shared, stored, [*others, KeptJob(commit, job)])
                 _undo_dismissals(shared, stored)
             raise UserError("the job has just saved, so its registry works and needs no recovery.")
-        if known.final is None and keys.stop_asked_at(registry) > known.resumed_at:
+        settled_at = max(known.resumed_at, known.final.time if known.final else 0)
+        if (is_resumed or known.final is None) and keys.stop_asked_at(registry) > settled_at:
             keys.ask_to_stop(registry)  # it has yet to be obeyed, and must postdate this commit
         else:
             registry.delete(keys.STOP_KEY)
