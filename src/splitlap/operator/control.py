@@ -323,7 +323,7 @@ def _require_usable(saved: Job, new: Job, model: str, is_resolved: bool, cluster
         start = new.model.start_digest
         if start and (kept := cluster / FILES_FOLDER / start).is_dir():  # the user's may be gone
             new = replace(new, model=replace(new.model, start_from=str(kept)))
-        new, base = with_start(new), base_folder(new, given_folder(cluster, model))
+        new, base = with_start(new), given_folder(cluster, model) or base_folder(new)
         check_job(base, new)
         if new.model.start_from:  # its base was checked when the job was made, and cannot change
             from splitlap.learning.model import initial_weights  # torch, which is slow to import
