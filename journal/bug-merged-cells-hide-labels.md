@@ -7,3 +7,5 @@
 **Fix.** Neighbouring places are one column unless some row has a cell at both (`formats/columns.py`). A label may be any number of tabs from its value.
 
 **Tests.** `test_cells_keep_their_columns_where_the_borders_of_rows_do_not_line_up`, and a new case of `test_identifiers_go_and_the_words_around_them_stay`.
+
+**Open.** The next retest found that the fix moves a wide note under the next heading, since places are joined whatever the cells' widths. Not attempted, for lack of time: `test_a_wide_note_does_not_move_under_the_next_heading`.

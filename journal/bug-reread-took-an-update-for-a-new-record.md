@@ -9,3 +9,5 @@
 **Tests.** `test_a_new_note_and_status_under_a_kept_heading_do_not_make_a_record_new` and `test_a_mended_note_with_one_more_line_is_no_new_record`.
 
 **Cost.** A replaced record that is shorter than most is taken for an edit. In registers of two to six records with each answer on its question's line, 68 of 150 replacements pair some line wrongly, against 60. In four other layouts it is 41 to 43, as before.
+
+**A regression,** found by the next retest: a new last record took over the removed one's questions if records open with a fixed heading. The next record's heading made up the length, and the last has none. At a document's end, the lines above its first name now count. Under a title it is still open, since the title reads as that name. Test of both: `test_a_new_last_record_under_a_fixed_heading_is_taught_whole`.

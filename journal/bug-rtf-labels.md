@@ -4,6 +4,10 @@
 
 **Cause.** [A label](bug-clause-numbers.md) was stripped of its look, and any lone letter was taken for a bullet.
 
-**Fix.** It keeps its colour and what conceals it. A letter is a bullet only in a symbol font, or if it is "o".
+**Fix.** It keeps what conceals it. A letter is a bullet only in a symbol font, or if it is "o".
 
 **Tests.** `test_an_rtf_label_has_its_own_look_and_font`, and new cases of `test_an_rtf_file_gives_the_labels_that_its_writer_spelt_out`.
+
+**A regression,** found by the next retest: a label that kept its colour too was judged against the shade of the paragraph before, and lost beside dark headings. Its colour is dropped again, so a white "Article 2" on white paper is read. Test: `test_a_white_rtf_label_stays_on_its_dark_heading`.
+
+**Open,** not attempted for lack of time: `test_an_rtf_label_in_webdings_or_a_hidden_group_is_no_text`.

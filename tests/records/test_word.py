@@ -61,6 +61,13 @@ def test_cells_keep_their_columns_beside_empty_and_spanning_ones():
     assert read_back("a.docx", saved(document.save))[0] == shown
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its place joins the next")
+def test_a_wide_note_does_not_move_under_the_next_heading():
+    page = b"<table><tr><td colspan=2>Child<td>Born<td>School<tr><td>Notes<td colspan=3>moved"
+    head, row = (line.split("\t") for line in read_back("a.html", page)[0].splitlines())
+    assert head.index("Born") != row.index("moved")
+
+
 def test_cells_keep_their_columns_where_the_borders_of_rows_do_not_line_up():
     shown = "Child\tBorn\tSchool\nfirst\t2014\tprimary"
     page = "<tr><td colspan=2>Child<td>Born<td>School<tr><td>first<td colspan=2>2014<td>primary"
@@ -103,6 +110,25 @@ def test_clauses_keep_their_numbers_after_a_break_in_a_table_and_without_text(en
 def test_an_rtf_file_gives_the_labels_that_its_writer_spelt_out(label, item, shown):
     content = rb"{\rtf1\ansi{\*\listtable}{\listtext%b}\pard\ls1 %b\par\pard End.}" % (label, item)
     assert read_back("a.rtf", content)[0] == f"{shown}\nEnd.".strip()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a label's look is half read")
+@pytest.mark.parametrize(
+    ("item", "shown"),
+    [
+        (rb"{\listtext\pard\plain\f4 a\tab}\pard\ls1 Rent\par", "- Rent\nEnd."),
+        (rb"{\v{\listtext\pard\plain Article 2\tab}\ls1 Rent\par}", "End."),
+    ],
+)
+def test_an_rtf_label_in_webdings_or_a_hidden_group_is_no_text(item, shown):
+    head = rb"{\rtf1\ansi{\fonttbl{\f4\fnil\fcharset2 Webdings;}}{\*\listtable}"
+    assert read_back("a.rtf", head + item + rb"\pard End.}")[0] == shown
+
+
+def test_a_white_rtf_label_stays_on_its_dark_heading():
+    head = rb"{\rtf1\ansi{\colortbl;\red0\green0\blue0;\red255\green255\blue255;}{\*\listtable}"
+    item = rb"{\listtext\pard\plain\cf2 1.\tab}\pard\plain\ls1\cbpat1{\cf2 Rent\par}"
+    assert read_back("a.rtf", head + item + b"}")[0] == "1. Rent"
 
 
 def test_an_rtf_label_has_its_own_look_and_font():

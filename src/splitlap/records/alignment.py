@@ -107,7 +107,8 @@ def _in_new_records(
     """A register's recurring lines, from a name that has replaced another up to the next anchor."""
     counts = Counter(x.key for x in (*old, *new))
     opening = next((x.key for x in old if x.asks and counts[x.key] > 2), None)
-    length = _record_length(old)
+    length, uses = _record_length(old), Counter(x.key for x in old)
+    heading = next((at for at, x in enumerate(old) if uses[x.key] == 1), 0)  # lines above a name
 
     def names(lines: Sequence[Line], stretch: range) -> list[int]:
         """An answer is one only under a record's first label, and with no heading above that."""
@@ -126,7 +127,10 @@ def _in_new_records(
         if not (lost and fresh):
             continue
         # Less than a record is gone if only a note under its heading was rewritten.
-        is_whole = before.stop - lost[0] + (lost[0] > 0 and old[lost[0] - 1].asks) >= length
+        above = int(lost[0] > 0 and old[lost[0] - 1].asks)
+        if before.stop == len(old):  # no next record's heading makes up for this one's
+            above = max(above, heading)
+        is_whole = before.stop - lost[0] + above >= length
         is_record = is_whole and after.stop - fresh[0] <= LONGEST_RECORD * len(fresh)
         if is_record and differ_twice(old[lost[0] : before.stop], new[fresh[0] : after.stop]):
             start = fresh[0] - (fresh[0] > after.start and new[fresh[0] - 1].asks)  # its label

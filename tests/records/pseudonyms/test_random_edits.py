@@ -279,6 +279,19 @@ def test_a_new_note_and_status_under_a_kept_heading_do_not_make_a_record_new(off
     assert found == [kept, ["Wrote", "Stayed"]]
 
 
+TITLED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a title reads as a name")
+
+
+@pytest.mark.parametrize("title", [[], pytest.param(["Register"], marks=TITLED)])
+def test_a_new_last_record_under_a_fixed_heading_is_taught_whole(office, title):
+    def written(last, answer):
+        rows = [("A", "Yes"), ("B", "Yes"), (last, answer)]
+        return title + [x for name, a in rows for x in ("Form", name, "Paid?", a, "Open?", "Yes")]
+
+    found = reread(office, [written("Gone", "Yes")], [written("New", "No")])
+    assert ["New", "Paid?", "No", "Open?", "Yes"] in [lines[-5:] for lines in found]
+
+
 def test_a_mended_note_with_one_more_line_is_no_new_record(office):
     old = [["Note", own, "Billed?", "Yes", "Done?", "No"] for own in ("Roof", "Depsoit", "Boiler")]
     new = [old[0], ["Note", "Deposit", "Chased", *old[1][2:]], old[2]]

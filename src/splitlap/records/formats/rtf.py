@@ -152,7 +152,8 @@ def wrapped_html(content: bytes) -> str:
 def _label(label: bytes, symbol_fonts: Container[int]) -> bytes:
     """As ordinary text. A bullet may be an "o", or a letter in a symbol font."""
     every = list(TOKEN.finditer(label))
-    look = b"".join(x[0].strip() + b" " for x in every if x[1] in (b"plain", b"cf", *CONCEALING))
+    # Not its colour, since its paragraph's shade is given only after it.
+    look = b"".join(x[0].strip() + b" " for x in every if x[1] in (b"plain", *CONCEALING))
     is_symbol = any(x[1] == b"f" and int(x[2] or 0) in symbol_fonts for x in every)
     tokens = [x for x in every if x[1] in (None, b"u", b"uc")]
     plain = b"".join(x[0] for x in tokens if x[0][:1] not in b"\\{}").strip()
