@@ -36,6 +36,7 @@ def test_every_row_of_a_table_loses_its_date_of_birth(rows):
         "Custody of the children born on 4 May 2010 and 6 June 2012 is the issue.",
         "They were born on 4 May 2010, 6 June 2012 in town.",
         "Children's DOB: 4 May 2010\t6 June 2012",
+        "Date of birth\t 4 May 2010\t 6 June 2012",
     ],
 )
 def test_a_list_of_births_may_have_words_around_it(text):
@@ -44,7 +45,12 @@ def test_a_list_of_births_may_have_words_around_it(text):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it reads as another entry")
 @pytest.mark.parametrize(
-    "text", ["DOB 4 May 2010; 6 June 2012 both at school", "DOB: 4 May 2010\t6 June 2012\tSchool"]
+    "text",
+    [
+        "born 4 May 2010 in town and 6 June 2012",
+        "DOB 4 May 2010; 6 June 2012 both at school",
+        "DOB: 4 May 2010\t6 June 2012\tSchool",
+    ],
 )
 def test_a_second_birth_that_looks_like_an_entry_of_its_own_goes(text):
     assert after_first(text) == ["6 June 2012"]

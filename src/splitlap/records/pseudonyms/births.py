@@ -15,7 +15,7 @@ ASKS_BIRTH = compiled(r"""
 QUESTION = re.compile(r"^[\W\d]*Q\b|\?\W*\Z")
 # Not one that opens a clause of its own.
 NEXT_DATE = compiled(rf"""(?:\ \([^()\d]{{1,30}}\))?
-    (?:,?\s(?:and|&)\s|,\ |(?P<stop>;\ )|(?P<tab>\t))
+    (?:,?\s(?:and|&)\s|,\ |(?P<stop>;\ )|(?P<tab>\t\ *))
     (?P<BIRTH>{DATE})(?!\ (?:is|was)\ the\ (?:\w+\ )?(?:date|day)\b)
     (?(stop)(?!\ (?!and\b|respectively)[a-z]))""")
 WORDED_CELL = compiled(rf"\t(?!{DATE})[a-z]")
