@@ -8,4 +8,4 @@
 
 **Tests.** New cases of `test_identifiers_go_and_the_words_around_them_stay`.
 
-**Cost.** A rule such as `OAC 3701-17` is replaced, unless `§` comes before its number.
+**Cost.** Some statutes were then replaced: see [the bug that followed](bug-statutes-and-families-mistaken.md).

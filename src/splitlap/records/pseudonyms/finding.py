@@ -445,11 +445,15 @@ def _mark_families(everything: list[Word], known: Known) -> None:
     named = [(x, y) for x, y in pairs if x.kind is Kind.PERSON and len(x.key) > 1]
     people = {word.key for word, _ in named} | known.listed
     surnames = {word.key for word, after in named if not (after and after.kind is Kind.PERSON)}
+    # A surname that comes first is in capitals: PRICE Ann.
+    surnames |= {x.key for x, y in named if y and x.text.isupper() and not y.text.isupper()}
     for word, after in pairs:
         if word.capital and word.follows(frozenset({"the"})) and word.key not in NOT_IN_PEOPLE:
             names = set(words.singulars(word.key)) - MOSTLY_WORDS
             if word.key in words.DEFINED_TERMS:
-                goes_on = after and (after.capital or after.key == "of")
+                goes_on = after and (
+                    after.key == "of" or (after.capital and after.key not in words.ALWAYS_CAPITAL)
+                )
                 names = set() if goes_on else names & surnames
             if word.may_be_name and names & people:
                 word.kind = Kind.PERSON

@@ -114,8 +114,10 @@ LABELLED = [
         |(?!(?:account|policy)[:\s]{{1,3}}  # before a sum
             (?:\d{{1,3}}000|\d{{1,6}}(?:\.\d\d|\ (?:pounds|dollars|euros|{CURRENCY})))(?![/:.-]?\w))
         (?:account|acct|a/c|policy|ref|reference)\.?(?:\ ?[:\#]\s?\t*+|\ (?=\d{{5}})))
-        (?!{DATE}|{YEAR}\b(?![-/]))(?=(?:[a-z/:.-]{{0,9}}\d){{3}})(?P<NUMBER>{CODE})(?!,?\d)"""),
-    compiled(rf"""(?<![a-z])(?:(?:{NUMBERED})\.?\ (?:number|no)|account|policy|ref|docket)
+        (?!(?!\d+[a-z]+\d){DATE}|{YEAR}\b(?![-/]))  # but 14JUN2031 may be a reference
+        (?=(?:[a-z/:.-]{{0,9}}\d){{3}})(?P<NUMBER>{CODE})(?!,?\d)"""),
+    compiled(rf"""(?<![a-z])(?:(?:{NUMBERED})\.?\ (?:number|no)|ref|docket
+        |(?:(?<!into\s)account|(?<!public\s)policy)(?!\.))
         [\s.:\#]{{1,4}}(?-i:{CODES_OF_LAW})\.?\ (?P<NUMBER>{CODE})"""),
 ]
 # Numbers that name nobody: dates, times, sums of money, measures, and parts of laws.
@@ -134,6 +136,8 @@ INNOCENT = compiled(rf"""
     |\b\d{{1,9}}\ (?:dollars|pounds|euros|miles|acres|shares|words)\b
     |\b(?-i:{CODES_OF_LAW}|Stats?\.|Code\ Ann)\.?
         \ (?!\d{{5}}|(?<!ILCS\ )\d{{4}}[-/]|\d{{3}}-\d{{4}}){LAW_NUMBER}
+    |\b(?-i:\d\d?\ (?:U\.?S\.?C|C\.?C\.?R)|C\.?P\.?L\.?R|O\.?A\.?C(?=\.?\ \d{{4}}-\d\d?\b))\.?
+        \ (?=\d{{4}}-){LAW_NUMBER}
     |(?:§§|\bsections)\ ?{LAW_NUMBER}(?:(?:,?\ (?:and|or|to|through)|,)\ {LAW_NUMBER}){{1,20}}
     |(?:§|\b(?:sections?|articles?|rules?|regulations?|directive|forms?|law|act|decree|protocol
         |chapter|paragraphs?|clause|resolution|exhibit|pp?\.|executive\ order

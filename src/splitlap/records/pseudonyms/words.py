@@ -37,6 +37,7 @@ MONTHS = word_set("""
     january february march april may june july august september october november december jan feb
     mar apr jun jul aug sep sept oct nov dec
 """)
+ALWAYS_CAPITAL = word_set("i monday tuesday wednesday thursday friday saturday sunday")
 DETERMINERS = word_set("the a an his her their its my our your this any no each per")
 ROLES = word_set("""
     cl clt client husband wife spouse ex son daughter dau mother mom mum father dad brother bro
