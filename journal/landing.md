@@ -72,7 +72,7 @@ The overlapped arm of `links` (seed 1, 1.5M tokens), timed in the same way. Trai
 **The upgrade.** `tests/system/test_system_upgrade.py` has the release's own programs leave a run and a cluster half done. This code finishes, audits and exports both.
 
 **The tests, with 16 workers on 4 cores.** Five runs on the way. The first, before the cures, failed two tests and the second one, all in the table above. The third was void, since its source changed under it. The last two, at 591172e, each failed only one test whose stand-in lacked a new argument.
-Of three at 52bc0f6, one passed, one ran into the office fuzz test's guard of 120 s, and a full disk voided the third. All three at a06ce34 passed, in 12 to 13 minutes each.
+Of three at 52bc0f6, one passed, one ran into the office fuzz test's guard of 120 s, and a full disk voided the third. All three at a06ce34 passed, in 12 to 13 minutes each. So did `make test` on 2 cores, in 22 minutes.
 
 ## Running the first cases on this code
 
