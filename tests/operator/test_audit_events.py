@@ -18,7 +18,7 @@ from splitlap.operator.cluster import init_cluster
 from splitlap.protocol.ledger import Account, Record, Rereads, all_numbers
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.status import Status
-from splitlap.storage.commit import HEAD_KEY, Commit
+from splitlap.storage.commit import HEAD_KEY, Commit, Restore
 from splitlap.storage.registry import RegistrySettings
 
 JOB = Job(
@@ -445,13 +445,45 @@ def test_steps_that_the_operator_gave_up_by_recover_are_named():
     assert report.violations == [] and "gave up after checkpoint 2" in report.describe()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restore uses its numbers again")
 def test_a_commit_that_a_restore_gave_up_is_not_confused_with_the_next_of_its_number():
     """The backup has checkpoint 1. A log has outlived the first checkpoint 2."""
     story = Story()
     log = story.logs["server-0"]
     log.insert(log.index(begin(2, 1, 2)), commit(1, 2, 3, 2, [1, 2]))
-    assert audit_events(story.logs, JOB, [story.record], gone_back_to=[1]).violations == []
+    assert "committed twice" in story.audit().describe()
+    report = after_a_restore(story)
+    assert report.violations == [] and "had been saved as checkpoint 2" in report.describe()
+
+
+def after_a_restore(story):
+    """From a backup of checkpoint 1."""
+    for server in SERVERS:
+        story.find(server, "resume", 2)["restore"] = 77
+    return audit_events(story.logs, JOB, [story.record], restores=[Restore(1, 2, 77)])
+
+
+@pytest.mark.parametrize("wrong", [None, "saved: committed twice", "saved: add up to 4"])
+def test_a_generation_that_a_restore_gave_up_is_not_confused_with_the_next_of_its_number(wrong):
+    story = Story()
+    own = {"merges": 2, "made_in": 2, "whole": False, "size": 8}
+    story.logs["server-0"].append(line("share", 2, digest="new", **own))
+    story.logs["office"].append(line("adopt", 2, digest="new", **own))
+    story.logs["office"][7:7] = [
+        line("resume", 1, checkpoint=2, merges=2),
+        line("resume", 2, checkpoint=2, merges=1),
+        line("adopt", 2, digest="old", **own),
+    ]
+    for server in SERVERS:
+        log = story.logs[server]
+        at = log.index(begin(2, 1, 2))
+        log[at:at] = [begin(2, 2, 3), *trip(2, 2, 3), line("shut_down", 2), begin(3, 3, 4)]
+        if server == "server-0":
+            log[at : at + 1] = [commit(1, 2, 3, 2, [1, 2]), log[at], commit(2, 3, 4, 3, [2, 3])]
+    if wrong:
+        WRONGS[wrong](story)
+    report = after_a_restore(story)
+    assert (report.counts["generations"], bool(report.violations)) == (2, bool(wrong))
+    assert "had been saved as checkpoints 2 to 3" in report.describe()
 
 
 def test_the_merges_of_a_commit_that_was_never_logged_are_checked():

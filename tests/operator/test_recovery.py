@@ -25,6 +25,7 @@ from splitlap.operator.recovery import recover
 from splitlap.protocol.ledger import Account, Record
 from splitlap.protocol.status import Status
 from splitlap.server import enrol
+from splitlap.server.committer import open_generation
 from splitlap.server.enrol import open_server
 from splitlap.server.gathering import Gathering
 from splitlap.server.watch import GenerationOver, JobChanged, Watch
@@ -1354,3 +1355,19 @@ def test_a_stop_that_was_withdrawn_does_not_come_back_with_a_snapshot(cluster, m
     set_back(cluster, snapshot)
     recovered(S0)
     assert cluster.registry.get("stop") is None
+
+
+def test_a_generation_after_a_recovery_carries_its_mark(cluster, monkeypatch):
+    commit(cluster, write(S0, 1))
+    back_up(monkeypatch, S0)
+    engine = Mock(fingerprint="", shape=Mock(width=1, client=Mock(size=1)))
+
+    async def begin():
+        await (watch := Watch(open_server(Path("s0.invite")), S0)).take_commit()
+        return await open_generation(JOB, Mock(job=JOB), ["s0"], watch, engine)
+
+    lose(cluster)
+    recovered(BACKUP), recovered(BACKUP)
+    (restore,) = read_commit(cluster.registry)[0].restores
+    assert (restore.generation, restore.next_checkpoint) == (1, 2)
+    assert asyncio.run(begin()).restore == restore.mark > 0

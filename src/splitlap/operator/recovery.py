@@ -302,7 +302,7 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
             running=not ended,
             final=_final(known, based) if ended else None,
             resumed_at=time.time(),
-        )
+        ).restored()
         cluster.require_own_registry(claim=True)  # the first write
         cluster.refresh()
         _restore_dismissals(shared, folders, current, latest)
@@ -462,7 +462,7 @@ def _restore_other_jobs(shared: Registry, others: Sequence[KeptJob]) -> None:
         if not ended.get(keys.JOB_KEY) or read_job(ended) != kept.job:
             ended.put(keys.JOB_KEY, msgspec.json.encode(kept.job))
         if read_commit(ended)[0].recency < kept.commit.recency:
-            keep_ended(shared, kept.commit)
+            keep_ended(shared, kept.commit.restored())
 
 
 def _unpruned(commit: Commit, folders: Folders, census: Mapping[str, frozenset[str]]) -> Commit:

@@ -28,7 +28,7 @@ from splitlap.server.upkeep import find_lost, is_lost, prune_everywhere
 from splitlap.server.watch import GenerationOver, Notices, Watch
 from splitlap.server.worker import require_room
 from splitlap.storage.checkpoints import Reference, seal
-from splitlap.storage.commit import Commit, Kept, Verdict
+from splitlap.storage.commit import Commit, Kept, Verdict, restore_mark
 from splitlap.storage.contents import Contents
 
 RATE_SECONDS = 20
@@ -106,7 +106,9 @@ async def open_generation(
         )
     )
     addresses = {name: servers[name] for name in members}
-    return Begin(commit.generation + 1, job, addresses, commit.start, commit.running, marks)
+    generation = commit.generation + 1
+    restore = restore_mark(commit.restores, generation)
+    return Begin(generation, job, addresses, commit.start, commit.running, marks, restore)
 
 
 class Committer:

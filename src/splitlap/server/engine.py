@@ -99,6 +99,7 @@ class Engine:
             version=record.version,
             merges=record.merges,
             rollback=begin.rollback,
+            restore=begin.restore,
             members=list(begin.members),
             bound=job.train.bound,
             logs_cuts=True,

@@ -43,6 +43,7 @@ class Begin(Message, frozen=True):
     start: Reference | None
     rollback: bool
     marks: tuple[int, ...] = ()
+    restore: int = 0  # the mark of the last one
 
 
 class Sealed(Message, frozen=True):

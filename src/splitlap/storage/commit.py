@@ -1,5 +1,6 @@
 """The registry's one commit record, and the keys beside it."""
 
+import secrets
 import time
 from collections.abc import Collection, Iterable, Sequence
 from typing import NamedTuple
@@ -71,6 +72,14 @@ class Verdict(Struct, frozen=True):
     spared: tuple[int, ...] = ()  # from pruning, since a later verdict may hand them over
 
 
+class Restore(Struct, frozen=True):
+    """Where a recovery put the job. Any later work that it did not know of has the same numbers."""
+
+    generation: int
+    next_checkpoint: int
+    mark: int  # random, and logged by the generations that follow
+
+
 class Commit(Struct, frozen=True, kw_only=True):
     """Every change is a compare-and-swap, so a leader that was replaced can commit nothing."""
 
@@ -99,6 +108,7 @@ class Commit(Struct, frozen=True, kw_only=True):
     lineage: tuple[tuple[int, str], ...] = ()
     marks: tuple[int, ...] = ()  # a random one for each of the last generations, saved or not
     lost: tuple[Reference, ...] = ()  # no server had a good copy, so the job went on without them
+    restores: tuple[Restore, ...] = ()  # for the audit
 
     @property
     def newest(self) -> Reference | None:
@@ -151,6 +161,11 @@ class Commit(Struct, frozen=True, kw_only=True):
             return self
         renews = self.renews_grace or self.is_incomplete
         return replace(self, final=None, resumed_at=now, gathers=True, renews_grace=renews)
+
+    def restored(self) -> "Commit":
+        earlier = (each for each in self.restores if each.generation < self.generation)
+        this = Restore(self.generation, self.next_checkpoint, 1 + secrets.randbits(48))
+        return replace(self, restores=(*earlier, this))
 
     def after(self, base: "Commit") -> "Commit":
         """With the lineage of the checkpoints that it adds to `base`."""
@@ -246,6 +261,11 @@ class Ahead(Struct, frozen=True):
     is_earlier: bool = False  # the registry has moved on from that job
     positions: dict[str, Position] = {}  # of every job that it knows
     held: frozenset[str] = frozenset()  # the jobs whose models need approval
+
+
+def restore_mark(restores: Sequence[Restore], generation: int) -> int:
+    """Of the last one before that generation, or 0."""
+    return next((x.mark for x in reversed(restores) if x.generation < generation), 0)
 
 
 def has_cluster(registry: Registry) -> bool:

@@ -1,7 +1,7 @@
 """Checks a job's event logs and checkpoints against each promise."""
 
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping, Sequence
 
 from splitlap.errors import UserError
 from splitlap.job import Job
@@ -11,6 +11,7 @@ from splitlap.operator.audit.report import Report, listed, named
 from splitlap.protocol.ledger import Record, all_numbers
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.status import Ending
+from splitlap.storage.commit import Restore
 
 ENDS_AT_REST = ("complete", "incomplete", "limit", "stopped")
 
@@ -25,19 +26,20 @@ def audit_events(
     partial: Collection[str] = (),
     per_epoch: Mapping[str, int] | None = None,
     gone_back_to: Collection[int] = (),
+    restores: Sequence[Restore] = (),
 ) -> Report:
     """Reads each node's events once, in their order.
 
     `records` are committed checkpoints, the newest among them. `roster` names the clients that
     stayed, and `partial` the nodes whose logs are known to lack events. `per_epoch` is the
     number of micro-batches of clients that no record has. `gone_back_to` are the checkpoints to
-    which the operator has taken the job back.
+    which the operator has taken the job back, and `restores` are all its recoveries.
     """
     report = Report()
     kept = sorted(records, key=lambda record: record.number)
     kept = [record for record in kept if record.number]
     recorded = {name: a.per_epoch for record in kept for name, a in record.accounts.items()}
-    evidence = Evidence({**(per_epoch or {}), **recorded}, set(partial))
+    evidence = Evidence({**(per_epoch or {}), **recorded}, set(partial), restores)
     for node, events in logs.items():
         try:
             LogReader(node, evidence, report).read(events)
@@ -139,6 +141,10 @@ def _name_gaps(evidence: Evidence, nodes: Collection[str], report: Report) -> No
     absent = {name for line in lines for name in line.get("members", ())} - set(nodes)
     if absent:
         report.pass_over(f"The work of {listed(absent)}: no log is here.")
+    if numbers := evidence.replaced_checkpoints:
+        first, last = min(numbers), max(numbers)
+        which = f"checkpoints {first} to {last}" if first < last else f"checkpoint {first}"
+        report.pass_over(f"The steps that a restore gave up, which had been saved as {which}.")
     if partial := evidence.partial:
         cause = "old events were deleted to bound the log, or a disk was full or was restored"
         report.pass_over(f"Part of the work of {listed(partial)}: {cause}.")

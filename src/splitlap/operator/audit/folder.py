@@ -63,6 +63,7 @@ def audit_folder(folder: Path, which: int | None = None) -> Report:
         roster=[client.name for client in clients if client.state != "removed"],
         partial={name for name, node in nodes.items() if not is_complete(node)} | _filled(folder),
         gone_back_to=commit.gone_back_to,
+        restores=commit.restores,
         # A job that diverged may have gone back to its start, and have no checkpoint.
         per_epoch={
             each.name: each.micro_batches // epochs for each in clients if each.micro_batches

@@ -66,6 +66,9 @@ class History:
         self._unseen: set[str] = set()  # clients with a merged contribution that no log has
         self._gone_back_to: Collection[int] = ()
         self._gather_commits(records)
+        last = max(evidence.generations, default=0)
+        for number in filter(last.__gt__, evidence.replaced_generations):
+            evidence.generations.setdefault(number, Generation())  # as if its logs were gone
         for number in sorted(evidence.generations):
             self._add_chain(number, bound)
         for _, checkpoint in sorted(self.checkpoints.items()):
@@ -175,13 +178,15 @@ class History:
 
         It is known to be in the servers' once it holds a block that they made.
         """
-        breaks, joined, doubted = self._breaks, Counter[str](), set()
+        breaks = [*self._breaks, *(each.generation + 1 for each in self.evidence.restores)]
+        joined, doubted = Counter[str](), set()
         for life in self.evidence.lives:
             if life.last_block:
                 made_in, block, digest = life.last_block
                 if digest in self.evidence.shared.get(block, ()):
                     joined[life.node] = max(joined[life.node], made_in)
             life.in_doubt = any(joined[life.node] < each <= life.generation for each in breaks)
+            life.in_doubt |= self.evidence.is_past_a_restore(life.generation, life.checkpoint or 0)
             if life.in_doubt and life.applied.edges:
                 doubted.add(life.node)
         if doubted:

@@ -5,13 +5,14 @@ Only the order within a log, generations and versions are used. Clocks may be wr
 
 from array import array
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
 from splitlap.operator.audit.report import Promise, Report, named
 from splitlap.protocol.ledger import number
 from splitlap.protocol.ranges import Ranges
+from splitlap.storage.commit import Restore, restore_mark
 
 Event = dict[str, Any]
 Block = tuple[str, bool, int]  # its name, whole or news, and size (a job may change its codec)
@@ -63,6 +64,7 @@ class Life:
 class Evidence:
     per_epoch: Mapping[str, int]
     partial: set[str]  # nodes whose logs are known to lack events
+    restores: Sequence[Restore] = ()
     generations: dict[int, Generation] = field(default_factory=lambda: defaultdict(Generation))
     lives: list[Life] = field(default_factory=list)
     # Release 0.1.0 merged at checkpoints. By client, generation and checkpoint: what it offered,
@@ -74,12 +76,23 @@ class Evidence:
     withdrawn: dict[str, Ranges] = field(default_factory=lambda: defaultdict(Ranges))
     losses: dict[int, float] = field(default_factory=dict)
     peak_held: dict[str, int] = field(default_factory=dict)
+    # Of histories that a restore replaced. The job may have used their numbers again.
+    replaced_generations: set[int] = field(default_factory=set)
+    replaced_checkpoints: set[int] = field(default_factory=set)
+
+    def is_past_a_restore(self, generation: int, checkpoint: int) -> bool:
+        """Whether that generation saved it after the backup from which the job went on."""
+        return any(
+            generation <= each.generation and checkpoint >= each.next_checkpoint
+            for each in self.restores
+        )
 
 
 class LogReader:
     def __init__(self, node: str, evidence: Evidence, report: Report) -> None:
         self.node, self.evidence, self.report = node, evidence, report
         self._generation = 0
+        self._replaced: int | None = None  # this server's generation, if a restore gave it up
         self._open: set[tuple[str, int, int]] = set()
         self._life = Life(node, 0, None)
         self._held: set[int] = set()
@@ -92,10 +105,27 @@ class LogReader:
             count += 1
             if not event.keys() <= TRIP_FIELDS:
                 self._check_private(event)
-            self._take(event)
+            if not self._passes_over(event):
+                self._take(event)
         self._leave_generation()
         self._end_life(0, None)
         self.report.counts.update(events=count, logs=1)
+
+    def _passes_over(self, event: Event) -> bool:
+        """Whether a server logged it in a history that a restore replaced."""
+        evidence, kind, generation = self.evidence, event["event"], event["generation"]
+        if kind == "resume" and "version" in event:
+            self._leave_generation()
+            self._replaced = None
+            if event.get("restore", 0) != restore_mark(evidence.restores, generation):
+                self._replaced = generation
+                evidence.replaced_generations.add(generation)
+        is_replaced = generation == self._replaced and kind != "lost"
+        if kind == "commit":
+            is_replaced |= evidence.is_past_a_restore(generation, event["checkpoint"])
+            if is_replaced:
+                evidence.replaced_checkpoints.add(event["checkpoint"])
+        return is_replaced
 
     def _take(self, event: Event) -> None:
         evidence, generation = self.evidence, event["generation"]
@@ -143,7 +173,6 @@ class LogReader:
             case "adopt":
                 self._adopt(event)
             case "resume" if "version" in event:
-                self._leave_generation()
                 self._generation = generation
                 evidence.generations[generation].resumes[self.node] = event
             case "resume":
