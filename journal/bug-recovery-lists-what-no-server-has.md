@@ -8,4 +8,6 @@
 
 **Tests.** `test_a_recovery_lists_nothing_that_the_running_servers_lack`, `test_an_earlier_job_is_not_taken_back_to_what_no_server_has` and `test_a_step_back_keeps_the_best_that_only_the_backup_has`.
 
-**Cost.** A silent server adds 5 s to a recovery. While one does not answer, it may have them, so they stay listed. `test_a_recovery_beside_a_silent_server_lists_nothing_that_was_pruned` is expected to fail.
+**Cost.** A silent server adds 5 s to a recovery.
+
+**Beside a silent server** they stayed listed, since it might have them, and a backup lists only some of what is kept. A backup now also records the numbers of all that were kept, in `all_kept`, and so overrules an older folder as a server's record does. The test is `test_a_recovery_beside_a_silent_server_lists_nothing_that_was_pruned`.

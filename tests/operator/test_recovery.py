@@ -1258,7 +1258,6 @@ def test_a_prefix_without_an_etcd_is_refused(cluster, capsys):
     assert "need --etcd" in capsys.readouterr().err
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the silent one may have them")
 def test_a_recovery_beside_a_silent_server_lists_nothing_that_was_pruned(cluster, monkeypatch):
     save(cluster, S0, 3)
     look(S0), shutil.copytree(S0, "old")
@@ -1304,15 +1303,44 @@ def test_a_backup_of_an_ended_job_does_not_undo_its_resume(cluster, monkeypatch,
     assert (watch.commit.final, watch.job.train.epochs) == (None, longer.train.epochs)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a resume moves no position")
 def test_a_restore_keeps_a_resume_that_no_generation_has_followed(cluster, monkeypatch):
     monkeypatch.setattr("splitlap.server.watch.AHEAD_SECONDS", 600)
     commit(cluster, write(S0, 1), final=ENDED, endings=1)
     back_up(monkeypatch, S0)
-    control.resume(Path("cluster"), JOB), look(S0)
+    longer = replace(JOB, train=replace(JOB.train, epochs=3))
+    control.resume(Path("cluster"), longer), look(S0)
+    for _ in range(2):
+        set_back(cluster, {})
+        recovered(BACKUP)
+        watch = look(S0)
+        assert (watch.commit.final, watch.job) == (None, longer)
+        cluster.shared.release("ahead/s0", cluster.shared.holders("ahead/")["ahead/s0"])
+
+
+def test_an_earlier_recovery_does_not_pass_for_a_resume(cluster, monkeypatch):
+    monkeypatch.setattr("splitlap.server.watch.AHEAD_SECONDS", 600)
+    commit(cluster, write(S0, 1), final=ENDED, endings=1, resume_asked_at=5)
+    back_up(monkeypatch, S0)
+    lose(cluster)
+    recovered(BACKUP), look(S0)
     set_back(cluster, {})
     recovered(BACKUP)
-    assert look(S0).commit.final is None
+    assert look(S0).commit.final is not None
+
+
+def test_a_leader_carries_on_past_a_resume_and_keeps_its_date(cluster):
+    commit(cluster, write(S0, 1))
+
+    async def lead():
+        before = await (watch := Watch(open_server(Path("s0.invite")), S0)).take_commit()
+        control.resume(Path("cluster"), JOB)
+        asked_at = read_commit(cluster.registry)[0].resume_asked_at
+        for generation in 2, 3:
+            await watch.swap(replace(before, generation=generation))
+        assert read_commit(cluster.registry)[0] == watch.own_commit
+        assert watch.own_commit.generation == 3 and watch.own_commit.resume_asked_at == asked_at > 0
+
+    asyncio.run(lead())
 
 
 def test_a_job_that_was_stopped_again_after_its_backup_stays_stopped(cluster, monkeypatch):
@@ -1326,13 +1354,18 @@ def test_a_job_that_was_stopped_again_after_its_backup_stays_stopped(cluster, mo
 
 
 @pytest.mark.parametrize("asks_again", [True, False])
-def test_only_a_new_stop_outlives_a_recovery_that_resumes_the_job(cluster, monkeypatch, asks_again):
+@pytest.mark.parametrize("skew", [-3600, 0, 3600])  # of the server that ended it
+def test_only_a_new_stop_outlives_a_recovery_that_resumes_the_job(
+    cluster, monkeypatch, asks_again, skew
+):
     monkeypatch.setattr("splitlap.server.watch.AHEAD_SECONDS", 600)
     control.request_stop(Path("cluster"))
-    commit(cluster, kept := write(S0, 1), final=replace(ENDED, time=time.time() + 1e-6), endings=1)
+    commit(cluster, kept := write(S0, 1), final=replace(ENDED, time=time.time() + skew), endings=1)
     back_up(monkeypatch, S0)
     snapshot = cluster.shared.scan("")
-    commit(cluster, kept, generation=2, endings=1), look(S0)
+    control.resume(Path("cluster"), JOB)
+    asked_at = read_commit(cluster.registry)[0].resume_asked_at
+    commit(cluster, kept, generation=2, endings=1, resume_asked_at=asked_at), look(S0)
     lose(cluster)
     for key, entry in snapshot.items():
         cluster.shared.put(key, entry.value)
@@ -1343,15 +1376,14 @@ def test_only_a_new_stop_outlives_a_recovery_that_resumes_the_job(cluster, monke
     assert bool(cluster.registry.get("stop")) == asks_again
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing records the withdrawal")
 def test_a_stop_that_was_withdrawn_does_not_come_back_with_a_snapshot(cluster, monkeypatch):
     monkeypatch.setattr("splitlap.server.watch.AHEAD_SECONDS", 600)
     commit(cluster, first := write(S0, 1))
     control.request_stop(Path("cluster"))
     snapshot = cluster.shared.scan("")
     control.resume(Path("cluster"), JOB)
-    resumed_at = read_commit(cluster.registry)[0].resumed_at
-    commit(cluster, first, write(S0, 2), resumed_at=resumed_at), look(S0)
+    asked_at = read_commit(cluster.registry)[0].resume_asked_at
+    commit(cluster, first, write(S0, 2), resume_asked_at=asked_at), look(S0)
     set_back(cluster, snapshot)
     recovered(S0)
     assert cluster.registry.get("stop") is None
@@ -1371,3 +1403,18 @@ def test_a_generation_after_a_recovery_carries_its_mark(cluster, monkeypatch):
     (restore,) = read_commit(cluster.registry)[0].restores
     assert (restore.generation, restore.next_checkpoint) == (1, 2)
     assert asyncio.run(begin()).restore == restore.mark > 0
+
+
+def test_a_job_that_was_given_more_to_do_is_not_complete_at_its_backup(cluster, monkeypatch):
+    monkeypatch.setattr("splitlap.server.watch.AHEAD_SECONDS", 600)
+    complete = replace(ENDED, ending="complete")
+    commit(cluster, first := write(S0, 1), final=complete, endings=1)
+    back_up(monkeypatch, S0)
+    control.resume(Path("cluster"), longer := replace(JOB, train=replace(JOB.train, epochs=3)))
+    commit(cluster, first, write(S0, 2, 2), final=complete, endings=2), look(S0)
+    for _ in range(2):
+        set_back(cluster, {})
+        recovered(BACKUP, number=1)
+        watch = look(S0)
+        assert (watch.commit.final.ending, watch.job) == ("stopped", longer)
+        cluster.shared.release("ahead/s0", cluster.shared.holders("ahead/")["ahead/s0"])

@@ -270,9 +270,11 @@ def resume(
             commit, revision = _own_commit(registry)
             if commit.is_incomplete and after.train.epochs <= before.train.epochs:
                 keys.clear_dismissed(registry)  # only they have anything left to do
+            now = time.time()
+            commit = replace(commit.resumed(now), resume_asked_at=min(now, asked_at))
             if ended:
-                move_on(cluster.shared, *ended, commit.resumed(time.time()))
-            if ended or swap_commit(registry, revision, commit.resumed(time.time())):
+                move_on(cluster.shared, *ended, commit)
+            if ended or swap_commit(registry, revision, commit):
                 break
     for path in folder.glob(f"nodes/*/{keys.STATUS_FILE}"):
         path.unlink()

@@ -149,18 +149,20 @@ class Folders:
         return tuple(by_number[number] for number in sorted(by_number))
 
     def _was_pruned(self, ancestor: Reference, commit: Commit) -> bool:
-        """A later record lacks it. A backup's may lack more, so it overrules no server's."""
+        """A later record lacks it. A backup's may lack more, and says apart what was kept."""
         servers = [each for each in self._of_servers if each.job == commit.job]
         may_be_kept = ancestor.number in commit.spared or any(
             ancestor == kept.reference for record in servers for kept in record.checkpoints
         )
+        for copy in self.copies.values():
+            all_kept = copy.all_kept.get(commit.job, ())
+            records = [each.commit for each in copy.jobs if each.commit.job == commit.job]
+            if _lacks(all_kept, ancestor) and any(map(commit.descends_from, records)):
+                return True
         for record, _ in self._of(commit.job):
             numbers = [each.reference.number for each in record.checkpoints]
-            is_lacking = (
-                ancestor.number < max(numbers, default=0) and ancestor.number not in numbers
-            )
             counts = record in servers or not may_be_kept
-            if is_lacking and counts and commit.descends_from(record):
+            if _lacks(numbers, ancestor) and counts and commit.descends_from(record):
                 return True
         return False
 
@@ -193,6 +195,10 @@ class Folders:
         for job in stores | records:
             found = {*store_of(folder, job).references()}
             self._found.append((records.get(job, Commit(job=job)), found))
+
+
+def _lacks(numbers: Sequence[int], earlier: Reference) -> bool:
+    return earlier.number < max(numbers, default=0) and earlier.number not in numbers
 
 
 def _before(commit: Commit, later: Reference) -> list[Kept]:

@@ -101,6 +101,10 @@ def back_up(folder: Path, out: Path) -> Commit:
                 replace(each, commit=_with_copies(folder, out, each.commit, earlier))
                 for each in others
             ),
+            all_kept={
+                each.job: tuple(map(_number, each.checkpoints))
+                for each in (*(other.commit for other in others), whole)
+            },
         )
         copy = replace(copy, strays=backup_strays(out, earlier, copy))
         for job in copy.jobs:
@@ -214,7 +218,7 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
         known = folders.newest_commit(current)
         registry = JobRegistry(shared, known.job)
         # Every source but a server's own word may be as old as the registry.
-        words = sorted(read_ahead(shared, known).values(), key=lambda each: each.position)
+        words = _later_words(shared, known)
         ahead = [each for each in words if not each.is_earlier]
         for each in ahead:
             if number is None and (each.job, each.position[:2]) != (known.job, known.position[:2]):
@@ -290,8 +294,13 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
         used += [(each.number + 1, each.generation) for each in seen]
         used += [(current.next_checkpoint, current.generation)] * (current.job == known.job)
         newest = start.reference if start else None
-        has_ended_since = any(each.endings > known.endings for each in positions)
-        is_resumed = not has_ended_since and any(x[1:] > known.position[1:] for x in positions)
+        endings = max(each.endings for each in (known.position, *positions))
+        has_ended_since = endings > known.endings
+        resume_asked_at = max([known.resume_asked_at, *(x.resume_asked_at for x in ahead)])
+        is_resumed = not has_ended_since and (
+            resume_asked_at > known.resume_asked_at
+            or any(x[1:] > known.position[1:] for x in positions)
+        )
         if is_resumed:
             based = based.resumed(time.time())  # nothing else takes a job past its ending
         ended = based.final and based.final.ending != "failed" and newest == known.newest
@@ -301,8 +310,12 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
             generation=max(generation for _, generation in used),
             running=not ended,
             final=_final(known, based) if ended else None,
+            endings=endings,
             resumed_at=time.time(),
+            resume_asked_at=time.time() if known.final and not ended else resume_asked_at,
         ).restored()
+        if ended and has_ended_since:  # that ending was resumed, perhaps with more to do
+            commit = _stopped(commit.resumed(commit.resumed_at), job)
         cluster.require_own_registry(claim=True)  # the first write
         cluster.refresh()
         _restore_dismissals(shared, folders, current, latest)
@@ -321,7 +334,7 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
                 _undo_settings(shared, stored, [*others, KeptJob(commit, job)])
                 _undo_dismissals(shared, stored)
             raise UserError("the job has just saved, so its registry works and needs no recovery.")
-        settled_at = max(known.resumed_at, known.final.time if known.final else 0)
+        settled_at = max(known.resumed_at, resume_asked_at)  # by the clock that dates a stop
         if (is_resumed or known.final is None) and keys.stop_asked_at(registry) > settled_at:
             keys.ask_to_stop(registry)  # it has yet to be obeyed, and must postdate this commit
         else:
@@ -333,6 +346,24 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
     for name in sorted({name for name, _ in reached} - {known.job, *ended_at}, key=job_number):
         _log.warning("A server had gone on to job %d, which is given up.", job_number(name))
     return commit
+
+
+def _later_words(shared: Registry, known: Commit) -> list[Ahead]:
+    """The latest comes last. A `resume` moves no position until a generation follows it."""
+    resumed = (
+        each
+        for each in keys.read_words(shared).values()
+        if (each.job, each.position) == (known.job, known.position)
+        and each.resume_asked_at > known.resume_asked_at
+        and not each.is_earlier
+    )
+    words = *read_ahead(shared, known).values(), *resumed
+    return sorted(words, key=lambda each: (each.position, each.resume_asked_at))
+
+
+def _stopped(commit: Commit, job: Job) -> Commit:
+    last = commit.start.number if commit.start else 0
+    return replace(commit, final=Status(mode=job.train.mode, ending="stopped", checkpoint=last))
 
 
 def _final(before: Commit, now: Commit) -> Status | None:
@@ -409,10 +440,8 @@ def _other_jobs(
     for job in (ids[number] for number in sorted(ids) if ids[number] != known.job):
         its = (each for each in (*stored, *recorded) if each.commit.job == job)
         kept = max(its, key=lambda each: each.commit.recency)
-        if (commit := kept.commit).final is None:  # it was current, in a history that ends here
-            last = commit.start.number if commit.start else 0
-            final = Status(mode=kept.job.train.mode, ending="stopped", checkpoint=last)
-            kept = replace(kept, commit=replace(commit, final=final))
+        if kept.commit.final is None:  # it was current, in a history that ends here
+            kept = replace(kept, commit=_stopped(kept.commit, kept.job))
         others.append(kept)
     not_given_up = (
         each

@@ -216,6 +216,7 @@ def give_word(
         is_earlier=is_earlier,
         positions={each.commit.job: each.commit.position for each in jobs},
         held=frozenset(x.commit.job for x in jobs if x.job.clients.fetch == "approved"),
+        resume_asked_at=seen.resume_asked_at,
     )
     for each in jobs:
         if each.commit.job == seen.job:
@@ -378,16 +379,16 @@ class Watch:
                     swapping = self._threads.submit(
                         self._swap, commit, self.own_commit, self._own_revision, unless
                     )
-                    revision = await asyncio.wrap_future(swapping)
+                    swapped = await asyncio.wrap_future(swapping)
                     break
                 except RegistryUnavailable as error:
                     self.unwritten = UNWRITABLE.format(error)
                     await asyncio.sleep(RETRY_SECONDS)
         finally:
             self.unwritten = ""
-        if revision is None:
+        if swapped is None:
             return
-        self.own_commit, self._own_revision = commit, revision
+        self.own_commit, self._own_revision = commit, revision = swapped
         self._witness.note_commit(commit, revision, asked_at)
         self._show_commit()
         self.publish(keys.HEAD_FILE, commit)
@@ -413,16 +414,18 @@ class Watch:
 
     def _swap(
         self, commit: Commit, base: Commit, revision: int, unless: Callable[[], bool]
-    ) -> int | None:
+    ) -> tuple[Commit, int] | None:
         # `revoke` moves only what was committed before it, so a revoked server's copy never counts.
         new = [each for each in commit.checkpoints[-1:] if each not in base.checkpoints]
         if any(not self.server.roster.read().servers.keys() >= set(x.holders) for x in new):
             raise GenerationOver("a server has been revoked")
         with _unless_lost():
             while not unless():
+                commit = replace(commit, resume_asked_at=base.resume_asked_at)
                 if swapped := swap_commit(self.registry, revision, commit):
-                    return swapped
+                    return commit, swapped
                 current, revision = read_commit(self.registry)
+                base = replace(base, resume_asked_at=current.resume_asked_at)
                 if current != base:
                     raise GenerationOver("another server has become the leader")
         return None

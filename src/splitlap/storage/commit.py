@@ -100,6 +100,7 @@ class Commit(Struct, frozen=True, kw_only=True):
     endings: int = 0  # so far, since one may come with no new checkpoint or generation
     # A restored backup uses generation and checkpoint numbers again, so offices go by this too.
     resumed_at: float = 0
+    resume_asked_at: float = 0  # also of a job that runs, whose leader carries on
     recovered_at: float = 0  # when the operator last went back to a checkpoint
     gathers: bool = False  # nothing has been saved since a resume
     renews_grace: bool = False  # the absences in `start` count no more
@@ -246,8 +247,8 @@ class Commit(Struct, frozen=True, kw_only=True):
         )
 
     @property
-    def recency(self) -> tuple[Position, float, bool]:
-        return self.position, self.resumed_at, self.final is not None
+    def recency(self) -> tuple[Position, float, bool, float]:
+        return self.position, self.resumed_at, self.final is not None, self.resume_asked_at
 
 
 class Ahead(Struct, frozen=True):
@@ -261,6 +262,7 @@ class Ahead(Struct, frozen=True):
     is_earlier: bool = False  # the registry has moved on from that job
     positions: dict[str, Position] = {}  # of every job that it knows
     held: frozenset[str] = frozenset()  # the jobs whose models need approval
+    resume_asked_at: float = 0
 
 
 def restore_mark(restores: Sequence[Restore], generation: int) -> int:

@@ -120,7 +120,7 @@ class LogReader:
             if event.get("restore", 0) != restore_mark(evidence.restores, generation):
                 self._replaced = generation
                 evidence.replaced_generations.add(generation)
-        is_replaced = generation == self._replaced and kind != "lost"
+        is_replaced: bool = generation == self._replaced and kind != "lost"
         if kind == "commit":
             is_replaced |= evidence.is_past_a_restore(generation, event["checkpoint"])
             if is_replaced:
