@@ -8,4 +8,8 @@
 
 **Cost.** Doubt counts as a birth, so an ordinary date straight after a table, or after a birth and a comma, can go.
 
-**Tests.** `tests/records/pseudonyms/test_births.py`. Its expected failure shows what is still open.
+**Tests.** `tests/records/pseudonyms/test_births.py`.
+
+**Second fix.** A second birth still stayed after "in Leeds and", after a semicolon and before words, and in a cell before a cell of words. The rules for the last two are undone, and a place of up to four words may stand before "and". Nothing changed in TAB's 144 cases or in 356 opinions. Test: `test_a_second_birth_that_looks_like_an_entry_of_its_own_goes`.
+
+**Its cost, still open.** "DOB 04/05/1980; 09/06/2022 client rang" has the very shape of "DOB 04/05/2010; 09/06/2012 both at school", and loses its second date again. A lost date is better than a birth that stays: `test_an_entry_of_its_own_straight_after_a_birth_keeps_its_date`.

@@ -12,4 +12,4 @@
 
 **Cost.** A real date in "ref: 12Mar2024" is replaced.
 
-**Open.** "The Wards of Leeds" stays, since it has the shape of "the Wards of Court". No fix was tried.
+**Second fix.** "The Wards of Leeds" stayed, since any "of" made a term. Now only ten set phrases do, such as "Wards of Court". Nothing changed in TAB's 144 cases or in 356 opinions. The cost is that "the Prices of the Goods" loses a word in a document that names a Mr Price.

@@ -1,6 +1,7 @@
 """An office whose detector knows a few names, so that most tests need no model."""
 
 import json
+from contextlib import closing
 
 import pytest
 
@@ -8,6 +9,7 @@ from splitlap.job import Job, Model, Train
 from splitlap.learning.builtin import write_builtin_model
 from splitlap.records.pseudonyms import detector, words
 from splitlap.records.pseudonyms.options import PSEUDONYMS
+from splitlap.records.pseudonyms.pseudonymiser import Pseudonymiser, known_names
 from splitlap.records.snapshot import open_snapshot
 from splitlap.records.tokenising import Tokeniser
 
@@ -27,6 +29,17 @@ def tagged(monkeypatch):
 
     monkeypatch.setattr(detector, "load_tagger", lambda folder: tag)
     return seen
+
+
+@pytest.fixture
+def replace(tagged, tmp_path):
+    def replace(*texts, listed=(), key=b"key", others=()):
+        with closing(detector.Detector(detector.load_tagger(None), tmp_path / "tags")) as tags:
+            names = Pseudonymiser(tags, known_names(listed), key)
+            names.study(lambda: [*texts, *others], 1, lambda _: None)
+            return "|".join(names.replace(list(texts), [[(0, len(t))] for t in texts], b"document"))
+
+    return replace
 
 
 @pytest.fixture(scope="session")

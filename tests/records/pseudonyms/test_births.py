@@ -43,7 +43,6 @@ def test_a_list_of_births_may_have_words_around_it(text):
     assert after_first(text) == ["6 June 2012"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it reads as another entry")
 @pytest.mark.parametrize(
     "text",
     [
@@ -54,6 +53,14 @@ def test_a_list_of_births_may_have_words_around_it(text):
 )
 def test_a_second_birth_that_looks_like_an_entry_of_its_own_goes(text):
     assert after_first(text) == ["6 June 2012"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be a second birth")
+@pytest.mark.parametrize(
+    "text", ["DOB: 12/06/1980\t03/03/2021\tHearing", "DOB 04/05/1980; 09/06/2022 client rang"]
+)
+def test_an_entry_of_its_own_straight_after_a_birth_keeps_its_date(text):
+    assert not after_first(text)
 
 
 def test_a_date_beside_a_birth_with_a_short_year_stays():

@@ -1,26 +1,12 @@
 """What is replaced, what stays, and what a surrogate may depend on."""
 
 import re
-from contextlib import closing
 
 import pytest
 
 from splitlap.records.documents import Text
-from splitlap.records.pseudonyms import detector
 from splitlap.records.pseudonyms.language import english_only
-from splitlap.records.pseudonyms.pseudonymiser import Pseudonymiser, known_names
 from splitlap.records.repeats import Repeats
-
-
-@pytest.fixture
-def replace(tagged, tmp_path):
-    def replace(*texts, listed=(), key=b"key", others=()):
-        with closing(detector.Detector(detector.load_tagger(None), tmp_path / "tags")) as tags:
-            names = Pseudonymiser(tags, known_names(listed), key)
-            names.study(lambda: [*texts, *others], 1, lambda _: None)
-            return "|".join(names.replace(list(texts), [[(0, len(t))] for t in texts], b"document"))
-
-    return replace
 
 
 @pytest.mark.parametrize(
@@ -65,7 +51,10 @@ def replace(tagged, tmp_path):
         "Account number\t\t\t\t\t[4417]\nRef:\t\t[4418]\nDOB\t\t\t\t\t[September 2014]",
         "Name Date of birth Hearing\nx [14/07/1979] [03/03/11]",
         "Name Date of birth Seen\nx [14/07/1979] 03/03/2011\nIt was listed for 4 May 2022 and then",
-        "DOB: [12/06/1980]\t03/03/2021\tHearing\nDOB [04/05/1980]; 09/06/2022 client rang",
+        "DOB: [12/06/2010]\t[03/03/2012]\tSchool\nDOB [04/05/2010]; [09/06/2012] both at school",
+        "DOB: [12/06/1980]\tHearing\t03/03/2021\nDOB [04/05/1980]; she rang on 09/06/2022",
+        "They were born [4 May 2010] in town and [6 June 2012], and left on 9 June 2022.",
+        "She was born on [4 May 1980] in town and married on 9 June 2022.",
         "She was born on [4 May 1980] and 9 June 2022 is the trial date.",
         "The twins, born [4 May 2010] and [5 May 2010] live here. DOB [1/2/80], [3/4/82] and more",
         "Name DOB School\nfirst of\n[23/09/2014] primary\ny [14/07/2012] none",
@@ -103,6 +92,11 @@ def test_identifiers_go_and_the_words_around_them_stay(replace, marked):
         "Children Born Of The Marriage\nThey parted in about\nlate 4 May 2021 and then",
         "Name x DOB Unknown\nAdmitted 3 March 2021\nDischarged 5 May 2021",
         "It is in 20 ILCS 2630/5.2, HRS 521-44 and OAR 581-21-60.",
+        "It is against public policy. RCW 49.60.180.",
+        "That is not the policy. RCW 49.60.180.",
+        "It must take into account RCW 26.09.187.",
+        "See 18 U.S.C. 3161-3174 and CPLR 3211-3212.",
+        "See 28 USC 2241-2255, 5 CCR 1002-31 and OAC 4123-3-09.",
         "It ran 01/04/2020-31/03/2025 and 3/1/2024\u20132/28/2025, at 1,250.00/month.",
         "On 17 April 2021, at 10:30, she paid $12,500.00 and £25000 for 2019-2020; due 04/17/2022.",
     ],

@@ -13,12 +13,10 @@ ASKS_BIRTH = compiled(r"""
     \b(?:date\ of\ birth|birth\s?(?:date|day)|d[./]?o[./]?b)\b[^.?!\d]{0,40}
     |when\ (?:was|were)\b[^.?!\d]{0,60}\bborn)\W*\Z""")
 QUESTION = re.compile(r"^[\W\d]*Q\b|\?\W*\Z")
-# Not one that opens a clause of its own.
+# It may open an entry of its own, but a lost date is better than a birth that stays.
 NEXT_DATE = compiled(rf"""(?:\ \([^()\d]{{1,30}}\))?
-    (?:,?\s(?:and|&)\s|,\ |(?P<stop>;\ )|(?P<tab>\t\ *))
-    (?P<BIRTH>{DATE})(?!\ (?:is|was)\ the\ (?:\w+\ )?(?:date|day)\b)
-    (?(stop)(?!\ (?!and\b|respectively)[a-z]))""")
-WORDED_CELL = compiled(rf"\t(?!{DATE})[a-z]")
+    (?:(?:\s(?:in|at)(?:\s[^\W\d][\w'\u2019-]{{0,30}}){{1,4}}?)?,?\s(?:and|&)\s|[,;]\ |\t\ *)
+    (?P<BIRTH>{DATE})(?!\ (?:is|was)\ the\ (?:\w+\ )?(?:date|day)\b)""")
 # Among other headings, with only spaces between them.
 SPACED_HEADING = re.compile(
     r"(?P<before>[A-Z][^\d\t|:,?!]{0,80}\ )?"
@@ -47,11 +45,8 @@ def birth_answers(text: str) -> Iterator[Span]:
 
 def further_births(text: str, found: list[Span]) -> Iterator[Span]:
     """The rest of each list whose first date is one of birth."""
-    for start, end, _ in [span for span in found if span.kind is Kind.BIRTH]:
-        shares_cell = text[start - 1 : start] == " "  # with its label, so the next cell has none
+    for end in [span.end for span in found if span.kind is Kind.BIRTH]:
         while date := NEXT_DATE.match(text, end):
-            if date["tab"] and shares_cell and WORDED_CELL.match(text, date.end()):
-                break
             yield Span(date.start("BIRTH"), end := date.end(), Kind.BIRTH)
 
 

@@ -447,12 +447,13 @@ def _mark_families(everything: list[Word], known: Known) -> None:
     surnames = {word.key for word, after in named if not (after and after.kind is Kind.PERSON)}
     # A surname that comes first is in capitals: PRICE Ann.
     surnames |= {x.key for x, y in named if y and x.text.isupper() and not y.text.isupper()}
-    for word, after in pairs:
+    for at, (word, after) in enumerate(pairs):
         if word.capital and word.follows(frozenset({"the"})) and word.key not in NOT_IN_PEOPLE:
             names = set(words.singulars(word.key)) - MOSTLY_WORDS
             if word.key in words.DEFINED_TERMS:
-                goes_on = after and (
-                    after.key == "of" or (after.capital and after.key not in words.ALWAYS_CAPITAL)
+                phrase = " ".join(each.key for each in everything[at : at + 3])
+                goes_on = phrase in words.TERMS_WITH_OF or (
+                    after and after.capital and after.key not in words.ALWAYS_CAPITAL
                 )
                 names = set() if goes_on else names & surnames
             if word.may_be_name and names & people:

@@ -33,6 +33,17 @@ DEFINED_TERMS = word_set("""
     laws lords marks masters pages parks plans posts prices rights rules services stocks streets
     terms wards works
 """)
+# Before any other "of", such a word may be a family: the Wards of Leeds.
+TERMS_WITH_OF = frozenset(
+    f"{term} of {each}"
+    for term, what in {
+        "bills": "costs exchange lading quantities sale",
+        "courts": "appeal appeals justice",
+        "houses": "parliament",
+        "wards": "court",
+    }.items()
+    for each in what.split()
+)
 MONTHS = word_set("""
     january february march april may june july august september october november december jan feb
     mar apr jun jul aug sep sept oct nov dec
