@@ -8,4 +8,6 @@
 
 **Tests.** `test_cells_keep_their_columns_where_the_borders_of_rows_do_not_line_up`, and a new case of `test_identifiers_go_and_the_words_around_them_stay`.
 
-**Open.** The next retest found that the fix moves a wide note under the next heading, since places are joined whatever the cells' widths. Not attempted, for lack of time: `test_a_wide_note_does_not_move_under_the_next_heading`.
+**Open.** The next retest found that the fix moves a wide note under the next heading, since places are joined whatever the cells' widths. Its test is `test_a_wide_note_does_not_move_under_the_next_heading`.
+
+**What failed.** Giving such a cell a column of its own passed that test, but a birth in a cell that was merged with the next, in a row whose border had been dragged, then stayed. The two have the same grid, and anydoc gives no widths. A lost date is better than a birth that stays: `test_a_merged_birth_stays_under_its_heading_where_a_border_was_dragged`.

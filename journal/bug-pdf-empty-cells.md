@@ -2,8 +2,12 @@
 
 **Found by** the independent test of the offices, as a lead. The reader gives "Insured X" whether the cross stands under "Yes" or under "No", and does not name the file.
 
-**Cause.** `records/formats/pdf_layout.py` joins a row's words with spaces, and keeps no columns.
+**Cause.** `records/formats/pdf_layout.py` joined a row's words with spaces, and kept no columns.
 
-**Still open,** and no fix has been tried. One would match each cell to the heading above it and write tabs, as the other readers do. That changes the text of every PDF table.
+**Fix.** `pdf_tables.py` matches each cell to the heading that it overlaps, or columns to headings in order where there are as many of each. Only a table with an empty cell before a full one gets tabs, so only white space changes.
 
-**Test.** `test_a_cross_under_yes_differs_from_one_under_no`, expected to fail.
+Of 30 such tables that LibreOffice and Chromium printed, with five alignments, 25 came out right and the rest as before. The earlier tests' files did not change. In 13 manuals, 63 of 21,000 lines gained tabs, some in listings of code.
+
+**Tests.** `test_a_cross_under_yes_differs_from_one_under_no` and `test_a_cell_after_an_empty_one_stands_under_its_heading`.
+
+**Still open.** A sum between two headings may be the left one's, set to the right, or the right one's, set to the left. Matching in order alone would put crosses under the wrong heading where the labels have none, so such a table keeps its spaces: `test_sums_that_stand_between_two_headings_keep_their_column`. So does a table of births, since with tabs a birth in a row that was not placed would stay.

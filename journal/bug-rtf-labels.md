@@ -10,4 +10,6 @@
 
 **A regression,** found by the next retest: a label that kept its colour too was judged against the shade of the paragraph before, and lost beside dark headings. Its colour is dropped again, so a white "Article 2" on white paper is read. Test: `test_a_white_rtf_label_stays_on_its_dark_heading`.
 
-**Open,** not attempted for lack of time: `test_an_rtf_label_in_webdings_or_a_hidden_group_is_no_text`.
+**Second fix.** One sign in Webdings or any Wingdings is a bullet. LibreOffice names no font in a label, so there the list's own sign decides, unless some list has bare numbers. A label with no text goes if its paragraph's mark is concealed. Tests: `test_an_rtf_label_in_webdings_or_a_hidden_group_is_no_text` and `test_an_rtf_bullets_font_may_be_given_only_in_its_list`.
+
+**Still open.** LibreOffice also hides a label whose text alone is hidden, and saves no hidden mark in RTF or ODT. Word shows that label, and dropping it would lose a "SCHEDULE 1" beside a hidden note: `test_a_label_goes_if_its_clause_is_hidden_but_not_the_paragraphs_mark`.

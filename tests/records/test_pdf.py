@@ -113,11 +113,42 @@ def test_a_font_that_maps_all_codes_to_themselves_is_read(font, said):
     assert read_back("a.pdf", saved(writer.write))[0] == f"{said} is due."
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="cells are joined by one space")
 def test_a_cross_under_yes_differs_from_one_under_no():
     table = words(b"Question") + words(b"Yes", 250) + words(b"No", 400) + words(b"Insured", y=585)
     yes, no = (read_back("a.pdf", pdf(table + words(b"X", x, 585)))[0] for x in (250, 400))
-    assert yes != no
+    assert (yes, no) == ("Question Yes No\nInsured X", "Question\tYes\tNo\nInsured\t\tX")
+
+
+def table(*rows):
+    """Each row gives its cells by their left edges."""
+    cells = (words(text, x, 600 - 15 * n) for n, row in enumerate(rows) for x, text in row.items())
+    return b"".join(cells)
+
+
+HEAD = {50: b"Item", 200: b"Debit", 350: b"Credit"}
+
+
+@pytest.mark.parametrize(
+    ("pages", "shown"),
+    [
+        ([[HEAD, {50: b"Rent", 280: b"900"}, {50: b"Pay", 430: b"50"}]], "Rent\t900\nPay\t\t50"),
+        ([[HEAD, {50: b"Rent", 200: b"900"}], [{50: b"Pay", 350: b"50"}]], "900\nPay\t\t50"),
+        ([[{50: b"Ledger", 500: b"Copy"}, HEAD, {50: b"Pay", 350: b"50"}]], "Pay\t\t50"),
+        ([[{200: b"Yes", 350: b"No"}, {50: b"Car", 200: b"X"}, {350: b"X"}]], "Car\tX\n\t\tX"),
+        # In doubt, or with births, a table keeps its spaces.
+        ([[HEAD, {50: b"Rent", 300: b"900"}]], "Item Debit Credit\nRent 900"),
+        ([[HEAD, {50: b"Rent", 322: b"900 Paid"}]], "Item Debit Credit\nRent 900 Paid"),
+        ([[HEAD | {350: b"DOB"}, {50: b"Son", 350: b"1/2/2010"}]], "Item Debit DOB\nSon 1/2/2010"),
+    ],
+)
+def test_a_cell_after_an_empty_one_stands_under_its_heading(pages, shown):
+    assert read_back("a.pdf", pdf(*(table(*rows) for rows in pages)))[0].endswith(shown)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it could be under either heading")
+def test_sums_that_stand_between_two_headings_keep_their_column():
+    pages = (pdf(table(HEAD, {50: b"Rent", x: b"900"})) for x in (300, 450))
+    assert len({read_back("a.pdf", page)[0] for page in pages}) == 2
 
 
 def test_broken_words_are_mended_and_compounds_keep_their_hyphen():

@@ -68,6 +68,11 @@ def test_a_wide_note_does_not_move_under_the_next_heading():
     assert head.index("Born") != row.index("moved")
 
 
+def test_a_merged_birth_stays_under_its_heading_where_a_border_was_dragged():
+    page = b"<table><tr><td colspan=2>Child<td>Born<td>School<tr><td>first<td colspan=3>2014, none"
+    assert read_back("a.html", page)[0] == "Child\tBorn\tSchool\nfirst\t2014, none"
+
+
 def test_cells_keep_their_columns_where_the_borders_of_rows_do_not_line_up():
     shown = "Child\tBorn\tSchool\nfirst\t2014\tprimary"
     page = "<tr><td colspan=2>Child<td>Born<td>School<tr><td>first<td colspan=2>2014<td>primary"
@@ -112,17 +117,37 @@ def test_an_rtf_file_gives_the_labels_that_its_writer_spelt_out(label, item, sho
     assert read_back("a.rtf", content)[0] == f"{shown}\nEnd.".strip()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a label's look is half read")
 @pytest.mark.parametrize(
     ("item", "shown"),
     [
         (rb"{\listtext\pard\plain\f4 a\tab}\pard\ls1 Rent\par", "- Rent\nEnd."),
         (rb"{\v{\listtext\pard\plain Article 2\tab}\ls1 Rent\par}", "End."),
+        (rb"{\listtext\pard\plain\f4 4\tab}\pard\ls1 Rent\par", "- Rent\nEnd."),
+        (rb"{\listtext\pard\plain 4\tab}\pard\ls1 Rent\par", "4 Rent\nEnd."),
+        (rb"{\listtext\pard\plain Article 2\tab}\ls1 Rent{\v\par}", "Article 2 Rent\nEnd."),
+        (rb"{\listtext\pard\plain Article 2\tab}\ls1\par{\v Rent\par}", "Article 2\nEnd."),
     ],
 )
 def test_an_rtf_label_in_webdings_or_a_hidden_group_is_no_text(item, shown):
     head = rb"{\rtf1\ansi{\fonttbl{\f4\fnil\fcharset2 Webdings;}}{\*\listtable}"
     assert read_back("a.rtf", head + item + rb"\pard End.}")[0] == shown
+
+
+@pytest.mark.parametrize(
+    ("font", "other", "shown"), [(4, rb"\'02\'00.", "-"), (1, b"", "4"), (4, rb"\'01\'00", "4")]
+)
+def test_an_rtf_bullets_font_may_be_given_only_in_its_list(font, other, shown):
+    level = rb"{\listlevel{\leveltext %b;}{\levelnumbers;}\f%d\fi0}"
+    levels = level % (rb"\'01\u52 ?", font) + level % (other, 1)
+    head = rb"{\rtf1\ansi{\fonttbl{\f1\fnil Arial;}}{\*\listtable{\list%b}}" % levels
+    item = rb"{\listtext\pard\plain 4\tab}\ls1 Rent\par}"
+    assert read_back("a.rtf", head + item)[0] == f"{shown} Rent"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Word shows such a label")
+def test_a_label_goes_if_its_clause_is_hidden_but_not_the_paragraphs_mark():
+    content = rb"{\rtf1{\*\listtable}{\listtext\pard\plain Article 2\tab}\ls1{\v Rent}\par End.}"
+    assert read_back("a.rtf", content)[0] == "End."
 
 
 def test_a_white_rtf_label_stays_on_its_dark_heading():

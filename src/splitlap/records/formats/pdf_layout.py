@@ -26,6 +26,7 @@ from splitlap.records.formats.pdf_columns import (
     rows,
 )
 from splitlap.records.formats.pdf_ligatures import mended
+from splitlap.records.formats.pdf_tables import gridded
 from splitlap.records.pseudonyms.patterns import DATE, PART_OF_DATE
 
 MARGIN = 0.125  # of a page's height, at the top and at the bottom
@@ -82,6 +83,7 @@ def text(whole: list[Page], problems: list[str]) -> str:
     usual = max(sizes, key=sizes.__getitem__, default=0)
     body: list[Line] = []
     notes: list[Line] = []
+    in_body: list[Row] = []
     bodies = _without_running_lines(pages, problems)
     laid = list(zip(bodies, (page.rules for page in pages), strict=True))
     mend_split_rows(laid)
@@ -96,6 +98,9 @@ def text(whole: list[Page], problems: list[str]) -> str:
                 end = len(lines)
             body += lines[:end]
             notes += lines[end:]
+            in_body += column[:end]
+    for at, placed in gridded(in_body):
+        body[at] = body[at]._replace(text="\t".join(map(_said, placed)), tabular=True)
     seen = set(re.findall(rf"{LETTERS}(?:-{LETTERS})*", " ".join(x.text for x in body).lower()))
     return mended("\n".join([*_paragraphs(body, seen), *_paragraphs(notes, seen)]), _dictionary())
 

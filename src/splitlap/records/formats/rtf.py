@@ -1,7 +1,7 @@
 """Takes the concealed text out of an RTF file. Each group starts with the look of its parent."""
 
 import re
-from collections.abc import Container
+from collections.abc import Iterable
 from typing import Any
 
 from splitlap.records.formats.colours import (
@@ -37,6 +37,9 @@ WRAPPED = {
 WRAPPED |= {b"lquote": b"&lsquo;", b"rquote": b"&rsquo;", b"bullet": b"&bull;"}
 WRAPPED |= {b"ldblquote": b"&ldquo;", b"rdblquote": b"&rdquo;"}
 SYMBOL_FONT = re.compile(rb"\\f(\d+)[^;]{0,200}?[ }](Symbol|Wingdings)\s*[;{]")
+DINGBATS = re.compile(rb"\\f(\d+)[^;]{0,200}?[ }]W(?:eb|ing)dings(?: \d)?\s*[;{]")
+BULLET = re.compile(rb"\\leveltext \\'01\\u(\d{2,3}) \?;\}\{\\levelnumbers;\}(\\f\d+)")
+BARE_NUMBER = re.compile(rb"\\leveltext[^;']{0,40}'01\\'0[0-8];")
 SYMBOL_FIELD = re.compile(
     rb'\\field\s*\{\\\*\\fldinst\W*SYMBOL (\d+) \\\\f "(\w+)"[^{}]*\}+\s*\{\\fldrslt[^{}]*\}'
 )
@@ -50,8 +53,13 @@ def clean(content: bytes) -> Cleaned:
     if rb"\listtable" not in content:  # WordPad spells out its numbers, which anydoc would lose
         content = re.sub(rb"\\pn\b", rb"\\unread", re.sub(rb"\\pntext\b ?", b"", content))
     fonts = {int(n): f.decode() for n, f in SYMBOL_FONT.findall(content)}
+    dingbats = set(map(int, DINGBATS.findall(content)))
+    # LibreOffice gives such a bullet a font only in its list, and leaves that out of the table of
+    # fonts. Where a list has bare numbers, a "4" may be one of those.
+    levels = [] if BARE_NUMBER.search(content) else BULLET.findall(content)
+    bullets = {chr(int(code)).encode() for code, font in levels if b"{%b\\" % font not in content}
     # The writer's own labels, since anydoc does not count clauses that are empty or in a table.
-    content, labels = LABEL.subn(lambda found: _label(found[1], fonts), content)
+    content, labels = LABEL.subn(lambda found: _label(found[1], fonts, dingbats, bullets), content)
     if labels:
         content = re.sub(rb"(?<!\\)\\ls(?=\d)", rb"\\unread", content)
     content = SYMBOL_FIELD.sub(lambda m: _escaped(symbol(m[2].decode(), int(m[1]))), content)
@@ -60,6 +68,7 @@ def clean(content: bytes) -> Cleaned:
     groups: list[dict[bytes, Any]] = [{}]
     concealed = after_unicode = False
     shades, cell = [0], 0  # the colour of each cell in the row, and the one in hand
+    bare_label = None  # where the paragraph's label starts, until the paragraph shows some text
     while token := TOKEN.match(content, at):
         at, text, word, look = token.end(), token[0], token[1], groups[-1]
         value = int(token[2] or 1)
@@ -76,6 +85,8 @@ def clean(content: bytes) -> Cleaned:
         elif word in (b"plain", b"pard"):
             for name in OF_LETTERS if word == b"plain" else OF_PARAGRAPHS:
                 look.pop(name, None)
+        elif word == b"label":
+            look[word], bare_label = True, len(kept)
         elif word in (b"nosupersub", b"sub"):
             look.pop(b"super", None)
         elif word == b"shptxt":  # or its first word would join the one before the box
@@ -110,6 +121,12 @@ def clean(content: bytes) -> Cleaned:
             text = rb"\u%d " % ord(symbol(font, value % 0x10000))
         elif look.get(b"super") and text[:1] != b"\\" and not after_unicode:
             text = re.sub(rb"\d+", lambda m: _escaped(m[0].decode().translate(SUPERSCRIPT)), text)
+        if word in (b"par", b"cell"):
+            if bare_label and any(map(look.get, CONCEALING)):  # a label goes with its paragraph
+                kept[bare_label:bare_label] = rb"\strike "
+            bare_label = None
+        elif text.strip(b"{} \r\n") and (not word or word == b"u") and b"label" not in look:
+            bare_label = None
         after_unicode = word == b"u"
         kept += text
     cleaned.content = bytes(kept)
@@ -149,19 +166,23 @@ def wrapped_html(content: bytes) -> str:
     return kept.decode(encoding)
 
 
-def _label(label: bytes, symbol_fonts: Container[int]) -> bytes:
+def _label(
+    label: bytes, symbol_fonts: Iterable[int], dingbats: set[int], bullets: set[bytes]
+) -> bytes:
     """As ordinary text. A bullet may be an "o", or a letter in a symbol font."""
     every = list(TOKEN.finditer(label))
     # Not its colour, since its paragraph's shade is given only after it.
     look = b"".join(x[0].strip() + b" " for x in every if x[1] in (b"plain", *CONCEALING))
-    is_symbol = any(x[1] == b"f" and int(x[2] or 0) in symbol_fonts for x in every)
+    fonts = {int(x[2] or 0) for x in every if x[1] == b"f"}
     tokens = [x for x in every if x[1] in (None, b"u", b"uc")]
     plain = b"".join(x[0] for x in tokens if x[0][:1] not in b"\\{}").strip()
-    is_letter = plain.isalpha() and plain != b"o" and not is_symbol
+    is_letter = plain.isalpha() and plain != b"o" and fonts.isdisjoint(symbol_fonts)
+    is_said = is_letter or re.search(rb"[\dA-Z]|[a-z]\S", plain)
+    is_picture = plain in bullets or (len(plain) == 1 and fonts & dingbats)
     text = b"".join(x[0] for x in tokens).strip()
-    if text.strip(b"{}") and not (is_letter or re.search(rb"[\dA-Z]|[a-z]\S", plain)):
+    if text.strip(b"{}") and (is_picture or not is_said):
         text = b"-"
-    return b"{" + look + text + _escaped(LABEL_END) + b"}"
+    return b"{" + look + rb"\label " + text + _escaped(LABEL_END) + b"}"
 
 
 def _shape(content: bytes, in_margin: bool, cleaned: Cleaned) -> Colour | None:
