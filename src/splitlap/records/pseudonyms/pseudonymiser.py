@@ -14,6 +14,7 @@ from splitlap.records.pseudonyms import words
 from splitlap.records.pseudonyms.detector import Detector
 from splitlap.records.pseudonyms.finding import LIKELY, MOSTLY_WORDS, Known, find, is_distinctive
 from splitlap.records.pseudonyms.patterns import Kind, Span
+from splitlap.records.pseudonyms.repeated import agreeing
 from splitlap.records.pseudonyms.surrogates import Surrogates
 
 
@@ -39,7 +40,8 @@ class Pseudonymiser:
         self._known = replace(self._known, words=recurring | self._known.words)
 
     def spans(self, texts: list[str]) -> list[list[Span]]:
-        return find(texts, [self._detector.tags(text) for text in texts], self._known)
+        tags = [self._detector.tags(text) for text in texts]
+        return agreeing(texts, find(texts, tags, self._known))
 
     def replace(
         self, texts: list[str], shown: list[Sequence[tuple[int, int]]], document: bytes

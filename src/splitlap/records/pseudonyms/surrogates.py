@@ -29,6 +29,10 @@ PART = re.compile(rf"{words.WORD.pattern}(?:[-'\u2019]{words.WORD.pattern})*")
 TITLE = re.compile(r"(\w+)\.?\s$")
 PRONOUN = re.compile(r"\b(?:(he|him|his)|she|her)\b", re.IGNORECASE)
 PRONOUN_CHARACTERS = 200
+DATE_PART = patterns.compiled(
+    rf"(?P<month>{patterns.MONTH}|(?:{patterns.MONTHS})(?=\d))|(?P<number>\d+)(?:st|nd|rd|th)?"
+)
+MONTH_STARTS, YEAR_MARK = "jan feb mar apr may jun jul aug sep oct nov dec", "'"
 CASE_TYPES = ("cv", "cr", "civ")
 MALE, FEMALE, SURNAME = "first_names_male", "first_names_female", "last_names"
 
@@ -127,29 +131,25 @@ class Surrogates:
 
         digits = "".join(re.findall(r"\d", original))
         drawn = "".join(self._choose(string.digits[not at :]) for at in range(len(digits)))
-        new = iter(self._others.setdefault((Kind.NUMBER, digits), drawn))
+        drawn = self._others.setdefault((Kind.NUMBER, digits), drawn)
+        self._others.setdefault((Kind.NUMBER, digits[-4:]), drawn[-4:])  # "the last four digits"
+        new = iter(drawn)
         return re.sub(r"\d", lambda _: next(new), words.WORD.sub(letters, original))
 
     def _birth(self, original: str) -> str:
         """In the same layout. Day and month are at most 12, so either may come first."""
-
-        has_year = re.search(r"\d{4}", original)
+        is_padded = re.fullmatch(r"\d\d+[-/.]\d\d[-/.]\d\d+", original)
 
         def part(match: re.Match[str]) -> str:
+            key = date_part(match)
+            is_year = key.startswith(YEAR_MARK)
+            drawn = str(self._choose(range(1940, 2006) if is_year else range(1, 13)))
+            drawn = self._others.setdefault((Kind.BIRTH, key), drawn)
             if match["month"]:
-                drawn = self._choose(calendar.month_name[1:])
-            elif len(match["number"]) == 4:
-                drawn = str(self._choose(range(1940, 2006)))
-            elif match.end() == len(original) and match.start() > 3 and not has_year:
-                drawn = str(self._choose(range(40, 100)))
-            else:
-                drawn = str(self._choose(range(1, 13)))
-            key = match["month"] or match["number"].lstrip("0")
-            return _cased(self._others.setdefault((Kind.BIRTH, key[:4].lower()), drawn), match[0])
+                return _cased(calendar.month_name[int(drawn)], match[0])
+            return drawn[-len(match["number"]) :] if is_year else drawn.zfill(2 * bool(is_padded))
 
-        month = rf"{patterns.MONTH}|(?:{patterns.MONTHS})(?=\d)"
-        pattern = rf"(?P<month>{month})|(?P<number>\d+)(?:st|nd|rd|th)?"
-        return re.sub(pattern, part, original, flags=re.IGNORECASE)
+        return DATE_PART.sub(part, original)
 
     def _site(self, kind: Kind) -> str:
         given, surname, firm = (self._choose(_pool("en_US", p)) for p in (MALE, SURNAME, SURNAME))
@@ -160,6 +160,16 @@ class Surrogates:
         self._draws += 1
         drawn = hmac.digest(self._seed, self._draws.to_bytes(8), "sha256")
         return options[int.from_bytes(drawn) % len(options)]
+
+
+def date_part(match: re.Match[str]) -> str:
+    """The same however it is written: May and 05 are 5, and 1980 and 80 are '80."""
+    if match["month"]:
+        return str(1 + MONTH_STARTS.find(match["month"][:3].casefold()) // 4)
+    date, number = match.string, match["number"]
+    is_last = match.end() == len(date) and len(DATE_PART.findall(date)) == 3
+    is_year = len(number) == 4 or (is_last and not re.search(r"\d{4}", date))
+    return YEAR_MARK + number[-2:] if is_year else number.lstrip("0")
 
 
 def _parts(name: str) -> list[str]:

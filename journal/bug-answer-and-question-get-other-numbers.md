@@ -1,0 +1,22 @@
+# A question and its answer got different numbers
+
+**Found by** the independent test of the model, with `preview`.
+
+| question | answer | what was taught |
+|---|---|---|
+| Invoice 7731 is unpaid. Which? | 7731 | Another number in the question, and the real one in the answer. Likewise a house number, and a year of birth. |
+| The settlement was $48,500. | `{"amount": 48500}` | The sum in the question, and a random number in the answer |
+| Born 4 May 1980 | `"dob": "1980-05-04"` | Two months, and no leading zeros |
+
+**Cause.** Patterns see each mention alone, and only one has the label or the sign. A month's name and its number had separate surrogates.
+
+**Fix.** `repeated.py` compares a document's mentions after they are found. A replaced number is replaced wherever it stands, if it is unlikely to recur by chance or is asked for.
+Bare digits that stay elsewhere as a sum stay. A date's parts are keyed by their value.
+
+**Not chosen.** Replacing every equal number. An address such as 120 High Street in a system prompt would then spoil "120 days" in every answer.
+
+**Tests.** `tests/records/pseudonyms/test_repeated.py`. In the first 20,000 characters of 350 Supreme Court opinions, the new step changed eight places, all one case's number.
+
+**Cost.** It added 2% to the time of the patterns and dictionaries there. A birth whose day and month are the same number keeps that likeness, as it did when written in digits.
+
+**Not covered.** A bare number of five digits that an answer works out, such as a total, is still replaced. A short number stays in an answer whose question does not ask for a number.

@@ -1,0 +1,128 @@
+"""Makes one document's mentions of a number agree, so that an answer still fits its question.
+
+A pattern sees each mention alone, and only one may have the label or the sign that tells its kind.
+"""
+
+import re
+from collections.abc import Iterator
+from itertools import chain
+
+from splitlap.records.pseudonyms import authorities, patterns
+from splitlap.records.pseudonyms.patterns import (
+    BORN,
+    DATE,
+    NUMBERED,
+    PART_OF_DATE,
+    YEAR,
+    Kind,
+    Span,
+    compiled,
+)
+from splitlap.records.pseudonyms.surrogates import DATE_PART, date_part
+
+DIGITS, LONG_NUMBER = re.compile(r"\d+(?:,\d{3})*"), re.compile(r"\d{5,}")
+MENTION = compiled(rf"""(?<![\w$£€/-])(?<!\d[.,:])
+    (?:(?P<date>{DATE})|(?P<part>{PART_OF_DATE})(?![-/]\w)|\d+(?:[-/.]\d+){{0,4}}[a-z]?)
+    (?![\w%/-]|[.,:]\d)""")
+UNLIKELY_BY_CHANCE = compiled(rf"(?!{YEAR}\Z)\d{{4,}}(?<!00)")
+ENDS_ANSWER = re.compile(r"[ \t]*(?:[.,;)\"}\n]|\Z)")
+LABELS = {
+    Kind.NUMBER: rf"(?:number|no(?=\W)|id|ref|reference)(?!\ of)|which\ (?:{NUMBERED}|flat|house)",
+    Kind.BIRTH: BORN,
+}
+# In the last sentence of the message before, or as the key of a field.
+ASKS = {kind: compiled(rf"\b(?:{x})\b[^.?!\d]*\W*\Z") for kind, x in LABELS.items()}
+NAMES = {kind: compiled(rf"(?<![a-z])(?:{x})\w*\"?:\ ?\"?\Z") for kind, x in LABELS.items()}
+LAST_DIGITS = compiled(r"\blast\ (?:four|4)\b")
+
+
+def agreeing(texts: list[str], spans: list[list[Span]]) -> list[list[Span]]:
+    """The identifiers in each of a document's strings, in order and apart."""
+    texts = [text.translate(patterns.DASHES) for text in texts]
+    spans = _without_sums(texts, spans)
+    pairs = zip(texts, spans, strict=True)
+    found = [(x.kind, text[x.start : x.end].lower()) for text, own in pairs for x in own]
+    numbers = {value for kind, value in found if kind is Kind.NUMBER}
+    births = [_parts(value) for kind, value in found if kind is Kind.BIRTH]
+    if not (numbers or births):
+        return spans
+    values = Values(numbers, births)
+    return [
+        sorted([*own, *_unclaimed(text, own, list(values.mentions(text, previous[-200:])))])
+        for text, own, previous in zip(texts, spans, ["", *texts], strict=False)
+    ]
+
+
+class Values:
+    """Those that are replaced somewhere in a document."""
+
+    def __init__(self, numbers: set[str], births: list[tuple[str, ...]]) -> None:
+        self._numbers, self._births = numbers, set(births)
+        self._endings = {re.sub(r"\D", "", each)[-4:] for each in numbers}
+        self._parts = {x[:at] + x[at + 1 :] for x in births for at in range(len(x))}
+        self._parts |= {(part,) for each in births for part in each} | self._births
+
+    def mentions(self, text: str, question: str) -> Iterator[Span]:
+        """A short or round number, or part of a date, may be another unless it is asked for."""
+        asked = {kind for kind, asks in ASKS.items() if asks.search(question)}
+        for match in MENTION.finditer(text):
+            value, (start, end) = match[0].lower(), match.span()
+            before, kinds = text[max(0, start - 30) : start], set[Kind]()
+            if value in self._numbers:
+                kinds.add(Kind.NUMBER)
+            if match["part"] and _parts(value) in self._parts:
+                kinds.add(Kind.BIRTH)
+            meant = {kind for kind in kinds if kind in asked or NAMES[kind].search(before)}
+            if match["date"] and _parts(value) in self._births:
+                yield Span(start, end, Kind.BIRTH)
+            elif kinds and UNLIKELY_BY_CHANCE.fullmatch(value):
+                yield Span(start, end, Kind.NUMBER)
+            elif meant and ENDS_ANSWER.match(text, end):
+                yield Span(start, end, min(meant))
+            elif len(value) == 4 and value in self._endings and LAST_DIGITS.search(question):
+                yield Span(start, end, Kind.NUMBER)
+
+
+def _parts(date: str) -> tuple[str, ...]:
+    """In no order, since either the day or the month may come first."""
+    return tuple(sorted(date_part(match) for match in DATE_PART.finditer(date)))
+
+
+def _without_sums(texts: list[str], spans: list[list[Span]]) -> list[list[Span]]:
+    """Bare digits that stay elsewhere, as a sum or a law's, are that too unless labelled."""
+    pairs = list(zip(texts, spans, strict=True))
+    if not any(LONG_NUMBER.fullmatch(text, *span[:2]) for text, own in pairs for span in own):
+        return spans
+    sums, left = {each for pair in pairs for each in _sums(*pair)}, []
+    for text, own in pairs:
+        same = {span for span in own if text[span.start : span.end] in sums}
+        if same:
+            same -= set(patterns.matches(patterns.CERTAIN + patterns.LABELLED, text))
+        left.append([span for span in own if span not in same])
+    return left
+
+
+def _sums(text: str, own: list[Span]) -> Iterator[str]:
+    taken = _places(own)
+    for innocent in patterns.INNOCENT.finditer(text):
+        for match in DIGITS.finditer(text, *innocent.span()):
+            digits = match[0].replace(",", "")
+            if match.start() not in taken and LONG_NUMBER.fullmatch(digits):
+                yield digits
+
+
+def _places(spans: list[Span]) -> set[int]:
+    return {at for span in spans for at in range(span.start, span.end)}
+
+
+def _unclaimed(text: str, own: list[Span], mentions: list[Span]) -> list[Span]:
+    """Without those that are replaced already, or are part of a sum, a law or a citation."""
+    taken = _places(own)
+    mentions = [span for span in mentions if taken.isdisjoint(range(span.start, span.end))]
+    if not mentions:
+        return []
+    alone = {span[:2] for span in mentions}
+    innocent = (match.span() for match in patterns.INNOCENT.finditer(text))
+    kept = chain(innocent, authorities.cited_cases(text), authorities.laws_and_terms(text))
+    taken = {at for each in kept if each not in alone for at in range(*each)}
+    return [span for span in mentions if not taken.issuperset(range(span.start, span.end))]

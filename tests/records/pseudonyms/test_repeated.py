@@ -1,0 +1,76 @@
+"""An answer still fits its question once the numbers in both are replaced."""
+
+import re
+from datetime import datetime
+
+import pytest
+
+KEYS = [bytes([n]) for n in range(8)]
+
+
+@pytest.fixture
+def versions(replace):
+    return lambda *texts: [replace(*texts, key=key).split("|") for key in KEYS]
+
+
+@pytest.mark.parametrize(
+    "marked",
+    [
+        "Invoice [7731] is unpaid. Which is unpaid?|[7731]",
+        "Is [7731] paid?|Invoice [7731] is not.",
+        "Invoice [7731] came today, and we paid [7731] at once.",
+        "Claim no. [482] was issued. What is the claim number?|It is [482].",
+        "Case No. [21-345] is stayed. Which case is stayed?|[21-345]",
+        "She lives at [48] Cedar Road. What is the house number?|[48]",
+        'She lives at [48] Cedar Road. Give it as JSON.|{"house_number": [48]}',
+        "The account number is 4829[1736]. What are its last four digits?|[1736]",
+        "He was born on 17 March [1962]. In what year was he born?|[1962]",
+        "He was born on [17 March] 1962. When is his birthday?|[17 March]",
+        "He was born on [17 March 1962]. Sum that up.|His life began on [17 March 1962].",
+    ],
+)
+def test_a_value_has_one_surrogate_wherever_it_stands(versions, marked):
+    real = re.findall(r"\[(.*?)\]", marked)[0]
+    found = versions(*re.sub(r"[\[\]]", "", marked).split("|"))
+    for texts in found:
+        *_, last = re.findall(r"\d[\d-]*(?: [A-Z][a-z]+(?: \d+)?)?", texts[-1])
+        assert "|".join(texts).count(last) >= 2
+    assert sum(real in "".join(texts) for texts in found) <= 1  # by chance
+
+
+@pytest.mark.parametrize(
+    ("question", "answer"),
+    [
+        ("We are at 120 Cedar Road. How long is there to file a claim?", "120"),
+        ("We are at 120 Cedar Road. What is the number of days?", "120"),
+        ("We are at 14 Cedar Road. Which claim can wait?", "One with 14 days left."),
+        ("We are at 1040 Cedar Road. What do I file?", "Form 1040, and $1040 or 1040 dollars."),
+        ("We are at 1983 Cedar Road. When was it built?", "1983"),
+        ("We are at 1137 Cedar Road. Cite it.", "Smith v. Jones, 410 U.S. 1137 (1973)."),
+        ("He was born on 17 March 1962. When did the Act pass?", "1962"),
+        ("He was born on 17 March 1962. When is the hearing?", "17 March 2024"),
+        ("He was born on 17 March 1962. When is his next birthday?", "17 March 2025"),
+        ("The settlement was $48,500. Give it as JSON.", '{"amount": 48500}'),
+        ("The settlement was 48,500 pounds. In digits?", "48500"),
+        ("He took an offer of 48500. In digits?", "48500"),
+        ("The settlement was £48500. In digits?", "48500"),
+    ],
+)
+def test_a_number_that_is_no_identifier_stays_in_the_answer(versions, question, answer):
+    assert {texts[1] for texts in versions(question, answer)} == {answer}
+
+
+def test_a_sum_stays_in_the_question_too_but_an_account_of_its_digits_goes(replace):
+    assert replace("Write 48500 out.", "$48,500") == "Write 48500 out.|$48,500"
+    assert "48500" not in replace("Account no. 48500 holds $48,500.")
+
+
+@pytest.mark.parametrize("layout", ["%Y-%m-%d", "%d/%m/%Y", "%m/%d/%y", "%B %d, %Y"])
+@pytest.mark.parametrize("born", ["4 May 1980", "10 November 2010", "17 December 1962"])
+def test_a_date_of_birth_has_one_surrogate_in_every_layout(versions, born, layout):
+    def written(date):
+        return datetime.strptime(date, "%d %B %Y").strftime(layout).replace(" 0", " ")
+
+    for question, answer in versions(f"She was born on {born}", written(born)):
+        assert born not in question
+        assert answer == written(question.removeprefix("She was born on "))
