@@ -13,4 +13,6 @@ At a rate of 0.3 the job ended as complete without a word, while the loss in sto
 
 **Tests.** `test_what_was_added_to_a_taught_document_is_still_scored` and `test_a_run_scores_nothing_that_its_starting_model_was_taught`.
 
-**Open.** Offices that have edited nearly every document have little or nothing to score. `test_an_office_that_has_edited_every_document_has_something_to_score` is expected to fail.
+**Later.** Scoring additions [hid a ruin](bug-routine-notes-hide-a-ruin.md), and was replaced by a draw that outlasts most edits. Its first test went with it.
+
+**Open.** Offices that have redrawn nearly every document have little or nothing to score. `test_an_office_that_has_edited_every_document_has_something_to_score` is expected to fail.

@@ -4,16 +4,23 @@
 With 20 new files it handed over a checkpoint as "4.326 to 3.416", while the loss in stock `transformers` went from 3.916 to 3.958.
 With no new files it ended as complete, "6.056 to 0.460", while that loss went to 4.739.
 
-**Cause.** The added paragraphs were scored together with the new documents. The other files teach the notes' form, so their loss falls far enough to hide the rise on prose.
+**Cause.** Any edit redrew a document, so the second job taught what the first had held out, and held out what it had taught. Only the additions were left to score.
+The other files teach the notes' form, so their loss falls far enough to hide the rise on prose.
 
-**Fix, in part.** An office that holds out a wholly new document, one that none of its earlier jobs had, scores no additions to taught ones. `test_routine_additions_are_not_scored_beside_new_documents` shows it.
+**Fix.** A document's lot is drawn from its longest paragraph, or a chat's opening, and so outlasts most edits (`records/lots.py`). What one job held out, the next holds out too, and scores whole.
+Additions to taught documents are never scored, and the code that picked them out is gone. The draw still follows from the folder alone.
 
-**Afterwards.** The job with 20 new files ends as diverged at 65%, and says that no checkpoint beat the base model (one run).
+**Afterwards,** one run each, from a model with a stock loss of 3.930. With no new files the job ends as diverged and hands over its first checkpoint (4.038). With 20 new files it does the same (3.968).
+Both are the best on the offices' own held-out files, which have the notes, and slightly worse than the start on prose without them.
+With a real paragraph added to every file, a rate of 0.3 ends as diverged with no model. The derived rate completes, with a reported loss of 4.065 to 4.039 and a stock loss of 3.938.
 
-**Cost.** Such an office may be scored on a single document.
+**Tests.** `test_a_held_out_document_that_has_grown_is_scored_again_and_no_other` and `test_routine_additions_are_not_scored_without_new_documents_either`.
 
-**Tried.** Counting a document that an earlier job held out as new. One drawn again by chance then took the place of every addition, which fails `test_what_was_added_to_a_taught_document_is_still_scored`.
+**Cost.** Documents of several lines, and chats of several answers, are ordered and held out otherwise than before. So a snapshot that an earlier commit made of them opens, but cannot be made again if it is lost.
+Each document is read once more from the scratch file.
 
-**Open.** An office with no wholly new held-out document is still scored on its additions, so a ruined model can end as complete with no notice. Its score can also hide a rise at other offices.
-Scoring nothing there brings back the earlier bug. A notice needs the office to tell the leader what it scored, and has not been tried.
-`test_routine_additions_are_not_scored_without_new_documents_either` is expected to fail.
+**Tried.** Scoring additions only at an office with no wholly new held-out document. That left this case, and such an office could hide a rise at others.
+
+**Not chosen.** Holding out what the state folder says was held out: an office that lost its disk could not make its snapshot again. The lowest digest of a document's paragraphs: any note can take its place.
+
+**Open.** A document is still redrawn if its longest paragraph changes or a longer one is added, or if a chat's system prompt changes. See [the job with no score](bug-next-job-had-no-score.md).

@@ -1,6 +1,7 @@
 """A job that goes on from an earlier one's model scores no text that the earlier one taught."""
 
 import json
+from functools import partial
 from itertools import cycle
 
 import pytest
@@ -10,14 +11,14 @@ from splitlap.job import Job, Model, Train
 from splitlap.records.earlier_jobs import inherit, leave_taught_unscored
 from splitlap.records.pseudonyms.options import KEEP_NAMES
 from splitlap.records.snapshot import open_snapshot
-from splitlap.records.tokenising import Tokeniser
 from splitlap.storage.jobs import job_folder
 
 JOB = Job(Model("unused"), train=Train(sequence_length=256))
 LINE = "The tenant of flat <{}> wrote to say that the rent is due and will be paid on Friday"
 OLD = [{"text": LINE.format(n) + "."} for n in range(200)]
 NEW = [{"text": LINE.format(n) + "."} for n in range(200, 400)]
-GROWN = [{"text": f"{each['text']}\n\nPaid {n}."} for n, each in enumerate(OLD)]
+PAID = "Paid {}, " + "and then some more, " * 5 + "at last."  # long enough to redraw a document
+GROWN = [{"text": f"{each['text']}\n\n{PAID.format(n)}"} for n, each in enumerate(OLD)]
 
 
 def chats(*more):
@@ -27,13 +28,13 @@ def chats(*more):
 
 @pytest.fixture
 def take(tmp_path, model):  # noqa: F811
-    def take(records, node="node", job="1"):
+    def take(records, node="node", job="1", how=JOB):
         (data := tmp_path / "data").mkdir(exist_ok=True)
         (data / "notes.jsonl").write_text("\n".join(map(json.dumps, records)))
         own = job_folder(tmp_path / node, job)
-        text = open_snapshot(data, tmp_path / node, model, JOB, 1, privacy=KEEP_NAMES, job_dir=own)
+        text = open_snapshot(data, tmp_path / node, model, how, 1, privacy=KEEP_NAMES, job_dir=own)
         text.note_accepted(own)
-        return text, (tmp_path / node, own, Tokeniser(model))
+        return text, (tmp_path / node, own)
 
     return take
 
@@ -86,17 +87,26 @@ FIRST, ADDED = LINE + ".", LINE.format("{1}") + "."
 ASKED = "Which is {}?", "<{}>"
 
 
+REVIEW = "File review: matter <{1}> was reviewed by the partner."
+LETTERHEAD = f"This letter is confidential, and if it was not meant for you, {LINE.format('x')}."
+WRAPPED = FIRST.replace(" to say", "\nto say").replace(" and will", "\nand will")
+
+
 @pytest.mark.parametrize(
     ("first", "second"),
     [
-        (notes(FIRST), notes(FIRST, ADDED)),
-        (notes(FIRST), notes(ADDED, FIRST)),
+        (notes(FIRST), notes(FIRST, REVIEW)),
+        (notes(FIRST), notes(REVIEW, FIRST)),
+        (notes(WRAPPED), notes(WRAPPED, REVIEW)),
+        (notes(LETTERHEAD, FIRST), notes(LETTERHEAD, FIRST, REVIEW)),
         (talks("Help.", ASKED), talks("Help.", ASKED, ("And?", "<{1}>"))),
     ],
 )
-def test_what_was_added_to_a_taught_document_is_still_scored(take, first, second):
-    unseen, held, left = later(take, first, second)
-    assert held != left == held & (unseen | set(range(200, 400))) != set()
+def test_a_held_out_document_that_has_grown_is_scored_again_and_no_other(take, first, second):
+    one_row = Job(Model("unused"), train=Train(sequence_length=4096))  # so that no number is split
+    unseen, _, left = later(partial(take, how=one_row), first, second)
+    assert len(left & unseen) >= len(unseen) - 2 > 5
+    assert left == {n + added for n in left & unseen for added in (0, 200)}
 
 
 @pytest.mark.parametrize(
@@ -144,7 +154,6 @@ def test_routine_additions_are_not_scored_beside_new_documents(take):
     assert set() != left != held and with_note <= left
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a routine note passes for new text")
 def test_routine_additions_are_not_scored_without_new_documents_either(take):
     review = "File review: matter <{1}> was reviewed by the partner, who found nothing to be done."
     left = later(take, notes(FIRST), notes(FIRST, review))[2]

@@ -34,7 +34,6 @@ from splitlap.records.pseudonyms.detector import (
 )
 from splitlap.records.report import Report
 from splitlap.records.snapshot import SNAPSHOT, Snapshot, open_snapshot
-from splitlap.records.tokenising import Tokeniser
 from splitlap.storage.jobs import job_folders
 from splitlap.wire.transfer import DETECTOR, FILES_FOLDER
 
@@ -181,7 +180,7 @@ def prepare(options: OfficeOptions, settings: Settings, other: Account | None = 
     folder, job = base_model(options, settings), settings.job
     snapshot = office_snapshot(options, folder, job, other=other)
     if job.model.start_digest:
-        leave_taught_unscored(snapshot, options.folder, options.job_folder, Tokeniser(folder))
+        leave_taught_unscored(snapshot, options.folder, options.job_folder)
     block = ClientBlock(folder, job)
     learner = Learner(job, block, snapshot)
     with blaming("model"):

@@ -108,7 +108,7 @@ class Earlier:
         if stays.all():
             return np.zeros(len(tokens), bool)
         gone, is_partial = np.ones(len(tokens), bool), stays.any() and not source.is_chat
-        if is_partial and (piece := pieces_of_prose(source, tokens, tokeniser)) is not None:
+        if is_partial and (piece := _pieces_of_prose(source, tokens, tokeniser)) is not None:
             gone = ~stays[piece] & (tokens != tokeniser.end_of_text)
         stays &= not gone.all()
         self.contents.withdrawn.update(*(each.digests for each in compress(source.pieces, ~stays)))
@@ -116,7 +116,7 @@ class Earlier:
         return gone
 
 
-def pieces_of_prose(source: Source, tokens: Tokens, tokeniser: Tokeniser) -> Indices | None:
+def _pieces_of_prose(source: Source, tokens: Tokens, tokeniser: Tokeniser) -> Indices | None:
     """Each token's, if that can be told. They are found by line breaks, which pseudonyms keep."""
     ends = np.cumsum([piece.lines for piece in source.pieces])
     count = cache(lambda token: tokeniser.decode([token]).count("\n"))

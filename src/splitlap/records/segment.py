@@ -3,8 +3,8 @@
 - Everything here follows from the segment's own text, and not from the files' names or order. So
   an office that has lost its disk can make the same snapshot again, and a segment that is added
   later changes nothing in this one.
-- A document is known by the digest of its original text. That orders it, decides whether it is
-  held out, and seeds its surrogates together with the key.
+- A document is known by the digest of its original text, which seeds its surrogates together with
+  the key. Its lot orders it, and decides whether it is held out.
 - The key is made from all of the original text, and is never stored or sent. Whoever lacks any
   one name in it cannot repeat a draw.
 """
@@ -25,6 +25,7 @@ from tqdm import tqdm
 from splitlap.records.contents import Contents
 from splitlap.records.documents import Chat, Document, Text, Unusable, strings, with_strings
 from splitlap.records.edited_chats import Answer, EditedChats, answers
+from splitlap.records.lots import Lots, digest_of
 from splitlap.records.packing import FEWEST_MICRO_BATCHES
 from splitlap.records.pseudonyms.options import Privacy, listed_names
 from splitlap.records.repeats import (
@@ -59,6 +60,7 @@ class Entry(NamedTuple):
     new: Sequence[tuple[int, int]] = ()  # the stretches of prose that are to be learnt
     answers: tuple[Answer, ...] = ()
     answered: int = 0  # characters in a chat's learnt answers
+    lot: bytes = b""
 
 
 class Segment:
@@ -84,9 +86,9 @@ class Segment:
         digests, usable = set(), []
         self._versions: dict[bytes, Version] = {}
         parts: dict[bytes, list[Part]] = {}
-        unversioned = Unversioned(earlier)
+        unversioned, lots = Unversioned(earlier), Lots()
         for file, place, document in found:
-            digest = hashlib.sha256(msgspec.json.encode(document)).digest()
+            digest = digest_of(document)
             entry = Entry(digest, file, place, isinstance(document, Chat))
             try:
                 document = screen(document)
@@ -95,14 +97,18 @@ class Segment:
             else:
                 report.repeats += digest in digests
                 usable += [self._write(entry, document)] if digest not in digests else []
+            is_copy = digest in digests
             digests.add(digest)
             self.held.setdefault(file, set()).add(digest)
             if isinstance(document, Chat):
-                self.held[file].update(answer.piece for _, answer in answers(document))
+                pieces = [answer.piece for _, answer in answers(document)]
+                self.held[file].update(pieces)
+                lots.enter_chat(() if is_copy else pieces)
                 continue
             if digest not in parts:
                 parts[digest] = parts_of(document.text)
                 self._versions[digest] = Version(digest, [x.line for x in parts[digest]], set())
+                lots.enter_prose(digest, self._versions[digest].lines)
             self._versions[digest].files.add(file)
             unversioned.note(digest, file, document.text)
         earlier.versions, origins = follow(earlier.versions, self._versions)
@@ -126,8 +132,10 @@ class Segment:
         repeats = Repeats(seen | earlier.withdrawn, EditedChats(chats))
         self._searched: list[Entry] = []  # for names that recur
         self._entries: list[Entry] = []
-        # The lowest digests are held out. They come last, so that a repeat is trained on once.
-        for entry, document in self._read(sorted(usable, reverse=True)):
+        usable = [x._replace(lot=lots.draw(x.digest, each)) for x, each in self._read(usable)]
+        # The lowest lots are held out. They come last, so that a repeat is trained on once.
+        usable.sort(key=lambda entry: (entry.lot, entry.digest), reverse=True)
+        for entry, document in self._read(usable):
             try:
                 entry = self._prepared(entry, document, None if entry.digest in known else repeats)
             except Unusable as problem:

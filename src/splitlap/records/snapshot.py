@@ -105,13 +105,12 @@ class Snapshot:
                 f"{node_dir} has no whole snapshot of its text. Start that client to make one."
             ) from error
 
-    def leave_unscored(self, places: Iterable[packing.Indices]) -> None:
-        """The held-out tokens at these places in the file lose their loss. The file stays."""
-        part = self.manifest.held_out
+    def leave_unscored(self, documents: Sequence[int]) -> None:
+        """These held-out documents lose their loss. The file stays as it is."""
+        part, spans = self.manifest.held_out, self.manifest.owners()
         held = self.rows[part.start : part.start + part.sequences].copy()
-        for each in places:
-            at = each - part.start * held.shape[1]
-            held.reshape(-1)[at[(at >= 0) & (at < held.size)]] |= NO_LOSS
+        for first, end in spans[np.isin(spans[:, 0], documents), 1:] - part.start * held.shape[1]:
+            held.reshape(-1)[max(0, first) : max(0, end)] |= NO_LOSS
         self._hold_out(held[shuffled(0, part.sequences, 0, 0)])
 
     def _hold_out(self, sequences: Tokens) -> None:
@@ -406,7 +405,7 @@ class _Reading:
         """By the original text alone, so that pseudonyms do not change what is held out."""
         if not self.entries:
             return np.arange(0), np.arange(0)
-        hashes = np.array([int.from_bytes(entry.digest[:8]) for entry in self.entries], np.uint64)
+        hashes = np.array([int.from_bytes(entry.lot[:8]) for entry in self.entries], np.uint64)
         sizes = np.array([entry.size // BYTES_A_TOKEN for entry in self.entries])
         return packing.split_held_out(hashes, sizes, earlier_tokens)
 
