@@ -1332,7 +1332,8 @@ def test_a_leader_carries_on_past_a_resume_and_keeps_its_date(cluster):
     commit(cluster, write(S0, 1))
 
     async def lead():
-        before = await (watch := Watch(open_server(Path("s0.invite")), S0)).take_commit()
+        watch = Watch(open_server(Path("s0.invite")), S0.resolve())
+        before = await watch.take_commit()
         control.resume(Path("cluster"), JOB)
         asked_at = read_commit(cluster.registry)[0].resume_asked_at
         for generation in 2, 3:
@@ -1395,7 +1396,7 @@ def test_a_generation_after_a_recovery_carries_its_mark(cluster, monkeypatch):
     engine = Mock(fingerprint="", shape=Mock(width=1, client=Mock(size=1)))
 
     async def begin():
-        await (watch := Watch(open_server(Path("s0.invite")), S0)).take_commit()
+        await (watch := Watch(open_server(Path("s0.invite")), S0.resolve())).take_commit()
         return await open_generation(JOB, Mock(job=JOB), ["s0"], watch, engine)
 
     lose(cluster)
