@@ -61,6 +61,14 @@ def test_restarts_of_the_servers_do_not_renew_an_absent_offices_grace():
     assert events(result, "finish")[-1]["time"] < 500  # its grace is 200
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an idle tier saves it after 30 s")
+def test_nor_do_restarts_that_come_every_few_seconds():
+    restarts = [Fault("crash_server", at, 1) for at in range(25, 1000, 25)]
+    faults = (Fault("vanish", 1, target=1), *restarts)
+    result = simulate(Scenario(make_job(train()), offices(20, 200), 1, faults))
+    assert events(result, "finish")[-1]["time"] < 900
+
+
 def test_the_status_says_whom_the_job_waits_for_and_a_dismissal_ends_the_wait(monkeypatch):
     job = replace(make_job(train()), clients=Clients(gather_seconds=5, grace_seconds=7200))
     monkeypatch.setattr(Connection.sever, "__defaults__", (0,))  # else noticed up to 10 s late

@@ -7,7 +7,7 @@ import math
 import socket
 import threading
 import weakref
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, closing
 from functools import partial
 from types import SimpleNamespace
 
@@ -123,6 +123,26 @@ def test_a_quiet_source_is_not_waited_for_nor_taken_to_lack_it(here, there, tmp_
         port = closed.getsockname()[1]
         search = uvloop.run(find())
     assert (search.files, search.lacking) == (FILES, {"empty"})
+
+
+def test_a_server_at_anothers_address_does_not_speak_for_it(here, tmp_path):
+    async def handle(channel):
+        request = await channel.receive(peers.DECODER)
+        told = peers.TellCopies(frozenset({"a copy"}), surely_lacks=True)
+        channel.send(peers.Answer() if isinstance(request, peers.Get) else told)
+
+    async def ask(name):
+        with closing(await listen(HOST, 0, credentials_of("old"), handle, lambda _: 30)) as old:
+            servers, own = {name: f"{HOST}:{old.port}"}, credentials_of("here")
+            return (
+                await peers.census(servers, own),
+                await peers.ask_copies(name, servers[name], own, peers.AskCopies(), 30),
+                await peers.all_lack(servers, own, None, 30),
+                (await here.find(REFERENCE, servers)).lacking,
+            )
+
+    assert uvloop.run(ask("old")) == ({"old": {"a copy"}}, {"a copy"}, True, {"old"})
+    assert uvloop.run(ask("new")) == ({}, None, False, set())
 
 
 def test_a_source_is_tried_again_while_the_own_disk_hangs(here, there, monkeypatch):

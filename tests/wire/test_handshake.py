@@ -1,7 +1,10 @@
 """Who gets a channel, and what the others are told."""
 
 import asyncio
+import errno
+import socket
 import ssl
+from unittest.mock import AsyncMock
 
 import pytest
 from websockets.asyncio.client import connect
@@ -23,7 +26,7 @@ from wire_helpers import (
     shift_clock,
 )
 
-from splitlap.errors import UserError
+from splitlap.errors import RunError, UserError
 from splitlap.wire import connect as connect_module
 from splitlap.wire.channel import ChannelClosed
 from splitlap.wire.connect import PROTOCOL_VERSION, dial, listen
@@ -235,3 +238,14 @@ def test_bad_addresses_are_named(address):
 def test_good_addresses():
     assert split_address("[::1]:443") == ("::1", 443)
     assert split_address("bücher.example:1") == ("xn--bcher-kva.example", 1)
+
+
+@pytest.mark.parametrize(
+    "error", [socket.gaierror(socket.EAI_AGAIN, "later"), OSError(errno.EADDRNOTAVAIL, "later")]
+)
+def test_an_address_that_may_yet_come_up_is_no_mistake_of_the_users(error, monkeypatch):
+    """A server that exits 2 is not started again."""
+    monkeypatch.setattr(asyncio.BaseEventLoop, "create_server", AsyncMock(side_effect=error))
+    runner = asyncio.Runner(loop_factory=asyncio.SelectorEventLoop)
+    with runner, pytest.raises(RunError, match=r"cannot listen.*later"):
+        runner.run(listen(HOST, 0, SERVER, pytest.fail, lambda _: 1))

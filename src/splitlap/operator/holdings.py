@@ -145,7 +145,7 @@ def hand_over(cluster: Cluster, name: str, count: int) -> list[str]:
             if copies < count:
                 request = peers.AskCopies(secure=reference)
                 at, credentials = servers[other], cluster.credentials
-                held = await peers.ask_copies(at, credentials, request, MOVE_SECONDS)
+                held = await peers.ask_copies(other, at, credentials, request, MOVE_SECONDS)
                 copies += copy_name(reference) in (held or ())
         return copies
 

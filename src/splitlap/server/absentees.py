@@ -9,7 +9,7 @@ from contextlib import closing, suppress
 from pathlib import Path
 from typing import NoReturn
 
-from splitlap.errors import UserError
+from splitlap.errors import RunError, UserError
 from splitlap.server import peers
 from splitlap.server.enrol import NO_REGISTRY, ServerIdentity
 from splitlap.server.watch import Watch, give_word
@@ -49,7 +49,7 @@ async def overhear(server: ServerIdentity, address: str) -> None:
 
     if await _answers(server):
         return
-    with suppress(UserError):  # a port that is in use is reported once the registry answers
+    with suppress(UserError, RunError):  # a failure to listen is reported once the registry answers
         (host, port), until = split_address(address), time.monotonic() + LISTEN_SECONDS
         silence = peers.SILENCE_SECONDS
         with closing(await listen(host, port, server.credentials, hear, lambda _: silence, admit)):

@@ -292,7 +292,9 @@ class Copies:
 
         try:
             but, began = tuple(search.had), time.monotonic()
-            answer = await peers.download(address, self._credentials, reference, but, on_piece)
+            answer = await peers.download(
+                address, self._credentials, reference, but, on_piece, source
+            )
             await asyncio.to_thread(verify, reference, whole := search.had | answer.files)
         except ChannelClosed:
             search.unreached.append(source)

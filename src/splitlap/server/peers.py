@@ -162,15 +162,25 @@ class Reader:
         return message
 
 
+async def _reach(address: str, name: str, credentials: Credentials, path: str = "/") -> Channel:
+    """A host name may still lead to another server, whose word is not that of `name`."""
+    channel = await dial(address, credentials, silence=SILENCE_SECONDS, path=path)
+    if name and channel.peer.name != name:
+        channel.close()
+        raise ChannelClosed(f"{address} leads to {channel.peer.name!r}, not {name!r}")
+    return channel
+
+
 async def download(
     address: str,
     credentials: Credentials,
     reference: Reference,
     but: tuple[str, ...] = (),
     on_piece: Callable[[], None] = lambda: None,
+    name: str = "",
 ) -> Answer:
     """It has no files if that server has no good copy. Raises `ChannelClosed`."""
-    with closing(await dial(address, credentials, silence=SILENCE_SECONDS)) as channel:
+    with closing(await _reach(address, name, credentials)) as channel:
         channel.send(Get(reference, but))
         answer = await Reader(channel, on_piece).receive()
     if not isinstance(answer, Answer):
@@ -179,13 +189,17 @@ async def download(
 
 
 async def ask(
-    address: str, credentials: Credentials, request: Message, seconds: float, path: str = "/"
+    address: str,
+    credentials: Credentials,
+    request: Message,
+    seconds: float,
+    path: str = "/",
+    name: str = "",
 ) -> Message | None:
     """None if it does not answer in time."""
     with suppress(ChannelClosed, TimeoutError):
         async with asyncio.timeout(seconds):
-            call = dial(address, credentials, silence=SILENCE_SECONDS, path=path)
-            with closing(await call) as channel:
+            with closing(await _reach(address, name, credentials, path)) as channel:
                 channel.send(request)
                 answer = await Reader(channel).receive()
                 if isinstance(answer, TellKnown):
@@ -217,10 +231,17 @@ async def tell(addresses: Iterable[str], credentials: Credentials, news: TellKno
     return None not in await asyncio.gather(*telling)
 
 
+async def _ask_each(
+    servers: Mapping[str, str], credentials: Credentials, request: Message, seconds: float
+) -> dict[str, Message | None]:
+    asking = (ask(at, credentials, request, seconds, name=name) for name, at in servers.items())
+    return dict(zip(servers, await asyncio.gather(*asking), strict=True))
+
+
 async def ask_copies(
-    address: str, credentials: Credentials, request: AskCopies, seconds: float
+    name: str, address: str, credentials: Credentials, request: AskCopies, seconds: float
 ) -> frozenset[str] | None:
-    answer = await ask(address, credentials, request, seconds)
+    answer = await ask(address, credentials, request, seconds, name=name)
     return answer.names if isinstance(answer, TellCopies) else None
 
 
@@ -228,10 +249,8 @@ async def holdings(
     servers: Mapping[str, str], credentials: Credentials, prune: bool = False
 ) -> dict[str, TellCopies]:
     """Of each server that answers."""
-    request = AskCopies(prune=prune)
-    asking = (ask(at, credentials, request, CENSUS_SECONDS) for at in servers.values())
-    answers = zip(servers, await asyncio.gather(*asking), strict=True)
-    return {server: told for server, told in answers if isinstance(told, TellCopies)}
+    answers = await _ask_each(servers, credentials, AskCopies(prune=prune), CENSUS_SECONDS)
+    return {server: told for server, told in answers.items() if isinstance(told, TellCopies)}
 
 
 async def census(
@@ -245,15 +264,13 @@ async def all_lack(
     servers: Mapping[str, str], credentials: Credentials, kept: Kept, seconds: float
 ) -> bool:
     """Whether each answers that it has no good copy, and is sure of that."""
-    asking = (ask(at, credentials, AskCopies(missed=kept), seconds) for at in servers.values())
-    answers = await asyncio.gather(*asking)
+    answers = (await _ask_each(servers, credentials, AskCopies(missed=kept), seconds)).values()
     return all(isinstance(told, TellCopies) and told.surely_lacks for told in answers)
 
 
 async def obstacles(servers: Mapping[str, str], credentials: Credentials) -> dict[str, str]:
     """Of each server that answers at once."""
-    asking = (ask(at, credentials, AskStatus(), KNOCK_SECONDS) for at in servers.values())
-    answers = zip(servers, await asyncio.gather(*asking), strict=True)
+    answers = (await _ask_each(servers, credentials, AskStatus(), KNOCK_SECONDS)).items()
     return {server: told.obstacle for server, told in answers if isinstance(told, TellStatus)}
 
 
@@ -273,11 +290,10 @@ async def unreachable(addresses: Mapping[str, str], credentials: Credentials) ->
             async with asyncio.timeout(KNOCK_SECONDS):  # the kernel answers this, however busy
                 (await asyncio.open_connection(*split_address(address)))[1].close()
             async with asyncio.timeout(SILENCE_SECONDS):
-                call = dial(address, credentials, silence=SILENCE_SECONDS, path=KNOCK_PATH)
-                with closing(await call) as channel:
+                with closing(await _reach(address, name, credentials, KNOCK_PATH)) as channel:
                     channel.send(Knock((), None))
                     await channel.receive(DECODER)
-                    return channel.peer.name == name
+                    return True
         return False
 
     answered = await asyncio.gather(*starmap(answers, addresses.items()))

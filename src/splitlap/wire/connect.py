@@ -1,9 +1,11 @@
 """Dialling and listening: TCP, then mutual TLS, then the WebSocket handshake, one trip each."""
 
 import asyncio
+import errno
 import logging
 import math
 import re
+import socket
 from collections.abc import Awaitable, Callable
 from http import HTTPStatus
 from importlib.metadata import version
@@ -16,7 +18,7 @@ from websockets.protocol import Protocol
 from websockets.server import ServerProtocol
 from websockets.uri import WebSocketURI
 
-from splitlap.errors import UserError
+from splitlap.errors import RunError, UserError
 from splitlap.wire.channel import FRAGMENT_BYTES, Channel, ChannelClosed, Terms
 from splitlap.wire.credentials import Credentials, Identity
 from splitlap.wire.pipe import Pipe
@@ -162,7 +164,9 @@ class Listener:
         try:
             self._server = await loop.create_server(self._accept, host, port, backlog=4096)
         except OSError as error:
-            raise UserError(
+            # A resolver or an interface may be late, and a node that exits 2 is not restarted.
+            may_pass = isinstance(error, socket.gaierror) or error.errno == errno.EADDRNOTAVAIL
+            raise (RunError if may_pass else UserError)(
                 f"cannot listen on {host}:{port}: {error.strerror}. Stop what is using the port, "
                 "or choose an address of this machine with --listen."
             ) from error
