@@ -1419,3 +1419,13 @@ def test_a_job_that_was_given_more_to_do_is_not_complete_at_its_backup(cluster, 
         watch = look(S0)
         assert (watch.commit.final.ending, watch.job) == ("stopped", longer)
         cluster.shared.release("ahead/s0", cluster.shared.holders("ahead/")["ahead/s0"])
+
+
+@pytest.mark.parametrize("ending", ["stopped", "complete"])
+def test_a_step_back_undoes_an_ending_but_not_a_stop(cluster, monkeypatch, ending):
+    commit(cluster, first := write(S0, 1))
+    back_up(monkeypatch, S0)
+    commit(cluster, first, write(S0, 2), final=replace(ENDED, ending=ending, checkpoint=2))
+    recovered(BACKUP, number=1)
+    stopped = Status(mode=JOB.train.mode, ending="stopped", checkpoint=1)
+    assert read_commit(cluster.registry)[0].final == (stopped if ending == "stopped" else None)

@@ -316,6 +316,10 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
         ).restored()
         if ended and has_ended_since:  # that ending was resumed, perhaps with more to do
             commit = _stopped(commit.resumed(commit.resumed_at), job)
+        elif not ended and based.final and based.final.ending == "stopped":
+            # A step back undoes work, and a stop is no result of that.
+            if has_ended_since or all(x.number < known.next_checkpoint for x in seen):
+                commit = _stopped(replace(commit, resume_asked_at=resume_asked_at), job)
         cluster.require_own_registry(claim=True)  # the first write
         cluster.refresh()
         _restore_dismissals(shared, folders, current, latest)
