@@ -8,4 +8,4 @@
 
 **Tests.** `test_a_backup_that_failed_still_restores_what_it_had` and `test_a_ruined_checkpoint_does_not_stand_in_for_a_best_that_a_backup_lacks`.
 
-**Cost.** A `backup` in the seconds after a `submit` still exits 2. `test_a_backup_outwaits_the_servers_restart_after_a_submit` is expected to fail.
+**The backup's own failure.** Its five tries took no time, while the servers took seconds to start again. It now keeps trying until 30 s after the operator's last `submit`, `resume` or `recover`, so one whose servers are really down fails that much later. The test is `test_a_backup_outwaits_the_servers_restart_after_a_submit`.

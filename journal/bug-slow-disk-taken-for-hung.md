@@ -11,3 +11,5 @@
 **Test.** `test_a_slow_disk_is_given_as_long_as_its_last_read_took`.
 
 **Cost.** A command can fail once if the disk has only just turned slow, or the server has just started. `test_a_disk_that_has_just_turned_slow_serves_its_first_request` is expected to fail.
+
+**Considered again, and not run.** The base model's cure, asking again with twice the patience, never ends if the disk has really hung. That suits a node, but a nightly `backup` must fail. Any bound on it only moves the limit.

@@ -363,6 +363,7 @@ def test_recovery_brings_back_every_job_and_never_an_earlier_one_as_current(clus
 
 
 def back_up(monkeypatch, *reachable):
+    monkeypatch.setattr(recovery, "RESTART_SECONDS", 0)  # the others never come back
     monkeypatch.setattr(recovery, "fetch_copy", lambda _, it: Folders(reachable).files(it))
     recovery.back_up(Path("cluster"), BACKUP)
 
@@ -1269,13 +1270,13 @@ def test_a_recovery_beside_a_silent_server_lists_nothing_that_was_pruned(cluster
     assert set(recovered(BACKUP, Path("old"))) <= set(kept)
 
 
-@pytest.mark.xfail(strict=True, raises=UserError, reason="it does not wait for them")
 def test_a_backup_outwaits_the_servers_restart_after_a_submit(cluster, monkeypatch):
     commit(cluster, first := write(S0, 1), final=ENDED)
     next_job(cluster, 2)
     up = []
     clock = Mock(wraps=recovery.time, sleep=lambda _: up.append(S0))  # other threads sleep too
     monkeypatch.setattr(recovery, "time", clock)
+    monkeypatch.setattr(recovery, "RESTART_SECONDS", 600)
     monkeypatch.setattr(recovery, "fetch_copy", lambda _, it: Folders(up).files(it))
     recovery.back_up(Path("cluster"), BACKUP)
     assert Folders([BACKUP]).files(first.reference)

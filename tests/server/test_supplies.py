@@ -1,21 +1,22 @@
 """A server gives out only what has the digest that was asked for."""
 
 import asyncio
-import threading
-from contextlib import suppress
 from types import SimpleNamespace
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
+import uvloop
+from tier_helpers import HOST, credentials_of
 
+from splitlap.client import requests
 from splitlap.job import Job, Model
 from splitlap.learning.builtin import write_builtin_model
-from splitlap.learning.model_files import ADAPTER_FILES, adapter_digest, fingerprint
+from splitlap.learning.model_files import ADAPTER_FILES, adapter_digest, fingerprint, shared_files
 from splitlap.server.supplies import Supplies
 from splitlap.storage.commit import Commit
 from splitlap.storage.jobs import KeptJob
-from splitlap.wire.channel import ChannelClosed
-from splitlap.wire.transfer import Wanted
+from splitlap.wire import transfer
+from splitlap.wire.connect import dial, listen
 
 
 def supplies(folder, job, earlier=()):
@@ -41,23 +42,49 @@ def test_an_earlier_jobs_base_is_sent_from_where_that_job_had_it(tmp_path):
     assert asyncio.run(server._listing(fingerprint(base)))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its reads have no time limit")
-def test_a_server_whose_disk_hangs_does_not_keep_an_office_waiting(tmp_path, monkeypatch):
-    server, mended = supplies(tmp_path, Job(Model("any"))), threading.Event()
-    wanted = AsyncMock(return_value=Wanted("current"))
-    office = SimpleNamespace(peer=SimpleNamespace(role="client"), receive=wanted)
-    monkeypatch.setattr("splitlap.server.supplies.has_digest", lambda *_: not mended.wait())
+@pytest.mark.parametrize("asker", ["office", "server"])
+@pytest.mark.parametrize("first", ["hangs as it lists", "hangs as it reads", "is slow and alone"])
+def test_a_server_whose_disk_hangs_keeps_nobody_waiting(tmp_path, monkeypatch, asker, first):
+    write_builtin_model(base := tmp_path / "base", layers=2, width=32)
+    key, listing, calls = fingerprint(base), transfer.list_files(shared_files(base)), []
+    credentials, into = credentials_of("here"), tmp_path / "files" / key
+    for module in transfer, requests:
+        monkeypatch.setattr(module, "STALL_SECONDS", 0.01)
+    monkeypatch.setattr(requests, "RETRY_SECONDS", 0)
+    monkeypatch.setattr("splitlap.server.supplies.ASK_GAP_SECONDS", 0)
+    monkeypatch.setattr("splitlap.server.supplies.random.sample", lambda them, _: them)
 
-    async def hangs_up():
-        loop, hours = asyncio.get_running_loop(), iter(range(0, 10**9, 3600))
-        loop.time = lambda: next(hours)  # any limit runs out at once
-        serving = asyncio.create_task(server.serve(office))
-        for _ in range(100):
-            await asyncio.sleep(0)
-        has_ended = serving.done()
-        mended.set()
-        with suppress(ChannelClosed):
-            await serving
-        return has_ended
+    async def sound(link):
+        await link.receive(transfer.OPENING)
+        await transfer.send_folder(link, base, listing)
 
-    assert asyncio.run(hangs_up())
+    async def faulty(link):
+        calls.append(link)
+        if first == "is slow and alone":
+            await asyncio.sleep(0.1)
+            return await sound(link)
+        if first == "hangs as it reads":
+            link.send(listing)
+        await asyncio.Event().wait()
+
+    async def ask():
+        handlers = [faulty] if first == "is slow and alone" else [faulty, sound]
+        doors = [await listen(HOST, 0, credentials, each, lambda _: 600) for each in handlers]
+        servers = {f"s{each.port}": f"{HOST}:{each.port}" for each in doors}
+        if asker == "office":
+            dialler = SimpleNamespace(
+                servers=[*servers.values()],
+                dial=lambda at, path: dial(at, credentials, silence=600, path=path),
+            )
+            monkeypatch.setattr(requests, "open_dialler", AsyncMock(return_value=dialler))
+            await requests.ask_folder(None, key, into, lambda _: True)
+        else:
+            server = supplies(tmp_path, Job(Model("any")))
+            server._watch.roster, server._watch.registry = SimpleNamespace(servers=servers), Mock()
+            server._watch.server = SimpleNamespace(name="asker", credentials=credentials)
+            await server._ask_around(key, "base model")
+        for door in doors:
+            door.close()
+
+    uvloop.run(ask())
+    assert calls and fingerprint(into) == key

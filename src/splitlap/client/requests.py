@@ -19,7 +19,7 @@ from splitlap.protocol import messages as m
 from splitlap.protocol.ledger import Account
 from splitlap.storage.jobs import job_path
 from splitlap.wire.channel import DEFAULT_LIMIT, PIECE_BYTES, Channel, ChannelClosed
-from splitlap.wire.transfer import FILES_PATH, Wanted, receive_folder
+from splitlap.wire.transfer import FILES_PATH, STALL_SECONDS, Stalled, Wanted, receive_folder
 
 RETRY_SECONDS = 5.0
 LEDGER_BYTES = 2**24
@@ -70,27 +70,33 @@ async def ask_folder(
     is_right: Callable[[Path], bool],
     patience: float = 0,
 ) -> None:
-    """Raises `RunError` once no server has sent any of it for `patience` seconds."""
-    until = time.monotonic() + patience
+    """Raises `RunError` once no server has sent any of it for `patience` seconds.
+
+    One that stalls may have the only copy, so it is given twice as long after the others' turn.
+    """
+    until, stall_seconds = time.monotonic() + patience, STALL_SECONDS
     while True:
         try:
             dialler = await open_dialler(options)
         except ChannelClosed as closed:
             raise RunError(f"no server answers ({closed.reason}).") from closed
-        progressed = False
+        progressed = stalled = False
         for address in dialler.servers:
             channel = None
             try:
                 with closing(channel := await dialler.dial(address, FILES_PATH)):
                     channel.send(Wanted(key))
-                    return await receive_folder(channel, folder, is_right)
+                    return await receive_folder(channel, folder, is_right, stall_seconds)
             except ChannelClosed as closed:
                 problem = closed.reason
+                stalled |= isinstance(closed, Stalled)
                 # What fails its digest is thrown away, and is no progress.
                 kept = folder.with_suffix(".partial").exists()
                 progressed |= bool(kept and channel and channel.bytes_received > 2 * PIECE_BYTES)
         if progressed:
             until = time.monotonic() + max(patience, RETRY_SECONDS)
+        elif stalled:
+            stall_seconds *= 2
         elif time.monotonic() >= until:
             raise RunError(f"no server has a good copy to give ({problem}).")
         await asyncio.sleep(RETRY_SECONDS * random.random())

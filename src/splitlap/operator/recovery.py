@@ -47,6 +47,7 @@ from splitlap.storage.registry_copy import REGISTRY_FILE, RegistryCopy, write_co
 from splitlap.storage.roster import Roster
 
 BACKUP_TRIES = 5
+RESTART_SECONDS = 30.0  # that servers may need after a `submit` or a recovery
 INCOMING = (
     ".incoming"  # in a backup: a copy that its record does not list would pass for the newest
 )
@@ -72,6 +73,7 @@ def back_up(folder: Path, out: Path) -> Commit:
         make_folder(out)
         held.enter_context(locked(out))  # or each of two would prune what the other has written
         earlier = _earlier_backup(out, cluster)
+        _outwait_restart(cluster, folder, out)
         for _ in range(BACKUP_TRIES):  # a checkpoint may be pruned before it is asked for
             commit = read_commit(cluster.shared)[0]
             others = other_jobs(cluster.shared, commit.job)
@@ -130,6 +132,16 @@ def back_up(folder: Path, out: Path) -> Commit:
             for reference in _missing(out, each, _wanted):
                 _log.warning(LOST, reference.number, job_number(each.job))
     return commit
+
+
+def _outwait_restart(cluster: Cluster, folder: Path, out: Path) -> None:
+    """Just after a `submit` or a recovery, a server that does not answer may be starting again."""
+    since = max(0, time.time() - read_commit(cluster.shared)[0].resumed_at)
+    until = time.monotonic() + RESTART_SECONDS - since
+    while time.monotonic() < until:
+        if all(_fetch(folder, out, x, each) for x in cluster.commits() for each in _wanted(x)):
+            return
+        time.sleep(1)
 
 
 def _store(out: Path, commit: Commit) -> CheckpointStore:
@@ -304,6 +316,8 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
         if is_resumed:
             based = based.resumed(time.time())  # nothing else takes a job past its ending
         ended = based.final and based.final.ending != "failed" and newest == known.newest
+        is_last_word = has_ended_since or all(x.number < known.next_checkpoint for x in seen)
+        is_stopped = based.final and based.final.ending == "stopped" and is_last_word
         commit = replace(
             based,
             next_checkpoint=max(number for number, _ in used),
@@ -316,10 +330,8 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
         ).restored()
         if ended and has_ended_since:  # that ending was resumed, perhaps with more to do
             commit = _stopped(commit.resumed(commit.resumed_at), job)
-        elif not ended and based.final and based.final.ending == "stopped":
-            # A step back undoes work, and a stop is no result of that.
-            if has_ended_since or all(x.number < known.next_checkpoint for x in seen):
-                commit = _stopped(replace(commit, resume_asked_at=resume_asked_at), job)
+        elif not ended and is_stopped:  # a step back undoes work, and a stop is no result of that
+            commit = _stopped(replace(commit, resume_asked_at=resume_asked_at), job)
         cluster.require_own_registry(claim=True)  # the first write
         cluster.refresh()
         _restore_dismissals(shared, folders, current, latest)

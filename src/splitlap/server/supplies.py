@@ -44,6 +44,7 @@ class Supplies:
         self._found: dict[str, Path] = {}
         self._listings: dict[str, t.Listing] = {}
         self._busy: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._patience: defaultdict[str, float] = defaultdict(lambda: t.STALL_SECONDS)  # by address
         self._problem = ""  # with the last transfer
         self.model = watch.commit.model
         if not self.model:  # the first server to lead will name it
@@ -149,14 +150,20 @@ class Supplies:
         credentials, silence = self._watch.server.credentials, peers.SILENCE_SECONDS
         with closing(await dial(address, credentials, silence=silence, path=t.FILES_PATH)) as link:
             link.send(t.Wanted(key))
-            await self._receive(link, key)
+            try:
+                await self._receive(link, key, self._patience[address])
+            except t.Stalled:
+                self._patience[address] *= 2  # it may have the only copy
+                raise
 
-    async def _receive(self, channel: Channel, key: str) -> None:
+    async def _receive(self, channel: Channel, key: str, patience: float | None = None) -> None:
         async with self._busy[key]:
             if key in self._found:
                 return await t.decline(channel)
             try:
-                await t.receive_folder(channel, self._kept / key, partial(has_digest, key))
+                await t.receive_folder(
+                    channel, self._kept / key, partial(has_digest, key), patience
+                )
             except UserError as error:  # it stays up, for its copies of earlier jobs
                 self._note(str(error))
                 raise ChannelClosed(str(error)) from error

@@ -9,9 +9,11 @@ import errno
 import hashlib
 import os
 import shutil
+import time
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, TypeVar
 
 import msgspec
 from msgspec import Meta
@@ -23,9 +25,16 @@ from splitlap.wire.channel import DEFAULT_LIMIT, PIECE_BYTES, Channel, ChannelCl
 FILES_PATH = "/files"
 FILES_FOLDER = "files"  # in a node's or the operator's folder, with a folder for each key
 DETECTOR = "detector"  # any other key is a digest
+STALL_SECONDS = 20.0  # at first: a large model on a sound disk may need longer to be listed
+
+T = TypeVar("T")
 
 Key = Annotated[str, Meta(pattern=r"\A([0-9a-f]{64}|detector)\Z")]
 Name = Annotated[str, Meta(pattern=r"\A[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}\Z")]
+
+
+class Stalled(ChannelClosed):
+    """The sender is there, but sends nothing. Its disk may hang, or only be slow."""
 
 
 class Wanted(Message, frozen=True):
@@ -79,10 +88,15 @@ async def send_folder(channel: Channel, folder: Path, listing: Listing) -> None:
                 raise ChannelClosed(f"{rest.name} has changed since it was listed")
 
 
-async def receive_folder(channel: Channel, folder: Path, is_right: Callable[[Path], bool]) -> None:
+async def receive_folder(
+    channel: Channel, folder: Path, is_right: Callable[[Path], bool], patience: float | None = None
+) -> None:
     """`is_right` judges by what was known beforehand. Raises `ChannelClosed` or `UserError`."""
     channel.limit = PIECE_BYTES + DEFAULT_LIMIT
-    files, partial = (await channel.receive(_LISTING)).files, folder.with_suffix(".partial")
+    files, partial = (
+        (await _next(channel, _LISTING, patience)).files,
+        folder.with_suffix(".partial"),
+    )
     try:
         partial.mkdir(parents=True, exist_ok=True)
         had = sum(path.stat().st_size for path in partial.iterdir())
@@ -90,7 +104,7 @@ async def receive_folder(channel: Channel, folder: Path, is_right: Callable[[Pat
         if needed > had + shutil.disk_usage(partial).free:
             raise OSError(errno.ENOSPC, f"it needs {needed / 2**20:,.0f} MiB")
         for name, (size, _) in files.items():
-            await _receive_file(channel, partial / name, size)
+            await _receive_file(channel, partial / name, size, patience)
         if not await asyncio.to_thread(
             lambda: list_files(partial.iterdir()).files == files and is_right(partial)
         ):
@@ -109,14 +123,26 @@ async def decline(channel: Channel) -> None:
     channel.send(Enough())
 
 
-async def _receive_file(channel: Channel, path: Path, size: int) -> None:
+async def _receive_file(channel: Channel, path: Path, size: int, patience: float | None) -> None:
     with path.open("ab") as file:
         if file.tell() < size:
             channel.send(Rest(path.name, file.tell()))
         while file.tell() < size:
-            await asyncio.to_thread(file.write, (await channel.receive(_BYTES)).data)
+            await asyncio.to_thread(file.write, (await _next(channel, _BYTES, patience)).data)
         file.flush()
         await asyncio.to_thread(os.fsync, file.fileno())
+
+
+async def _next(channel: Channel, decoder: msgspec.msgpack.Decoder[T], patience: float | None) -> T:
+    """On a slow link, one piece may take far longer than `patience`."""
+    if patience is None:
+        return await channel.receive(decoder)
+    began = time.monotonic()
+    while (left := max(began, channel.last_progress) + patience - time.monotonic()) > 0:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(left):
+                return await channel.receive(decoder)
+    raise Stalled("its disk does not answer")
 
 
 def _sha256(path: Path) -> str:
