@@ -363,6 +363,7 @@ def test_recovery_brings_back_every_job_and_never_an_earlier_one_as_current(clus
 
 
 def back_up(monkeypatch, *reachable):
+    monkeypatch.setattr(recovery, "RESTART_SECONDS", 0)  # the others never come back
     monkeypatch.setattr(recovery, "fetch_copy", lambda _, it: Folders(reachable).files(it))
     recovery.back_up(Path("cluster"), BACKUP)
 
@@ -1269,13 +1270,13 @@ def test_a_recovery_beside_a_silent_server_lists_nothing_that_was_pruned(cluster
     assert set(recovered(BACKUP, Path("old"))) <= set(kept)
 
 
-@pytest.mark.xfail(strict=True, raises=UserError, reason="it does not wait for them")
 def test_a_backup_outwaits_the_servers_restart_after_a_submit(cluster, monkeypatch):
     commit(cluster, first := write(S0, 1), final=ENDED)
     next_job(cluster, 2)
     up = []
     clock = Mock(wraps=recovery.time, sleep=lambda _: up.append(S0))  # other threads sleep too
     monkeypatch.setattr(recovery, "time", clock)
+    monkeypatch.setattr(recovery, "RESTART_SECONDS", 600)
     monkeypatch.setattr(recovery, "fetch_copy", lambda _, it: Folders(up).files(it))
     recovery.back_up(Path("cluster"), BACKUP)
     assert Folders([BACKUP]).files(first.reference)
@@ -1419,3 +1420,13 @@ def test_a_job_that_was_given_more_to_do_is_not_complete_at_its_backup(cluster, 
         watch = look(S0)
         assert (watch.commit.final.ending, watch.job) == ("stopped", longer)
         cluster.shared.release("ahead/s0", cluster.shared.holders("ahead/")["ahead/s0"])
+
+
+@pytest.mark.parametrize("ending", ["stopped", "complete"])
+def test_a_step_back_undoes_an_ending_but_not_a_stop(cluster, monkeypatch, ending):
+    commit(cluster, first := write(S0, 1))
+    back_up(monkeypatch, S0)
+    commit(cluster, first, write(S0, 2), final=replace(ENDED, ending=ending, checkpoint=2))
+    recovered(BACKUP, number=1)
+    stopped = Status(mode=JOB.train.mode, ending="stopped", checkpoint=1)
+    assert read_commit(cluster.registry)[0].final == (stopped if ending == "stopped" else None)
