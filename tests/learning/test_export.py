@@ -126,6 +126,23 @@ def test_a_whole_model_is_also_in_the_words_of_transformers_4(tmp_path):
     assert "a" in AutoTokenizer.from_pretrained(out).all_special_tokens
 
 
+@pytest.mark.parametrize("merged", [False, True])
+def test_an_export_carries_its_bases_sentencepiece_model(tmp_path, merged):
+    folder, out = write_model(tmp_path / "base", "llama"), tmp_path / "out"
+    (folder / "tokenizer.model").write_bytes(b"pieces")
+    export(folder, job_for(folder), *initial_weights(folder, job_for(folder)), out, merged=merged)
+    assert (out / "tokenizer.model").read_bytes() == b"pieces"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the class could amend the tokenizer")
+def test_an_export_names_the_class_by_which_llama_cpp_knows_phi_4s_tokenizer(tmp_path):
+    folder, out = write_model(tmp_path / "base", "phi3"), tmp_path / "out"
+    path = folder / "tokenizer_config.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"tokenizer_class": "GPT2Tokenizer"}))
+    export(folder, job_for(folder), *initial_weights(folder, job_for(folder)), out, merged=True)
+    assert json.loads((out / path.name).read_text())["tokenizer_class"] == "GPT2Tokenizer"
+
+
 @pytest.mark.parametrize("template", [None, CHATML])
 def test_a_job_of_the_first_release_gets_no_template_that_it_did_not_learn(tmp_path, template):
     folder, out = base_model(tmp_path / "base", template, twins=(257, 258)), tmp_path / "out"

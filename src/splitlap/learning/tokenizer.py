@@ -11,6 +11,7 @@ pipeline. The model's own template stays, with two exceptions that the export sh
 
 import json
 import logging
+import shutil
 from copy import copy
 from datetime import date
 from functools import cached_property
@@ -125,6 +126,9 @@ class ModelTokenizer:
         if not as_it_came:
             tokenizer.chat_template = self.template
         tokenizer.save_pretrained(folder)
+        # transformers leaves it out, and llama.cpp then cuts text into other tokens in silence.
+        if (pieces := self.folder / "tokenizer.model").is_file():
+            shutil.copyfile(pieces, Path(folder, pieces.name))
 
     def require_learnable(self) -> None:
         """Refuses a model that could never be taught to stop."""
