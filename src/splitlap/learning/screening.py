@@ -4,6 +4,7 @@
    noise, and noise averages out. That takes a sweep of the head, so it is checked only when the
    shard asks, and whenever a gradient is long or one-sided enough to do harm on its own. Among
    answers a few tokens may be all that is left to learn, so each of the longest must always fit.
+   One too short to misfit still shows its sign, which is checked once an office has had a misfit.
 2. Surprise. <g, h> is a token's loss less the model's entropy. It is large for labels that do not
    belong to the text, which fit as well as true ones. But so it is for a rare answer. So it counts
    only deep in a run of learnt tokens, and only if the base model is surprised too. An answer of
@@ -91,6 +92,16 @@ class TripScreen:
         errors = (points - self._head.nearest(points)).square().sum(1)
         return bool(self._beyond_noise(errors, sent).max() <= TOKEN_ROUNDING)
 
+    def is_negated(self, sent: Tensor, expected: Tensor) -> bool:
+        """Whether any token, given as for `fits`, fits only with the other sign, however short.
+
+        So may a true label whose row has a twin. So this is for offices that have had a misfit.
+        """
+        points = torch.cat([expected - sent, expected + sent])
+        errors, mirrored = (points - self._head.nearest(points)).square().sum(1).chunk(2)
+        noise = self._noise(sent)
+        return bool(((mirrored < noise) & (errors > 2 * noise)).any())
+
     def ends_in(self, stops: Sequence[int], sent: Tensor, expected: Tensor) -> bool:
         """Whether at least half of these tokens, given as for `fits`, are labelled as stops."""
         errors = torch.cdist(expected - sent, self._head.rows(stops)).amin(1).square()
@@ -98,8 +109,10 @@ class TripScreen:
 
     def _beyond_noise(self, errors: Tensor, sent: Tensor) -> Tensor:
         """What the codec cannot explain of each token's squared error, in rows."""
-        noise = (TOKEN_NOISE * self._codec_error + CLIPPED) * sent.square().sum(1)
-        return (errors - noise) / self._head.mean_square
+        return (errors - self._noise(sent)) / self._head.mean_square
+
+    def _noise(self, sent: Tensor) -> Tensor:
+        return (TOKEN_NOISE * self._codec_error + CLIPPED) * sent.square().sum(1)
 
     def surprised(self, gradients: Tensor, outputs: Tensor, mask: Tensor) -> set[int]:
         """By which trips."""
