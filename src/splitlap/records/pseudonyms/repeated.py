@@ -20,6 +20,7 @@ from splitlap.records.pseudonyms.patterns import (
 )
 from splitlap.records.pseudonyms.surrogates import DATE_PART, date_part
 
+QUESTION_CHARACTERS = 1000
 DIGITS, LONG_NUMBER = re.compile(r"\d+(?:,\d{3})*"), re.compile(r"\d{5,}")
 MENTION = compiled(rf"""(?<![\w$£€/-])(?<!\d[.,:])
     (?:(?P<date>{DATE})|(?P<part>{PART_OF_DATE})(?![-/]\w)|\d+(?:[-/.]\d+){{0,4}}[a-z]?)
@@ -33,6 +34,7 @@ LABELS = {
 # In the last sentence of the message before, or as the key of a field.
 ASKS = {kind: compiled(rf"\b(?:{x})\b[^.?!\d]*\W*\Z") for kind, x in LABELS.items()}
 NAMES = {kind: compiled(rf"(?<![a-z])(?:{x})\w*\"?:\ ?\"?\Z") for kind, x in LABELS.items()}
+ASKS_YEAR = compiled(r"\b(?:what|which|the)\ year\b[^.?!\d]*\W*\Z")
 LAST_DIGITS = compiled(r"\blast\ (?:four|4)\b")
 
 
@@ -48,7 +50,7 @@ def agreeing(texts: list[str], spans: list[list[Span]]) -> list[list[Span]]:
         return spans
     values = Values(numbers, births)
     return [
-        sorted([*own, *_unclaimed(text, own, list(values.mentions(text, previous[-200:])))])
+        sorted([*own, *_unclaimed(text, own, list(values.mentions(text, previous[-QUESTION_CHARACTERS:])))])
         for text, own, previous in zip(texts, spans, ["", *texts], strict=False)
     ]
 
@@ -73,6 +75,8 @@ class Values:
             if match["part"] and _parts(value) in self._parts:
                 kinds.add(Kind.BIRTH)
             meant = {kind for kind in kinds if kind in asked or NAMES[kind].search(before)}
+            if kinds and ASKS_YEAR.search(question) and question.count(value) == 1:
+                meant |= kinds & {Kind.BIRTH}
             if match["date"] and _parts(value) in self._births:
                 yield Span(start, end, Kind.BIRTH)
             elif kinds and UNLIKELY_BY_CHANCE.fullmatch(value):
