@@ -103,6 +103,7 @@ class Desk:
         self.stops = (0,) if job is JOB else ()  # the other jobs' labels are made up
         self.spare = 2**30 * (way == "kept graphs")
         self.worker.pass_size = 1 if self.spare else 8
+        self.has_misfit = False
 
     def run(self, batches, kinds=(), examine=True, scale=1):
         """One pass, in which the first trips have these kinds of fault."""
@@ -114,7 +115,7 @@ class Desk:
             received = codec.decode(output_kind(output.draft), [output.payload])
             fault = kind and Fault(kind=kind)
             answer = nonsense.answer(self.client, received, labels, output.draft, lambda f=fault: f)
-            item.output, item.graph = output.payload, output.graph
+            item.output, item.graph, item.has_misfit = output.payload, output.graph, self.has_misfit
             (item.gradient,) = codec.encode(3, answer)
             item.mask = np.packbits((labels != NO_LOSS).numpy()).tobytes()
         return self.worker.run(Task("backward", items, draft=outputs[0].draft), self.weights[1])
@@ -204,13 +205,28 @@ def test_a_negated_rare_answer_among_short_ones_is_refused(way):
     assert refusals == ["", MISFIT]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is as small as rounding")
-def test_a_negated_trip_of_answers_that_are_nearly_certain_is_refused():
+@pytest.mark.parametrize("doubt", [0.003, 0.03, 0.2])
+def test_a_negated_trip_of_answers_that_are_nearly_certain_is_refused(doubt):
     head = pythia()[1].head
     common, rare = head.rows([642, 4754])
-    expected = common.lerp(rare, 0.003).repeat(20, 1)
+    expected = common.lerp(rare, doubt).repeat(20, 1)
     screen, negated = TripScreen(head, 0.01), common - expected
-    assert not (screen.fits(negated, expected) and screen.each_fits(negated, expected))
+    assert screen.is_negated(negated, expected) and not screen.is_negated(-negated, expected)
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_after_a_misfit_the_shortest_negated_trips_are_refused_and_no_honest_one(way):
+    client, server, (lower, start), _ = pythia()
+    desks = [
+        Desk(way, (client, server, (lower, start.lerp(sure_of_short_answers(), share))))
+        for share in (0, 0.2, 1)
+    ]
+    certain, tags = answered(*[[0]] * 20), [*keywords(6, 0), 0]
+    for desk in desks:
+        desk.has_misfit = True
+        for batch in certain, answered([0]), one_word_answers(0), answered([0], tags):
+            assert desk.refusal(batch) == ""
+    assert desks[1].refusal(certain, "negated", examine=False) == MISFIT
 
 
 @pytest.mark.parametrize("bits", [2, 3, 4, 8])
