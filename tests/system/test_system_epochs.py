@@ -84,3 +84,14 @@ def test_the_audit_of_a_folder_with_no_logs_exits_2(tmp_path):
     audit = subprocess.run(command, capture_output=True, text=True)
     assert (audit.returncode, audit.stderr.count("\n")) == (2, 1)
     assert "events.jsonl" in audit.stderr
+
+
+@pytest.mark.parametrize("frozen", [False, True])
+def test_a_job_with_too_little_text_for_a_merge_says_so_until_it_has_had_enough(lab, frozen):
+    lab.write_notes(offices=1, notes=2)
+    settings = ["model.lora_rank=32", "train.batch=2", *["train.server_learning_rate=0"] * frozen]
+    summary = lab.run(lab.job(*settings))
+    assert summary.ending == ("failed" if frozen else "complete")
+    assert "too little text" in summary.notice and summary.saved == summary.micro_batches
+    assert (lab.out / "model").exists() != frozen
+    assert "too little text" not in lab.complete(lab.job(*settings, "train.epochs=8")).notice

@@ -227,7 +227,7 @@ class BlockOptimizer:
         self._decay = job.train.weight_decay
         self._levels = shared and job.model.adapter == "lora"
         soap = shared or job.train.optimizer == "soap"
-        self._steps, self._warm_up = 0, SOAP_WARM_UP_STEPS if soap else WARM_UP_STEPS
+        self.steps, self._warm_up = 0, SOAP_WARM_UP_STEPS if soap else WARM_UP_STEPS
 
     def change(
         self,
@@ -257,7 +257,7 @@ class BlockOptimizer:
             raise FloatingPointError("a summed gradient is not finite")
         if self._plain or not step.rate:
             return gradient_sum * (-step.rate * step.scale)
-        self._steps += 1
+        self.steps += 1
         change = gradient_sum * (step.scale * min(1.0, CLIP_NORM / (norm * step.scale + 1e-6)))
         # Clipping shrinks the variances, but not the curvature that they stand for.
         damping = step.damping * max(1, norm * step.scale / STIFFNESS_NORM)
@@ -267,7 +267,7 @@ class BlockOptimizer:
         def direct(names: tuple[str, ...], rule: Rule) -> None:
             stack = torch.stack([views[name] for name in names])
             given = stack if isinstance(rule, Soap) else stack[0]
-            stack = rule.direction(given, self._steps, damping).reshape(stack.shape)
+            stack = rule.direction(given, self.steps, damping).reshape(stack.shape)
             stack = levelled(stack) if self._levels and stack.dim() == 3 else stack
             for name, direction in zip(names, stack, strict=True):
                 views[name].copy_(direction)
@@ -277,11 +277,11 @@ class BlockOptimizer:
                 list(pool.map(direct, self._rules, self._rules.values()))
         else:
             list(map(direct, self._rules, self._rules.values()))
-        return change.mul_(-step.rate * min(1.0, self._steps / self._warm_up))
+        return change.mul_(-step.rate * min(1.0, self.steps / self._warm_up))
 
     def state(self) -> dict[str, Tensor]:
         """By tensor name. SOAP's is rounded, unless the job's codec is exact."""
-        state = {"steps": torch.tensor(self._steps)}
+        state = {"steps": torch.tensor(self.steps)}
         for names, rule in self._rules.items():
             own = rule.packed() if isinstance(rule, Soap) and not self._exact else rule.state
             for key, tensor in own.items():
@@ -305,7 +305,7 @@ class BlockOptimizer:
                     saved[name][key] = view
         if not all(_fits(rule, saved[x]) for names, rule in self._rules.items() for x in names):
             return
-        self._steps = int(state["steps"])
+        self.steps = int(state["steps"])
         for names, rule in self._rules.items():
             own = saved[names[0]]
             if isinstance(rule, Soap):

@@ -272,10 +272,25 @@ class Committer:
             )
             if effect.ending in ("complete", "limit"):
                 final.progress = 1
+            if effect.ending != "diverged":
+                await self._say_if_untrained(final)
             await self.watch.end(self.job, commit, final, offices)
         if self.watch.own_commit.final is None:
             await self.watch.swap(commit)
         self.finished.set()
+
+    async def _say_if_untrained(self, final: Status) -> None:
+        is_older = self.leader.measures.record.older_split  # its merges counted no steps
+        if is_older or not await self.member.shared_block_is_untrained():
+            return
+        is_frozen = self.job.train.server_learning_rate == 0
+        if is_frozen and final.ending in ("complete", "limit"):
+            final.ending = "failed"
+        others = "are frozen, so nothing was learnt" if is_frozen else "were trained"
+        final.notice = (
+            f"{final.notice} The offices' layers had too little text for a change that hides its "
+            f"words, and are as they began. The servers' {others}. Give it more text or epochs."
+        ).strip()
 
 
 def _losses(commit: Commit) -> str:

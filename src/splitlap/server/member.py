@@ -455,6 +455,11 @@ class Member:
         self.shard.merged(*coded)
         self.poller.now()
 
+    async def shared_block_is_untrained(self) -> bool:
+        return await asyncio.wrap_future(
+            self._tier.submit(lambda: self._shared.result().replica.has_only_waited)
+        )
+
     def _copy_state(self) -> AtCut:
         server, shared, digest = self.replica, self._shared.result(), hashlib.sha256()
         for replica in (server, shared.replica):

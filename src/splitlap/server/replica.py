@@ -108,6 +108,11 @@ class Replica:
         self._counts = np.zeros(len(Total._fields) - 2)
         self._layers = no_layer_counts(job)
 
+    @property
+    def has_only_waited(self) -> bool:
+        """Whether it has been given text, but never enough for a step."""
+        return bool(self._waiting and self._waiting.tokens and not self._optimizer.steps)
+
     def accumulate(
         self,
         gradient_sum: Tensor,

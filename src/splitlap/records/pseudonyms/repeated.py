@@ -50,7 +50,14 @@ def agreeing(texts: list[str], spans: list[list[Span]]) -> list[list[Span]]:
         return spans
     values = Values(numbers, births)
     return [
-        sorted([*own, *_unclaimed(text, own, list(values.mentions(text, previous[-QUESTION_CHARACTERS:])))])
+        sorted(
+            [
+                *own,
+                *_unclaimed(
+                    text, own, list(values.mentions(text, previous[-QUESTION_CHARACTERS:]))
+                ),
+            ]
+        )
         for text, own, previous in zip(texts, spans, ["", *texts], strict=False)
     ]
 
