@@ -17,6 +17,9 @@ Bare digits that stay elsewhere as a sum stay. A date's parts are keyed by their
 
 **Tests.** `tests/records/pseudonyms/test_repeated.py`. In the first 20,000 characters of 350 Supreme Court opinions, the new step changed eight places, all one case's number.
 
+**Afterwards.** Four offices of such pairs trained pythia-14m at the defaults. Of 40, it gave 40 invoice numbers, 40 years and 14 sums, as it does with names kept. It had given 0, 3 and 0.
+Whole dates stayed at 0, where names kept gave 2. Each is one run.
+
 **Cost.** It added 2% to the time of the patterns and dictionaries there. A birth whose day and month are the same number keeps that likeness, as it did when written in digits.
 
 **Not covered.** A bare number of five digits that an answer works out, such as a total, is still replaced. A short number stays in an answer whose question does not ask for a number.

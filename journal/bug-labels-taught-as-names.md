@@ -7,6 +7,7 @@ An office's answers were eight colours. Every "green", "black" and "white" becam
 **Cause.** The detector reads each message alone, and takes such a word with nothing around it for a surname.
 
 **Fix.** The detector has no say on an answer that is one ordinary word in lower case, after a question that has capitals and asks for no name. It still goes if it is listed, or is a name elsewhere in its chat.
+The same job then gave 31 of 40, as it does with names kept, in one run each.
 
 **Open.** "Amber", "Grant" and "ISO" are still replaced. With a capital, "Green" is as likely to answer "Which solicitor has it?", so keeping it would teach real names.
 

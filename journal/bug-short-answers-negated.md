@@ -1,6 +1,6 @@
 # With short answers, an office with negated gradients goes unnoticed
 
-**Found by** the independent retest of the model. **The office is now noticed, but a rare answer can still be lost.**
+**Found by** the independent retest of the model.
 
 **The case.** The job of [wrong labels](bug-short-answers-wrong-labels.md), with seed 5 and `local.shaper = "none"`. `--faults` gives one office of eight `kind = "negated"` with `at = 12`.
 The job ended complete with no decline, and the export gave the rare answer to 0% of the notes that needed it. With no fault it gave 100%.
@@ -38,5 +38,20 @@ The faulty office had trips declined in all ten runs, and three or more in nine.
 
 **Cost.** One more sweep of the head, for four tokens, in each trip with answers. A box that now and then flips a bit is paused for 10 s at its third misfit.
 
-**Open.** A negated token still passes if it is nearly certain, or as likely as one other, where it equals a false label. `test_a_negated_trip_of_answers_that_are_nearly_certain_is_refused` is expected to fail.
-Left to try: the test of the sign, only for an office that has already had a misfit. It could then refuse no honest office.
+## The sign
+
+A negated token still passed if it was nearly certain. Between its pauses the office thus had 15 to 38 more trips applied.
+
+**Fix.** Once a server has seen a misfit of an office, it also declines a trip in which one of those four tokens lies at a row only with the other sign. That test is relative, so it holds for any length above rounding.
+An office that has never had a misfit is not tested, so no honest one can be refused.
+
+**Tests.** `test_a_negated_trip_of_answers_that_are_nearly_certain_is_refused` and `test_after_a_misfit_the_shortest_negated_trips_are_refused_and_no_honest_one`.
+
+| the same job, with the fault from the 40th update on | runs | the office's trips applied after its first decline | runs that lost the rare answer |
+|---|---|---|---|
+| Before | 12, over nine seeds; four at seed 13 | 15 to 38 | 1, at seed 13 |
+| Now | 7; five at seed 13 | 0 | 0 |
+
+The loss is too rare for the last column to prove much. With the test forced on for every office, four honest jobs had no trip declined: that one, prose beside pairs, uneven offices at 2 bits and three layers, and one-word answers in sync mode.
+
+**Left.** Short negated trips pass until the first misfit, and again at another server or after a regrouping. A token that is as likely as one other equals a false label.

@@ -14,9 +14,14 @@
 | `train.sequence_length = 64` | 46 |
 | Tight packing | 68 |
 
+**Tried and undone:** a spread that is fixed with the job, and is 64 over its epochs under `max_seconds`, so that an answer would still reach 64 steps in all.
+The first two cases rose from 6 to 53 of 80, and from 21 to 60 of 60. But scarce credit is shared out by an office's micro-batches. With 6,000, 1,200, 500 and 60 pairs, 100 epochs and 50 s,
+the smallest office had 4 trips and not 50, and its answer fell from **50 of 50 to none**. Each is one run. An office cannot tell the two kinds of job apart, since it packs before it knows the others' sizes.
+
 **Not chosen.**
 
 - Tight packing in a job with `max_seconds`. A resume may change that key, and an office must be able to make the same snapshot again. A generous limit would also bring back the lost answers.
+- Not computing the padding. It would still be sent, and trips would differ tenfold in cost, which the tests for slow servers and the room for graphs do not expect. It was not run.
 - Undoing loose packing. A small office's answer was lost without a word in jobs with the default settings, which is worse.
 
 A shorter `train.sequence_length` has less padding. The cure is to send none, which changes every tensor's shape.
