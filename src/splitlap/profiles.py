@@ -3,6 +3,7 @@
 from typing import Annotated
 
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 Amount = Annotated[float, Meta(ge=0, le=1e15)]
 
@@ -24,10 +25,25 @@ class OfficeProfile(Struct, frozen=True):
     rtt_seconds: Amount = 0
     name: Annotated[str, Meta(max_length=256)] = ""  # a server fills it in
     tokens: Amount = 0  # with a loss, in an epoch. 0: not known
+    trip_tokens: Amount = 0  # of the micro-batches that were counted. A server fills it in
 
     def __post_init__(self) -> None:
         if 0 < self.upload_bytes_a_second < 1:  # every server would divide by it, and overflow
             raise ValueError("no link is that slow")
+
+    def scaled_to(self, trip_tokens: int) -> "OfficeProfile":
+        """An estimate, if a `resume` has changed the size of a micro-batch since."""
+        if self.trip_tokens in (0, trip_tokens):
+            return self
+        ratio, speed = trip_tokens / self.trip_tokens, self.speed
+        speed = replace(
+            speed,
+            layer_seconds=ratio * speed.layer_seconds,
+            fixed_seconds=ratio * speed.fixed_seconds,
+            graph_bytes=ratio * speed.graph_bytes,
+        )
+        per_epoch = max(1, round(self.per_epoch / ratio))
+        return replace(self, per_epoch=per_epoch, speed=speed, trip_tokens=trip_tokens)
 
 
 class Facts(Struct, frozen=True):

@@ -110,13 +110,13 @@ def _window(job: Job, facts: Facts) -> int:
     pace = _active_offices(job, facts) / min(_tier_rate(job, facts), _offices_rate(job, facts))
     headroom = WINDOW_HEADROOM + BURST_HEADROOM * _resent(job, facts, largest)
     needed = headroom * _trip_seconds(job, facts, largest) / pace
-    graph_bytes = _layers(job, largest) * GRAPH_BYTES * _trip_tokens(job) * facts.width
+    graph_bytes = _layers(job, largest) * GRAPH_BYTES * trip_tokens(job) * facts.width
     fitting = int(job.clients.memory_mib * 2**20 / 2 / graph_bytes)
     # Only a refresh makes an old gradient as good as a new one.
     may_grow = job.train.max_staleness is None and job.train.refreshes
     bound = MOST_STALENESS if may_grow else job.train.bound
     window = min(max(LEAST_WINDOW, ceil(needed)), fitting, ceil(bound / OVERTAKEN) + 1)
-    trips = _tokens(job, facts) / _trip_tokens(job) / _active_offices(job, facts)
+    trips = _tokens(job, facts) / trip_tokens(job) / _active_offices(job, facts)
     # A window often arrives in one piece, and versions in a row then chase one office's answers.
     if len(facts.offices) > 1:
         batch = job.train.batch or _batch(job, facts)
@@ -134,7 +134,7 @@ def _max_staleness(job: Job, facts: Facts) -> int:
 def _batch(job: Job, facts: Facts) -> int:
     by_versions = _useful_tokens(job, facts) / FEWEST_VERSIONS
     best = min(BATCH_TOKENS * sqrt(_tokens(job, facts)), by_versions, LARGEST_BATCH_TOKENS)
-    return ceil(best / _trip_tokens(job))
+    return ceil(best / trip_tokens(job))
 
 
 def _rank(job: Job, facts: Facts) -> int:
@@ -156,7 +156,7 @@ def _rate_when_fresh(job: Job, facts: Facts) -> float:
         return job.rate
     longer = max(1, _versions(job, facts) / RATE_VERSIONS)
     higher = max(1, job.model.rank / RATE_RANK)
-    noisier = _noise((job.train.batch or 1) * _trip_tokens(job))
+    noisier = _noise((job.train.batch or 1) * trip_tokens(job))
     return float(RATE / longer ** (1 / 3) / sqrt(higher) / noisier)
 
 
@@ -193,7 +193,7 @@ def _merge_every(job: Job, facts: Facts) -> int:
 
 def _held_out_batches(job: Job, facts: Facts) -> int:
     tokens = max(LEAST_SCORED, SCORED_SHARE * _tokens(job, facts))
-    return min(8, max(1, int(tokens / _trip_tokens(job) / len(facts.offices))))
+    return min(8, max(1, int(tokens / trip_tokens(job) / len(facts.offices))))
 
 
 def _depth(job: Job, facts: Facts) -> float:
@@ -207,7 +207,7 @@ def _learnt_a_layer(job: Job, facts: Facts) -> int:
 
 
 def _versions(job: Job, facts: Facts) -> float:
-    return _tokens(job, facts) / _trip_tokens(job) / (job.train.batch or 1)
+    return _tokens(job, facts) / trip_tokens(job) / (job.train.batch or 1)
 
 
 def _tokens(job: Job, facts: Facts) -> float:
@@ -215,16 +215,16 @@ def _tokens(job: Job, facts: Facts) -> float:
     train, per_epoch = job.train, sum(office.per_epoch for office in facts.offices)
     trips = float(train.epochs * per_epoch)
     if train.max_tokens:
-        learnt = sum(min(x.tokens or inf, x.per_epoch * _trip_tokens(job)) for x in facts.offices)
+        learnt = sum(min(x.tokens or inf, x.per_epoch * trip_tokens(job)) for x in facts.offices)
         trips = min(trips, train.max_tokens * per_epoch / learnt)
     if train.max_seconds:
         trips = min(trips, train.max_seconds * _trips_a_second(job, facts))
-    return trips * _trip_tokens(job)
+    return trips * trip_tokens(job)
 
 
 def _useful_tokens(job: Job, facts: Facts) -> float:
     trips = USEFUL_EPOCHS * sum(office.per_epoch for office in facts.offices)
-    return min(_tokens(job, facts), trips * _trip_tokens(job))
+    return min(_tokens(job, facts), trips * trip_tokens(job))
 
 
 def _trips_a_second(job: Job, facts: Facts) -> float:
@@ -291,14 +291,14 @@ def _layers(job: Job, office: OfficeProfile) -> int:
 def _upload_seconds(job: Job, facts: Facts, office: OfficeProfile) -> float:
     first, _, third, _ = job.wire.bits or USUAL_BITS
     value_bytes = _value_bytes(job, first) + _value_bytes(job, third)
-    return _trip_tokens(job) * facts.width * value_bytes / _bytes_a_second(office)
+    return trip_tokens(job) * facts.width * value_bytes / _bytes_a_second(office)
 
 
 def _value_bytes(job: Job, bits: int) -> float:
     return {"compact": bits / 8, "bf16": 2, "fp32": 4}[job.wire.codec]
 
 
-def _trip_tokens(job: Job) -> int:
+def trip_tokens(job: Job) -> int:
     return job.train.micro_batch * job.train.sequence_length
 
 

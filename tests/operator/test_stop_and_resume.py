@@ -4,6 +4,7 @@ import asyncio
 import shutil
 import time
 from pathlib import Path
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
@@ -18,15 +19,16 @@ from splitlap.learning.base import Base
 from splitlap.learning.builtin import write_builtin_model
 from splitlap.learning.model_files import fingerprint
 from splitlap.learning.start import with_start
-from splitlap.operator import control
+from splitlap.operator import control, delivery
 from splitlap.operator.cluster import Cluster, init_cluster
 from splitlap.operator.delivery import keep_start
 from splitlap.profiles import OfficeProfile, Speed
 from splitlap.protocol.ledger import Account, Record
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.status import Status
+from splitlap.recipe import resolve
 from splitlap.server.enrol import open_server
-from splitlap.server.gathering import Gathering
+from splitlap.server.gathering import Gathering, gathered_facts
 from splitlap.server.watch import GenerationOver, Watch
 from splitlap.storage.checkpoints import RECORD_FILE, seal
 from splitlap.storage.commit import Kept, read_commit, read_dismissed, read_job, swap_commit
@@ -250,3 +252,48 @@ def test_a_change_is_taken_though_another_model_is_where_the_adapters_base_was(u
     unbegun.put("job", msgspec.json.encode(job))
     resume("model.lora_rank=8")
     assert read_job(unbegun).model.lora_rank == 8
+
+
+def gather(registry, meanwhile):
+    """Returns the job once it is resolved, or once the server has seen that it has ended."""
+    cluster = Cluster.open(CLUSTER)
+    cluster.invite_server("s0", "127.0.0.1:1", Path("s0.invite"))
+    cluster.invite_client("office", Path("office.invite"))
+    note_office(registry, "office", OfficeProfile(4000, trip_tokens=JOB.train.sequence_length))
+    Path("s0").mkdir()
+    gathering = Gathering(watch := Watch(open_server(Path("s0.invite")), Path("s0").resolve()))
+    note_speed, todo = gathering._note_speed, [meanwhile]
+
+    async def noted(*what):
+        await note_speed(*what)
+        if todo:
+            todo.pop()()
+            await watch.look()
+
+    gathering._note_speed, gathering._stop = noted, AsyncMock(side_effect=gathering.over.set)
+    asyncio.run(gathering.run(Path("base"), 1, "cuda"))
+    return read_job(registry)
+
+
+def test_a_job_that_a_recovery_left_stopped_is_not_resolved(unbegun):
+    commit, revision = read_commit(unbegun)
+    stopped = replace(commit, final=Status(mode="async", ending="stopped"))
+    assert gather(unbegun, lambda: swap_commit(unbegun, revision, stopped)) == JOB
+
+
+def test_a_job_that_changes_while_it_gathers_is_resolved_from_its_new_sizes(unbegun, monkeypatch):
+    monkeypatch.setattr("splitlap.server.gathering.resolve", spy := Mock(wraps=resolve))
+    changes = f"train.sequence_length={JOB.train.sequence_length // 4}", "model.lora_rank=2"
+    gather(unbegun, lambda: resume(*changes))
+    job, facts = spy.call_args.args
+    anew = gathered_facts(Base(Path("base"), job), job, [OfficeProfile(1)], 1, [Speed()], 1)
+    assert (facts.offices[0].per_epoch, facts.learnt_a_rank) == (16_000, anew.learnt_a_rank)
+
+
+def test_a_server_is_sent_the_folder_that_the_job_was_given(unbegun, monkeypatch):
+    monkeypatch.setattr(delivery, "resolve_model", Mock(side_effect=UserError("on no hub")))
+    monkeypatch.setattr(delivery, "deliver", sent := Mock())
+    delivery.note_given(CLUSTER, key := fingerprint(Path("base")), Path("base"))
+    unbegun.hold(f"wants/{key}/s0", "waiting", 600)
+    assert control.supply_servers(CLUSTER) == ""
+    assert sent.call_args.args[1:] == (key, Path("base"))

@@ -29,6 +29,7 @@ from splitlap.protocol.leader.overview import overview
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.messages import Message
 from splitlap.protocol.status import ClientLoad, ClientStatus, Status
+from splitlap.recipe import trip_tokens
 from splitlap.server import peers
 from splitlap.server.model_check import check_job, mark_checked
 from splitlap.storage import commit as keys
@@ -110,7 +111,9 @@ def _gathering_status(cluster: Cluster) -> Status:
     ]
     for office in (here := [office for office in offices if office.name in ready]):
         office.state = "ready"
-        office.micro_batches = ready[office.name].per_epoch * job.train.epochs
+        office.micro_batches = (
+            ready[office.name].scaled_to(trip_tokens(job)).per_epoch * job.train.epochs
+        )
     return Status(
         mode=job.train.mode,
         model=job.model.name,

@@ -66,6 +66,7 @@ def deliver_wanted(cluster: Cluster) -> str:
     for key in sorted(wanted):
         model = read_job(cluster.registry).model
         places = [cluster.folder / t.FILES_FOLDER / key]
+        places += filter(None, [given_folder(cluster.folder, key)])
         with suppress(UserError):  # the hub's, which `init` or `submit` downloaded
             places.append(resolve_model(model.name, model.revision, download=False))
         if folder := next((each for each in places if has_digest(key, each)), None):

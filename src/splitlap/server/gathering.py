@@ -21,7 +21,7 @@ from splitlap.learning.tokenizer import is_assistant
 from splitlap.profiles import Facts, OfficeProfile, Speed
 from splitlap.protocol.leader.measures import COST_WITHOUT_GRAPHS
 from splitlap.protocol.status import Status
-from splitlap.recipe import resolve
+from splitlap.recipe import resolve, trip_tokens
 from splitlap.server.lanes import NARROW_VALUES, count_lanes
 from splitlap.server.watch import GenerationOver, Watch
 from splitlap.storage import profiles
@@ -56,8 +56,10 @@ class Gathering:
                 if await asyncio.to_thread(profiles.is_resolved, self.registry):
                     await self.watch.look()
                     self.over.set()
-                elif self.watch.stop_requested:
+                elif self.watch.stop_requested or self.watch.commit.final:
                     await self._stop()
+                elif self.watch.job != base.job:
+                    base, self._speed = await asyncio.to_thread(Base, folder, self.watch.job), None
                 elif self._speed is None:
                     await self._note_speed(base, cores, device)
                     continue
@@ -90,14 +92,18 @@ class Gathering:
             self.watch.publish(STATUS_FILE, ended)
 
     def _resolve_if_gathered(self, base: Base) -> bool:
-        job, roster, now = self.watch.job, self.watch.roster, time.monotonic()
+        job, roster, now = base.job, self.watch.roster, time.monotonic()
         offices, servers = (
             profiles.read_offices(self.registry),
             profiles.read_servers(self.registry),
         )
         if self.watch.obstacle or self._store_again(offices, servers):
             return False
-        known = [each for name, each in offices.items() if name in roster.clients]
+        known = [
+            each.scaled_to(trip_tokens(job))
+            for name, each in offices.items()
+            if name in roster.clients
+        ]
         awaited = roster.clients - offices.keys() - self.watch.not_awaited
         if len(known) != self._introduced:
             self._introduced, self._newcomer_at = len(known), now

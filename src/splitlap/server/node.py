@@ -22,6 +22,7 @@ from splitlap.learning.threads import executor, use_cores
 from splitlap.protocol import messages as m
 from splitlap.protocol.ledger import Record, unsent
 from splitlap.protocol.status import ServerLoad
+from splitlap.recipe import trip_tokens
 from splitlap.server import peers
 from splitlap.server.absentees import keep_telling, keep_word, overhear
 from splitlap.server.collective import EXCHANGE_PATH
@@ -292,6 +293,7 @@ class Node:
         match request:
             case m.Introduce(profile) if not resolved:
                 with suppress(RegistryUnavailable):
+                    profile = replace(profile, trip_tokens=trip_tokens(job))
                     await self.gathering.introduce(channel.peer.name, profile)
                     await self._serve_office(channel)
             case m.Hello() as hello if resolved:
