@@ -215,6 +215,18 @@ def test_a_leader_that_loses_the_registry_is_replaced():
     assert members(world)[0] != old
 
 
+@pytest.mark.parametrize("has_others", [True, False])
+def test_a_leader_that_can_renew_its_lease_but_not_commit_makes_way(has_others):
+    view = f.View("ab", frozenset(), frozenset(), 1, 1, "a", JOB, False, False, seen_at=0)
+    rules = Failover("a", "", view, 0)
+    rules.poll(0), rules.elected("a", 0)
+    if has_others:
+        rules.joined("b", f.Join("", True), 0)
+    for now in 12, 14:
+        rules.view = replace(view, seen_at=now, unwritten_since=1)
+        assert (f.Release("a") in rules.poll(now)) == (has_others and now == 14)
+
+
 def test_a_follower_that_loses_the_registry_leaves_until_it_is_back():
     world = run(world_of(4), 20)
     world.tier.lose_registry(cut_off := members(world)[1], 60)

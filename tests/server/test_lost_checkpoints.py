@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from unittest.mock import Mock
@@ -25,6 +26,7 @@ from splitlap.server.committer import Committer
 from splitlap.server.peers import Begin
 from splitlap.server.poller import first_of
 from splitlap.server.upkeep import find_lost
+from splitlap.server.watch import GenerationOver
 from splitlap.storage.commit import ALIVE_LEASES, JOB_KEY, Commit, Verdict, read_commit
 from splitlap.storage.contents import WEIGHTS_FILE
 from splitlap.storage.jobs import add_job, move_on
@@ -71,6 +73,28 @@ def test_only_what_no_server_can_have_is_lost(story, caplog, last, preferred):  
         assert lost == [best.reference] * (last == "damaged")
         assert await tier.run(BACK_UP) == (0 if last in ("damaged", "good") else 2)
         assert ("checkpoint 2 of job 1, so the backup" in caplog.text) == (last == "damaged")
+
+
+@pytest.mark.parametrize("unreadable", ["a", "c", None])
+@pytest.mark.parametrize("is_stopped", [False, True])
+def test_a_job_waits_for_a_copy_that_cannot_be_read(story, unreadable, is_stopped):  # noqa: F811
+    @story
+    async def _(tier):
+        await tier.start(*OLD)
+        tier.save(1, OLD)
+        await tier.look()
+        for name in OLD:
+            tier.damage(name, newest := tier.kept[-1])
+            if name == unreadable:
+                weights = store_of(Path(name), "1").path(newest.reference) / WEIGHTS_FILE
+                weights.unlink(), weights.mkdir()
+        watch, copies = tier.nodes["a"].watch, tier.nodes["a"].copies
+        await watch.take_commit()
+        watch.stop_requested = is_stopped
+        sources = {name: watch.roster.servers[name] for name in "bc"}
+        with suppress(GenerationOver):
+            await committer.newest_files(JOB, watch, copies, sources, Mock())
+        assert (watch.own_commit.final is None) == bool(unreadable and not is_stopped)
 
 
 def test_no_copy_of_a_lost_checkpoint_is_removed(story):  # noqa: F811

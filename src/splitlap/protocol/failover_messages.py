@@ -25,6 +25,7 @@ class View:
     ended: bool
     seen_at: float
     obstacle: str = ""  # why the look after that failed
+    unwritten_since: float | None = None  # a commit has been failing, though reads may work
 
 
 # From a follower.

@@ -262,6 +262,12 @@ class Failover(Core):
         return bool(self.view.obstacle) and self.now - self.view.seen_at > REGISTRY_SILENCE_SECONDS
 
     @property
+    def _cannot_commit(self) -> bool:
+        """Its small renewals of the lease may still get through."""
+        since = self.view.unwritten_since
+        return since is not None and self.now - since > REGISTRY_SILENCE_SECONDS
+
+    @property
     def _is_short(self) -> bool:
         """Of servers that could store a copy."""
         too_few = 1 + len(self.lineup.linked) < min(COPIES, len(self.view.servers))
@@ -271,6 +277,8 @@ class Failover(Core):
         # Perhaps only this server has lost the registry, and another could save.
         if self._is_cut_off:
             self.end(self.view.obstacle, self.now)
+        elif self._cannot_commit and self.lineup.linked:
+            self._stand_down("this server cannot write to the registry")
         elif self.now >= self._due_at:
             self._due_at = inf
             self.emit(f.Renew(inquires=self._is_short))

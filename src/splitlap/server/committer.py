@@ -5,6 +5,7 @@ import secrets
 import time
 from collections import deque
 from collections.abc import Callable, Mapping
+from functools import partial
 from pathlib import Path
 from typing import cast
 
@@ -22,7 +23,7 @@ from splitlap.protocol.status import Status
 from splitlap.server.copies import Copies, Files, without_tensors
 from splitlap.server.engine import Engine
 from splitlap.server.member import Member
-from splitlap.server.peers import CENSUS_SECONDS, Begin, Sealed
+from splitlap.server.peers import CENSUS_SECONDS, READING_SECONDS, Begin, Sealed
 from splitlap.server.poller import Poller
 from splitlap.server.upkeep import find_lost, is_lost, prune_everywhere
 from splitlap.server.watch import GenerationOver, Notices, Watch
@@ -52,7 +53,7 @@ async def newest_files(
 ) -> Files | None:
     """Of the checkpoint to start from, and never of an older one: that would lose saved steps.
 
-    None if a server that is down may have them. If none can, it ends the job.
+    None if a server that is down or cannot read may have them. If none can, it ends the job.
     """
     commit = watch.own_commit
     reference = commit.start
@@ -63,7 +64,11 @@ async def newest_files(
     absent = sorted(sources.keys() - search.lacking)
     notice = f"No server that is up has a good copy of checkpoint {reference.number}. "
     status = waiting_status(job, commit, notice + f"Waiting for {', '.join(absent)}.")
-    if not absent:
+    # With no holders named, a missing folder counts as empty. A stop still ends the wait.
+    is_gone = partial(is_lost, watch, copies, Kept(reference, ()), READING_SECONDS)
+    if not (absent or watch.stop_requested or await is_gone()):
+        status.notice = notice + "Waiting for a server that cannot read its copy."
+    elif not absent:
         status.ending = "failed"
         status.notice = notice + "Restore a server's folder and resume, or export an older one."
         await watch.swap(replace(commit, final=status))

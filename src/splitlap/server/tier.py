@@ -142,6 +142,7 @@ class Tier:
             ended=commit.final is not None,
             seen_at=watch.seen_at,
             obstacle=watch.obstacle,
+            unwritten_since=watch.unwritten_since,
         )
 
     def _poll(self, now: float) -> None:

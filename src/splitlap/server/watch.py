@@ -262,6 +262,7 @@ class Watch:
         self._place = _place(folder)
         self.obstacle = ""
         self.unwritten = ""  # why a commit waits, though the registry may still be read
+        self.unwritten_since: float | None = None
         self.own_commit, self._own_revision = (
             Commit(),
             0,
@@ -383,9 +384,10 @@ class Watch:
                     break
                 except RegistryUnavailable as error:
                     self.unwritten = UNWRITABLE.format(error)
+                    self.unwritten_since = self.unwritten_since or time.monotonic()
                     await asyncio.sleep(RETRY_SECONDS)
         finally:
-            self.unwritten = ""
+            self.unwritten, self.unwritten_since = "", None
         if swapped is None:
             return
         self.own_commit, self._own_revision = commit, revision = swapped
