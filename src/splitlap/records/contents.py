@@ -4,8 +4,7 @@ It stays at the office, since whoever has it can test a guess at a passage.
 """
 
 import hashlib
-import os
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -15,14 +14,13 @@ from msgspec import field
 
 from splitlap.records.edited_chats import Answer
 from splitlap.records.folder import NO_TEXT, ONLY_QUOTES, list_files
+from splitlap.records.formats import found, json, mail
 from splitlap.records.formats.delimited import STRAY_QUOTE
-from splitlap.records.formats.found import CONCEALED, DAMAGED, FILTERED, TORN, UNCOMPUTED
 from splitlap.records.formats.guard import TOO_HARD
-from splitlap.records.formats.json import INVALID
-from splitlap.records.formats.mail import DELETED
+from splitlap.records.formats.plain import LONG_LINE
 from splitlap.records.formats.readers import reader
-from splitlap.records.formats.rows import NO_HEADER
-from splitlap.records.layouts import BAD_ANSWER, NO_ANSWER, NO_PROSE
+from splitlap.records.formats.rows import NO_HEADER, TOO_WIDE
+from splitlap.records.layouts import BAD_ANSWER, MISWRITTEN, NO_ANSWER, NO_NOTES, NO_PROSE
 from splitlap.records.repeats import Piece
 from splitlap.records.report import PLACES_NAMED, Report
 from splitlap.records.versions import Version
@@ -30,9 +28,16 @@ from splitlap.text import counted
 
 UNMOUNTED = "is empty, where a disk or share was mounted; mount it again, or remove the folder"
 # A file that gives nothing for one of these reasons was read, and its author took the text out.
-TAKEN_OUT = {NO_TEXT, ONLY_QUOTES, CONCEALED, DELETED, BAD_ANSWER, NO_ANSWER}
+TAKEN_OUT = NO_TEXT, NO_NOTES, ONLY_QUOTES, found.CONCEALED, mail.DELETED, BAD_ANSWER, NO_ANSWER
 # These begin the reasons for which a sheet, a page or many rows can be there and yet unread.
-FAULTS = NO_PROSE, NO_HEADER, STRAY_QUOTE, INVALID, DAMAGED, TORN, TOO_HARD, UNCOMPUTED
+# A missing field is none of them, since an export may leave out one that was cleared.
+FAULTS = (
+    *(NO_PROSE, NO_HEADER, STRAY_QUOTE, TOO_WIDE, TOO_HARD, LONG_LINE, *MISWRITTEN),
+    *(json.INVALID, json.NOT_OBJECT, json.NOT_UNICODE, json.TWICE),
+    *(mail.CUT_SHORT, mail.BROKEN_HEADER),
+    *(found.DAMAGED, found.TORN, found.UNCOMPUTED, found.UNREADABLE, found.NESTED, found.TOO_HEAVY),
+    *(found.MISCODED, found.UNDECLARED, found.UNMAPPED, found.SCANNED),
+)
 IN_PART = "can no longer be read whole, so its deleted text is not withdrawn; mend it and reread"
 
 
@@ -68,17 +73,16 @@ class Contents(msgspec.Struct):
 
     def take_reading(
         self,
-        data: Path,
         files: dict[str, Stamp],
         held: dict[str, set[bytes]],
         columns: Sequence[str],
         report: Report,
     ) -> set[bytes]:
         """Returns all that the folder holds. Failing to read a text is no proof that it is gone."""
-        away = {name for name in self.mounts if _is_empty(data / name) and not _mounted(data, name)}
+        away = self.mounts.intersection(report.bare_folders)
         for name in sorted(away):
             report.skip(name, UNMOUNTED)
-        unread = {name for name, why in report.skipped.items() if TAKEN_OUT.isdisjoint(why)}
+        unread = {name for name, reasons in report.skipped.items() if not _is_taken_out(reasons)}
         faults = {name: count for name in report.skipped if (count := _faults(report, name))}
         before = dict(faults) if self.faults is None else self.faults
         for name, old in self.held.items():
@@ -89,7 +93,7 @@ class Contents(msgspec.Struct):
             elif is_same and tuple(columns) == self.columns:
                 held[name], faults[name] = held.get(name, set()) | old, before.get(name, 0)
             # A row that was always bad must not keep its file's deleted text for ever.
-            elif faults.get(name, 0) > before.get(name, 0) or FILTERED in report.skipped.get(
+            elif faults.get(name, 0) > before.get(name, 0) or found.FILTERED in report.skipped.get(
                 name, ()
             ):
                 held[name], faults[name] = held.get(name, set()) | old, before.get(name, 0)
@@ -98,8 +102,12 @@ class Contents(msgspec.Struct):
         self.held = {name: held[name] for name in held if name in files}
         self.files, self.columns = files, tuple(columns)
         folders = {folder for name in held for folder in _folders(name)}
-        self.mounts = away | {name for name in folders if _mounted(data, name)}
+        self.mounts = away | folders.intersection(report.mounts)
         return set().union(*held.values())
+
+
+def _is_taken_out(reasons: Iterable[str]) -> bool:
+    return any(why.startswith(TAKEN_OUT) for why in reasons)
 
 
 def _faults(report: Report, name: str) -> int:
@@ -110,19 +118,9 @@ def _folders(name: str) -> list[str]:
     return [str(folder) for folder in Path(name).parents[:-1]]
 
 
-def _mounted(data: Path, folder: str) -> bool:
-    return os.path.ismount(os.path.realpath(data / folder))
-
-
-def _is_empty(folder: Path) -> bool:
-    with suppress(OSError):
-        return not os.listdir(folder)
-    return False
-
-
 def stamps(data: Path, ignore: Path, known: dict[str, Stamp]) -> dict[str, Stamp]:
     """Only a file whose size or time has changed is read."""
-    found = {}
+    stamped = {}
     for name, path in list_files(data, Report(), ignore):
         with suppress(OSError):
             if reader(path.name) and path.is_file():
@@ -131,8 +129,8 @@ def stamps(data: Path, ignore: Path, known: dict[str, Stamp]) -> dict[str, Stamp
                     with path.open("rb") as file:
                         digest = hashlib.file_digest(file, "sha256").digest()[:16]
                     stamp = Stamp(seen.st_size, seen.st_mtime_ns, digest)
-                found[name] = stamp
-    return found
+                stamped[name] = stamp
+    return stamped
 
 
 def differences(old: dict[str, Stamp], new: dict[str, Stamp]) -> str:

@@ -129,7 +129,12 @@ def list_files(data: Path, report: Report, ignore: Path | None) -> Iterator[tupl
 
     def walk(folder: Path, depth: int) -> Iterator[tuple[str, Path]]:
         entered.add(folder.resolve())
-        for path in sorted(folder.iterdir()):
+        paths, here = sorted(folder.iterdir()), printable(str(folder.relative_to(data)))
+        if os.path.ismount(os.path.realpath(folder)):
+            report.mounts.append(here)
+        elif not paths:
+            report.bare_folders.append(here)
+        for path in paths:
             name = printable(str(path.relative_to(data)))
             try:
                 if is_clutter(path):

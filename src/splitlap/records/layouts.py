@@ -5,6 +5,7 @@ of a row is either kept or is the reason to skip it: an answer is never learnt w
 question, nor when the row marks it as one not to learn.
 """
 
+import re
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import partial
 from typing import Any
@@ -28,9 +29,11 @@ Row = Mapping[str, Any]
 
 MOST_MESSAGES = 1000
 DEEPEST_JSON = 32  # in a tool's definition or arguments
-SAMPLE_ROWS = 200  # enough to tell a column of prose from one of names or dates
+SAMPLE_ROWS = 200  # whose names count
 PROSE_WORDS = 4  # in the average filled cell
 PLAIN_SHARE = 0.35  # of those words, that are neither numbers nor capitalised
+LINK_SHARE = 0.08  # of the words of prose in capitals, that are among these
+LINKS = {"A", "AND", "AT", "FOR", "IN", "IS", "NO", "NOT", "OF", "ON", "RE", "THE", "TO", "WITH"}
 MOST_COLUMNS_NAMED = 20
 
 CHATS = ("messages", "conversations", "conversation")
@@ -57,6 +60,8 @@ NOT_TEXT = "has a picture, a recording or another part that is not text; remove 
 BAD_ANSWER = "is labelled as a bad answer, which is not learnt"
 NO_ANSWER = "has no answer; add a message whose role is `assistant`"
 NO_PROSE = "has no one column of prose"
+NO_NOTES = "has no prose"
+MISWRITTEN = "`", "has different text in two columns"  # how the reasons for a bad field begin
 NO_PROMPT = "has an answer but no prompt; add the question"
 
 
@@ -81,10 +86,32 @@ def names_a_document(names: Iterable[str]) -> bool:
     return bool(pair or names & {"text", "chosen", *CHATS})
 
 
+def is_named(first_rows: Sequence[Row], columns: Sequence[str]) -> bool:
+    """Whether names say what to read, so that the prose need not be looked for."""
+    rows = [_by_name(row) for row in first_rows]
+    is_chosen = any(field_name(name) in row for name in columns for row in rows)
+    return is_chosen or names_a_document(name for row in rows for name in _meant(row))
+
+
+def shared_by_rows(wrapper: Row) -> dict[str, Any]:
+    """What an object says for each of the questions that it lists, such as their contract."""
+    fields = _by_name(wrapper)
+    names = "context", "passage", *SOURCES, *SYSTEMS
+    return {name: fields[name] for name in names if _is_prose([fields.get(name)])}
+
+
+def with_shared(row: Row, shared: dict[str, Any]) -> Row:
+    """A question's own fields come first, and prose needs none."""
+    own = _by_name(row) if shared else {}
+    if not own.keys() & {*QUESTIONS, *CHATS, "q"}:
+        return row
+    return {**row, **{name: text for name, text in shared.items() if _first(own, [name]) is None}}
+
+
 def for_table(
     first_rows: Sequence[Row], columns: Sequence[str] = ()
 ) -> Callable[[Row], Document | None]:
-    """How to read each row of a table or object of a JSON file, given its first `SAMPLE_ROWS`.
+    """How to read each row of a table or object of a JSON file, given its first rows.
 
     The office's chosen `columns` come first, then the known names, then the one column of prose.
     """
@@ -92,14 +119,24 @@ def for_table(
     names = list(dict.fromkeys(name for row in rows for name in row if name))
     if chosen := [name for name in map(field_name, columns) if name in names]:
         return partial(_from_columns, chosen)
-    if not names or names_a_document(name for row in rows for name in _meant(row)):
+    if not names or is_named(rows[:SAMPLE_ROWS], ()):
         return from_fields
     prose = [name for name in names if _is_prose([row.get(name) for row in rows])]
-    nested = any(isinstance(cell, list | dict) and _has_prose(cell) for cell in _cells(rows))
-    if len(prose) == 1 and not nested and prose[0] not in (*QUESTIONS, *SYSTEMS, "rejected"):
+    nested = any(isinstance(cell, list | dict) and has_prose(cell) for cell in _cells(rows))
+    if len(prose) == 1 and not nested and _holds_notes(prose[0], rows, names):
         return partial(_from_columns, prose)
     listed = ", ".join(f"`{name[:30]}`" for name in names[:MOST_COLUMNS_NAMED])
     raise Unusable(f"{NO_PROSE} among {listed}; choose with --column, or name them {FIELDS}")
+
+
+def _holds_notes(column: str, rows: list[dict[str, Any]], names: list[str]) -> bool:
+    """Not questions without their answers, nor addresses in capitals."""
+    singular = {name.removesuffix("s") for name in names}
+    is_asked = column.removesuffix("s") in QUESTIONS and not singular.isdisjoint(ANSWERS)
+    text = " ".join(str(row.get(column) or "") for row in rows)
+    words = text.split()
+    is_list = text.isupper() and sum(word in LINKS for word in words) < LINK_SHARE * len(words)
+    return column not in (*QUESTIONS, *SYSTEMS, "rejected") and not is_asked and not is_list
 
 
 def from_fields(row: Row) -> Document | None:
@@ -149,7 +186,7 @@ def _is_prose(cells: list[Any]) -> bool:
     return len(words) >= PROSE_WORDS * len(texts) > 0 and plain >= PLAIN_SHARE * len(words)
 
 
-def _has_prose(value: Any) -> bool:
+def has_prose(value: Any) -> bool:
     return any(_is_prose([leaf]) for level in _levels(value) for leaf in level)
 
 
@@ -228,6 +265,8 @@ def _chat(turns: list[Any], fields: dict[str, Any]) -> Chat:
         raise Unusable(NOT_TEXT)
     label, tag = (field_name(str(fields.get(name))) for name in ("label", "kto_tag"))
     if label == "false" or tag in ("false", "0"):  # a `label` of 0 is most often a class's number
+        raise Unusable(BAD_ANSWER)
+    if not _row_weight(fields):
         raise Unusable(BAD_ANSWER)
     messages = [_message(_by_name(turn)) for turn in turns]
     messages = [message for message in messages if message.content or message.role != "system"]
@@ -322,6 +361,15 @@ def _weight(turn: dict[str, Any]) -> int:
     if weight not in (None, 0, 1):
         raise Unusable("has a weight other than 0 or 1; use one of those")
     return 1 if weight is None else int(weight)
+
+
+def _row_weight(fields: dict[str, Any]) -> int:
+    """A table's cells are strings, and its `loss` or `training` may be about something else."""
+    said = {name: field_name(str(fields.get(name))) for name in WEIGHTS}
+    if "false" in said.values() or said["train"] == "0":
+        return 0
+    is_number = re.fullmatch(r"-?\d*\.?\d+", said["weight"])
+    return _weight({"weight": float(said["weight"])}) if is_number else 1
 
 
 def _call(written: dict[str, Any]) -> ToolCall:

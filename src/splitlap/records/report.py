@@ -25,6 +25,8 @@ class Report(msgspec.Struct):
     read: dict[str, int] = field(default_factory=dict)  # documents in each file
     skipped: dict[str, dict[str, Skipped]] = field(default_factory=dict)  # by file, then reason
     passed_over: list[str] = field(default_factory=list)  # a folder's name ends in a slash
+    mounts: list[str] = field(default_factory=list)  # folders, as they were when they were read
+    bare_folders: list[str] = field(default_factory=list)  # empty, with nothing mounted there
     repeats: int = 0  # passages and documents dropped as repeats
     replaced: dict[str, int] | None = None  # counts by kind; None if names are kept
 

@@ -358,7 +358,7 @@ class _Reading:
             # Before pseudonyms, which would take the word inside a control token for a name.
             screen = self.tokeniser.without_controls
             segment = Segment(texts, found, report, contents, self.privacy, screen)
-            present = contents.take_reading(self.data, files, segment.held, self.columns, report)
+            present = contents.take_reading(files, segment.held, self.columns, report)
             size = segment.estimate(recipe.sequence_length, recipe.micro_batch)
             if on_estimate and size[0] and not self.privacy.keep_names:
                 on_estimate(size)

@@ -23,6 +23,10 @@ def after_first(text):
         "Name Placed DOB\nx since 03/03/2021 12/06/2010\ny never 14/07/2012",
         "Patient DOB Name\n12/06/2010 x\n14/07/2012 y",
         "Parent DOB School\nx 12/06/2010 primary\n14/07/2012 primary",
+        "Children Born Of The Marriage\nAnn Lee 12/06/2010\n(b) Bob 14/07/2012\nOn 03/03/2021 she",
+        "Name DOB To Reside With\nAnn Lee 12/06/2010 mother\nBob Lee 14/07/2012 father",
+        "Name Date of Birth of Child Sex\nAnn Lee 12/06/2010 F\nBob Lee 14/07/2012 M",
+        "Name DOB\nx 12/06/2010\ny 14/07/2012\nThey wed on 03/03/2005 and parted on 04/02/2019 as",
     ],
 )
 def test_every_row_of_a_table_loses_its_date_of_birth(rows):
@@ -61,6 +65,11 @@ def test_a_second_birth_that_looks_like_an_entry_of_its_own_goes(text):
 )
 def test_an_entry_of_its_own_straight_after_a_birth_keeps_its_date(text):
     assert not after_first(text)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a row's first cells may be empty")
+def test_a_chronology_straight_after_a_table_of_births_keeps_its_dates():
+    assert in_table("Name DOB Home\nx 12/06/2010 none\n03/03/2021 Filed") == ["12/06/2010"]
 
 
 def test_a_date_beside_a_birth_with_a_short_year_stays():

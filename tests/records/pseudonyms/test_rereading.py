@@ -14,6 +14,7 @@ from splitlap.errors import UserError
 from splitlap.job import with_settings
 from splitlap.protocol.ledger import place
 from splitlap.protocol.ranges import Ranges
+from splitlap.records.contents import Contents
 from splitlap.records.pseudonyms.options import KEEP_NAMES, PSEUDONYMS
 from splitlap.records.snapshot import SNAPSHOT, open_snapshot
 
@@ -294,6 +295,44 @@ def test_rows_that_are_hidden_by_hand_go_though_their_table_has_a_filters_arrows
     for is_hidden, due in (False, "#$%"), (True, "#"):
         write_log(folder.data, "#$%", "hand", is_hidden)
         assert folder.marks(folder.open(reread="changes")) == Counter(due * EPOCHS)
+
+
+@pytest.mark.parametrize(
+    ("name", "head", "row", "fault"),
+    [
+        ("log.jsonl", b"", b'{"text": "The client rang about %b."}\n', b"\xa3"),
+        ("log.jsonl", b"", b'{"text": "The client rang about %b."}\n', b'", "text": "it'),
+        ("log.csv", b"id,text\n", b"1,The client rang about %b.\n", b", too"),
+    ],
+)
+def test_a_row_that_can_no_longer_be_read_keeps_its_text(office, name, head, row, fault):
+    folder = Folder(office, KEEP_NAMES, 1)
+    for added in b"", fault, b"":
+        (folder.data / name).write_bytes(head + row % b"one #" + row % (b"two $" + added))
+        assert folder.marks(folder.open(reread="changes")) == Counter("#$" * EPOCHS)
+
+
+def test_the_one_column_of_prose_goes_when_it_is_cleared(folder):
+    folder.write(a="#")
+    for note, due in ("The client rang about the bill $.", "#$"), ("", "#"):
+        (folder.data / "log.csv").write_text(f"Matter,Notes\n1,{note}\n")
+        assert folder.marks(folder.open(reread="changes")) == Counter(due * EPOCHS)
+
+
+def test_a_share_that_was_away_when_it_was_read_keeps_its_text(folder, monkeypatch):
+    folder.write(a="#", b="%")
+    (share := folder.data / "share").mkdir()
+    (folder.data / "b.txt").rename(share / "b.txt")
+    monkeypatch.setattr(os.path, "ismount", lambda path: (Path(path) / "b.txt").exists())
+    folder.open()
+    away, take = (share / "b.txt").rename(folder.data.with_name("b.txt")), Contents.take_reading
+
+    def mount_and_take(*arguments):
+        away.rename(share / "b.txt")
+        return take(*arguments)
+
+    monkeypatch.setattr(Contents, "take_reading", mount_and_take)
+    assert folder.marks(folder.open(reread="changes")) == Counter("#%" * EPOCHS)
 
 
 def test_a_row_that_was_always_bad_does_not_keep_deleted_ones(office):

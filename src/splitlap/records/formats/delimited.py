@@ -6,6 +6,8 @@ lines that are whole rows. Otherwise it is text.
 """
 
 import csv
+import re
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from itertools import islice
 from typing import IO, TextIO
@@ -44,11 +46,24 @@ def _header(lines: list[str], columns: Sequence[str]) -> tuple[int, str, list[st
         except Unusable:
             continue
         named = at == rows.named_header(list(table), columns)
-        if delimiter == NO_DELIMITER or len(table[at]) > 1:
+        is_one_column = delimiter == NO_DELIMITER and (named or not _is_table(lines, ends[at]))
+        if is_one_column or len(table[at]) > 1:
             choices.append(((named, len(table[at])), ends[at], delimiter, table[at]))
     if not choices:
         raise Unusable(rows.NO_HEADER)
     return max(choices, key=lambda choice: choice[0])[1:]
+
+
+def _is_table(lines: list[str], header: int) -> bool:
+    """Whether a delimiter splits most rows alike. In prose a space or a digit follows a comma."""
+    for delimiter in DELIMITERS:
+        widths = {end: len(row) for end, row in _first_rows(lines, delimiter) if "".join(row)}
+        for width, times in Counter(widths.values()).most_common(1):
+            first = next(end for end in widths if widths[end] == width)
+            is_bare = re.search(rf"[{delimiter}][^\d\s]", lines[first])
+            if width > 1 and times > len(widths) / 2 and (is_bare or first == header):
+                return True
+    return False
 
 
 def _first_rows(lines: list[str], delimiter: str) -> Iterator[tuple[int, list[str]]]:

@@ -27,6 +27,12 @@ ATTACHED = "has an attachment, which is not read; save it as a file if it is to 
 LOCKED = "is encrypted; save a copy without the password"
 SCANNED = "has pictures but no text, like a scan; run text recognition (OCR) on it"
 DAMAGED = "is damaged, or not what its name says; save it again"
+UNREADABLE = "cannot be read"
+MISCODED = "is not all in one of UTF-8, UTF-16 or Windows-1252; save it again as UTF-8"
+UNDECLARED = "is not in its declared character set; save it again"
+UNMAPPED = "has text in fonts that do not map to letters; run text recognition (OCR) on it"
+NESTED = "is nested too deeply; flatten it"
+TOO_HEAVY = "needs too much memory to read; split it"
 TORN = "has a damaged part, so some of its text may be missing or wrong; find a whole copy"
 UNCOMPUTED = "has formulas with no stored result, which are left out; open it and save it again"
 FILTERED = "has rows that a filter hides, which are left out; clear the filter"
@@ -117,13 +123,11 @@ def damage(error: Exception) -> Unusable:
     if isinstance(error, ImportError):
         raise error  # the installation is at fault, and not the file
     if isinstance(error, OSError) and error.strerror:
-        return Unusable(f"cannot be read ({error.strerror}); check its permissions and its disk")
+        return Unusable(f"{UNREADABLE} ({error.strerror}); check its permissions and its disk")
     if isinstance(error, UnicodeError):
-        return Unusable(
-            "is not all in one of UTF-8, UTF-16 or Windows-1252; save it again as UTF-8"
-        )
+        return Unusable(MISCODED)
     if isinstance(error, RecursionError):
-        return Unusable("is nested too deeply; flatten it")
+        return Unusable(NESTED)
     if isinstance(error, MemoryError):
-        return Unusable("needs too much memory to read; split it")
+        return Unusable(TOO_HEAVY)
     return Unusable(DAMAGED)

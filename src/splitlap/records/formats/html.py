@@ -36,6 +36,7 @@ from splitlap.records.formats.found import (
     CONCEALED,
     DRAWN,
     LARGEST_MARKUP,
+    UNDECLARED,
     Found,
     prose,
     require_small,
@@ -98,7 +99,7 @@ def decoded(content: bytes, label: str | None = None) -> str:
     except LookupError:
         return plain.decoded(content)
     except UnicodeError as error:
-        raise Unusable("is not in its declared character set; save it again") from error
+        raise Unusable(UNDECLARED) from error
 
 
 class Page:

@@ -65,7 +65,8 @@ def _rows(place: str, value: Any, is_line: bool = True) -> Iterator[rows.Placed]
             and "segments" not in value
             and all(isinstance(item, dict) and layouts.names_a_document(item) for item in lists[0])
         ):
-            value = lists[0]
+            shared = layouts.shared_by_rows(value)
+            value = [layouts.with_shared(item, shared) for item in lists[0]]
     if isinstance(value, list) and value and all(_is_message(item) for item in value):
         value = {"messages": value}
     if isinstance(value, list) and not is_line:

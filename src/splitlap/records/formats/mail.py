@@ -15,6 +15,7 @@ from splitlap.records.formats.found import (
     ATTACHED,
     CONCEALED,
     MIB,
+    UNDECLARED,
     Attachment,
     Found,
     damage,
@@ -28,7 +29,7 @@ CUT_SHORT = "is cut short, so its end may be missing; save it again"
 DELETED = "has messages that are marked as deleted, which are left out"
 CODINGS = re.compile("|[78]-?bits?|binary|base64|quoted-printable")
 SIGNATURES = re.compile(r"application/(x-)?(pkcs7|pgp)-signature")
-MBOX_START = re.compile(rb"(\xef\xbb\xbf)?From \S+(\s*$| .*\d:\d\d)")
+MBOX_START = re.compile(rb"(\xef\xbb\xbf)?From \S*(\s*$| .*\d:\d\d)")
 HEADER = re.compile(rb">?[\w-]+:")
 # A subject that says it is Latin-1 is Windows-1252.
 C1 = {code: bytes([code]).decode("cp1252", "ignore") for code in range(0x80, 0xA0)}
@@ -85,7 +86,7 @@ def _message(message: Any, forwarded: bool) -> Iterator[Found]:
     written = plain.decoded(raw.encode("ascii", "surrogateescape"))
     subject = str(message.policy.header_fetch_parse("subject", written)).strip()
     if "\ufffd" in subject:
-        yield "subject", Unusable("is not in its declared character set; save it again")
+        yield "subject", Unusable(UNDECLARED)
         subject = ""
     bodies: list[str] = []
     has_sheet = any(part.get_content_type() == "text/css" for part in message.walk())

@@ -33,6 +33,7 @@ from splitlap.records.formats.found import (
     LOCKED,
     SCANNED,
     TORN,
+    UNMAPPED,
     Found,
     damage,
     prose,
@@ -51,7 +52,6 @@ SPACE_INK = 0.45  # the most that a scan has between its words, as a share of wh
 COVER_INK = 0.2  # the same for a picture on another, which is seldom the scan
 CHANGED_PIXELS, CHANGED_INK = 4, 0.3  # two copies of a word differ by less
 WIDEST_SPACING = 3  # between the words of a spaced heading, in letters' sizes
-UNMAPPED = "has text in fonts that do not map to letters; run text recognition (OCR) on it"
 PENNED = "has a scanned page, and any words that a pen crosses out there are learnt; check it"
 TURNED = "has text at an angle to the rest of its page, which is left out"
 EMPTY = "has a page with nothing on it; if that is not meant to be blank, the file is damaged"

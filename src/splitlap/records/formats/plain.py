@@ -11,6 +11,7 @@ from splitlap.records.documents import Unusable, cut_text
 from splitlap.records.formats.found import MIB, Found
 
 LONGEST_LINE = 2**24  # characters of a JSON line or a CSV row
+LONG_LINE = "has a line of over"
 # Given more code pages, every detector takes some short English notes for one of them.
 ENCODINGS = ("utf-8", "utf-8-sig", "utf-16", "utf-16-le", "utf-16-be", "cp1252")
 SAMPLE = 64 * MIB
@@ -52,5 +53,5 @@ def decoded(content: bytes) -> str:
 def lines(stream: TextIO) -> Iterator[str]:
     while line := stream.readline(LONGEST_LINE + 1):
         if len(line) > LONGEST_LINE:
-            raise Unusable(f"has a line of over {LONGEST_LINE:,} characters; split it")
+            raise Unusable(f"{LONG_LINE} {LONGEST_LINE:,} characters; split it")
         yield line.replace("\0", "")

@@ -1,15 +1,18 @@
 """What CSV, Excel and JSON files share: finding a header, and making a document of each row."""
 
+import re
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import chain, islice
 from statistics import median_high
 
 from splitlap.records import layouts
 from splitlap.records.documents import Unusable, field_name
-from splitlap.records.formats.found import Found
+from splitlap.records.formats.found import Found, damage
 
 HEADER_WITHIN = 50  # rows
 LONGEST_NAME = 60  # characters
+SAMPLE_SIZE = 2**21  # characters, since a column may be empty in the first rows
+NUMBER_SIGN = re.compile(r"(?<=\bno)\.$", re.I)  # "Matter No." ends no sentence
 NO_HEADER = "has no row of column names; add one, and call the column of prose `text`"
 TOO_WIDE = "has more cells than the header; put text with delimiters in quotes"
 
@@ -19,13 +22,36 @@ Placed = tuple[str, layouts.Row | Unusable]
 def documents(rows: Iterable[Placed], columns: Sequence[str]) -> Iterator[Found]:
     rows = iter(rows)
     first = list(islice(rows, layouts.SAMPLE_ROWS))
-    read = layouts.for_table([row for _, row in first if not isinstance(row, Unusable)], columns)
+    if not layouts.is_named(_usable(first), columns):
+        first += _more(rows, first)
+    try:
+        read = layouts.for_table(_usable(first), columns)
+    except Unusable as problem:
+        # A reread must tell a table whose notes were cleared from one that it cannot read.
+        if any(isinstance(x, Unusable) or layouts.has_prose(x) for _, x in chain(first, rows)):
+            raise
+        raise Unusable(str(problem).replace(layouts.NO_PROSE, layouts.NO_NOTES, 1)) from None
     for place, row in chain(first, rows):
         try:
             if found := row if isinstance(row, Unusable) else read(row):
                 yield place, found
         except Unusable as problem:
             yield place, problem
+
+
+def _usable(rows: list[Placed]) -> list[layouts.Row]:
+    return [row for _, row in rows if not isinstance(row, Unusable)]
+
+
+def _more(rows: Iterator[Placed], first: list[Placed]) -> Iterator[Placed]:
+    """A fault among them costs only the rows after it, as it would if they were read later."""
+    size, place = 0, first[-1][0] if first else ""
+    try:
+        while size < SAMPLE_SIZE and (placed := next(rows, None)):
+            place, size = placed[0], size + len(str(placed[1]))
+            yield placed
+    except Exception as error:
+        yield f"everything after {place}", damage(error)
 
 
 def named_header(rows: list[list[str]], columns: Sequence[str]) -> int | None:
@@ -55,9 +81,13 @@ def find_header(rows: list[list[str]], columns: Sequence[str]) -> int:
     )
     if named is not None and is_top and not _is_data(rows, named, columns):
         return named
-    if first is None or not _has_names(rows[first], 1):
-        raise Unusable(NO_HEADER)
-    return first
+    if first is not None and _has_names(rows[first], 1):
+        return first
+    # pandas and R give their column of row numbers no name.
+    above = rows[first - 1] if first else []
+    if first and _filled(above[1:]) == _filled(above) == usual - 1 and _has_names(above, 1):
+        return first - 1
+    raise Unusable(NO_HEADER)
 
 
 def under(header: list[str], rows: Iterable[tuple[str, list[str] | Unusable]]) -> Iterator[Placed]:
@@ -92,7 +122,7 @@ def _filled(row: list[str]) -> int:
 
 
 def _has_names(row: list[str], least: int) -> bool:
-    cells = [cell.strip() for cell in row if cell.strip()]
+    cells = [NUMBER_SIGN.sub("", cell.strip()) for cell in row if cell.strip()]
     return len(cells) >= least and all(
         len(cell) <= LONGEST_NAME
         and len(cell.split()) < 6

@@ -21,11 +21,14 @@ NEXT_DATE = compiled(rf"""(?:\ \([^()\d]{{1,30}}\))?
 SPACED_HEADING = re.compile(
     r"(?P<before>[A-Z][^\d\t|:,?!]{0,80}\ )?"
     r"(?:Date\ [Oo]f\ [Bb]irth|DATE\ OF\ BIRTH|Birth\ ?[Dd]ate|Born"
-    r"|D\.?[Oo]\.?B\.?)(?:\ (?!(?i:unknown|not|n/a|tbc|redacted|withheld|of|to|during)\b)"
-    r"(?P<after>[A-Z(])[^\d\t|:,?!]{0,80})?"
+    r"|D\.?[Oo]\.?B\.?)(?:\ (?!(?i:unknown|not|n/a|tbc|redacted|withheld)\b)"
+    r"(?:(?P<loose>(?i:of|to|during)\b)|(?P<after>[A-Z(]))[^\d\t|:,?!]{0,80})?"
 )
 ENDS_ROWS = compiled(r"\A\s*\Z|[.?!]\Z|:|\A\D*\bdate\b\D*\Z")
 LEADS_TO_EVENT = re.compile(r"\D*\b(?:on|for|until|by|from|since|of) ")
+FURTHER_EVENT = re.compile(r"\b(?:on|for|until|by|from|since|to|and) \Z")
+# Prose too may stand under "Children Born Of The Marriage".
+OPENS_WITH_NAME = re.compile(r"\W*(?:\w{1,2}[.)]\s+)?(?!(?:On|In|By|From|Since|Until) )[A-Z]")
 CELL = re.compile(r"(?:^|(?<=[\t|]))[^\t|\n]*")
 
 
@@ -54,18 +57,21 @@ def spaced_birth_columns(text: str) -> Iterator[Span]:
     """In a PDF's table nothing shows where a cell ends, so a row's earliest date is the birth."""
     spare = 0  # lines that may still pass without a date, as a wrapped cell's does
     may_open = False  # a row; otherwise a line that a date opens is a chronology's
+    is_loose = False
     for line in re.finditer(r"(?m)^.*", text):
         dates = list(ANY_DATE.finditer(line[0])) if spare else []
         opens = len(dates) == 1 and not dates[0].start()
         is_no_row = opens and (dates[0][0] == line[0] or (spare == 2 and not may_open))
         if heading := SPACED_HEADING.fullmatch(line[0]):
             spare, may_open = 2, not heading["before"] or bool(heading["after"])
+            is_loose = bool(heading["loose"])
         elif not spare or is_no_row or ENDS_ROWS.search(line[0]):
             spare = 0
         else:
+            dates = dates if not is_loose or OPENS_WITH_NAME.match(line[0]) else []
             spare = 2 if dates else spare - 1
             if dates and LEADS_TO_EVENT.fullmatch(line[0], 0, dates[0].start()):
-                del dates[0]
+                dates = [x for x in dates[1:] if not FURTHER_EVENT.search(line[0], 0, x.start())]
             for date in _earliest(dates):
                 yield Span(line.start() + date.start(), line.start() + date.end(), Kind.BIRTH)
 

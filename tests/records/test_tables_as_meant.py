@@ -1,0 +1,94 @@
+"""Tables, JSON files and mailboxes give what their authors meant, or are named."""
+
+import io
+import json
+
+import pytest
+from making_files import read_back
+
+from splitlap.records.documents import Unusable
+from splitlap.records.formats import readers
+from splitlap.records.formats.rows import NO_HEADER
+from splitlap.records.layouts import BAD_ANSWER, NO_PROSE
+
+NOTE = "met the tenant about the lease"
+PAIR = {"question": "What is the rent?", "answer": "500"}
+
+
+def read(name, text):
+    found = [each for _, each in readers.read(name, io.BytesIO(text.encode()))]
+    return [str(each) if isinstance(each, Unusable) else each for each in found]
+
+
+def csv(*lines):
+    return read_back("a.csv", "\n".join(lines).encode())
+
+
+@pytest.mark.parametrize("delimiter", ",;\t")
+@pytest.mark.parametrize("first", ["Matter No.", ""])
+def test_an_odd_first_heading_leaves_the_other_columns_unread(first, delimiter):
+    lines = f"{first},DOB,Notes", f"0,12/06/1980,{NOTE}"
+    assert csv(*(line.replace(",", delimiter) for line in lines)) == (NOTE, [])
+
+
+@pytest.mark.parametrize("top", ["1st applicant,DOB,Notes", "Clients\n2024,DOB,Notes", "A,1980,B"])
+def test_a_table_without_a_clear_header_is_not_read_as_one_column(top):
+    assert csv(top, *[f"Lee,12/06/1980,{NOTE}"] * 2) == ("", [(None, NO_HEADER)])
+
+
+def test_one_column_may_have_a_comma_in_each_row():
+    notes = f"{NOTE}, at last", f"she paid 1,200 and {NOTE}"
+    assert csv("Notes", *notes) == ("\n".join(notes), [])
+
+
+@pytest.mark.parametrize(
+    "lines",
+    [
+        ["Address,Notes", "1 HIGH STREET LEEDS WEST YORKSHIRE,no reply"],
+        ["Questions,Answers", "when is the reply due?,14 days"],
+        ["Work,Notes", *["sale of a flat,"] * 300, f"sale of a flat,{NOTE}"],
+    ],
+)
+def test_a_column_that_only_seems_the_one_of_prose_is_not_learnt(lines):
+    text, [(_, why)] = csv(*lines)
+    assert not text and why.startswith(NO_PROSE)
+
+
+def test_notes_may_be_in_capitals_or_start_late():
+    assert csv("Id,Notes", f"1,{NOTE.upper()}") == (NOTE.upper(), [])
+    assert csv("Id,Notes", *["1,"] * 300, f"2,{NOTE}") == (NOTE, [])
+
+
+def test_a_fault_among_the_rows_that_are_judged_costs_only_those_after_it(monkeypatch):
+    monkeypatch.setattr("splitlap.records.formats.plain.LONGEST_LINE", 100)
+    text, [(place, _)] = csv("Id,Notes", *[f"1,{NOTE}"] * 300, "x" * 200)
+    assert (text.count(NOTE), place) == (300, "everything after line 301")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has as many cells as the header")
+def test_an_unquoted_comma_in_a_short_row_makes_no_answer():
+    [found] = read("a.csv", "question,answer,source\nIf rent is late, can we evict?,No")
+    assert isinstance(found, str)
+
+
+@pytest.mark.parametrize("mark", [{"weight": 0}, {"weight": "0.0"}, {"train": False}])
+def test_a_row_that_is_marked_as_not_to_be_learnt_is_named(mark):
+    assert read("a.jsonl", json.dumps(PAIR | mark)) == [BAD_ANSWER]
+
+
+def test_a_rows_weight_is_one_or_is_about_something_else():
+    assert "weight other than" in read("a.jsonl", json.dumps(PAIR | {"weight": 0.5}))[0]
+    for other in {"weight": 1}, {"weight": ""}, {"weight": "3 kg"}, {"loss": 0}:
+        assert read("a.jsonl", json.dumps(PAIR | other)) == read("a.jsonl", json.dumps(PAIR))
+
+
+@pytest.mark.parametrize("name", ["contract", "Context", "system"])
+def test_listed_questions_keep_what_they_are_about(name):
+    about = {name: "The lease says that the rent is 500."}
+    wrapped = json.dumps(about | {"version": "1", "questions": [PAIR]})
+    assert read("a.jsonl", wrapped) == read("a.jsonl", json.dumps(about | PAIR))
+
+
+def test_a_mailboxs_separator_may_be_bare():
+    box = "".join(f"From \r\nSubject: Rent {n}\r\n\r\nPaid.\r\n\r\n" for n in (1, 2))
+    assert [mail.own.split()[1] for mail in read("a.mbox", box)] == ["1", "2"]
