@@ -14,6 +14,7 @@ import pytest
 import torch
 
 from splitlap.client import commentary, dialler, learner, node, requests
+from splitlap.client.commentary import Commentary
 from splitlap.client.hours import Hours
 from splitlap.errors import UserError
 from splitlap.learning.model import describe
@@ -265,6 +266,20 @@ def test_a_refusal_costs_only_a_snapshot_that_was_never_accepted(site, was_accep
     with pytest.raises(UserError, match="no"):
         with_servers(site, script, lambda: node.run_client(site.options))
     assert (site.options.folder / SNAPSHOT).exists() == was_accepted
+
+
+def test_a_refusal_costs_the_snapshot_that_replaced_a_damaged_one(site):
+    (snapshot := site.options.folder / SNAPSHOT).parent.mkdir(parents=True)
+    snapshot.write_bytes(b"damaged")
+    with pytest.raises(UserError, match="no"):
+        with_servers(site, in_turn([m.Refused("no.")]), lambda: node.run_client(site.options))
+    assert not snapshot.exists()
+
+
+def test_text_that_a_reread_erased_is_not_called_learnt(caplog):
+    caplog.set_level("INFO")
+    Commentary().progress(9, 9, 0.5, was_reread=True)
+    assert "waits for the next job" in caplog.text and "is learnt" not in caplog.text
 
 
 def test_an_office_that_is_stuck_in_a_step_asks_for_no_more(site, caplog, monkeypatch):

@@ -67,6 +67,13 @@ def test_a_quotation_keeps_what_an_unrelated_mail_has_by_chance(tmp_path):
     assert texts(tmp_path, files)[-1] == quoted
 
 
+def test_a_quoted_sentence_stays_though_others_have_each_of_its_phrases(tmp_path):
+    other = "My client does not agree to the delay. We agree to the sale of the house."
+    quoted = "My client does not agree to the sale of the house."
+    files = {"a.eml": mail(other), "b.eml": mail(outlook("Thanks.", quoted))}
+    assert texts(tmp_path, files)[-1] == quoted
+
+
 def test_answers_between_quoted_lines_stay_the_writers_own():
     body = "On 2 June, Orla wrote:\n> Monday?\nYes.\n> At nine?\nAt ten.\n>= 3 days is fine."
     assert read_back("a.eml", bytes(mail(body)))[0] == "Roof\n\nYes.\nAt ten.\n>= 3 days is fine."

@@ -89,6 +89,21 @@ def test_listed_questions_keep_what_they_are_about(name):
     assert read("a.jsonl", wrapped) == read("a.jsonl", json.dumps(about | PAIR))
 
 
-def test_a_mailboxs_separator_may_be_bare():
-    box = "".join(f"From \r\nSubject: Rent {n}\r\n\r\nPaid.\r\n\r\n" for n in (1, 2))
+def test_an_authors_role_makes_no_chat_of_notes():
+    notes = json.dumps([{"role": "paralegal", "text": NOTE}]).encode()
+    assert read_back("a.json", notes) == (NOTE, [])
+
+
+def test_an_answer_is_not_learnt_without_its_options():
+    assert "has choices" in read("a.csv", "Question,Option A,Option B,Answer\nWho?,Lee,Ray,B")[0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be the answer")
+def test_a_databases_mark_for_an_empty_cell_is_no_answer():
+    assert isinstance(read("a.csv", "question,answer\nWho signs?,NULL")[0], str)
+
+
+@pytest.mark.parametrize("start", ["From ", "From - Sat 10:00\r\n>From - Sat 10:00"])
+def test_a_mailboxs_separator_may_be_bare_or_doubled(start):
+    box = "".join(f"{start}\r\nSubject: Rent {n}\r\n\r\nPaid.\r\n\r\n" for n in (1, 2))
     assert [mail.own.split()[1] for mail in read("a.mbox", box)] == ["1", "2"]

@@ -38,13 +38,17 @@ class Commentary:
             self._said_at[topic] = now
             _log.info("%s", printable(text))  # a server's words must not steer the terminal
 
-    def progress(self, saved: int, total: int, job_progress: float | None) -> None:
+    def progress(
+        self, saved: int, total: int, job_progress: float | None, was_reread: bool
+    ) -> None:
         if saved >= total:
-            self.say(
-                "All of this office's text is learnt and saved. Leave this running until the "
-                "other offices are done.",
-                gap=math.inf,
+            done = (
+                "This office has nothing more to teach in this job. Any text that a reread could "
+                "not add, such as an edited chat's unchanged answers, waits for the next job."
+                if was_reread
+                else "All of this office's text is learnt and saved."
             )
+            self.say(f"{done} Leave this running until the other offices are done.", gap=math.inf)
         elif saved and job_progress is not None:
             self.say(
                 f"Saved {saved:,} of this office's {total:,} steps ({100 * saved // total}%). "

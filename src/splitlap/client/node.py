@@ -183,6 +183,7 @@ async def _train(dialler: Dialler, compute: Executor, log: EventLog) -> Ending:
             if office is None or office.is_astray or office.settings != _lasting(settings):
                 office = None  # its memory is needed for the new one
                 office = await _set_up(dialler, settings, compute, log)
+                on_trial = on_trial or office.learner.snapshot.is_fresh  # after a damaged one
         except OutOfHours:
             channel.close("the office's working hours are over")
             continue
@@ -375,7 +376,9 @@ class Office:
                     self._loop.run_in_executor(None, self.log.sync)  # for the audit
                     self.dialler.worked()
                     total = account.total(self.core.train.epochs)
-                    self.dialler.commentary.progress(len(account.saved), total, self._job_progress)
+                    self.dialler.commentary.progress(
+                        len(account.saved), total, self._job_progress, bool(account.rereads.digests)
+                    )
                 case m.Evaluate() | m.HeldOutOutput():
                     self.compute.submit(self._compute, [message], channel)
                     continue

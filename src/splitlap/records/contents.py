@@ -97,6 +97,7 @@ class Contents(msgspec.Struct):
                 name, ()
             ):
                 held[name], faults[name] = held.get(name, set()) | old, before.get(name, 0)
+                files.setdefault(name, self.files[name])  # a read error leaves it without a stamp
                 report.skip(name, IN_PART)
         self.faults = {name: count for name, count in faults.items() if count}
         self.held = {name: held[name] for name in held if name in files}

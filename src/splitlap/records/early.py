@@ -60,7 +60,11 @@ class EarlyReading:
 
     def close(self) -> None:
         self._closed.set()
-        self._read.add_done_callback(lambda _: self._open.close())
+        self._read.add_done_callback(lambda _: self._discard())
+
+    def _discard(self) -> None:
+        with suppress(OSError):  # a full disk fails the last write, which nobody will read
+            self._open.close()
 
     def _spool(
         self, data: Path, node_dir: Path, columns: Sequence[str], cores: int

@@ -45,6 +45,7 @@ QUESTIONS += ("question", "query", "problem")
 SOURCES = ("document", "article", "contract", "clause", "facts", "background", "transcript")
 ANSWERS: tuple[str, ...] = ("completion", "output", "response", "answer", "reply", "chosen")
 ANSWERS += ("solution", "outputs", "target", "targets")
+CHOICES = ("choices", "options", "option b", "option_b", "option 2", "choice b", "choice_b")
 REASONING = ("reasoning_content", "reasoning", "thinking")
 WEIGHTS = ("weight", "train", "training", "loss")
 PARTLY_LEARNT = ("train_detail", "training_detail")
@@ -220,7 +221,7 @@ def _turns(fields: dict[str, Any]) -> list[Any]:
     if isinstance(fields.get("prompt"), list):
         # TRL learns the completion alone, and not the earlier answers in its prompt.
         return [turn | {"weight": 0} for turn in _objects(fields["prompt"], "prompt")] + answers
-    if "completion" not in fields and (_first(fields, ["choices", "options"]) or "b" in fields):
+    if "completion" not in fields and (_first(fields, CHOICES) or "b" in fields):
         raise Unusable("has choices apart from its question; write them into the question")
     parts = [_text(fields.get(name), name) for name in QUESTIONS]
     if isinstance(answer, str) and "completion" not in fields:

@@ -88,6 +88,7 @@ class Snapshot:
         self.report, self.privacy = manifest.report, manifest.privacy
         # By kind and original. Only a new snapshot has these: real names are not stored.
         self.replaced: Counter[tuple[str, str]] = Counter()
+        self.is_fresh = False  # just made, with no usable one before it
         self._parts = manifest.training, *manifest.later
         self.tokens = sum(part.tokens for part in self._parts)  # with a loss, in one epoch
         self.per_epoch = manifest.micro_batches(manifest.training)
@@ -302,7 +303,7 @@ def open_snapshot(
                     Writer(file), path.parent, earlier, on_estimate, on_progress
                 )
             snapshot = Snapshot(partial)
-            snapshot.replaced = replaced
+            snapshot.replaced, snapshot.is_fresh = replaced, not kept
             if keep:
                 partial.replace(path)
                 sync_folder(path.parent)

@@ -24,6 +24,7 @@ def after_first(text):
         "Patient DOB Name\n12/06/2010 x\n14/07/2012 y",
         "Parent DOB School\nx 12/06/2010 primary\n14/07/2012 primary",
         "Children Born Of The Marriage\nAnn Lee 12/06/2010\n(b) Bob 14/07/2012\nOn 03/03/2021 she",
+        "Children Born During The Marriage\nName Date\nAnn Lee 12/06/2010\nBob Lee 14/07/2012",
         "Name DOB To Reside With\nAnn Lee 12/06/2010 mother\nBob Lee 14/07/2012 father",
         "Name Date of Birth of Child Sex\nAnn Lee 12/06/2010 F\nBob Lee 14/07/2012 M",
         "Name DOB\nx 12/06/2010\ny 14/07/2012\nThey wed on 03/03/2005 and parted on 04/02/2019 as",

@@ -14,6 +14,7 @@ from splitlap.errors import UserError
 from splitlap.job import with_settings
 from splitlap.protocol.ledger import place
 from splitlap.protocol.ranges import Ranges
+from splitlap.records import contents, early
 from splitlap.records.contents import Contents
 from splitlap.records.pseudonyms.options import KEEP_NAMES, PSEUDONYMS
 from splitlap.records.snapshot import SNAPSHOT, open_snapshot
@@ -300,16 +301,43 @@ def test_rows_that_are_hidden_by_hand_go_though_their_table_has_a_filters_arrows
 @pytest.mark.parametrize(
     ("name", "head", "row", "fault"),
     [
-        ("log.jsonl", b"", b'{"text": "The client rang about %b."}\n', b"\xa3"),
-        ("log.jsonl", b"", b'{"text": "The client rang about %b."}\n', b'", "text": "it'),
-        ("log.csv", b"id,text\n", b"1,The client rang about %b.\n", b", too"),
+        ("log.jsonl", b"", b'{"text": "The client rang about the roof, %b."}\n', b"\xa3"),
+        (
+            "log.jsonl",
+            b"",
+            b'{"text": "The client rang about the roof, %b."}\n',
+            b'", "text": "it',
+        ),
+        ("log.csv", b"id,text\n", b"1,The client rang about the roof, %b.\n", b", too"),
     ],
 )
 def test_a_row_that_can_no_longer_be_read_keeps_its_text(office, name, head, row, fault):
     folder = Folder(office, KEEP_NAMES, 1)
     for added in b"", fault, b"":
-        (folder.data / name).write_bytes(head + row % b"one #" + row % (b"two $" + added))
+        (folder.data / name).write_bytes(head + row % b"bill 1 #" + row % (b"bill 2 $" + added))
         assert folder.marks(folder.open(reread="changes")) == Counter("#$" * EPOCHS)
+
+
+def test_a_file_that_fails_partway_keeps_its_text_at_each_reread(office, monkeypatch):
+    folder = Folder(office, KEEP_NAMES, 1)
+    rows = [f'{{"text": "The client rang about the bill {mark}."}}' for mark in "#$"]
+    (folder.data / "log.jsonl").write_text("\n".join(rows))
+    folder.open()
+    # Its digest cannot be taken, and only its start is read.
+    (folder.data / "log.jsonl").write_text(f"{rows[0]}\n{{torn")
+    monkeypatch.setattr(contents, "reader", lambda name: name != "log.jsonl")
+    for marks in "%", "%&":
+        folder.write(a=marks)
+        assert folder.marks(folder.open(reread="changes")) == Counter(f"#${marks}" * EPOCHS)
+
+
+def test_a_full_disk_prints_no_traceback_as_an_early_reading_closes(folder, monkeypatch, caplog):
+    monkeypatch.setattr(early, "TemporaryFile", lambda dir: Path("/dev/full").open("w+b"))  # noqa: SIM115
+    folder.node.mkdir()
+    reading = early.EarlyReading(folder.data, folder.node, (), 1)
+    reading._read.result()
+    reading.close()
+    assert not caplog.text
 
 
 def test_the_one_column_of_prose_goes_when_it_is_cleared(folder):
@@ -333,6 +361,19 @@ def test_a_share_that_was_away_when_it_was_read_keeps_its_text(folder, monkeypat
 
     monkeypatch.setattr(Contents, "take_reading", mount_and_take)
     assert folder.marks(folder.open(reread="changes")) == Counter("#%" * EPOCHS)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an export may omit a cleared field")
+def test_a_row_whose_field_is_renamed_keeps_its_text(office):
+    folder = Folder(office, KEEP_NAMES, 1)
+    for name in "text", "txet":
+        rows = [
+            f'{{"{x}": "The client rang about the bill {y}."}}'
+            for x, y in [("text", "#"), (name, "$")]
+        ]
+        (folder.data / "log.jsonl").write_text("\n".join(rows))
+        snapshot = folder.open(reread="changes")
+    assert folder.marks(snapshot) == Counter("#$" * EPOCHS)
 
 
 def test_a_row_that_was_always_bad_does_not_keep_deleted_ones(office):

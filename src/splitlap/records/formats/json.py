@@ -9,7 +9,7 @@ from typing import IO, Any
 import msgspec
 
 from splitlap.records import layouts
-from splitlap.records.documents import Unusable
+from splitlap.records.documents import Unusable, field_name
 from splitlap.records.formats import plain, rows
 from splitlap.records.formats.found import LARGEST_FILE, Found, damage, require_small
 
@@ -80,7 +80,10 @@ def _rows(place: str, value: Any, is_line: bool = True) -> Iterator[rows.Placed]
 
 
 def _is_message(item: Any) -> bool:
-    return isinstance(item, dict) and ("role" in item or {"from", "value"} <= item.keys())
+    if not isinstance(item, dict):
+        return False
+    is_note = "text" in item and field_name(str(item.get("role"))) not in layouts.ROLES
+    return ("role" in item and not is_note) or {"from", "value"} <= item.keys()
 
 
 def _object(pairs: list[tuple[str, Any]]) -> dict[str, Any]:

@@ -30,7 +30,7 @@ DELETED = "has messages that are marked as deleted, which are left out"
 CODINGS = re.compile("|[78]-?bits?|binary|base64|quoted-printable")
 SIGNATURES = re.compile(r"application/(x-)?(pkcs7|pgp)-signature")
 MBOX_START = re.compile(rb"(\xef\xbb\xbf)?From \S*(\s*$| .*\d:\d\d)")
-HEADER = re.compile(rb">?[\w-]+:")
+HEADER = re.compile(rb">?[\w-]+:|>From - ")
 # A subject that says it is Latin-1 is Windows-1252.
 C1 = {code: bytes([code]).decode("cp1252", "ignore") for code in range(0x80, 0xA0)}
 LONGEST_HEADER = 2048  # the standard library takes time by the square of its length

@@ -14,7 +14,7 @@ from itertools import groupby
 from splitlap.records.documents import Text, tidy
 from splitlap.records.formats.found import Found, Mail
 
-PHRASE = 4  # words
+PHRASE = 8  # words; shorter ones recur, and so add up to sentences that nobody has said
 OWN_WORDS = 6  # two threads may well share a shorter sentence
 FILTER_BYTES = 2**26
 LINK = re.compile(r"<(mailto|https?|tel):[^<>]*>|\[(cid|image):[^\[\]]*\]")

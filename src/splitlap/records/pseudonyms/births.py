@@ -29,6 +29,7 @@ LEADS_TO_EVENT = re.compile(r"\D*\b(?:on|for|until|by|from|since|of) ")
 FURTHER_EVENT = re.compile(r"\b(?:on|for|until|by|from|since|to|and) \Z")
 # Prose too may stand under "Children Born Of The Marriage".
 OPENS_WITH_NAME = re.compile(r"\W*(?:\w{1,2}[.)]\s+)?(?!(?:On|In|By|From|Since|Until) )[A-Z]")
+SECOND_HEADING = compiled(r"(?:\w+\ )?name\ date(?:\ age|\ sex)*")
 CELL = re.compile(r"(?:^|(?<=[\t|]))[^\t|\n]*")
 
 
@@ -65,6 +66,8 @@ def spaced_birth_columns(text: str) -> Iterator[Span]:
         if heading := SPACED_HEADING.fullmatch(line[0]):
             spare, may_open = 2, not heading["before"] or bool(heading["after"])
             is_loose = bool(heading["loose"])
+        elif is_loose and spare == 2 and SECOND_HEADING.fullmatch(line[0]):
+            spare = 1
         elif not spare or is_no_row or ENDS_ROWS.search(line[0]):
             spare = 0
         else:

@@ -1,0 +1,9 @@
+# A CSV file was learnt as raw lines
+
+**Found by** the independent test of the offices. With a heading such as "Matter No.", an empty first heading or no header, every column was taught, dates of birth too, and nothing was reported.
+
+**Cause.** When no delimiter gave a header, the whole first line passed for the name of one column.
+
+**Fix.** That reading is refused if a delimiter splits most rows alike. "No." may end a heading, and the first heading may be empty. A header such as "1st applicant" is now refused and named.
+
+**Tests.** The first three in `tests/records/test_tables_as_meant.py`.

@@ -1,0 +1,9 @@
+# A mailbox was read as one message
+
+**Found by** the independent test of the offices. With bare "From " separators, or each followed by ">From - Sat ...", later messages vanished, or their headers and attachments were taught.
+
+**Cause.** A separator needed a sender, and a header on the next line.
+
+**Fix.** The sender may be empty, and the next line may be that second separator.
+
+**Tests.** `test_a_mailboxs_separator_may_be_bare_or_doubled`.
