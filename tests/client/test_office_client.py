@@ -14,7 +14,6 @@ import pytest
 import torch
 
 from splitlap.client import commentary, dialler, learner, node, requests
-from splitlap.client.commentary import Commentary
 from splitlap.client.hours import Hours
 from splitlap.errors import UserError
 from splitlap.learning.model import describe
@@ -278,7 +277,7 @@ def test_a_refusal_costs_the_snapshot_that_replaced_a_damaged_one(site):
 
 def test_text_that_a_reread_erased_is_not_called_learnt(caplog):
     caplog.set_level("INFO")
-    Commentary().progress(9, 9, 0.5, was_reread=True)
+    commentary.Commentary().progress(9, 9, 0.5, was_reread=True)
     assert "waits for the next job" in caplog.text and "is learnt" not in caplog.text
 
 

@@ -39,7 +39,7 @@ class Commentary:
             _log.info("%s", printable(text))  # a server's words must not steer the terminal
 
     def progress(
-        self, saved: int, total: int, job_progress: float | None, was_reread: bool
+        self, saved: int, total: int, job_progress: float | None, was_reread: bool = False
     ) -> None:
         if saved >= total:
             done = (

@@ -301,14 +301,14 @@ def test_rows_that_are_hidden_by_hand_go_though_their_table_has_a_filters_arrows
 @pytest.mark.parametrize(
     ("name", "head", "row", "fault"),
     [
-        ("log.jsonl", b"", b'{"text": "The client rang about the roof, %b."}\n', b"\xa3"),
+        ("log.jsonl", b"", b'{"text": "The client rang about the old %b."}\n', b"\xa3"),
         (
             "log.jsonl",
             b"",
-            b'{"text": "The client rang about the roof, %b."}\n',
+            b'{"text": "The client rang about the old %b."}\n',
             b'", "text": "it',
         ),
-        ("log.csv", b"id,text\n", b"1,The client rang about the roof, %b.\n", b", too"),
+        ("log.csv", b"id,text\n", b"1,The client rang about the old %b.\n", b", too"),
     ],
 )
 def test_a_row_that_can_no_longer_be_read_keeps_its_text(office, name, head, row, fault):
