@@ -4,6 +4,6 @@
 
 **Cause.** When no delimiter gave a header, the whole first line passed for the name of one column.
 
-**Fix.** That reading is refused if a delimiter splits most rows alike. "No." may end a heading, and the first heading may be empty. A header such as "1st applicant" is now refused and named.
+**Fix.** That reading is refused if a delimiter splits most rows alike. "No." may end a heading, and the first heading may be empty. A header such as "1st applicant" or "Notes:", or one whose last column has no name, is now refused and named.
 
 **Tests.** The first three in `tests/records/test_tables_as_meant.py`.

@@ -89,6 +89,12 @@ def test_listed_questions_keep_what_they_are_about(name):
     assert read("a.jsonl", wrapped) == read("a.jsonl", json.dumps(about | PAIR))
 
 
+def test_listed_questions_are_not_learnt_if_they_are_bad_or_are_one_chats_turns():
+    assert read("a.jsonl", json.dumps({"label": False, "data": [PAIR]})) == [BAD_ANSWER]
+    [why] = read("a.jsonl", json.dumps({"turns": [PAIR, PAIR]}))
+    assert "or name them" in why
+
+
 def test_an_authors_role_makes_no_chat_of_notes():
     notes = json.dumps([{"role": "paralegal", "text": NOTE}]).encode()
     assert read_back("a.json", notes) == (NOTE, [])

@@ -98,7 +98,8 @@ def shared_by_rows(wrapper: Row) -> dict[str, Any]:
     """What an object says for each of the questions that it lists, such as their contract."""
     fields = _by_name(wrapper)
     names = "context", "passage", *SOURCES, *SYSTEMS
-    return {name: fields[name] for name in names if _is_prose([fields.get(name)])}
+    marks = {name: False for name in ("label", "kto_tag") if fields.get(name) is False}
+    return {name: fields[name] for name in names if _is_prose([fields.get(name)])} | marks
 
 
 def with_shared(row: Row, shared: dict[str, Any]) -> Row:

@@ -59,10 +59,10 @@ def _rows(place: str, value: Any, is_line: bool = True) -> Iterator[rows.Placed]
     if isinstance(value, dict) and not layouts.names_a_document(value):
         # An export often wraps its rows, as in {"version": 1, "data": [...]}.
         lists = [item for item in value.values() if isinstance(item, list) and item]
-        # axolotl's `segments` are the pieces of one chat, and not rows.
+        # `turns`, and axolotl's `segments`, are the pieces of one chat, and not rows.
         if (
             len(lists) == 1
-            and "segments" not in value
+            and not value.keys() & {"segments", "turns"}
             and all(isinstance(item, dict) and layouts.names_a_document(item) for item in lists[0])
         ):
             shared = layouts.shared_by_rows(value)
