@@ -267,6 +267,20 @@ def test_a_refusal_costs_only_a_snapshot_that_was_never_accepted(site, was_accep
     assert (site.options.folder / SNAPSHOT).exists() == was_accepted
 
 
+def test_a_refusal_costs_the_snapshot_that_replaced_a_damaged_one(site):
+    (snapshot := site.options.folder / SNAPSHOT).parent.mkdir(parents=True)
+    snapshot.write_bytes(b"damaged")
+    with pytest.raises(UserError, match="no"):
+        with_servers(site, in_turn([m.Refused("no.")]), lambda: node.run_client(site.options))
+    assert not snapshot.exists()
+
+
+def test_text_that_a_reread_erased_is_not_called_learnt(caplog):
+    caplog.set_level("INFO")
+    commentary.Commentary().progress(9, 9, 0.5, was_reread=True)
+    assert "waits for the next job" in caplog.text and "is learnt" not in caplog.text
+
+
 def test_an_office_that_is_stuck_in_a_step_asks_for_no_more(site, caplog, monkeypatch):
     def stuck(*_):
         while "stuck in a step" not in caplog.text and len(said) < 2:

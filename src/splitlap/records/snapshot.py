@@ -88,6 +88,7 @@ class Snapshot:
         self.report, self.privacy = manifest.report, manifest.privacy
         # By kind and original. Only a new snapshot has these: real names are not stored.
         self.replaced: Counter[tuple[str, str]] = Counter()
+        self.is_fresh = False  # just made, with no usable one before it
         self._parts = manifest.training, *manifest.later
         self.tokens = sum(part.tokens for part in self._parts)  # with a loss, in one epoch
         self.per_epoch = manifest.micro_batches(manifest.training)
@@ -302,7 +303,7 @@ def open_snapshot(
                     Writer(file), path.parent, earlier, on_estimate, on_progress
                 )
             snapshot = Snapshot(partial)
-            snapshot.replaced = replaced
+            snapshot.replaced, snapshot.is_fresh = replaced, not kept
             if keep:
                 partial.replace(path)
                 sync_folder(path.parent)
@@ -358,7 +359,7 @@ class _Reading:
             # Before pseudonyms, which would take the word inside a control token for a name.
             screen = self.tokeniser.without_controls
             segment = Segment(texts, found, report, contents, self.privacy, screen)
-            present = contents.take_reading(self.data, files, segment.held, self.columns, report)
+            present = contents.take_reading(files, segment.held, self.columns, report)
             size = segment.estimate(recipe.sequence_length, recipe.micro_batch)
             if on_estimate and size[0] and not self.privacy.keep_names:
                 on_estimate(size)

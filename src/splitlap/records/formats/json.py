@@ -9,7 +9,7 @@ from typing import IO, Any
 import msgspec
 
 from splitlap.records import layouts
-from splitlap.records.documents import Unusable
+from splitlap.records.documents import Unusable, field_name
 from splitlap.records.formats import plain, rows
 from splitlap.records.formats.found import LARGEST_FILE, Found, damage, require_small
 
@@ -59,13 +59,14 @@ def _rows(place: str, value: Any, is_line: bool = True) -> Iterator[rows.Placed]
     if isinstance(value, dict) and not layouts.names_a_document(value):
         # An export often wraps its rows, as in {"version": 1, "data": [...]}.
         lists = [item for item in value.values() if isinstance(item, list) and item]
-        # axolotl's `segments` are the pieces of one chat, and not rows.
+        # `turns`, and axolotl's `segments`, are the pieces of one chat, and not rows.
         if (
             len(lists) == 1
-            and "segments" not in value
+            and not value.keys() & {"segments", "turns"}
             and all(isinstance(item, dict) and layouts.names_a_document(item) for item in lists[0])
         ):
-            value = lists[0]
+            shared = layouts.shared_by_rows(value)
+            value = [layouts.with_shared(item, shared) for item in lists[0]]
     if isinstance(value, list) and value and all(_is_message(item) for item in value):
         value = {"messages": value}
     if isinstance(value, list) and not is_line:
@@ -79,7 +80,10 @@ def _rows(place: str, value: Any, is_line: bool = True) -> Iterator[rows.Placed]
 
 
 def _is_message(item: Any) -> bool:
-    return isinstance(item, dict) and ("role" in item or {"from", "value"} <= item.keys())
+    if not isinstance(item, dict):
+        return False
+    is_note = "text" in item and field_name(str(item.get("role"))) not in layouts.ROLES
+    return ("role" in item and not is_note) or {"from", "value"} <= item.keys()
 
 
 def _object(pairs: list[tuple[str, Any]]) -> dict[str, Any]:
