@@ -23,4 +23,8 @@ Each document is read once more from the scratch file.
 
 **Not chosen.** Holding out what the state folder says was held out: an office that lost its disk could not make its snapshot again. The lowest digest of a document's paragraphs: any note can take its place.
 
+**The independent retest** found two gaps. With the last quarter's export kept beside the new one, no document had a line of its own, so all were redrawn, and 31 of the 34 that were scored were bare notes. And a taught document of short lines passed for new after any edit.
+Up to eight documents may now share the line that draws their lot, and a document counts as taught if it has half the lines that only one taught document had. The first case then ended as diverged, with a stock loss of 4.060 where it had 4.726 (one run).
+The last three tests of `test_earlier_jobs.py` show it.
+
 **Open.** A document is still redrawn if its longest paragraph changes or a longer one is added, or if a chat's system prompt changes. See [the job with no score](bug-next-job-had-no-score.md).

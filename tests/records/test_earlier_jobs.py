@@ -158,3 +158,21 @@ def test_routine_additions_are_not_scored_without_new_documents_either(take):
     review = "File review: matter <{1}> was reviewed by the partner, who found nothing to be done."
     left = later(take, notes(FIRST), notes(FIRST, review))[2]
     assert {n - 200 for n in left if n >= 200} <= left
+
+
+def test_versions_that_lie_side_by_side_are_held_out_together(take):
+    unseen, held, left = later(take, notes(FIRST), notes(FIRST) + notes(FIRST, REVIEW))
+    assert len(held - left) <= 2 and len(left & unseen) > 5  # one may move at the margin
+    assert {n - 200 for n in left if n >= 200} <= left
+
+
+def test_a_note_is_not_scored_for_a_taught_document_of_which_few_versions_are_kept(take):
+    first = notes(FIRST)[:19]
+    unseen, held, left = later(take, first, first + notes(FIRST, REVIEW)[:19])
+    assert held != left == held & {n + added for n in unseen for added in (0, 200)}
+
+
+def test_a_taught_document_of_short_lines_is_known_after_an_edit(take):
+    lines = "- flat <{0}> is let", "- rent {0} is due", "- call {0} back"
+    unseen, held, left = later(take, notes(*lines), notes(*lines, PAID))
+    assert held != left == held & unseen

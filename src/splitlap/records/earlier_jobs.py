@@ -7,6 +7,7 @@ been added to it scored: that is often a routine note, whose loss falls while th
 Only the scores leave them out. The snapshot must follow from the folder alone, to be made again.
 """
 
+from collections import Counter, defaultdict
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -16,6 +17,7 @@ from splitlap.records.contents import Source
 from splitlap.records.edited_chats import EditedChats
 from splitlap.records.snapshot import ACCEPTED, Snapshot, read_accepted
 from splitlap.records.snapshot_file import Manifest
+from splitlap.records.versions import Version
 from splitlap.storage.files import encode_sealed, write_file
 from splitlap.storage.jobs import job_folders
 
@@ -26,14 +28,18 @@ def leave_taught_unscored(snapshot: Snapshot, node: Path, job_dir: Path) -> None
     if not snapshot.manifest.contents:
         return
     taught = _Taught(_manifests(each for each in _jobs(node) if each != job_dir))
-    sources, held = snapshot.manifest.read_contents().sources, _owners(snapshot.manifest, True)
-    snapshot.leave_unscored([owner for owner in held if taught.has(sources[owner - 1])])
+    contents = snapshot.manifest.read_contents()
+    held = {x: contents.sources[x - 1] for x in _owners(snapshot.manifest, held_out=True)}
+    versions = {each.digest for each in contents.versions if taught.has_version_of(each)}
+    known = [owner for owner, it in held.items() if it.digest in versions or taught.has(it)]
+    snapshot.leave_unscored(known)
 
 
 class _Taught:
     def __init__(self, manifests: Iterable[Manifest]) -> None:
         self._digests: set[bytes] = set()
         self._chats: list[EditedChats] = []
+        self._own_lines: dict[bytes, list[frozenset[bytes]]] = defaultdict(list)  # by each line
         for manifest in manifests:
             contents = manifest.read_contents()
             sources = [contents.sources[owner - 1] for owner in _owners(manifest, held_out=False)]
@@ -41,6 +47,16 @@ class _Taught:
             self._chats.append(EditedChats((source.answers, True) for source in sources))
             for source in sources:
                 self._digests.update([source.digest], *(piece.digests for piece in source.pieces))
+            holders = Counter(key for x in contents.versions if not x.is_gone for key in x.keys)
+            digests = {source.digest for source in sources}
+            for version in (each for each in contents.versions if each.digest in digests):
+                for key in (own := frozenset(key for key in version.keys if holders[key] <= 1)):
+                    self._own_lines[key].append(own)
+
+    def has_version_of(self, version: Version) -> bool:
+        """Its pieces lack its repeats, and those of its short lines change with any edit."""
+        shared = Counter(own for key in version.keys for own in self._own_lines.get(key, ()))
+        return any(2 * count >= len(own) for own, count in shared.items())
 
     def has(self, source: Source) -> bool:
         """A short line or two may be alike by chance."""

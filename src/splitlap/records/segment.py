@@ -103,7 +103,8 @@ class Segment:
             if isinstance(document, Chat):
                 pieces = [answer.piece for _, answer in answers(document)]
                 self.held[file].update(pieces)
-                lots.enter_chat(() if is_copy else pieces)
+                if not is_copy:
+                    lots.enter_chat(pieces)
                 continue
             if digest not in parts:
                 parts[digest] = parts_of(document.text)

@@ -56,6 +56,7 @@ from splitlap.storage.registry import RegistryUnavailable
 from splitlap.storage.roster import Member
 from splitlap.text import counted
 from splitlap.wire.channel import PIECE_BYTES, Channel, ChannelClosed
+from splitlap.wire.connect import NoAddressYet
 from splitlap.wire.credentials import Identity
 from splitlap.wire.probe import after_probes
 from splitlap.wire.sockets import leads_here, split_address
@@ -109,7 +110,7 @@ async def run_server(options: ServerOptions) -> None:
         try:
             with closing(BackgroundLog(watch.folder / LOG_NAME)) as log:
                 await _serve_job(options, watch, log)
-        except (UserError, PassHung, asyncio.CancelledError) as error:
+        except (UserError, NoAddressYet, PassHung, asyncio.CancelledError) as error:
             reason = str(error) or "it was told to stop"
             identity.sightings.note(identity.name, event="left", reason=reason)
             await _write_sightings(watch)

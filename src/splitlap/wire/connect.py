@@ -38,6 +38,10 @@ _OTHER_PROTOCOL = "the server speaks protocol"  # every release begins that refu
 _SIZES = (None, FRAGMENT_BYTES)  # the channel limits whole messages itself
 
 
+class NoAddressYet(RunError):
+    """A resolver or an interface may be late, and a node that exits 2 is not restarted."""
+
+
 class Caller(NamedTuple):
     address: str
     peer: Identity | None  # TLS does not say whose certificate it has refused
@@ -164,9 +168,8 @@ class Listener:
         try:
             self._server = await loop.create_server(self._accept, host, port, backlog=4096)
         except OSError as error:
-            # A resolver or an interface may be late, and a node that exits 2 is not restarted.
             may_pass = isinstance(error, socket.gaierror) or error.errno == errno.EADDRNOTAVAIL
-            raise (RunError if may_pass else UserError)(
+            raise (NoAddressYet if may_pass else UserError)(
                 f"cannot listen on {host}:{port}: {error.strerror}. Stop what is using the port, "
                 "or choose an address of this machine with --listen."
             ) from error
