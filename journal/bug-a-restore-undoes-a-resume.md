@@ -24,6 +24,6 @@ The independent test of the operator's tools found these. The tests are in `test
 **Fix.** Every `resume` writes `resume_asked_at` in the commit record, and a waiting server's word has it. A word with a later one counts, and a stop stands only if it is later still. Only the operator's commands write these dates.
 A leader carries the field over, so resuming a running job still undoes nothing.
 
-**Rejected.** Using `resumed_at`, whose change ends a generation. Counting resumes in the position, since a server that was down could then hold up the cluster over a resume alone. So servers follow a snapshot that lacks only a `stop` or a `resume`, as the manual says.
+**Rejected.** Using `resumed_at`, whose change ends a generation. Counting resumes in the position, since a server that was down could then hold up even a later job over a resume alone.
 
 **Tests.** `test_a_restore_keeps_a_resume_that_no_generation_has_followed` and the two after it, `test_a_stop_that_was_withdrawn_does_not_come_back_with_a_snapshot`, and `test_only_a_new_stop_outlives_a_recovery_that_resumes_the_job` with a server's clock an hour off.

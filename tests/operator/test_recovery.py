@@ -1430,3 +1430,39 @@ def test_a_step_back_undoes_an_ending_but_not_a_stop(cluster, monkeypatch, endin
     recovered(BACKUP, number=1)
     stopped = Status(mode=JOB.train.mode, ending="stopped", checkpoint=1)
     assert read_commit(cluster.registry)[0].final == (stopped if ending == "stopped" else None)
+
+
+@pytest.mark.parametrize("has_begun", [False, True])
+def test_a_server_does_not_follow_a_snapshot_that_lacks_only_a_resume(
+    cluster, monkeypatch, has_begun
+):
+    monkeypatch.setattr("splitlap.server.watch.AHEAD_SECONDS", 600)
+    if has_begun:
+        commit(cluster, write(S0, 1))
+    look(S1)
+    snapshot = cluster.shared.scan("")
+    control.resume(Path("cluster"), HELD), look(S0)
+    set_back(cluster, snapshot)
+    recovered(S0 if has_begun else S1)
+    assert look(S0).job == look(S1).job == HELD
+
+
+def test_a_resume_from_a_machine_with_a_slow_clock_is_no_step_back(cluster):
+    commit(cluster, write(S0, 1), resume_asked_at=time.time() + 3600), look(S0)
+    control.resume(Path("cluster"), HELD)
+    assert look(S0).job == HELD
+
+
+@pytest.mark.parametrize("asks_again", [True, False])
+def test_a_stop_on_a_snapshot_from_before_a_submit_stops_the_later_job(cluster, asks_again):
+    control.request_stop(Path("cluster"))
+    commit(cluster, write(S0, 1), final=ENDED)
+    snapshot = cluster.shared.scan("")
+    next_job(cluster, 2), look(S0)
+    lose(cluster)
+    for key, entry in snapshot.items():
+        cluster.shared.put(key, entry.value)
+    if asks_again:
+        assert main(["stop", "cluster"]) == 0
+    recovered(S0)
+    assert look(S0).stop_requested == asks_again

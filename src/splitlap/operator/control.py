@@ -274,7 +274,7 @@ def resume(
             if commit.is_incomplete and after.train.epochs <= before.train.epochs:
                 keys.clear_dismissed(registry)  # only they have anything left to do
             now = time.time()
-            commit = replace(commit.resumed(now), resume_asked_at=min(now, asked_at))
+            commit = commit.resumed(now).asked_to_resume(min(now, asked_at))
             if ended:
                 move_on(cluster.shared, *ended, commit)
             if ended or swap_commit(registry, revision, commit):

@@ -230,7 +230,9 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
         known = folders.newest_commit(current)
         registry = JobRegistry(shared, known.job)
         # Every source but a server's own word may be as old as the registry.
-        words = _later_words(shared, known)
+        words = sorted(
+            read_ahead(shared, known).values(), key=lambda x: (x.position, x.resume_asked_at)
+        )
         ahead = [each for each in words if not each.is_earlier]
         for each in ahead:
             if number is None and (each.job, each.position[:2]) != (known.job, known.position[:2]):
@@ -326,12 +328,14 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
             final=_final(known, based) if ended else None,
             endings=endings,
             resumed_at=time.time(),
-            resume_asked_at=time.time() if known.final and not ended else resume_asked_at,
+            resume_asked_at=resume_asked_at,
         ).restored()
         if ended and has_ended_since:  # that ending was resumed, perhaps with more to do
             commit = _stopped(commit.resumed(commit.resumed_at), job)
         elif not ended and is_stopped:  # a step back undoes work, and a stop is no result of that
-            commit = _stopped(replace(commit, resume_asked_at=resume_asked_at), job)
+            commit = _stopped(commit, job)
+        elif known.final and not ended:
+            commit = commit.asked_to_resume(time.time())
         cluster.require_own_registry(claim=True)  # the first write
         cluster.refresh()
         _restore_dismissals(shared, folders, current, latest)
@@ -351,7 +355,9 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
                 _undo_dismissals(shared, stored)
             raise UserError("the job has just saved, so its registry works and needs no recovery.")
         settled_at = max(known.resumed_at, resume_asked_at)  # by the clock that dates a stop
-        if (is_resumed or known.final is None) and keys.stop_asked_at(registry) > settled_at:
+        # A `stop` goes to the job that the registry takes for the current one.
+        asked_at = max(keys.stop_asked_at(JobRegistry(shared, x.job)) for x in (known, current))
+        if (is_resumed or known.final is None) and asked_at > settled_at:
             keys.ask_to_stop(registry)  # it has yet to be obeyed, and must postdate this commit
         else:
             registry.delete(keys.STOP_KEY)
@@ -362,19 +368,6 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
     for name in sorted({name for name, _ in reached} - {known.job, *ended_at}, key=job_number):
         _log.warning("A server had gone on to job %d, which is given up.", job_number(name))
     return commit
-
-
-def _later_words(shared: Registry, known: Commit) -> list[Ahead]:
-    """The latest comes last. A `resume` moves no position until a generation follows it."""
-    resumed = (
-        each
-        for each in keys.read_words(shared).values()
-        if (each.job, each.position) == (known.job, known.position)
-        and each.resume_asked_at > known.resume_asked_at
-        and not each.is_earlier
-    )
-    words = *read_ahead(shared, known).values(), *resumed
-    return sorted(words, key=lambda each: (each.position, each.resume_asked_at))
 
 
 def _stopped(commit: Commit, job: Job) -> Commit:

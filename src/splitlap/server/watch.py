@@ -150,7 +150,7 @@ class Witness:
             raise RegistryUnavailable("it now belongs to another cluster")
         seen = self.newest  # before the read, so that a commit made meanwhile is no alarm
         commit, revision = read_commit(registry)
-        if commit.position < seen.position:
+        if commit.is_behind(seen):
             self._warn(seen)
             raise RegistryUnavailable(f"it is older than this server's copy of it. {RECOVER}")
         with _unless_lost():

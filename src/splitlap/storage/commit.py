@@ -246,6 +246,16 @@ class Commit(Struct, frozen=True, kw_only=True):
             self.recovered_at, self.turn, self.next_checkpoint, self.endings, self.generation
         )
 
+    def is_behind(self, seen: "Commit | Ahead") -> bool:
+        """A `resume` moves no position until a generation follows it."""
+        if (self.job, self.position) == (seen.job, seen.position):
+            return self.resume_asked_at < seen.resume_asked_at
+        return self.position < seen.position
+
+    def asked_to_resume(self, at: float) -> "Commit":
+        """The date goes up whatever the clock says, or the servers would wait for a recovery."""
+        return replace(self, resume_asked_at=max(at, self.resume_asked_at + 0.001))
+
     @property
     def recency(self) -> tuple[Position, float, bool, float]:
         return self.position, self.resumed_at, self.final is not None, self.resume_asked_at
@@ -294,7 +304,7 @@ def read_ahead(registry: Registry, commit: Commit) -> dict[str, Ahead]:
         entry = registry.get(ENDED_KEYS + ahead.job) if ahead.is_earlier else None
         return msgspec.json.decode(entry.value, type=Commit) if entry else commit
 
-    return {name: ahead for name, ahead in told.items() if ahead.position > ours(ahead).position}
+    return {name: ahead for name, ahead in told.items() if ours(ahead).is_behind(ahead)}
 
 
 def read_commit(registry: Registry) -> tuple[Commit, int]:
