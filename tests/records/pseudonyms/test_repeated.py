@@ -26,6 +26,7 @@ def versions(replace):
         "The account number is 4829[1736]. What are its last four digits?|[1736]",
         "He was born on 17 March [1962]. In what year was he born?|[1962]",
         "He was born on 17 March [1962]. In what year was that?|[1962]",
+        'He was born on 17 March [1962]. Give it as JSON.|{"birth_year": [1962]}',
         "He was born on [17 March] 1962. When is his birthday?|[17 March]",
         "He was born on [17 March 1962]. Sum that up.|His life began on [17 March 1962].",
     ],
@@ -44,6 +45,8 @@ def test_a_value_has_one_surrogate_wherever_it_stands(versions, marked):
     [
         ("We are at 120 Cedar Road. How long is there to file a claim?", "120"),
         ("We are at 120 Cedar Road. What is the number of days?", "120"),
+        ("We are at 120 Cedar Road. With no extension, how many days?", "120"),
+        ("We are at 120 Cedar Road. Give it as JSON.", '{"refund": 120}'),
         ("We are at 14 Cedar Road. Which claim can wait?", "One with 14 days left."),
         ("We are at 1040 Cedar Road. What do I file?", "Form 1040, and $1040 or 1040 dollars."),
         ("We are at 1983 Cedar Road. When was it built?", "1983"),

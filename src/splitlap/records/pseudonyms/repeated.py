@@ -28,12 +28,13 @@ MENTION = compiled(rf"""(?<![\w$£€/-])(?<!\d[.,:])
 UNLIKELY_BY_CHANCE = compiled(rf"(?!{YEAR}\Z)\d{{4,}}(?<!00)")
 ENDS_ANSWER = re.compile(r"[ \t]*(?:[.,;)\"}\n]|\Z)")
 LABELS = {
-    Kind.NUMBER: rf"(?:number|no(?=\W)|id|ref|reference)(?!\ of)|which\ (?:{NUMBERED}|flat|house)",
+    Kind.NUMBER: rf"""(?:number|no(?=[.?:"])|id|ref|reference)(?!\ of)
+        |which\ (?:{NUMBERED}|flat|house)""",
     Kind.BIRTH: BORN,
 }
 # In the last sentence of the message before, or as the key of a field.
 ASKS = {kind: compiled(rf"\b(?:{x})\b[^.?!\d]*\W*\Z") for kind, x in LABELS.items()}
-NAMES = {kind: compiled(rf"(?<![a-z])(?:{x})\w*\"?:\ ?\"?\Z") for kind, x in LABELS.items()}
+NAMES = {kind: compiled(rf"(?<![a-z])(?:{x})(?:_\w+)?\"?:\ ?\"?\Z") for kind, x in LABELS.items()}
 ASKS_YEAR = compiled(r"\b(?:what|which|the)\ year\b[^.?!\d]*\W*\Z")
 LAST_DIGITS = compiled(r"\blast\ (?:four|4)\b")
 
