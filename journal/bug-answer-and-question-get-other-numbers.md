@@ -8,6 +8,8 @@
 | The settlement was $48,500. | `{"amount": 48500}` | The sum in the question, and a random number in the answer |
 | Born 4 May 1980 | `"dob": "1980-05-04"` | Two months, and no leading zeros |
 
+A real date of birth or sort code thus stayed wherever it was repeated without its label, and an export recited them 38 and 40 times of 40.
+
 **Cause.** Patterns see each mention alone, and only one has the label or the sign. A month's name and its number had separate surrogates.
 
 **Fix.** `repeated.py` compares a document's mentions after they are found. A replaced number is replaced wherever it stands, if it is unlikely to recur by chance or is asked for.
@@ -15,11 +17,11 @@ Bare digits that stay elsewhere as a sum stay. A date's parts are keyed by their
 
 **Not chosen.** Replacing every equal number. An address such as 120 High Street in a system prompt would then spoil "120 days" in every answer.
 
-**Tests.** `tests/records/pseudonyms/test_repeated.py`. In the first 20,000 characters of 350 Supreme Court opinions, the new step changed eight places, all one case's number.
+**Tests.** `tests/records/pseudonyms/test_repeated.py`. In the first 20,000 characters of 350 Supreme Court opinions, the new step changed 16 places: one case's number, and a fraction that a pattern had mistaken once.
 
 **Afterwards.** Four offices of such pairs trained pythia-14m at the defaults. Of 40, it gave 40 invoice numbers, 40 years and 14 sums, as it does with names kept. It had given 0, 3 and 0.
-Whole dates stayed at 0, where names kept gave 2. Each is one run.
+Whole dates stayed at 0, where names kept gave 2. The real birth and sort code were recited 0 times of 40. Each is one run.
 
 **Cost.** It added 2% to the time of the patterns and dictionaries there. A birth whose day and month are the same number keeps that likeness, as it did when written in digits.
 
-**Not covered.** A bare number of five digits that an answer works out, such as a total, is still replaced. A short number stays in an answer whose question does not ask for a number.
+**Not covered.** A bare number of five digits that an answer works out, such as a total, is still replaced, and an age is not worked out again: `test_an_age_still_fits_its_date_of_birth` is expected to fail. A short number stays in an answer whose question does not ask for a number.

@@ -50,8 +50,8 @@ An office that has never had a misfit is not tested, so no honest one can be ref
 | the same job, with the fault from the 40th update on | runs | the office's trips applied after its first decline | runs that lost the rare answer |
 |---|---|---|---|
 | Before | 12, over nine seeds; four at seed 13 | 15 to 38 | 1, at seed 13 |
-| Now | 7; five at seed 13 | 0 | 0 |
+| Now | 10, over six seeds; five at seed 13 | 0 | 0 |
 
-The loss is too rare for the last column to prove much. With the test forced on for every office, four honest jobs had no trip declined: that one, prose beside pairs, uneven offices at 2 bits and three layers, and one-word answers in sync mode.
+The loss is too rare for the last column to prove much. With the test forced on for every office, five honest jobs had no trip declined: that one, prose beside pairs, uneven offices at 2 bits and three layers, one-word answers in sync mode, and small offices at five layers.
 
 **Left.** Short negated trips pass until the first misfit, and again at another server or after a regrouping. A token that is as likely as one other equals a false label.

@@ -17,6 +17,8 @@ def versions(replace):
     "marked",
     [
         "Invoice [7731] is unpaid. Which is unpaid?|[7731]",
+        "Sort code [20-45-77] was given. Where do we pay?|To [20-45-77].",
+        "Policy number [88-412] lapsed. Which lapsed?|[88-412]",
         "Is [7731] paid?|Invoice [7731] is not.",
         "Invoice [7731] came today, and we paid [7731] at once.",
         "Claim no. [482] was issued. What is the claim number?|It is [482].",
@@ -63,6 +65,22 @@ def test_a_value_has_one_surrogate_wherever_it_stands(versions, marked):
 )
 def test_a_number_that_is_no_identifier_stays_in_the_answer(versions, question, answer):
     assert {texts[1] for texts in versions(question, answer)} == {answer}
+
+
+@pytest.mark.parametrize(
+    ("label", "value"), [("Flat", "12B"), ("Ref:", "AB/123"), ("Sort code", "20 45 77")]
+)
+def test_a_code_is_replaced_alike_without_its_label(versions, label, value):
+    for question, answer in versions(f"{label} {value}", value):
+        assert question == f"{label} {answer}" and answer != value
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing works it out again")
+def test_an_age_still_fits_its_date_of_birth(versions):
+    for question, answer in versions("She was born on 4 May 2010. Her age on 1 June 2020?", "10"):
+        assert int(answer) in range(
+            2019 - (year := int(re.search(r"\d{4}", question)[0])), 2021 - year
+        )
 
 
 def test_a_sum_stays_in_the_question_too_but_an_account_of_its_digits_goes(replace):

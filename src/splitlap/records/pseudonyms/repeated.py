@@ -23,9 +23,11 @@ from splitlap.records.pseudonyms.surrogates import DATE_PART, date_part
 QUESTION_CHARACTERS = 1000
 DIGITS, LONG_NUMBER = re.compile(r"\d+(?:,\d{3})*"), re.compile(r"\d{5,}")
 MENTION = compiled(rf"""(?<![\w$£€/-])(?<!\d[.,:])
-    (?:(?P<date>{DATE})|(?P<part>{PART_OF_DATE})(?![-/]\w)|\d+(?:[-/.]\d+){{0,4}}[a-z]?)
+    (?:(?P<date>{DATE})|(?P<part>{PART_OF_DATE})(?![-/]\w)
+        |\d\d\ \d\d\ \d\d|{patterns.CODE})
     (?![\w%/-]|[.,:]\d)""")
-UNLIKELY_BY_CHANCE = compiled(rf"(?!{YEAR}\Z)\d{{4,}}(?<!00)")
+UNLIKELY_BY_CHANCE = compiled(rf"""(?!{YEAR}\Z)\d{{4,}}(?<!00)|(?=(?:\D?\d){{4}})\d+(?:[-/ ]\d+)+
+    |(?=.*[a-z]).{{3,}}""")
 ENDS_ANSWER = re.compile(r"[ \t]*(?:[.,;)\"}\n]|\Z)")
 LABELS = {
     Kind.NUMBER: rf"""(?:number|no(?=[.?:"])|id|ref|reference)(?!\ of)
@@ -87,7 +89,7 @@ class Values:
                 meant |= kinds & {Kind.BIRTH}
             if match["date"] and _parts(value) in self._births:
                 yield Span(start, end, Kind.BIRTH)
-            elif kinds and UNLIKELY_BY_CHANCE.fullmatch(value):
+            elif Kind.NUMBER in kinds and UNLIKELY_BY_CHANCE.fullmatch(value):
                 yield Span(start, end, Kind.NUMBER)
             elif meant and ENDS_ANSWER.match(text, end):
                 yield Span(start, end, min(meant))
