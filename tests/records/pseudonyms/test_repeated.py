@@ -17,6 +17,8 @@ def versions(replace):
     "marked",
     [
         "Invoice [7731] is unpaid. Which is unpaid?|[7731]",
+        "Sort code [20-45-77] was given. Where do we pay?|To [20-45-77].",
+        "Policy number [88-412] lapsed. Which lapsed?|[88-412]",
         "Is [7731] paid?|Invoice [7731] is not.",
         "Invoice [7731] came today, and we paid [7731] at once.",
         "Claim no. [482] was issued. What is the claim number?|It is [482].",
@@ -26,6 +28,7 @@ def versions(replace):
         "The account number is 4829[1736]. What are its last four digits?|[1736]",
         "He was born on 17 March [1962]. In what year was he born?|[1962]",
         "He was born on 17 March [1962]. In what year was that?|[1962]",
+        'He was born on 17 March [1962]. Give it as JSON.|{"birth_year": [1962]}',
         "He was born on [17 March] 1962. When is his birthday?|[17 March]",
         "He was born on [17 March 1962]. Sum that up.|His life began on [17 March 1962].",
     ],
@@ -44,6 +47,8 @@ def test_a_value_has_one_surrogate_wherever_it_stands(versions, marked):
     [
         ("We are at 120 Cedar Road. How long is there to file a claim?", "120"),
         ("We are at 120 Cedar Road. What is the number of days?", "120"),
+        ("We are at 120 Cedar Road. With no extension, how many days?", "120"),
+        ("We are at 120 Cedar Road. Give it as JSON.", '{"refund": 120}'),
         ("We are at 14 Cedar Road. Which claim can wait?", "One with 14 days left."),
         ("We are at 1040 Cedar Road. What do I file?", "Form 1040, and $1040 or 1040 dollars."),
         ("We are at 1983 Cedar Road. When was it built?", "1983"),
@@ -60,6 +65,22 @@ def test_a_value_has_one_surrogate_wherever_it_stands(versions, marked):
 )
 def test_a_number_that_is_no_identifier_stays_in_the_answer(versions, question, answer):
     assert {texts[1] for texts in versions(question, answer)} == {answer}
+
+
+@pytest.mark.parametrize(
+    ("label", "value"), [("Flat", "12B"), ("Ref:", "AB/123"), ("Sort code", "20 45 77")]
+)
+def test_a_code_is_replaced_alike_without_its_label(versions, label, value):
+    for question, answer in versions(f"{label} {value}", value):
+        assert question == f"{label} {answer}" and answer != value
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing works it out again")
+def test_an_age_still_fits_its_date_of_birth(versions):
+    for question, answer in versions("She was born on 4 May 2010. Her age on 1 June 2020?", "10"):
+        assert int(answer) in range(
+            2019 - (year := int(re.search(r"\d{4}", question)[0])), 2021 - year
+        )
 
 
 def test_a_sum_stays_in_the_question_too_but_an_account_of_its_digits_goes(replace):
