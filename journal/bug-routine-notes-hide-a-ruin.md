@@ -25,6 +25,6 @@ Each document is read once more from the scratch file.
 
 **The independent retest** found two gaps. With the last quarter's export kept beside the new one, no document had a line of its own, so all were redrawn, and 31 of the 34 that were scored were bare notes. And a taught document of short lines passed for new after any edit.
 Up to eight documents may now share the line that draws their lot, and a document counts as taught if it has half the lines that only one taught document had. The first case then ended as diverged, with a stock loss of 4.060 where it had 4.726 (one run).
-The last three tests of `test_earlier_jobs.py` show it.
+`test_versions_that_lie_side_by_side_are_held_out_together` and the two tests after it show that.
 
 **Open.** A document is still redrawn if its longest paragraph changes or a longer one is added, or if a chat's system prompt changes. See [the job with no score](bug-next-job-had-no-score.md).

@@ -4,6 +4,7 @@ import json
 from functools import partial
 from itertools import cycle
 
+import numpy as np
 import pytest
 from test_snapshot import TOKENIZER, held_out, model  # noqa: F401
 
@@ -176,3 +177,15 @@ def test_a_taught_document_of_short_lines_is_known_after_an_edit(take):
     lines = "- flat <{0}> is let", "- rent {0} is due", "- call {0} back"
     unseen, held, left = later(take, notes(*lines), notes(*lines, PAID))
     assert held != left == held & unseen
+
+
+def test_a_log_with_a_record_for_each_turn_holds_out_whole_chats(take):
+    def record(n, turns):
+        said = [(f"Turn {turn}?", f"<{n}>") for turn in range(turns)]
+        return talks("Help.", *said)[0]
+
+    log = [record(n, turns) for n in range(40) for turns in range(1, 11)]
+    snapshot, _ = take(log, how=Job(Model("unused"), train=Train(sequence_length=1024)))
+    labels = np.concatenate([snapshot.batch(0, at)[1] for at in range(snapshot.per_epoch)])
+    taught = TOKENIZER.decode(labels[labels >= 0].tolist())
+    assert scored(snapshot) == {n for n in range(40) if f"<{n}>" not in taught} != set()

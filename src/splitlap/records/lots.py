@@ -9,7 +9,9 @@ part is drawn whole.
 
 import hashlib
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
+from functools import cached_property
+from itertools import chain
 
 import msgspec
 
@@ -27,26 +29,17 @@ def digest_of(document: Document) -> bytes:
 
 
 class Lots:
+    """Each document is entered once, and all before any is drawn."""
+
     def __init__(self) -> None:
-        self._documents = 0
-        self._holders: Counter[bytes] = Counter()
         self._lines: dict[bytes, Sequence[Line]] = {}
+        self._pieces: dict[bytes, Sequence[bytes]] = {}
 
     def enter_prose(self, digest: bytes, lines: Sequence[Line]) -> None:
-        """Each document is entered once, and all before any is drawn."""
         self._lines[digest] = lines
-        self._enter(line.key for line in lines)
 
-    def enter_chat(self, pieces: Iterable[bytes]) -> None:
-        self._enter(pieces)
-
-    def _enter(self, parts: Iterable[bytes]) -> None:
-        self._documents += 1
-        self._holders.update(set(parts))
-
-    def _is_rare(self, part: bytes) -> bool:
-        """Its holders must fit in the held-out share together."""
-        return self._holders[part] <= max(1, min(MOST_VERSIONS, HELD_OUT_SHARE * self._documents))
+    def enter_chat(self, digest: bytes, pieces: Sequence[bytes]) -> None:
+        self._pieces[digest] = pieces
 
     def draw(self, digest: bytes, document: Document) -> bytes:
         if isinstance(document, Chat):
@@ -61,3 +54,16 @@ class Lots:
         both = zip(ranked, self._lines[digest], strict=True)
         own = [each for each, line in both if self._is_rare(line.key)]
         return digest_of(Text(max(own)[-1])) if own else digest
+
+    def _is_rare(self, part: bytes) -> bool:
+        """Its holders must fit in the held-out share together."""
+        room = HELD_OUT_SHARE * (len(self._lines) + len(self._pieces))
+        return self._holders[part] <= max(1, min(MOST_VERSIONS, room))
+
+    @cached_property
+    def _holders(self) -> Counter[bytes]:
+        """A log may have a record for each turn of one chat. Only its last counts."""
+        continued = {piece for pieces in self._pieces.values() for piece in pieces[:-1]}
+        chats = (each for each in self._pieces.values() if continued.isdisjoint(each[-1:]))
+        prose = ({line.key for line in lines} for lines in self._lines.values())
+        return Counter(part for parts in chain(chats, prose) for part in parts)

@@ -97,14 +97,12 @@ class Segment:
             else:
                 report.repeats += digest in digests
                 usable += [self._write(entry, document)] if digest not in digests else []
-            is_copy = digest in digests
             digests.add(digest)
             self.held.setdefault(file, set()).add(digest)
             if isinstance(document, Chat):
                 pieces = [answer.piece for _, answer in answers(document)]
                 self.held[file].update(pieces)
-                if not is_copy:
-                    lots.enter_chat(pieces)
+                lots.enter_chat(digest, pieces)
                 continue
             if digest not in parts:
                 parts[digest] = parts_of(document.text)
