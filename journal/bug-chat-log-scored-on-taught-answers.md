@@ -4,7 +4,7 @@
 
 **Cause.** Each record drew its own lot, so a held-out record's answers were in its trained siblings.
 
-**Fix.** A record that another continues does not count among the holders of its answers. So all records of a chat draw one lot, and are held out together. @@
+**Fix.** A record that another continues does not count among the holders of its answers. So all records of a chat draw one lot, and are held out together. The first case then ended as diverged, and handed over a checkpoint with a loss of 4.655 (one run).
 
 **Test.** `test_a_log_with_a_record_for_each_turn_holds_out_whole_chats`. **Cost:** none measured.
 
