@@ -155,10 +155,18 @@ def test_routine_additions_are_not_scored_beside_new_documents(take):
     assert set() != left != held and with_note <= left
 
 
-def test_routine_additions_are_not_scored_without_new_documents_either(take):
-    review = "File review: matter <{1}> was reviewed by the partner, who found nothing to be done."
-    left = later(take, notes(FIRST), notes(FIRST, review))[2]
-    assert {n - 200 for n in left if n >= 200} <= left
+@pytest.mark.parametrize(
+    ("first", "second"),
+    [
+        (notes(FIRST), notes(FIRST, ADDED)),
+        (notes(FIRST), notes(FIRST, REVIEW + " Nothing is to be done, as the client knows.")),
+        (talks("It is 2026.", ASKED), talks("It is 2027.", ASKED, ("And?", "<{1}>"))),
+    ],
+)
+def test_routine_additions_are_not_scored_without_new_documents_either(take, first, second):
+    unseen, held, left = later(take, first, second)
+    assert any(n >= 200 and n - 200 not in unseen for n in held)
+    assert left == held & {n + added for n in unseen for added in (0, 200)}
 
 
 def test_versions_that_lie_side_by_side_are_held_out_together(take):
