@@ -9,3 +9,5 @@
 **Test.** `test_a_leader_that_can_renew_its_lease_but_not_commit_makes_way`.
 
 **Cost.** If no server can write, as when etcd is full, training now stops after 12 s and its unsaved work is done again. The servers take turns to try.
+
+**Its retest** found that with etcd full, each new leader waited in its first commit before it had reported anything, so `status` lost the cause. It now reports that wait too (`test_a_leader_that_cannot_open_a_generation_says_why`).

@@ -9,3 +9,6 @@
 **Test.** `test_a_step_back_undoes_an_ending_but_not_a_stop`.
 
 **Cost.** Whoever stops a job in order to take it back must now resume it, as `recover` says.
+
+**Its retest** found two more ways to lose a stop. `recover` deleted one that waited while the job ended as failed, and knew nothing of one that only a running server had seen. A failed job now keeps its waiting stop, and a server's word has `is_stopped`, which is false by default.
+`test_a_job_that_failed_has_not_obeyed_its_stop` and `test_nor_a_stop_of_which_only_a_running_server_knows` show them.

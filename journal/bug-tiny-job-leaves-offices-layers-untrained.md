@@ -14,3 +14,5 @@ With three epochs those layers were trained, and the loss fell from 5.498 to 4.9
 so `run` exits 1 and exports nothing. A resume with more epochs goes on from the waiting text.
 
 **Tests.** `test_a_job_with_too_little_text_for_a_merge_says_so_until_it_has_had_enough`. `test_a_job_of_very_little_text_trains_the_shared_block` is expected to fail.
+
+**Its retest** found that a job failed with "nothing was learnt" if its servers had been frozen only at a resume. The ending now asks whether they ever stepped, and the same test shows it.

@@ -1432,6 +1432,26 @@ def test_a_step_back_undoes_an_ending_but_not_a_stop(cluster, monkeypatch, endin
     assert read_commit(cluster.registry)[0].final == (stopped if ending == "stopped" else None)
 
 
+@pytest.mark.parametrize("ending", ["stopped", "complete"])
+def test_nor_a_stop_of_which_only_a_running_server_knows(cluster, monkeypatch, ending):
+    monkeypatch.setattr("splitlap.server.watch.AHEAD_SECONDS", 600)
+    commit(cluster, first := write(S0, 1))
+    back_up(monkeypatch, S0)
+    commit(cluster, first, write(S0, 2), final=replace(ENDED, ending=ending), endings=1), look(S0)
+    set_back(cluster, {})
+    recovered(BACKUP, number=1)
+    final = read_commit(cluster.registry)[0].final
+    assert (final and final.ending) == ("stopped" if ending == "stopped" else None)
+
+
+def test_a_job_that_failed_has_not_obeyed_its_stop(cluster):
+    commit(cluster, *(kept := (write(S0, 1), write(S0, 2))))
+    control.request_stop(Path("cluster"))
+    commit(cluster, *kept, final=replace(ENDED, ending="failed")), look(S0)
+    recovered(S0, number=1)
+    assert look(S0).stop_requested
+
+
 @pytest.mark.parametrize("has_begun", [False, True])
 def test_a_server_does_not_follow_a_snapshot_that_lacks_only_a_resume(
     cluster, monkeypatch, has_begun

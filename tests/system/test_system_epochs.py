@@ -94,4 +94,7 @@ def test_a_job_with_too_little_text_for_a_merge_says_so_until_it_has_had_enough(
     assert summary.ending == ("failed" if frozen else "complete")
     assert "too little text" in summary.notice and summary.saved == summary.micro_batches
     assert (lab.out / "model").exists() != frozen
+    if not frozen:  # what the servers have learnt stays
+        again = lab.job(*settings, "train.server_learning_rate=0", "train.epochs=2")
+        assert "were trained" in lab.complete(again).notice
     assert "too little text" not in lab.complete(lab.job(*settings, "train.epochs=8")).notice

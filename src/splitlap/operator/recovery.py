@@ -320,6 +320,7 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
         ended = based.final and based.final.ending != "failed" and newest == known.newest
         is_last_word = has_ended_since or all(x.number < known.next_checkpoint for x in seen)
         is_stopped = based.final and based.final.ending == "stopped" and is_last_word
+        is_stopped = is_stopped or (has_ended_since and ahead[-1].is_stopped)
         commit = replace(
             based,
             next_checkpoint=max(number for number, _ in used),
@@ -357,7 +358,8 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
         settled_at = max(known.resumed_at, resume_asked_at)  # by the clock that dates a stop
         # A `stop` goes to the job that the registry takes for the current one.
         asked_at = max(keys.stop_asked_at(JobRegistry(shared, x.job)) for x in (known, current))
-        if (is_resumed or known.final is None) and asked_at > settled_at:
+        is_unobeyed = is_resumed or known.final is None or known.final.ending == "failed"
+        if is_unobeyed and asked_at > settled_at:
             keys.ask_to_stop(registry)  # it has yet to be obeyed, and must postdate this commit
         else:
             registry.delete(keys.STOP_KEY)

@@ -288,7 +288,7 @@ class Committer:
         is_older = self.leader.measures.record.older_split  # its merges counted no steps
         if is_older or not await self.member.shared_block_is_untrained():
             return
-        is_frozen = self.job.train.server_learning_rate == 0
+        is_frozen = self.job.train.server_learning_rate == 0 and not self.member.replica.has_stepped
         if is_frozen and final.ending in ("complete", "limit"):
             final.ending = "failed"
         others = "are frozen, so nothing was learnt" if is_frozen else "were trained"

@@ -109,9 +109,13 @@ class Replica:
         self._layers = no_layer_counts(job)
 
     @property
+    def has_stepped(self) -> bool:
+        return bool(self._optimizer.steps)
+
+    @property
     def has_only_waited(self) -> bool:
         """Whether it has been given text, but never enough for a step."""
-        return bool(self._waiting and self._waiting.tokens and not self._optimizer.steps)
+        return bool(self._waiting and self._waiting.tokens and not self.has_stepped)
 
     def accumulate(
         self,

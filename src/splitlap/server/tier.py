@@ -381,6 +381,7 @@ class Tier:
         gathered = (
             {} if start.record.number else await asyncio.to_thread(read_offices, watch.registry)
         )
+        self._spawn(self._report_unwritten(job))
         begin = await open_generation(job, start, members, watch, engine)
         for server in members[1:]:
             self._send(server, begin)
@@ -407,6 +408,13 @@ class Tier:
     def _replicate(self, checkpoint: int) -> None:
         self._rules.replicate(checkpoint, time.monotonic())
         self._poller.now()
+
+    async def _report_unwritten(self, job: Job) -> None:
+        """A generation's first commit comes before it has any other report."""
+        while not self._committer:
+            if notice := self.watch.unwritten:
+                self.notices.publish(waiting_status(job, self.watch.own_commit, notice))
+            await asyncio.sleep(1)
 
     async def _report(self) -> None:
         while self._committer:

@@ -217,6 +217,7 @@ def give_word(
         positions={each.commit.job: each.commit.position for each in jobs},
         held=frozenset(x.commit.job for x in jobs if x.job.clients.fetch == "approved"),
         resume_asked_at=seen.resume_asked_at,
+        is_stopped=seen.final is not None and seen.final.ending == "stopped",
     )
     for each in jobs:
         if each.commit.job == seen.job:

@@ -273,6 +273,7 @@ class Ahead(Struct, frozen=True):
     positions: dict[str, Position] = {}  # of every job that it knows
     held: frozenset[str] = frozenset()  # the jobs whose models need approval
     resume_asked_at: float = 0
+    is_stopped: bool = False
 
 
 def restore_mark(restores: Sequence[Restore], generation: int) -> int:
