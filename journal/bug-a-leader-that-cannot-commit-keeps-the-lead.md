@@ -10,4 +10,5 @@
 
 **Cost.** If no server can write, as when etcd is full, training now stops after 12 s and its unsaved work is done again. The servers take turns to try.
 
-**Its retest** found that with etcd full, each new leader waited in its first commit before it had reported anything, so `status` lost the cause. It now reports that wait too (`test_a_leader_that_cannot_open_a_generation_says_why`).
+**Its retest** found that with etcd full, `status --json` lost the cause once the leader had stood down, since no server can then take the lease. It now prints the cause to stderr, as plain `status` already showed it (`test_status_says_that_etcd_is_full_when_no_server_can_lead`).
+The first guess was that a new leader reports nothing while its first commit waits. That was true too and is mended (`test_a_leader_that_cannot_open_a_generation_says_why`), but did not cure the case.

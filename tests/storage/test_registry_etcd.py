@@ -13,6 +13,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from splitlap.cli.main import main
 from splitlap.errors import UserError
 from splitlap.job import MOST_KEPT, Job, Model
 from splitlap.lab.etcd import LocalEtcd
@@ -231,7 +232,7 @@ def test_one_member_may_die_but_two_stop_everything(tmp_path, impatient, eventua
         assert eventually(lambda: open_registry(etcd.settings).get("commit")).value == b"saved"
 
 
-def test_status_says_that_etcd_is_full_when_no_server_can_lead(tmp_path, monkeypatch):
+def test_status_says_that_etcd_is_full_when_no_server_can_lead(tmp_path, monkeypatch, capsys):
     etcd = LocalEtcd(tmp_path / "etcd", list(loopback_hosts(["a"]).values()))
     command = [*etcd.command(0), f"--quota-backend-bytes={2**20}"]
     monkeypatch.setattr(etcd, "command", lambda _: command)
@@ -245,6 +246,8 @@ def test_status_says_that_etcd_is_full_when_no_server_can_lead(tmp_path, monkeyp
                     break
         notice = with_fleet(cluster.folder, None, None).notice
         assert notice.startswith("Nothing is being saved") and "space exceeded" in notice
+        assert main(["status", str(cluster.folder), "--json"]) == 1
+        assert "space exceeded" in capsys.readouterr().err
 
 
 def test_a_new_run_ends_the_members_that_a_killed_run_left(tmp_path):

@@ -61,7 +61,8 @@ def run(arguments: argparse.Namespace) -> int:
         if not arguments.json:
             _print_jobs(arguments.dir)
         if status is None:
-            print(NO_STATUS, file=sys.stderr)
+            why = complete(None) if arguments.json else None  # otherwise it is printed below
+            print(printable(why.notice) if why else NO_STATUS, file=sys.stderr)
         elif curves:
             curves.add(status)
     if (status or not arguments.json) and (whole := complete(status)):
