@@ -17,5 +17,4 @@ server waited for ever. An independent test of this fix found that. Now a server
 asks the servers in its invite for etcd's members. It passes over an address that a signed revocation names, and etcd must
 still show a certificate of its authority. The test is `test_a_server_that_lost_its_disk_finds_etcd_after_its_members_have_changed`.
 
-**Still open,** if none of those servers is left either. The first server's invite lists none, and that case of the test is
-expected to fail. Left to try: it could listen before it has a registry, and be told by the others.
+If none of those servers is left either, [the others tell it](bug-server-cannot-find-etcd.md).
