@@ -27,3 +27,5 @@ A leader carries the field over, so resuming a running job still undoes nothing.
 **Rejected.** Using `resumed_at`, whose change ends a generation. Counting resumes in the position, since a server that was down could then hold up even a later job over a resume alone.
 
 **Tests.** `test_a_restore_keeps_a_resume_that_no_generation_has_followed` and the two after it, `test_a_stop_that_was_withdrawn_does_not_come_back_with_a_snapshot`, and `test_only_a_new_stop_outlives_a_recovery_that_resumes_the_job` with a server's clock an hour off.
+
+**The last retest** found that `recover` preferred an earlier recovery to a stopped server's folder that knew a later `resume`, so that server waited again. The order of records now agrees with the one that servers go by (`test_a_resume_that_only_a_stopped_server_knows_outranks_a_recovery_without_it`).

@@ -55,3 +55,5 @@ An office that has never had a misfit is not tested, so no honest one can be ref
 The loss is too rare for the last column to prove much. With the test forced on for every office, five honest jobs had no trip declined: that one, prose beside pairs, uneven offices at 2 bits and three layers, one-word answers in sync mode, and small offices at five layers.
 
 **Left.** Short negated trips pass until the first misfit, and again at another server or after a regrouping. A token that is as likely as one other equals a false label.
+
+Its retest counted 62 to 170 negated trips applied after a regrouping or a move, in three runs. The four exports that it scored kept the rare answer. Carrying the mark through the leader was not tried. `test_so_they_are_where_the_office_has_had_no_misfit` is expected to fail.

@@ -133,7 +133,7 @@ def test_an_office_and_a_server_agree_on_a_drafts_head_and_bits(tmp_path):
     assert relative_error(undone, exact) < 0.02  # the codec's noise
 
 
-def test_an_office_scores_a_ruined_block_as_the_worst_and_sends_no_tensor(tmp_path):
+def office_that_is_scoring(tmp_path):
     write_model(tmp_path, "llama")
     job, batch = job_for(tmp_path), [each.numpy() for each in random_batch(0, 1)]
     text = SimpleNamespace(held_out=1, held_out_batch=lambda _: batch)
@@ -143,6 +143,17 @@ def test_an_office_scores_a_ruined_block_as_the_worst_and_sends_no_tensor(tmp_pa
         Adopt(Block((0, 0), office.codec.encode_block(office.shared), True, True), ((0, 0),))
     )
     assert isinstance(office.carry_out(Evaluate((0, 0))), HeldOutActivation)
+    return office
+
+
+def test_a_held_out_loss_that_rounds_below_zero_is_sent_as_zero(tmp_path):
+    office = office_that_is_scoring(tmp_path)
+    office._scoring.loss, office._scoring.tokens = -1e-6, 3
+    assert office._score_next() == Score(0, 3)
+
+
+def test_an_office_scores_a_ruined_block_as_the_worst_and_sends_no_tensor(tmp_path):
+    office = office_that_is_scoring(tmp_path)
     office.shared.fill_(1e20)
     assert office.carry_out(Evaluate((0, 0))) == Score(WORST_LOSS, 1)
 

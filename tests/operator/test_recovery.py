@@ -1467,6 +1467,19 @@ def test_a_server_does_not_follow_a_snapshot_that_lacks_only_a_resume(
     assert look(S0).job == look(S1).job == HELD
 
 
+def test_a_resume_that_only_a_stopped_server_knows_outranks_a_recovery_without_it(
+    cluster, monkeypatch
+):
+    commit(cluster, write(S0, 1))
+    back_up(monkeypatch, S0)
+    longer = replace(JOB, train=replace(JOB.train, epochs=3))
+    control.resume(Path("cluster"), longer), look(S0)
+    lose(cluster)
+    recovered(BACKUP)
+    recovered(S0)
+    assert look(S0).job == longer
+
+
 def test_a_resume_from_a_machine_with_a_slow_clock_is_no_step_back(cluster):
     commit(cluster, write(S0, 1), resume_asked_at=time.time() + 3600), look(S0)
     control.resume(Path("cluster"), HELD)

@@ -52,6 +52,7 @@ def test_a_server_whose_disk_hangs_keeps_nobody_waiting(tmp_path, monkeypatch, a
         monkeypatch.setattr(module, "STALL_SECONDS", 0.01)
     monkeypatch.setattr(requests, "RETRY_SECONDS", 0)
     monkeypatch.setattr("splitlap.server.supplies.ASK_GAP_SECONDS", 0)
+    monkeypatch.setattr("splitlap.server.supplies.HUB_GAP_SECONDS", 600)
     monkeypatch.setattr("splitlap.server.supplies.random.sample", lambda them, _: them)
 
     async def sound(link):

@@ -223,4 +223,5 @@ class Learner:
             # The shared block is ruined. A server would expel us for this tensor, and hear nothing.
             scoring.loss, scoring.tokens = WORST_LOSS, max(1, scoring.tokens)
         self._scoring, loss = None, min(WORST_LOSS, scoring.loss)  # in this order, for a NaN
+        loss = max(0.0, loss)  # that of certain answers can round below 0, which servers refuse
         return m.Score(loss, scoring.tokens, order.number)

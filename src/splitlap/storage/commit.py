@@ -257,8 +257,9 @@ class Commit(Struct, frozen=True, kw_only=True):
         return replace(self, resume_asked_at=max(at, self.resume_asked_at + 0.001))
 
     @property
-    def recency(self) -> tuple[Position, float, bool, float]:
-        return self.position, self.resumed_at, self.final is not None, self.resume_asked_at
+    def recency(self) -> tuple[Position, float, float, bool]:
+        """It agrees with `is_behind`, or a recovery could choose what a server will not follow."""
+        return self.position, self.resume_asked_at, self.resumed_at, self.final is not None
 
 
 class Ahead(Struct, frozen=True):
