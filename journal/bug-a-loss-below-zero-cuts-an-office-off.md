@@ -4,6 +4,6 @@
 
 **Cause.** The sum of certain answers' losses can round below 0, and a score may not be negative.
 
-**Fix.** The office sends 0. @@
+**Fix.** The office sends 0.
 
 **Test.** `test_a_held_out_loss_that_rounds_below_zero_is_sent_as_zero`. **Cost:** none.

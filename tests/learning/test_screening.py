@@ -232,7 +232,9 @@ def test_after_a_misfit_the_shortest_negated_trips_are_refused_and_no_honest_one
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="their signs are not yet checked")
 def test_so_they_are_where_the_office_has_had_no_misfit():
     client, server, (lower, start), _ = pythia()
-    desk = Desk(WAYS[0], (client, server, (lower, start.lerp(sure_of_short_answers(), 0.2))))
+    desk = Desk(
+        next(iter(WAYS)), (client, server, (lower, start.lerp(sure_of_short_answers(), 0.2)))
+    )
     assert desk.refusal(answered(*[[0]] * 20), "negated", examine=False) == MISFIT
 
 
