@@ -38,3 +38,17 @@ def test_a_batch_that_is_mostly_padding_takes_a_shorter_step(width, optimizer):
         return float(replica.step(batch=128, progress=0).norm())
 
     assert step(0) == pytest.approx(step(120) * (1 if optimizer == "sgd" else 8), rel=0.01)
+
+
+@pytest.mark.parametrize("width", [None, 128])
+def test_padding_shortens_the_few_steps_of_a_small_job_less(width):
+    job = Job(Model("unused"), train=Train(optimizer="soap", sequence_length=128, batch=1))
+    count = 1 if width is None else 128
+
+    def step(padding):
+        start, alone = torch.zeros(LAYOUT.size), Collective.alone("cpu")
+        replica = Replica(LAYOUT, job, alone, start, None, shared_width=width)
+        replica.accumulate(GRADIENT * 8 * count, 8 * count, count, padding=padding * count)
+        return float(replica.step(batch=count, progress=0).norm())
+
+    assert step(0) == pytest.approx(step(15 / 16) * 4, rel=0.01)

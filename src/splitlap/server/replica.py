@@ -152,7 +152,7 @@ class Replica:
             if self._job.model.rehearsal:
                 gradient = gradient + self._reduce_rehearsed() * (tokens / count)
             step = shared_step(self._job, progress, tokens, count / batch, age, self._shared_width)
-        own_share = 1 if self._job.train.optimizer == "sgd" else share_for_padding(padding / count)
+        own_share = share_for_padding(self._job, padding / count)
         if self._job.train.optimizer == "soap":
             self._fullest = max(self._fullest, math.ceil(tokens * batch / count))
             own_share = min(own_share, share_of_rate(tokens * batch / count, self._fullest))
