@@ -1,6 +1,6 @@
 # A small job of chats learnt less than plain training
 
-**Found by** the independent test of the model.
+**Found by** the independent test of the model. **Mostly fixed.**
 
 **The case.** Two offices with 280 short chats trained distilgpt2 for one epoch. Of 40 questions each on a table of fees, a routing task and an earlier turn, it got 0, 36 and 5 right, and 0, 32 and 11 at another seed.
 Plain peft, not tuned, got 8, 40 and 40. On the fees, SmolLM2-135M-Instruct got 22 and plain peft 40.
@@ -19,7 +19,7 @@ Chats that "go on" continue a passage of an opinion, so their answers are noisy.
 |---|---|---|---|---|
 | The case: fees, routing, turns | distilgpt2 | 0/40/40, 0/39/21 | 5/40/40, 12/40/40 | 27/40/40 |
 | The case: fees. The other two were 40 in all | pythia-14m | 27, 27, 27 | 33, 39, 33 | |
-| The case: fees, routing, turns | SmolLM2-135M-Instruct | 22/40/40, by the finder | SMOL | |
+| The case: fees, routing, turns | SmolLM2-135M-Instruct | 22/40/40, by the finder | 35/40/40 | |
 | Two offices of 40 chats that go on for 40 words: gain | distilgpt2 | 0.294 | 0.370 | |
 | The same | pythia-14m | 0.301 | 0.319 | |
 | Two of 140 that go on for two words: gain | pythia-14m | 4.250, 4.282 | 4.270, 4.315 | 4.185 |
@@ -31,4 +31,5 @@ No cut at a batch of one teaches fixed answers better still, but did worse on no
 
 **Cost.** The last two rows each lost about 0.005 nats, which one run cannot tell from chance. A job of chats at a batch of one that resumes after an upgrade takes the longer steps from then on.
 
-**Left.** Answers that never vary want a higher rate than noisy ones, and the recipe cannot tell them apart.
+**Left.** Answers that never vary want a higher rate than noisy ones, and the recipe cannot tell them apart. So SmolLM2 still gets fewer fees than plain training.
+`test_a_small_job_of_fixed_answers_steps_at_the_whole_rate` is expected to fail.
