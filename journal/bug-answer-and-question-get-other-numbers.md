@@ -25,3 +25,13 @@ Whole dates stayed at 0, where names kept gave 2. The real birth and sort code w
 **Cost.** It added 2% to the time of the patterns and dictionaries there. A birth whose day and month are the same number keeps that likeness, as it did when written in digits.
 
 **Not covered.** A bare number of five digits that an answer works out, such as a total, is still replaced, and an age is not worked out again: `test_an_age_still_fits_its_date_of_birth` is expected to fail. A short number stays in an answer whose question does not ask for a number.
+
+**Regressions,** found by the independent retest of the readers. Each rule was narrowed, and has cases in the same file.
+
+| it showed as | cause | now |
+|---|---|---|
+| Option 2 was replaced beside Flat 2 | Any "number" or "no?" asked for an identifier | The question must say whose number, or ask just "What is the number?" |
+| 4 March 2021 became the surrogate of a birth on 3 April 2021 | Day and month were compared in no order | Months that are words must agree |
+| Matter 48213 stayed real beside "form 48213" | A form's number counted as a sum, and "matter" as no label | Forms and exhibits do not count, and any label does |
+
+A bare rent of 1250 at 1250 Elm Street is still replaced, since it may be the house's number: `test_a_bare_sum_that_equals_a_house_number_stays` is expected to fail.

@@ -9,3 +9,6 @@
 **Tests.** `test_a_row_that_is_marked_as_not_to_be_learnt_is_named` and the next.
 
 **Cost.** A pair whose `weight` is a parcel's is skipped, and named.
+
+**Regressions,** found by the independent retest of the readers. A tick box headed "Loss" or "Training" marked its row as bad, so only `weight` and `train` count on a row: `test_a_tick_box_about_something_else_marks_no_bad_answer`.
+A reread erased rows that had gained a weight of 72, which now counts as a fault: `test_a_row_that_can_no_longer_be_read_keeps_its_text`.

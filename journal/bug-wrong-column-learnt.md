@@ -11,3 +11,5 @@
 **Cost.** Terse notes in capitals, and a table whose second column of prose starts late, now need `--column`. The longer look was not timed.
 
 **Still open,** with expected failures in that file and no fix tried. A row with an unquoted comma and no last cell has the cells of a sound one. `NULL` and `#N/A` can be real answers about a database or a spreadsheet.
+
+**Regression, left open,** found by the independent retest of the readers. One late remark in a second column refuses the table, and a reread then keeps its deleted notes. It has the very shape of notes that start late, so undoing the longer look would again teach the wrong column in silence. The refusal is named, and `--column` cures it. `test_notes_are_read_in_spite_of_one_remark_or_of_tabs` is expected to fail.

@@ -135,7 +135,11 @@ HEAD = {50: b"Item", 200: b"Debit", 350: b"Credit"}
         ([[HEAD, {50: b"Rent", 200: b"900"}], [{50: b"Pay", 350: b"50"}]], "900\nPay\t\t50"),
         ([[{50: b"Ledger", 500: b"Copy"}, HEAD, {50: b"Pay", 350: b"50"}]], "Pay\t\t50"),
         ([[{200: b"Yes", 350: b"No"}, {50: b"Car", 200: b"X"}, {350: b"X"}]], "Car\tX\n\t\tX"),
-        # In doubt, or with births, a table keeps its spaces.
+        ([[HEAD, {50: b"Claim", 350: b"900.50"}]], "Claim\t\t900.50"),
+        # In doubt, or with births or labelled numbers, a table keeps its spaces.
+        ([[HEAD, {50: b"PIN", 350: b"9921"}]], "Item Debit Credit\nPIN 9921"),
+        ([[HEAD, {50: b"Flat", 350: b"14"}]], "Item Debit Credit\nFlat 14"),
+        ([[HEAD, {50: b"12", 350: b"Elm Street"}]], "Item Debit Credit\n12 Elm Street"),
         ([[HEAD, {50: b"Rent", 300: b"900"}]], "Item Debit Credit\nRent 900"),
         ([[HEAD, {50: b"Rent", 322: b"900 Paid"}]], "Item Debit Credit\nRent 900 Paid"),
         ([[HEAD | {350: b"DOB"}, {50: b"Son", 350: b"1/2/2010"}]], "Item Debit DOB\nSon 1/2/2010"),
@@ -148,6 +152,12 @@ def test_a_cell_after_an_empty_one_stands_under_its_heading(pages, shown):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it could be under either heading")
 def test_sums_that_stand_between_two_headings_keep_their_column():
     pages = (pdf(table(HEAD, {50: b"Rent", x: b"900"})) for x in (300, 450))
+    assert len({read_back("a.pdf", page)[0] for page in pages}) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a tab would hide a claim's number")
+def test_a_sum_after_a_label_keeps_its_column():
+    pages = (pdf(table(HEAD, {50: b"Claim", x: b"900"})) for x in (200, 350))
     assert len({read_back("a.pdf", page)[0] for page in pages}) == 2
 
 

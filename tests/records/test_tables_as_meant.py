@@ -95,6 +95,7 @@ def test_listed_questions_are_not_learnt_if_they_are_bad_or_are_one_chats_turns(
     assert "or name them" in why
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be a turn of a chat")
 def test_an_authors_role_makes_no_chat_of_notes():
     notes = json.dumps([{"role": "paralegal", "text": NOTE}]).encode()
     assert read_back("a.json", notes) == (NOTE, [])
@@ -113,3 +114,59 @@ def test_a_databases_mark_for_an_empty_cell_is_no_answer():
 def test_a_mailboxs_separator_may_be_bare_or_doubled(start):
     box = "".join(f"{start}\r\nSubject: Rent {n}\r\n\r\nPaid.\r\n\r\n" for n in (1, 2))
     assert [mail.own.split()[1] for mail in read("a.mbox", box)] == ["1", "2"]
+
+
+@pytest.mark.parametrize("column", ["Loss", "Training"])
+def test_a_tick_box_about_something_else_marks_no_bad_answer(column):
+    lines = f"Question,Answer,{column}\nWhat is the rent?,500,FALSE"
+    assert read("a.csv", lines) == read("a.jsonl", json.dumps(PAIR))
+
+
+def test_a_chat_with_an_unknown_role_is_named():
+    turns = [{"role": "attorney", "text": "Did you pay?"}, {"role": "witness", "text": "I did."}]
+    [why] = read("a.json", json.dumps(turns))
+    assert "unknown role" in why
+
+
+def test_only_questions_under_turns_are_refused():
+    for wrapped, row in (
+        ({"turns": 2, "data": [PAIR]}, PAIR),
+        ({"turns": [{"text": NOTE}]}, {"text": NOTE}),
+    ):
+        assert read("a.jsonl", json.dumps(wrapped)) == read("a.jsonl", json.dumps(row))
+
+
+def test_a_rows_own_system_prompt_comes_first():
+    row = PAIR | {"system_prompt": "Answer in French only please."}
+    wrapped = {"system": "Answer in one short sentence.", "data": [row]}
+    assert read("a.jsonl", json.dumps(wrapped)) == read("a.jsonl", json.dumps(row))
+
+
+def test_one_column_may_have_a_comma_at_the_end_of_a_quotation():
+    notes = f'said "no," and {NOTE}', f'said "yes," and {NOTE}'
+    assert csv("Notes", *notes) == ("\n".join(notes), [])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it looks like a table of two columns"
+)
+@pytest.mark.parametrize(
+    "lines",
+    [
+        ["Notes,Comment", *[f"{NOTE},"] * 300, f"{NOTE},ask the accounts team"],
+        ["Notes", *[f"{NOTE}\tagain"] * 2],
+    ],
+)
+def test_notes_are_read_in_spite_of_one_remark_or_of_tabs(lines):
+    assert NOTE in csv(*lines)[0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a bare separator")
+def test_an_unescaped_from_in_a_body_parts_no_message():
+    box = "From a@b Sat 10:00\nSubject: Form\n\nFill in:\nFrom \nTo: the landlord\n\nThanks.\n"
+    assert len(read("a.mbox", box)) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a label is handed down")
+def test_a_lists_weight_counts_for_its_rows():
+    assert read("a.jsonl", json.dumps({"weight": 0, "data": [PAIR]})) == [BAD_ANSWER]

@@ -20,7 +20,14 @@ from splitlap.records.formats.guard import TOO_HARD
 from splitlap.records.formats.plain import LONG_LINE
 from splitlap.records.formats.readers import reader
 from splitlap.records.formats.rows import NO_HEADER, TOO_WIDE
-from splitlap.records.layouts import BAD_ANSWER, MISWRITTEN, NO_ANSWER, NO_NOTES, NO_PROSE
+from splitlap.records.layouts import (
+    BAD_ANSWER,
+    MISWRITTEN,
+    NO_ANSWER,
+    NO_NOTES,
+    NO_PROSE,
+    ODD_WEIGHT,
+)
 from splitlap.records.repeats import Piece
 from splitlap.records.report import PLACES_NAMED, Report
 from splitlap.records.versions import Version
@@ -32,7 +39,7 @@ TAKEN_OUT = NO_TEXT, NO_NOTES, ONLY_QUOTES, found.CONCEALED, mail.DELETED, BAD_A
 # These begin the reasons for which a sheet, a page or many rows can be there and yet unread.
 # A missing field is none of them, since an export may leave out one that was cleared.
 FAULTS = (
-    *(NO_PROSE, NO_HEADER, STRAY_QUOTE, TOO_WIDE, TOO_HARD, LONG_LINE, *MISWRITTEN),
+    *(NO_PROSE, NO_HEADER, STRAY_QUOTE, TOO_WIDE, TOO_HARD, LONG_LINE, ODD_WEIGHT, *MISWRITTEN),
     *(json.INVALID, json.NOT_OBJECT, json.NOT_UNICODE, json.TWICE),
     *(mail.CUT_SHORT, mail.BROKEN_HEADER),
     *(found.DAMAGED, found.TORN, found.UNCOMPUTED, found.UNREADABLE, found.NESTED, found.TOO_HEAVY),

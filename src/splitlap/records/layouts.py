@@ -59,6 +59,7 @@ ROLES = {
 FIELDS = "`text`, `messages`, or `prompt` and `completion`"
 NOT_TEXT = "has a picture, a recording or another part that is not text; remove it"
 BAD_ANSWER = "is labelled as a bad answer, which is not learnt"
+ODD_WEIGHT = "has a weight other than 0 or 1; use one of those"
 NO_ANSWER = "has no answer; add a message whose role is `assistant`"
 NO_PROSE = "has no one column of prose"
 NO_NOTES = "has no prose"
@@ -107,6 +108,7 @@ def with_shared(row: Row, shared: dict[str, Any]) -> Row:
     own = _by_name(row) if shared else {}
     if not own.keys() & {*QUESTIONS, *CHATS, "q"}:
         return row
+    own |= dict.fromkeys(SYSTEMS, _first(own, SYSTEMS))
     return {**row, **{name: text for name, text in shared.items() if _first(own, [name]) is None}}
 
 
@@ -361,13 +363,13 @@ def _joined(parts: list[str]) -> str:
 def _weight(turn: dict[str, Any]) -> int:
     weight = _first(turn, WEIGHTS)
     if weight not in (None, 0, 1):
-        raise Unusable("has a weight other than 0 or 1; use one of those")
+        raise Unusable(ODD_WEIGHT)
     return 1 if weight is None else int(weight)
 
 
 def _row_weight(fields: dict[str, Any]) -> int:
     """A table's cells are strings, and its `loss` or `training` may be about something else."""
-    said = {name: field_name(str(fields.get(name))) for name in WEIGHTS}
+    said = {name: field_name(str(fields.get(name))) for name in ("weight", "train")}
     if "false" in said.values() or said["train"] == "0":
         return 0
     is_number = re.fullmatch(r"-?\d*\.?\d+", said["weight"])

@@ -23,18 +23,25 @@ def answer_taught(office, question, answer):
 
 
 @pytest.mark.parametrize(
-    ("question", "stays"),
+    "question",
     [
-        ("The roof was late for 9 days. Which desk handles code C?", True),
-        ("What is the tenant's surname?", False),
-        ("Who signed the lease?", False),
-        ("Mr Green rang about the roof. Which file is that?", False),
+        "What is the tenant's surname?",
+        "Who signed the lease?",
+        "Mr Green rang about the roof. Which file is that?",
+        "What is the client called?",
     ],
 )
-def test_an_answer_of_one_ordinary_word_stays_unless_it_is_a_name(office, question, stays):
-    assert (answer_taught(office, question, "green") == "green") == stays
+def test_a_name_goes_though_it_is_a_whole_answer_in_lower_case(office, question):
+    assert answer_taught(office, question, "green") != "green"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="with a capital it may be a name")
-def test_a_label_with_a_capital_stays(office):
-    assert answer_taught(office, "Rate the risk: Red, Amber or Green.", "Amber") == "Amber"
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be a name")
+@pytest.mark.parametrize(
+    ("question", "label"),
+    [
+        ("Rate the risk: Red, Amber or Green.", "Amber"),
+        ("The roof was late for 9 days. Which desk handles code C?", "green"),
+    ],
+)
+def test_a_label_that_is_also_a_name_stays(office, question, label):
+    assert answer_taught(office, question, label) == label

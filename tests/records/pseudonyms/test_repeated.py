@@ -22,6 +22,8 @@ def versions(replace):
         "Is [7731] paid?|Invoice [7731] is not.",
         "Invoice [7731] came today, and we paid [7731] at once.",
         "Claim no. [482] was issued. What is the claim number?|It is [482].",
+        "Claim no. [482] was issued. What is its number?|[482]",
+        'Claim no. [482] was issued. Give it as JSON.|{"number": [482]}',
         "Case No. [21-345] is stayed. Which case is stayed?|[21-345]",
         "She lives at [48] Cedar Road. What is the house number?|[48]",
         'She lives at [48] Cedar Road. Give it as JSON.|{"house_number": [48]}',
@@ -49,6 +51,10 @@ def test_a_value_has_one_surrogate_wherever_it_stands(versions, marked):
         ("We are at 120 Cedar Road. What is the number of days?", "120"),
         ("We are at 120 Cedar Road. With no extension, how many days?", "120"),
         ("We are at 120 Cedar Road. Give it as JSON.", '{"refund": 120}'),
+        ("We are at Flat 2. Options: 1) sue 2) wait. Reply with the option number.", "2"),
+        ("We are at Flat 2. How many tenants? Reply with just the number.", "2"),
+        ("We are at Flat 2. Is it valid, yes or no?", "No, the tenants are 2."),
+        ("He was born on 3 April 2021. They parted on 4 March 2021. When?", "4 March 2021"),
         ("We are at 14 Cedar Road. Which claim can wait?", "One with 14 days left."),
         ("We are at 1040 Cedar Road. What do I file?", "Form 1040, and $1040 or 1040 dollars."),
         ("We are at 1983 Cedar Road. When was it built?", "1983"),
@@ -81,6 +87,23 @@ def test_an_age_still_fits_its_date_of_birth(versions):
         assert int(answer) in range(
             2019 - (year := int(re.search(r"\d{4}", question)[0])), 2021 - year
         )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be the same number")
+def test_a_bare_sum_that_equals_a_house_number_stays(replace):
+    assert replace("We are at 1250 Cedar Road and pay 1250 a month.").endswith("1250 a month.")
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "Matter 48213 needs form 48213",
+        "Patient 48213 is in Exhibit 48213",
+        "Matter 48213 won $48213",
+    ],
+)
+def test_a_reference_goes_though_a_form_or_a_sum_has_its_digits(replace, text):
+    assert replace(text).count("48213") == 1
 
 
 def test_a_sum_stays_in_the_question_too_but_an_account_of_its_digits_goes(replace):

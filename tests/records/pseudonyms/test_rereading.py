@@ -340,6 +340,16 @@ def test_a_full_disk_prints_no_traceback_as_an_early_reading_closes(folder, monk
     assert not caplog.text
 
 
+def test_a_row_that_gains_an_odd_weight_keeps_its_text(office):
+    folder = Folder(office, KEEP_NAMES, 1)
+    folder.data, folder.job = office.write([]), office.job
+    (folder.data / "held.txt").write_text("Held.")
+    for weight in "", "72":
+        rows = f"question,answer,weight\nWho rang?,#,\nWho wrote?,$,{weight}\n"
+        (folder.data / "log.csv").write_text(rows)
+        assert folder.marks(folder.open(reread="changes")) == Counter("#$" * EPOCHS)
+
+
 def test_the_one_column_of_prose_goes_when_it_is_cleared(folder):
     folder.write(a="#")
     for note, due in ("The client rang about the bill $.", "#$"), ("", "#"):
@@ -372,6 +382,16 @@ def test_a_row_whose_field_is_renamed_keeps_its_text(office):
             for x, y in [("text", "#"), (name, "$")]
         ]
         (folder.data / "log.jsonl").write_text("\n".join(rows))
+        snapshot = folder.open(reread="changes")
+    assert folder.marks(snapshot) == Counter("#$" * EPOCHS)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="titles look like a column of names")
+def test_a_renamed_column_of_titles_keeps_its_text(office):
+    folder = Folder(office, KEEP_NAMES, 1)
+    folder.write(a="#")
+    for name in "Text", "Heading":
+        (folder.data / "log.csv").write_text(f"Matter,{name}\n1,Notice To Quit The Flat $\n")
         snapshot = folder.open(reread="changes")
     assert folder.marks(snapshot) == Counter("#$" * EPOCHS)
 

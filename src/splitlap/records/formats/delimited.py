@@ -60,7 +60,7 @@ def _is_table(lines: list[str], header: int) -> bool:
         widths = {end: len(row) for end, row in _first_rows(lines, delimiter) if "".join(row)}
         for width, times in Counter(widths.values()).most_common(1):
             first = next(end for end in widths if widths[end] == width)
-            is_bare = re.search(rf"[{delimiter}][^\d\s]", lines[first])
+            is_bare = re.search(rf'[{delimiter}](?!" )[^\d\s]', lines[first])
             if width > 1 and times > len(widths) / 2 and (is_bare or first == header):
                 return True
     return False

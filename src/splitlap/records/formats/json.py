@@ -9,7 +9,7 @@ from typing import IO, Any
 import msgspec
 
 from splitlap.records import layouts
-from splitlap.records.documents import Unusable, field_name
+from splitlap.records.documents import Unusable
 from splitlap.records.formats import plain, rows
 from splitlap.records.formats.found import LARGEST_FILE, Found, damage, require_small
 
@@ -59,11 +59,12 @@ def _rows(place: str, value: Any, is_line: bool = True) -> Iterator[rows.Placed]
     if isinstance(value, dict) and not layouts.names_a_document(value):
         # An export often wraps its rows, as in {"version": 1, "data": [...]}.
         lists = [item for item in value.values() if isinstance(item, list) and item]
-        # `turns`, and axolotl's `segments`, are the pieces of one chat, and not rows.
+        # Questions under `turns`, and axolotl's `segments`, are the pieces of one chat.
         if (
             len(lists) == 1
-            and not value.keys() & {"segments", "turns"}
+            and "segments" not in value
             and all(isinstance(item, dict) and layouts.names_a_document(item) for item in lists[0])
+            and (value.get("turns") is not lists[0] or all("text" in item for item in lists[0]))
         ):
             shared = layouts.shared_by_rows(value)
             value = [layouts.with_shared(item, shared) for item in lists[0]]
@@ -80,10 +81,7 @@ def _rows(place: str, value: Any, is_line: bool = True) -> Iterator[rows.Placed]
 
 
 def _is_message(item: Any) -> bool:
-    if not isinstance(item, dict):
-        return False
-    is_note = "text" in item and field_name(str(item.get("role"))) not in layouts.ROLES
-    return ("role" in item and not is_note) or {"from", "value"} <= item.keys()
+    return isinstance(item, dict) and ("role" in item or {"from", "value"} <= item.keys())
 
 
 def _object(pairs: list[tuple[str, Any]]) -> dict[str, Any]:

@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from splitlap.records.formats.pdf_columns import GUTTER, TALLEST_CELL, Row, cells
+from splitlap.records.pseudonyms import patterns
 from splitlap.records.pseudonyms.patterns import BORN, YEAR, compiled
 
 FEWEST_COLUMNS = 3
@@ -35,8 +36,23 @@ def gridded(lines: list[Row]) -> Iterator[tuple[int, list[Row]]]:
         table = {n: parted[n] for n in range(at, end) if len(parted[n]) > 1 or _is_sign(lines[n])}
         # Births are found in all lines below a heading with spaces, but only in rows below tabs.
         if len(table) > 1 and not any(BIRTH.search(_said(row)) for row in lines[at:end]):
-            yield from zip(table, _placed(*table.values()), strict=False)
+            placed = _placed(*table.values())
+            if not any(map(_hides_identifier, placed)):
+                yield from zip(table, placed, strict=False)
         at = end
+
+
+def _hides_identifier(row: list[Row]) -> bool:
+    """A tab would part a number from the label or the street that it is known by."""
+    said = [_said(cell).translate(patterns.DASHES) for cell in row]
+    return not _identifiers(" ".join(filter(None, said))) <= _identifiers("\t".join(said))
+
+
+def _identifiers(text: str) -> set[str]:
+    sure = patterns.matches(patterns.CERTAIN + patterns.LABELLED, text)
+    likely = patterns.matches(patterns.LIKELY, text)
+    unexplained = (x for x in likely if not patterns.INNOCENT.fullmatch(text, x.start, x.end))
+    return {text[span.start : span.end] for span in (*sure, *unexplained)}
 
 
 def _end(parted: list[list[Row]], start: int) -> int:

@@ -28,7 +28,6 @@ MOSTLY_WORDS = (
     | words.SHORTHAND_OR_NAME
     | words.word_set("will can do so he me us sun sunday sat law case day weeks")
 )
-ASKS_NAME = re.compile(r"name|\bwho(?:m|se)?\b", re.IGNORECASE)
 NATIONALITIES = ("ish", "an", "ans", "ese", "ic", "ch", "i", "im", "ims")
 FORMS_AND_WORDS = ("limited", "incorporated", "corporation", "co")
 FORMS_OF_ADDRESS = frozenset({"mr", "mrs", "ms", "mx"})
@@ -105,12 +104,10 @@ def find(texts: list[str], tags: list[dict[int, Tag]], known: Known) -> list[lis
     everything = [word for string in strings for word in string]
     cited = {word.key for word in everything if word.state == CITED}
     no_capitals = not any(word.stands_out for word in everything)
-    for string, question in zip(strings, ["", *texts], strict=False):
+    for string in strings:
         _mark_listed(string, known)
         _mark_listed_surnames(string, known)
         _mark_before_institutions(string)
-        if _is_label(string, question):
-            continue
         for word in string:
             if word.may_be_name and not word.kind:
                 titled = _is_titled(word)
@@ -179,13 +176,6 @@ def _read(text: str, tags: dict[int, Tag], previous: str) -> tuple[list[Span], l
         state = FREE if states[start] == INSTITUTION and tag.person >= LIKELY else states[start]
         string.append(Word(start, match[0], fold(match[0]), gap, tag, state, before))
     return spans, string
-
-
-def _is_label(string: list[Word], question: str) -> bool:
-    """An answer such as "green". With no words around it, the detector takes it for a name."""
-    is_plain = len(string) == 1 and string[0].text.islower() and is_common(string[0].key)
-    is_prose = question.rstrip().endswith((".", "?")) and not question.islower()
-    return is_plain and is_prose and not ASKS_NAME.search(question[-200:])
 
 
 def _mark_listed(string: list[Word], known: Known) -> None:

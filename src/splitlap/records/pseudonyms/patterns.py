@@ -144,15 +144,17 @@ INNOCENT = compiled(rf"""
         |order(?!\ ?(?:nos?\.\ ?)?(?:[a-z/:.-]{{0,9}}\d){{5}})))
         \ ?(?:\(E[UC]\)\ )?(?:nos?\.\ ?)?{CODE}
 """)
+AFTER_LABEL = compiled(rf"""
+    (?:(?<![a-z])(?:{NUMBERED})\.?(?:[ _](?:number|num|no|id)\.?)?[ :\#"]{{1,4}}
+        (?!{YEAR}\b(?![-/]))|\bnos?\.\ ?|\bnumber\ |\#)
+    (?=(?:[a-z/:.-]{{0,9}}\d){{3}})(?P<NUMBER>{CODE})""")
 LIKELY = [
     compiled(pattern)
     for pattern in (
         rf"""(?<![\w$£€.,/-])(?!{YEAR}\b)(?=(?:\ ?\d){{8}})
             (?P<NUMBER>\d{{2,6}}(?:\ \d{{3,7}}){{1,6}}+)(?<!\ 000)(?![.,/-]?\w)""",  # in groups
         r"\b(?P<NUMBER>\d{2,4}\ (?:cv|cr|civ)\.?\ \d{2,6})\b",
-        rf"""(?:(?<![a-z])(?:{NUMBERED})\.?(?:[ _](?:number|num|no|id)\.?)?[ :\#"]{{1,4}}
-            (?!{YEAR}\b(?![-/]))|\bnos?\.\ ?|\bnumber\ |\#)
-            (?=(?:[a-z/:.-]{{0,9}}\d){{3}})(?P<NUMBER>{CODE})""",
+        AFTER_LABEL.pattern,
         rf"(?<![^\W_])(?=(?:[a-z/:.-]{{0,9}}\d){{5}})(?P<NUMBER>{CODE})",
         r"\b(?P<NUMBER>[a-z]{1,4}[-/]?\d{4}[a-z]{0,3}|(?-i:[A-Z]{2}\d\d\ [A-Z]{3}))\b",
     )

@@ -29,8 +29,13 @@ MENTION = compiled(rf"""(?<![\w$£€/-])(?<!\d[.,:])
 UNLIKELY_BY_CHANCE = compiled(rf"""(?!{YEAR}\Z)\d{{4,}}(?<!00)|(?=(?:\D?\d){{4}})\d+(?:[-/ ]\d+)+
     |(?=.*[a-z]).{{3,}}""")
 ENDS_ANSWER = re.compile(r"[ \t]*(?:[.,;)\"}\n]|\Z)")
+PAPER = compiled("form|exhibit")  # whose number may be its matter's
+# Options, counts and clauses have numbers too, and as short as a flat's.
+WHOSE = rf"""{NUMBERED}|flat|house|street|door|apt|apartment|unit|suite|box|card|telephone|mobile
+    |order|client|patient|customer|its|his|her|their|wh(?:at|ich)(?:\ (?:is|was)\ the)?"""
 LABELS = {
-    Kind.NUMBER: rf"""(?:number|no(?=[.?:"])|id|ref|reference)(?!\ of)
+    Kind.NUMBER: rf"""(?:(?:(?:{WHOSE})(?:['\u2019]s)?[ _]?|(?<="))(?:number|no(?=[.?:"]))
+            |id|ref|reference)(?!\ of)
         |which\ (?:{NUMBERED}|flat|house)""",
     Kind.BIRTH: BORN,
 }
@@ -48,7 +53,7 @@ def agreeing(texts: list[str], spans: list[list[Span]]) -> list[list[Span]]:
     pairs = zip(texts, spans, strict=True)
     found = [(x.kind, text[x.start : x.end].lower()) for text, own in pairs for x in own]
     numbers = {value for kind, value in found if kind is Kind.NUMBER}
-    births = [_parts(value) for kind, value in found if kind is Kind.BIRTH]
+    births = [value for kind, value in found if kind is Kind.BIRTH]
     if not (numbers or births):
         return spans
     values = Values(numbers, births)
@@ -68,11 +73,14 @@ def agreeing(texts: list[str], spans: list[list[Span]]) -> list[list[Span]]:
 class Values:
     """Those that are replaced somewhere in a document."""
 
-    def __init__(self, numbers: set[str], births: list[tuple[str, ...]]) -> None:
-        self._numbers, self._births = numbers, set(births)
+    def __init__(self, numbers: set[str], births: list[str]) -> None:
+        self._numbers = numbers
+        self._births: dict[tuple[str, ...], set[str | None]] = {}  # with their months
+        for birth in births:
+            self._births.setdefault(_parts(birth), set()).add(_month(birth))
         self._endings = {re.sub(r"\D", "", each)[-4:] for each in numbers}
-        self._parts = {x[:at] + x[at + 1 :] for x in births for at in range(len(x))}
-        self._parts |= {(part,) for each in births for part in each} | self._births
+        self._parts = {x[:at] + x[at + 1 :] for x in self._births for at in range(len(x))}
+        self._parts |= {(part,) for each in self._births for part in each} | set(self._births)
 
     def mentions(self, text: str, question: str) -> Iterator[Span]:
         """A short or round number, or part of a date, may be another unless it is asked for."""
@@ -87,7 +95,7 @@ class Values:
             meant = {kind for kind in kinds if kind in asked or NAMES[kind].search(before)}
             if kinds and ASKS_YEAR.search(question) and question.count(value) == 1:
                 meant |= kinds & {Kind.BIRTH}
-            if match["date"] and _parts(value) in self._births:
+            if match["date"] and self._is_birth(value):
                 yield Span(start, end, Kind.BIRTH)
             elif Kind.NUMBER in kinds and UNLIKELY_BY_CHANCE.fullmatch(value):
                 yield Span(start, end, Kind.NUMBER)
@@ -95,6 +103,15 @@ class Values:
                 yield Span(start, end, min(meant))
             elif len(value) == 4 and value in self._endings and LAST_DIGITS.search(question):
                 yield Span(start, end, Kind.NUMBER)
+
+    def _is_birth(self, date: str) -> bool:
+        months, month = self._births.get(_parts(date), set()), _month(date)
+        return bool(months) and (month is None or not months.isdisjoint([month, None]))
+
+
+def _month(date: str) -> str | None:
+    """Only a word tells it from the day."""
+    return next((date_part(match) for match in DATE_PART.finditer(date) if match["month"]), None)
 
 
 def _parts(date: str) -> tuple[str, ...]:
@@ -111,7 +128,8 @@ def _without_sums(texts: list[str], spans: list[list[Span]]) -> list[list[Span]]
     for text, own in pairs:
         same = {span for span in own if text[span.start : span.end] in sums}
         if same:
-            same -= set(patterns.matches(patterns.CERTAIN + patterns.LABELLED, text))
+            labelled = [*patterns.CERTAIN, *patterns.LABELLED, patterns.AFTER_LABEL]
+            same -= set(patterns.matches(labelled, text))
         left.append([span for span in own if span not in same])
     return left
 
@@ -119,6 +137,8 @@ def _without_sums(texts: list[str], spans: list[list[Span]]) -> list[list[Span]]
 def _sums(text: str, own: list[Span]) -> Iterator[str]:
     taken = _places(own)
     for innocent in patterns.INNOCENT.finditer(text):
+        if PAPER.match(innocent[0]):
+            continue
         for match in DIGITS.finditer(text, *innocent.span()):
             digits = match[0].replace(",", "")
             if match.start() not in taken and LONG_NUMBER.fullmatch(digits):
