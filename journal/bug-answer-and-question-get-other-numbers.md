@@ -34,4 +34,4 @@ Whole dates stayed at 0, where names kept gave 2. The real birth and sort code w
 | 4 March 2021 became the surrogate of a birth on 3 April 2021 | Day and month were compared in no order | Months that are words must agree |
 | Matter 48213 stayed real beside "form 48213" | A form's number counted as a sum, and "matter" as no label | Forms and exhibits do not count, and any label does |
 
-A bare rent of 1250 at 1250 Elm Street is still replaced, since it may be the house's number: `test_a_bare_sum_that_equals_a_house_number_stays` is expected to fail.
+A bare rent of 1250 at 1250 Elm Street is still replaced, and so are "10-12 weeks" in case no. 10-12, and each mention of a date that was once mistaken for a birth. Sparing those shapes would leak repeated births and "Policy 88-412" again. `test_an_ordinary_number_that_equals_a_replaced_one_stays` is expected to fail.

@@ -26,6 +26,7 @@ WORD_OR_SIGN = re.compile(
     r"\w+(?:(?<=\d)[.,]\d\w*)*|(?<!\w)[-\u2013\u2212](?=[$£€¥]?\d)|[<>](?==?\s*[$£€¥]?\d)"
     r"|(?<=\w)[-\u2013\u2212](?!\w)|\((?=[$£€¥]?\d[\d.,]*\))|(?<=[(\[])[•·*](?=[)\]])"
     r"|[$%+=£-¥°±\xd7÷\u20a0-\u2bff\ue000-\uf8ff\U0001f000-\U0001faff]"
+    r"|(?<=\S)\t{2,}(?=\S)"  # empty cells, which put a cross under "No"
 )
 WORD = re.compile(r"\w+")
 HYPHENATED = re.compile(r"(?<=\w)-\n(?=[> ]*[a-z])")  # and so no minus

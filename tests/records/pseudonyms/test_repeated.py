@@ -90,8 +90,16 @@ def test_an_age_still_fits_its_date_of_birth(versions):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be the same number")
-def test_a_bare_sum_that_equals_a_house_number_stays(replace):
-    assert replace("We are at 1250 Cedar Road and pay 1250 a month.").endswith("1250 a month.")
+@pytest.mark.parametrize(
+    ("start", "end"),
+    [
+        ("We are at 1250 Cedar Road and pay", "1250 a month."),
+        ("Case no. 10-12 will take", "10-12 weeks."),
+        ("DOB: unknown. Accident date 3 March 2021\nTime runs from", "3 March 2021."),
+    ],
+)
+def test_an_ordinary_number_that_equals_a_replaced_one_stays(replace, start, end):
+    assert replace(f"{start} {end}").endswith(end)
 
 
 @pytest.mark.parametrize(
