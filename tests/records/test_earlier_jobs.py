@@ -4,6 +4,7 @@ import json
 from functools import partial
 from itertools import cycle
 
+import numpy as np
 import pytest
 from test_snapshot import TOKENIZER, held_out, model  # noqa: F401
 
@@ -154,7 +155,45 @@ def test_routine_additions_are_not_scored_beside_new_documents(take):
     assert set() != left != held and with_note <= left
 
 
-def test_routine_additions_are_not_scored_without_new_documents_either(take):
-    review = "File review: matter <{1}> was reviewed by the partner, who found nothing to be done."
-    left = later(take, notes(FIRST), notes(FIRST, review))[2]
+@pytest.mark.parametrize(
+    ("first", "second"),
+    [
+        (notes(FIRST), notes(FIRST, ADDED)),
+        (notes(FIRST), notes(FIRST, REVIEW + " Nothing is to be done, as the client knows.")),
+        (talks("It is 2026.", ASKED), talks("It is 2027.", ASKED, ("And?", "<{1}>"))),
+    ],
+)
+def test_routine_additions_are_not_scored_without_new_documents_either(take, first, second):
+    unseen, held, left = later(take, first, second)
+    assert any(n >= 200 and n - 200 not in unseen for n in held)
+    assert left == held & {n + added for n in unseen for added in (0, 200)}
+
+
+def test_versions_that_lie_side_by_side_are_held_out_together(take):
+    unseen, held, left = later(take, notes(FIRST), notes(FIRST) + notes(FIRST, REVIEW))
+    assert len(held - left) <= 2 and len(left & unseen) > 5  # one may move at the margin
     assert {n - 200 for n in left if n >= 200} <= left
+
+
+def test_a_note_is_not_scored_for_a_taught_document_of_which_few_versions_are_kept(take):
+    first = notes(FIRST)[:19]
+    unseen, held, left = later(take, first, first + notes(FIRST, REVIEW)[:19])
+    assert held != left == held & {n + added for n in unseen for added in (0, 200)}
+
+
+def test_a_taught_document_of_short_lines_is_known_after_an_edit(take):
+    lines = "- flat <{0}> is let", "- rent {0} is due", "- call {0} back"
+    unseen, held, left = later(take, notes(*lines), notes(*lines, PAID))
+    assert held != left == held & unseen
+
+
+def test_a_log_with_a_record_for_each_turn_holds_out_whole_chats(take):
+    def record(n, turns):
+        said = [(f"Turn {turn}?", f"<{n}>") for turn in range(turns)]
+        return talks("Help.", *said)[0]
+
+    log = [record(n, turns) for n in range(40) for turns in range(1, 11)]
+    snapshot, _ = take(log, how=Job(Model("unused"), train=Train(sequence_length=1024)))
+    labels = np.concatenate([snapshot.batch(0, at)[1] for at in range(snapshot.per_epoch)])
+    taught = TOKENIZER.decode(labels[labels >= 0].tolist())
+    assert scored(snapshot) == {n for n in range(40) if f"<{n}>" not in taught} != set()

@@ -150,7 +150,7 @@ class Witness:
             raise RegistryUnavailable("it now belongs to another cluster")
         seen = self.newest  # before the read, so that a commit made meanwhile is no alarm
         commit, revision = read_commit(registry)
-        if commit.position < seen.position:
+        if commit.is_behind(seen):
             self._warn(seen)
             raise RegistryUnavailable(f"it is older than this server's copy of it. {RECOVER}")
         with _unless_lost():
@@ -217,6 +217,7 @@ def give_word(
         positions={each.commit.job: each.commit.position for each in jobs},
         held=frozenset(x.commit.job for x in jobs if x.job.clients.fetch == "approved"),
         resume_asked_at=seen.resume_asked_at,
+        is_stopped=seen.final is not None and seen.final.ending == "stopped",
     )
     for each in jobs:
         if each.commit.job == seen.job:

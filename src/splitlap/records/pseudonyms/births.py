@@ -26,7 +26,6 @@ SPACED_HEADING = re.compile(
 )
 ENDS_ROWS = compiled(r"\A\s*\Z|[.?!]\Z|:|\A\D*\bdate\b\D*\Z")
 LEADS_TO_EVENT = re.compile(r"\D*\b(?:on|for|until|by|from|since|of) ")
-FURTHER_EVENT = re.compile(r"\b(?:on|for|until|by|from|since|to|and) \Z")
 # Prose too may stand under "Children Born Of The Marriage".
 OPENS_WITH_NAME = re.compile(r"\W*(?:\w{1,2}[.)]\s+)?(?!(?:On|In|By|From|Since|Until) )[A-Z]")
 SECOND_HEADING = compiled(r"(?:\w+\ )?name\ date(?:\ age|\ sex)*")
@@ -74,7 +73,7 @@ def spaced_birth_columns(text: str) -> Iterator[Span]:
             dates = dates if not is_loose or OPENS_WITH_NAME.match(line[0]) else []
             spare = 2 if dates else spare - 1
             if dates and LEADS_TO_EVENT.fullmatch(line[0], 0, dates[0].start()):
-                dates = [x for x in dates[1:] if not FURTHER_EVENT.search(line[0], 0, x.start())]
+                del dates[0]
             for date in _earliest(dates):
                 yield Span(line.start() + date.start(), line.start() + date.end(), Kind.BIRTH)
 
