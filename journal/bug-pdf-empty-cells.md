@@ -14,3 +14,4 @@ Of 30 such tables that LibreOffice and Chromium printed, with five alignments, 2
 
 **Regression,** found by the independent retest of the readers. The tabs parted "PIN", "Flat" or a street from its number, which then stayed real. A table now keeps its spaces if tabs would hide anything that the patterns find. Letting the patterns cross tabs would have replaced sums in every other format's tables.
 The cost is that "Claim 900" loses its column again: `test_a_sum_after_a_label_keeps_its_column` is expected to fail.
+A surname that is an ordinary word, such as Day, can still stay in a cell of its own where spaces had joined it to "Ms Hope". No fix was tried.
