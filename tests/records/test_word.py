@@ -150,6 +150,12 @@ def test_a_label_goes_if_its_clause_is_hidden_but_not_the_paragraphs_mark():
     assert read_back("a.rtf", content)[0] == "End."
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LibreOffice hides such a label")
+def test_a_label_that_a_hidden_mark_runs_into_its_clause_stays():
+    content = rb"{\rtf1{\*\listtable}{\listtext\pard\plain Article 2\tab}\ls1{\v\par}\pard Pay.}"
+    assert "Article 2" in read_back("a.rtf", content)[0]
+
+
 def test_a_white_rtf_label_stays_on_its_dark_heading():
     head = rb"{\rtf1\ansi{\colortbl;\red0\green0\blue0;\red255\green255\blue255;}{\*\listtable}"
     item = rb"{\listtext\pard\plain\cf2 1.\tab}\pard\plain\ls1\cbpat1{\cf2 Rent\par}"

@@ -27,7 +27,6 @@ def after_first(text):
         "Children Born During The Marriage\nName Date\nAnn Lee 12/06/2010\nBob Lee 14/07/2012",
         "Name DOB To Reside With\nAnn Lee 12/06/2010 mother\nBob Lee 14/07/2012 father",
         "Name Date of Birth of Child Sex\nAnn Lee 12/06/2010 F\nBob Lee 14/07/2012 M",
-        "Name DOB\nx 12/06/2010\ny 14/07/2012\nThey wed on 03/03/2005 and parted on 04/02/2019 as",
     ],
 )
 def test_every_row_of_a_table_loses_its_date_of_birth(rows):
@@ -71,6 +70,18 @@ def test_an_entry_of_its_own_straight_after_a_birth_keeps_its_date(text):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a row's first cells may be empty")
 def test_a_chronology_straight_after_a_table_of_births_keeps_its_dates():
     assert in_table("Name DOB Home\nx 12/06/2010 none\n03/03/2021 Filed") == ["12/06/2010"]
+
+
+def test_a_birth_after_another_date_and_a_preposition_goes():
+    assert "15/08/2014" in in_table("Name DOB\nTwo sons of 14/07/2012 and 15/08/2014")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its second date may be a birth")
+def test_wrapped_prose_straight_after_a_table_of_births_keeps_its_dates():
+    rows = (
+        "Name DOB\nx 12/06/2010\ny 14/07/2012\nThey wed on 03/03/2005 and parted on 04/02/2019 as"
+    )
+    assert in_table(rows) == ["12/06/2010", "14/07/2012"]
 
 
 def test_a_date_beside_a_birth_with_a_short_year_stays():

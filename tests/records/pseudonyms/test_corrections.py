@@ -168,6 +168,14 @@ def test_a_sign_after_a_word_or_in_brackets_counts(folder, old, new):
     assert re.findall("Result (.*)", text) == [new]
 
 
+def test_a_cross_that_moves_to_another_column_counts(folder):
+    (folder.data / "held.txt").write_text("Held.")
+    for cells in "\tX", "\t\tX":
+        (folder.data / "form.txt").write_text(f"Item\tYes\tNo\nInsured{cells}\n\nEnd.")
+        snapshot = folder.open(reread="changes")
+    assert re.findall("Insured(.*)", "".join(folder.office.texts(snapshot))) == ["\t\tX"]
+
+
 def test_a_copy_does_not_make_an_edited_chat_new(folder):
     def chat(first):
         turns = zip(["user", "assistant"] * 2, ["a?", first, "b?", "$"], strict=True)
