@@ -74,6 +74,15 @@ The overlapped arm of `links` (seed 1, 1.5M tokens), timed in the same way. Trai
 **The tests, with 16 workers on 4 cores.** Five runs on the way. The first, before the cures, failed two tests and the second one, all in the table above. The third was void, since its source changed under it. The last two, at 591172e, each failed only one test whose stand-in lacked a new argument.
 Of three at 52bc0f6, one passed, one ran into the office fuzz test's guard of 120 s, and a full disk voided the third. All three at a06ce34 passed, in 12 to 13 minutes each. So did `make test` on 2 cores, in 22 minutes.
 
+## The figures, taken again
+
+[The earlier ones](figures-before-the-fixes.md) were from 74d567d. `benchmarks/` ran unchanged.
+
+**`links` in both modes,** seed 1 at 9381c45, one after the other on 8 cores of a machine whose load was 38 and 63 as they began. Overlapped trained 12,442 tokens a second and lockstep 1,377, and they gained 0.3714 and 0.3721.
+Lockstep took 983 s to quality at this seed before the fixes, and once 626 s with an earlier recipe. Against that last time the lead would be 4.3x, under the target.
+
+**`waits`** had 3 cores where it had 8 before, at a load of 25 to 31, so the two tables do not show what the fixes cost. **`faulty`'s six honest arms,** seed 1 at 7285e09 on 1 or 3 such cores, declined no trip and shortened 1 to 8 each.
+
 ## Running the first cases on this code
 
 An independent rerun of all 123, at 2a70cfd to fed3185, had 120 hold. S1's with one server and W9's `client_block` fail, and both are known issues. One of W2's two has no verdict, since the factor that it fits no longer exists.
