@@ -142,6 +142,14 @@ def test_a_revoked_caller_is_not_believed_about_etcd():
     assert asyncio.run(waiting.ask_endpoints()) == ["real"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.1.0's commands rely on it")
+def test_a_servers_invite_does_not_hold_the_operators_key_for_etcd():
+    cluster = new_cluster(RegistrySettings(path=str(CLUSTER.resolve() / "registry.sqlite")))
+    cluster.settings = replace(cluster.settings, certificate="its own", key="the operator's")
+    cluster.invite_server("s2", "127.0.0.1:1", Path("s2.invite"))
+    assert b"the operator's" not in msgspec.json.encode(read_invite(Path("s2.invite")))
+
+
 def openssl(words):
     subprocess.run(["openssl", *words.split()], check=True, capture_output=True)
 

@@ -176,6 +176,15 @@ def test_a_cross_that_moves_to_another_column_counts(folder):
     assert re.findall("Insured(.*)", "".join(folder.office.texts(snapshot))) == ["\t\tX"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="leading tabs may be an indent")
+def test_so_does_one_in_a_row_with_no_label(folder):
+    (folder.data / "held.txt").write_text("Held.")
+    for cells in "X", "\t\tX":
+        (folder.data / "form.txt").write_text(f"Good\tFair\tPoor\n{cells}\n\nEnd.")
+        snapshot = folder.open(reread="changes")
+    assert "\t\tX" in "".join(folder.office.texts(snapshot))
+
+
 def test_a_copy_does_not_make_an_edited_chat_new(folder):
     def chat(first):
         turns = zip(["user", "assistant"] * 2, ["a?", first, "b?", "$"], strict=True)

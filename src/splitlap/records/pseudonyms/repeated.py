@@ -30,18 +30,22 @@ UNLIKELY_BY_CHANCE = compiled(rf"""(?!{YEAR}\Z)\d{{4,}}(?<!00)|(?=(?:\D?\d){{4}}
     |(?=.*[a-z]).{{3,}}""")
 ENDS_ANSWER = re.compile(r"[ \t]*(?:[.,;)\"}\n]|\Z)")
 PAPER = compiled("form|exhibit")  # whose number may be its matter's
-# Options, counts and clauses have numbers too, and as short as a flat's.
-WHOSE = rf"""{NUMBERED}|flat|house|street|door|apt|apartment|unit|suite|box|card|telephone|mobile
-    |order|client|patient|customer|its|his|her|their|wh(?:at|ich)(?:\ (?:is|was)\ the)?"""
-LABELS = {
-    Kind.NUMBER: rf"""(?:(?:(?:{WHOSE})(?:['\u2019]s)?[ _]?|(?<="))(?:number|no(?=[.?:"]))
-            |id|ref|reference)(?!\ of)
-        |which\ (?:{NUMBERED}|flat|house)""",
-    Kind.BIRTH: BORN,
+# Options, counts and clauses have numbers as short as a flat's, so such a one needs its noun.
+SHORT = 2  # digits
+WHOSE = rf"""(?:{NUMBERED}|flat|house|street|door|apt|apartment|unit|suite|box|card|telephone|mobile
+    |order|client|patient|customer)(?:['\u2019]s)?[ _]?|(?<=")"""
+LABELS = {  # by kind, and whether the value is short
+    (kind, is_short): label
+    for is_short, whose in ((True, WHOSE), (False, ""))
+    for kind, label in {
+        Kind.NUMBER: rf"""(?:(?:{whose})(?:number|no(?=[.?:"]))|id|ref|reference)(?!\ of)
+            |which\ (?:{NUMBERED}|flat|house)""",
+        Kind.BIRTH: BORN,
+    }.items()
 }
 # In the last sentence of the message before, or as the key of a field.
-ASKS = {kind: compiled(rf"\b(?:{x})\b[^.?!\d]*\W*\Z") for kind, x in LABELS.items()}
-NAMES = {kind: compiled(rf"(?<![a-z])(?:{x})(?:_\w+)?\"?:\ ?\"?\Z") for kind, x in LABELS.items()}
+ASKS = {key: compiled(rf"\b(?:{x})\b[^.?!\d]*\W*\Z") for key, x in LABELS.items()}
+NAMES = {key: compiled(rf"(?<![a-z])(?:{x})(?:_\w+)?\"?:\ ?\"?\Z") for key, x in LABELS.items()}
 ASKS_YEAR = compiled(r"\b(?:what|which|the)\ year\b[^.?!\d]*\W*\Z")
 LAST_DIGITS = compiled(r"\blast\ (?:four|4)\b")
 
@@ -84,7 +88,7 @@ class Values:
 
     def mentions(self, text: str, question: str) -> Iterator[Span]:
         """A short or round number, or part of a date, may be another unless it is asked for."""
-        asked = {kind for kind, asks in ASKS.items() if asks.search(question)}
+        asked = {key for key, asks in ASKS.items() if asks.search(question)}
         for match in MENTION.finditer(text):
             value, (start, end) = match[0].lower(), match.span()
             before, kinds = text[max(0, start - 30) : start], set[Kind]()
@@ -92,7 +96,8 @@ class Values:
                 kinds.add(Kind.NUMBER)
             if match["part"] and _parts(value) in self._parts:
                 kinds.add(Kind.BIRTH)
-            meant = {kind for kind in kinds if kind in asked or NAMES[kind].search(before)}
+            keys = ((kind, len(value) <= SHORT) for kind in kinds)
+            meant = {key[0] for key in keys if key in asked or NAMES[key].search(before)}
             if kinds and ASKS_YEAR.search(question) and question.count(value) == 1:
                 meant |= kinds & {Kind.BIRTH}
             if match["date"] and self._is_birth(value):
