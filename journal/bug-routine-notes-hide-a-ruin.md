@@ -27,4 +27,8 @@ Each document is read once more from the scratch file.
 Up to eight documents may now share the line that draws their lot, and a document counts as taught if it has half the lines that only one taught document had. The first case then ended as diverged, with a stock loss of 4.060 where it had 4.726 (one run).
 `test_versions_that_lie_side_by_side_are_held_out_together` and the two tests after it show that.
 
+**The last retest** showed the same in a first job, with two versions of 18 cases: "2.547 to 1.405", and a stock loss of 3.989 to 4.375. Only 5% of a folder's documents could share a lot, and now an eighth can. That case then ended as diverged, with a stock loss of 3.951 (one run).
+More versions than that, or than eight, still leave bare notes to score, and one case of `test_a_small_folder_with_two_versions_of_each_case_holds_out_no_bare_note` is expected to fail.
+Holding out last whatever has lost most of its text was not chosen. In a folder of forms, the one document that keeps the form's text would be held out first, and that text never learnt.
+
 **Open.** A document is still redrawn if its longest paragraph changes or a longer one is added, or if a chat's system prompt changes. See [the job with no score](bug-next-job-had-no-score.md).

@@ -175,9 +175,18 @@ def test_versions_that_lie_side_by_side_are_held_out_together(take):
     assert {n - 200 for n in left if n >= 200} <= left
 
 
+too_few = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a case passes for a form")
+
+
+@pytest.mark.parametrize("cases", [18, pytest.param(7, marks=too_few)])
+def test_a_small_folder_with_two_versions_of_each_case_holds_out_no_bare_note(take, cases):
+    held = scored(take(notes(FIRST)[:cases] + notes(FIRST, REVIEW)[:cases])[0])
+    assert {n - 200 for n in held if n >= 200} <= held != set()
+
+
 def test_a_note_is_not_scored_for_a_taught_document_of_which_few_versions_are_kept(take):
-    first = notes(FIRST)[:19]
-    unseen, held, left = later(take, first, first + notes(FIRST, REVIEW)[:19])
+    first = notes(FIRST)[:7]
+    unseen, held, left = later(take, first, first + notes(FIRST, REVIEW)[:7])
     assert held != left == held & {n + added for n in unseen for added in (0, 200)}
 
 

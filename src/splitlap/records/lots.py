@@ -18,10 +18,10 @@ import msgspec
 from splitlap.records.alignment import Line
 from splitlap.records.documents import Chat, Document, Text
 from splitlap.records.edited_chats import answers
-from splitlap.records.packing import HELD_OUT_SHARE
 from splitlap.records.repeats import LINE, PASSAGE
 
 MOST_VERSIONS = 8  # a part that more documents have is a letterhead, or a stock clause
+MOST_TOGETHER = 1 / 8  # of the documents, since a small folder may hold them all out
 
 
 def digest_of(document: Document) -> bytes:
@@ -56,8 +56,7 @@ class Lots:
         return digest_of(Text(max(own)[-1])) if own else digest
 
     def _is_rare(self, part: bytes) -> bool:
-        """Its holders must fit in the held-out share together."""
-        room = HELD_OUT_SHARE * (len(self._lines) + len(self._pieces))
+        room = MOST_TOGETHER * (len(self._lines) + len(self._pieces))
         return self._holders[part] <= max(1, min(MOST_VERSIONS, room))
 
     @cached_property
