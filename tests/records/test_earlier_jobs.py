@@ -101,6 +101,7 @@ WRAPPED = FIRST.replace(" to say", "\nto say").replace(" and will", "\nand will"
         (notes(WRAPPED), notes(WRAPPED, REVIEW)),
         (notes(LETTERHEAD, FIRST), notes(LETTERHEAD, FIRST, REVIEW)),
         (talks("Help.", ASKED), talks("Help.", ASKED, ("And?", "<{1}>"))),
+        (talks("It is 2026.", ASKED), talks("It is 2027.", ASKED, ("And?", "<{1}>"))),
     ],
 )
 def test_a_held_out_document_that_has_grown_is_scored_again_and_no_other(take, first, second):
@@ -114,7 +115,7 @@ def test_a_held_out_document_that_has_grown_is_scored_again_and_no_other(take, f
     ("first", "second"),
     [
         (notes(FIRST, ADDED), notes(FIRST, ADDED.replace("Friday", "Monday"))),
-        (talks("It is 2026.", ASKED), talks("It is 2027.", ASKED)),
+        (talks("It is 2026.", ASKED), talks("It is 2027.", ("Is {} open?", "Yes."), ASKED)),
     ],
 )
 def test_a_small_edit_does_not_make_taught_text_new(take, first, second):
@@ -160,7 +161,7 @@ def test_routine_additions_are_not_scored_beside_new_documents(take):
     [
         (notes(FIRST), notes(FIRST, ADDED)),
         (notes(FIRST), notes(FIRST, REVIEW + " Nothing is to be done, as the client knows.")),
-        (talks("It is 2026.", ASKED), talks("It is 2027.", ASKED, ("And?", "<{1}>"))),
+        (talks("It is 2026.", ASKED), talks("It is 2027.", ("And?", "<{1}>"), ASKED)),
     ],
 )
 def test_routine_additions_are_not_scored_without_new_documents_either(take, first, second):
@@ -196,10 +197,11 @@ def test_a_taught_document_of_short_lines_is_known_after_an_edit(take):
     assert held != left == held & unseen
 
 
-def test_a_log_with_a_record_for_each_turn_holds_out_whole_chats(take):
+@pytest.mark.parametrize("system", ["Help.", "It is 9:{:02}."])
+def test_a_log_with_a_record_for_each_turn_holds_out_whole_chats(take, system):
     def record(n, turns):
         said = [(f"Turn {turn}?", f"<{n}>") for turn in range(turns)]
-        return talks("Help.", *said)[0]
+        return talks(system.format(turns), *said)[0]
 
     log = [record(n, turns) for n in range(40) for turns in range(1, 11)]
     snapshot, _ = take(log, how=Job(Model("unused"), train=Train(sequence_length=1024)))

@@ -100,9 +100,8 @@ class Segment:
             digests.add(digest)
             self.held.setdefault(file, set()).add(digest)
             if isinstance(document, Chat):
-                pieces = [answer.piece for _, answer in answers(document)]
-                self.held[file].update(pieces)
-                lots.enter_chat(digest, pieces)
+                self.held[file].update(answer.piece for _, answer in answers(document))
+                lots.enter_chat(digest, document)
                 continue
             if digest not in parts:
                 parts[digest] = parts_of(document.text)
