@@ -83,6 +83,27 @@ Lockstep took 983 s to quality at this seed before the fixes, and once 626 s wit
 
 **`waits`** had 3 cores where it had 8 before, at a load of 25 to 31, so the two tables do not show what the fixes cost. **`faulty`'s six honest arms,** seed 1 at 7285e09 on 1 or 3 such cores, declined no trip and shortened 1 to 8 each.
 
+**On an idle machine of 32 cores,** c8301f4 and 7285e09 took turns at seeds 1, 2 and 3, with eight jobs side by side on their own cores. With all cores busy, jobs took about twice the time that we had planned for,
+so many were cut off: at 240 s for c8301f4, and 700 s for 7285e09. The first turn of 7285e09 began while 61 processes of the turn before were still there. Every job that ended had a clean audit.
+
+| gains in nats, by seed | 7285e09 | its baseline | c8301f4 |
+|---|---|---|---|
+| `crowd`, 16 offices | 0.2965, 0.2948, 0.2929 | pooled: 0.3092, 0.3144, 0.3060 | |
+| in lockstep | 0.2926, 0.2946, 0.2910 | the same | |
+| 100 offices | 0.2942, 0.3005, 0.2927 | pooled: 0.3133, 0.3108, 0.3107 | 0.3026, 0.3030, 0.2997 |
+| its seconds, on 6 cores | 208, 188, 201 | | 219, 184, 195 |
+| 400 offices | 0.2798, 0.2922, 0.2838 | cut off | |
+| `uneven`, of the pooled gain; in lockstep | 99.5, 99.3, 97.6%; 99.1, 99.2, 97.4% | | |
+| `late`, of the gain with all present: a tenth; a third; the largest | -, 98.9, 99.5%; -, -, 97.7%; 99.8, 99.7, 100.1% | | |
+| `links`, overlapped: tokens a second; seconds in all | 6,490, 7,308, 7,034; 287, 244, 260 | | cut off in all three |
+
+**What the latest fixes cost.** `crowd` at 100 offices is as quick, but **gained less at each seed, by 0.8 to 2.8%,** and now just misses its target. Repeats of one seed had earlier differed by about a point.
+Both commits made 170 versions, with contributions equally late. We found no cause in the changes to the recipe and the optimizer, and had no time to bisect, so it may be a regression or noise.
+The cost on `links` is unknown, since c8301f4 never finished it.
+
+400 offices had gained 0.289 to 0.299 before the fixes. Against the pooled gains of the 100 offices' text they would now keep 89.3, 94.0 and 91.3%, for a target of 91%.
+The arms with no figure were cut off or never reached. The recipe's rate for padded jobs changed after these runs, at dcef066.
+
 ## Running the first cases on this code
 
 An independent rerun of all 123, at 2a70cfd to fed3185, had 120 hold. S1's with one server and W9's `client_block` fail, and both are known issues. One of W2's two has no verdict, since the factor that it fits no longer exists.
