@@ -102,7 +102,7 @@ Both commits made 170 versions, with contributions equally late. We found no cau
 The cost on `links` is unknown, since c8301f4 never finished it.
 
 400 offices had gained 0.289 to 0.299 before the fixes. Against the pooled gains of the 100 offices' text they would now keep 89.3, 94.0 and 91.3%, for a target of 91%.
-The arms with no figure were cut off or never reached. The recipe's rate for padded jobs changed after these runs, at dcef066.
+The arms with no figure were cut off or never reached.
 
 ## Running the first cases on this code
 
