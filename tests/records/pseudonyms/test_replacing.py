@@ -94,6 +94,7 @@ def test_identifiers_go_and_the_words_around_them_stay(replace, marked):
         "It is in 20 ILCS 2630/5.2, HRS 521-44 and OAR 581-21-60.",
         "It is against public policy. RCW 49.60.180.",
         "That is not the policy. RCW 49.60.180.",
+        "Men born before 6 April 1951, and issue born on or after March 4, 1906, are covered.",
         "It must take into account RCW 26.09.187.",
         "See 18 U.S.C. 3161-3174 and CPLR 3211-3212.",
         "See 28 USC 2241-2255, 5 CCR 1002-31 and OAC 4123-3-09.",
@@ -103,6 +104,10 @@ def test_identifiers_go_and_the_words_around_them_stay(replace, marked):
 )
 def test_authorities_dates_and_sums_stay(replace, text):
     assert replace(text) == text
+
+
+def test_a_birth_after_something_else_goes(replace):
+    assert "1936" not in replace("She was born after a long labour on 12 March 1936.")
 
 
 def test_a_date_that_answers_a_question_about_a_birth_goes(replace):

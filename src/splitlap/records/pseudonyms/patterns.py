@@ -78,6 +78,7 @@ CERTAIN = [
         r"(?<![\w@.-])(?P<WEB>[\w-]{2,63}\.(?:com|net|org|co\.uk|org\.uk))\b",
         r"(?<![\w@])@(?P<WEB>[a-z_]\w{2,30})",
         rf"""(?<![a-z])(?:{BORN}|b(?=\.\ ?\d))(?![a-z])
+            (?!\s(?:on\sor\s)?(?:before|after)\s(?:{DATE}))  # a rule's date, and nobody's birth
             (?:[^\d\n]{{0,40}}?|(?:\ (?:is|was))?[ :]*\n\s{{0,20}}|(?<=born)[^\d.:]{{0,40}}?)
             (?P<BIRTH>{DATE})""",
         rf"""(?<![a-z])(?:{BORN})\W{{1,4}}\t*+(?:(?:on|in|is)\s)?

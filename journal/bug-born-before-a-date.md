@@ -1,0 +1,9 @@
+# A rule's date after "born before" was taught as a random date
+
+**Found by** the last check of the main job, in the legal corpus. "Issue born after March 4, 1906" was replaced throughout its opinion.
+
+**Cause.** Any date within 40 characters of "born" is taken for a birth.
+
+**Fix.** A date straight after "born before" or "born after", with or without "on or", stays. Other wordings, such as "born between", are still replaced.
+
+**Test.** A case of `test_authorities_dates_and_sums_stay`, and `test_a_birth_after_something_else_goes`. **Cost:** none measured.
