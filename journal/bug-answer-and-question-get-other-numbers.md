@@ -37,3 +37,4 @@ Whole dates stayed at 0, where names kept gave 2. The real birth and sort code w
 A bare rent of 1250 at 1250 Elm Street is still replaced, and so are "10-12 weeks" in case no. 10-12, and each mention of a date that was once mistaken for a birth. Sparing those shapes would leak repeated births and "Policy 88-412" again. `test_an_ordinary_number_that_equals_a_replaced_one_stays` is expected to fail.
 
 **The last retest** found that the closed list of nouns let "the ticket number" stay real, and that "its number" still took an option for a flat's. Now any "number" asks for a value of three digits or more, and only a listed noun for a shorter one. So a "building number" of two digits stays real.
+A count of three digits that equals a street's number is replaced again if a "number" is asked for. Its retest judged the leak worse, and the count's test is expected to fail.

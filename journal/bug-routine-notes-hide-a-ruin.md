@@ -31,4 +31,6 @@ Up to eight documents may now share the line that draws their lot, and a documen
 More versions than that, or than eight, still leave bare notes to score, and one case of `test_a_small_folder_with_two_versions_of_each_case_holds_out_no_bare_note` is expected to fail.
 Holding out last whatever has lost most of its text was not chosen. In a folder of forms, the one document that keeps the form's text would be held out first, and that text never learnt.
 
-**Open.** A document is still redrawn if its longest paragraph changes or a longer one is added, or if a chat's first exchange changes. See [the job with no score](bug-next-job-had-no-score.md).
+**Open.** A document is still redrawn if its longest paragraph changes or a longer one is added, or if a chat's system prompt changes. See [the job with no score](bug-next-job-had-no-score.md).
+
+A small folder of form letters can now hold out an eighth of its documents, where it held out 3 to 4%.

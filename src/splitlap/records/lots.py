@@ -28,11 +28,6 @@ def digest_of(document: Document) -> bytes:
     return hashlib.sha256(msgspec.json.encode(document)).digest()
 
 
-def _spoken(chat: Chat) -> Chat:
-    """A system prompt may have the date or the time in it."""
-    return Chat(tuple(each for each in chat.messages if each.role != "system"), chat.tools)
-
-
 class Lots:
     """Each document is entered once, and all before any is drawn."""
 
@@ -43,15 +38,14 @@ class Lots:
     def enter_prose(self, digest: bytes, lines: Sequence[Line]) -> None:
         self._lines[digest] = lines
 
-    def enter_chat(self, digest: bytes, chat: Chat) -> None:
-        self._pieces[digest] = [answer.piece for _, answer in answers(_spoken(chat))]
+    def enter_chat(self, digest: bytes, pieces: Sequence[bytes]) -> None:
+        self._pieces[digest] = pieces
 
     def draw(self, digest: bytes, document: Document) -> bytes:
         if isinstance(document, Chat):
-            chat = _spoken(document)
-            ends = (at + 1 for at, each in answers(chat) if self._is_rare(each.piece))
+            ends = (at + 1 for at, each in answers(document) if self._is_rare(each.piece))
             end = next(ends, None)
-            return digest_of(Chat(chat.messages[:end], chat.tools)) if end else digest
+            return digest_of(Chat(document.messages[:end], document.tools)) if end else digest
         ranked = (
             (len(passage.strip()), len(text), text)
             for passage in PASSAGE.findall(document.text)

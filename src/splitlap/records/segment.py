@@ -100,8 +100,9 @@ class Segment:
             digests.add(digest)
             self.held.setdefault(file, set()).add(digest)
             if isinstance(document, Chat):
-                self.held[file].update(answer.piece for _, answer in answers(document))
-                lots.enter_chat(digest, document)
+                pieces = [answer.piece for _, answer in answers(document)]
+                self.held[file].update(pieces)
+                lots.enter_chat(digest, pieces)
                 continue
             if digest not in parts:
                 parts[digest] = parts_of(document.text)
