@@ -302,6 +302,18 @@ def test_a_resumed_job_gathers_its_offices_and_a_regrouped_one_does_not(resumed,
     assert leader.measures.started_at == begins_at
 
 
+def test_the_status_says_that_a_resumed_job_is_gathering():
+    job = replace(make_job(train()), clients=Clients(gather_seconds=60))
+    leader = Leader(job, 2, Record(number=3), 4, ["server"], "model", 0, resumed=True)
+    leader.set_roster(frozenset("ab"))
+    leader.from_shard("server", Claim("a", 0, hello()), 0)
+    leader.from_shard("server", Confirm("a", 1), 0)
+    for now in range(63):
+        leader.poll(now)
+        if now in (30, 62):
+            assert ("while it gathers" in overview(leader, 0, 0).notice) == (now == 30)
+
+
 def leader_with(history, number, roster, **keys):
     """Every office has come, and has work left."""
     begun = Account("digest", 9, Ranges.below(1), Ranges.below(1))

@@ -205,6 +205,8 @@ def _absences(leader: Leader) -> str:
         return notice
     longest = duration(max(map(attendance.grace_left, absent)))
     kept = f", and holds back {attendance.keep:.0%} of the others' text" if attendance.keep else ""
+    if leader.measures.started_at is None:
+        kept = ", and trains nothing while it gathers its offices (`clients.gather_seconds`)"
     return f"{notice}. The job waits up to {longest} more{kept}. `splitlap dismiss` ends the wait."
 
 

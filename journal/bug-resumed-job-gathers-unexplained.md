@@ -1,0 +1,9 @@
+# A resumed job gathered its offices while `status` said that it was training
+
+**Found by** the last check of the promises. With one office away, each server fault before the first save began the wait again: 135 s with two restarts. `status` said that half of the others' text was held back, while all was.
+
+**Cause.** A resumed job gathers in each generation until it has saved new work, and no notice covered that.
+
+**Fix.** The notice says so, and so does the manual. `test_the_status_says_that_a_resumed_job_is_gathering` shows it. The first case was not run again.
+
+**Left as it is.** The wait itself. It costs only time, and `dismiss` ends it.
