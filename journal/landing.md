@@ -108,6 +108,11 @@ The arms with no figure were cut off or never reached.
 
 An independent rerun of all 123, at 2a70cfd to fed3185, had 120 hold. S1's with one server and W9's `client_block` fail, and both are known issues. One of W2's two has no verdict, since the factor that it fits no longer exists.
 
+The last rerun, at 470a195 (L, S and the stored runs), 28dd164 (W) and 4c255ae (H), had 117 hold. S1's with one server and H8's restarts every 25 s fail, and are known issues.
+W9's `client_block` fails too: 96 offices gained 0.103 nats, but its one-office control gained 0.061, under the 0.1 that it demands.
+W2's case has no verdict as before, nor has W23's, which stops at the refusal that is its fix. S6's `recital` ran out of its 30 minutes on crowded cores. @@
+H13's `poor_link` held, after failing twice on three cores at c8301f4.
+
 Many need their set-up mended, and each bug's file says what it gave. The usual causes:
 
 - Pseudonyms replace their marker words. Give `--keep-names`, or `local.pseudonymise = false`.
@@ -115,3 +120,21 @@ Many need their set-up mended, and each bug's file says what it gave. The usual 
 - An export of pairs must be asked through its chat template.
 - Inviting a name again needs `--replace`, and revoking a server may need `--erased` or `--now`.
 - The default optimizer still learns at the rates that were meant to ruin a model, so W6's and L7's cases need Adam at a higher one. L6's broken offices must be made to send NaN, and S2 needs four servers.
+
+## The last check
+
+Each part was done independently, on one machine. Losses are those of stock `transformers` on unseen text.
+
+| part | commits | result |
+|---|---|---|
+| The record against the promises: 400 offices, 16 servers and the built-in model under faults, twice | 470a195, 28dd164 | All 23,037 steps were saved once. The loss fell from 6.50 to 3.93. |
+| The same with pythia-14m and a few offices, with stops and recoveries, twice | 28dd164, 2ce0378 | Nothing was lost or applied twice. The loss fell from 4.41 to 3.47 and 3.51. |
+| A cluster that 23ec46a left a third done, upgraded by the changelog, on etcd with and without TLS | 3bccb8d, 682545c | All four jobs saved 679 of 679, audited clean and exported (4.023 to 3.94). Only the servers that moved to TLS needed new invites. |
+| The main job from a wheel, with the sources hidden: 16 offices behind a shaping proxy | 470a195 | 547 of 547, a clean audit, and 4.023 to 3.813. |
+| `make demo`, and the README's `run` and `compare`, in a fresh clone | 3bcd55f to 28dd164 | All passed. |
+
+The servers' weights were computed again for about 65% of the large runs' steps. Three checkpoints were first off by 0.15 to 0.19 of a trip, against a limit of 0.15, and by at most 0.07 once the checker's fit had 30 rounds for 8.
+The cores were saturated, so times of recovery were not judged, and the memory budget was never strained. The systemd units were not run.
+It found [a rule's date that was replaced](bug-born-before-a-date.md), [an unexplained wait](bug-resumed-job-gathers-unexplained.md) and [a recovery that checks too little](bug-recover-trusts-servers-that-cannot-be-asked.md).
+
+Leads that nobody followed: a `stop` that was accepted but not yet obeyed was lost with etcd, once. By reading, a step back deletes a `stop` given to a complete job, and a `resume` on an old snapshot may lift a hold that only a stopped server knows.

@@ -1069,6 +1069,18 @@ def test_a_recovery_that_is_refused_leaves_an_empty_registry_empty(cluster, monk
     assert not cluster.shared.scan("")
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="they cannot be asked")
+def test_so_is_one_beside_servers_that_wait_and_do_not_listen_yet(cluster, monkeypatch):
+    monkeypatch.setattr("splitlap.server.watch.AHEAD_SECONDS", 600)
+    commit(cluster, write(S0, 4))
+    back_up(monkeypatch, S0)
+    commit(cluster, write(S0, 27)), look(S0)
+    set_back(cluster, {})
+    monkeypatch.setattr(recovery.peers, "census", AsyncMock(return_value={}))
+    with pytest.raises(UserError, match="no server has all"):
+        recovered(BACKUP, number=4)
+
+
 def test_an_earlier_job_is_not_taken_back_to_what_no_server_has(cluster, monkeypatch):
     commit(cluster, first := write(S0, 4))
     back_up(monkeypatch, S0)
