@@ -73,6 +73,7 @@ The overlapped arm of `links` (seed 1, 1.5M tokens), timed in the same way. Trai
 
 **The tests, with 16 workers on 4 cores.** Five runs on the way. The first, before the cures, failed two tests and the second one, all in the table above. The third was void, since its source changed under it. The last two, at 591172e, each failed only one test whose stand-in lacked a new argument.
 Of three at 52bc0f6, one passed, one ran into the office fuzz test's guard of 120 s, and a full disk voided the third. All three at a06ce34 passed, in 12 to 13 minutes each. So did `make test` on 2 cores, in 22 minutes.
+One more, at 6409681, failed only at that guard again. Its log shows no hang: the job ended after 119 s. Alone on one core the test takes 24 to 28 s. Its limit is unchanged.
 
 ## The figures, taken again
 
@@ -110,7 +111,7 @@ An independent rerun of all 123, at 2a70cfd to fed3185, had 120 hold. S1's with 
 
 The last rerun, at 470a195 (L, S and the stored runs), 28dd164 (W) and 4c255ae (H), had 117 hold. S1's with one server and H8's restarts every 25 s fail, and are known issues.
 W9's `client_block` fails too: 96 offices gained 0.103 nats, but its one-office control gained 0.061, under the 0.1 that it demands.
-W2's case has no verdict as before, nor has W23's, which stops at the refusal that is its fix. S6's `recital` ran out of its 30 minutes on crowded cores. @@
+W2's case has no verdict as before, nor has W23's, which stops at the refusal that is its fix. S6's `recital` ran out of its 30 minutes on crowded cores.
 H13's `poor_link` held, after failing twice on three cores at c8301f4.
 
 Many need their set-up mended, and each bug's file says what it gave. The usual causes:
