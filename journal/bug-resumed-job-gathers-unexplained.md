@@ -4,6 +4,6 @@
 
 **Cause.** A resumed job gathers in each generation until it has saved new work, and no notice covered that.
 
-**Fix.** The notice says so, and so does the manual. `test_the_status_says_that_a_resumed_job_is_gathering` shows it. The first case was not run again.
+**Fix.** The notice says so, and so does the manual. `test_the_status_says_that_a_resumed_job_is_gathering` shows it. An independent retest saw it appear and clear. The first case still idles for 136 s.
 
 **Left as it is.** The wait itself. It costs only time, and `dismiss` ends it.

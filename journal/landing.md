@@ -100,7 +100,7 @@ so many were cut off: at 240 s for c8301f4, and 700 s for 7285e09. The first tur
 
 **What the latest fixes cost.** `crowd` at 100 offices is as quick, but **gained less at each seed, by 0.8 to 2.8%,** and now just misses its target. Repeats of one seed had earlier differed by about a point.
 Both commits made 170 versions, with contributions equally late. We found no cause in the changes to the recipe and the optimizer, and had no time to bisect, so it may be a regression or noise.
-The cost on `links` is unknown, since c8301f4 never finished it.
+`links` was then timed alone, on 8 cores of an idle machine, alternately. c8301f4 trained 8,182, 9,224 and 9,462 tokens a second, and 2ce0378 8,576, 8,316 and 8,846. The median is 7% lower, within the old range.
 
 400 offices had gained 0.289 to 0.299 before the fixes. Against the pooled gains of the 100 offices' text they would now keep 89.3, 94.0 and 91.3%, for a target of 91%.
 The arms with no figure were cut off or never reached.
@@ -109,9 +109,9 @@ The arms with no figure were cut off or never reached.
 
 An independent rerun of all 123, at 2a70cfd to fed3185, had 120 hold. S1's with one server and W9's `client_block` fail, and both are known issues. One of W2's two has no verdict, since the factor that it fits no longer exists.
 
-The last rerun, at 470a195 (L, S and the stored runs), 28dd164 (W) and 4c255ae (H), had 117 hold. S1's with one server and H8's restarts every 25 s fail, and are known issues.
-W9's `client_block` fails too: 96 offices gained 0.103 nats, but its one-office control gained 0.061, under the 0.1 that it demands.
-W2's case has no verdict as before, nor has W23's, which stops at the refusal that is its fix. S6's `recital` ran out of its 30 minutes on crowded cores.
+The last rerun, at 78056ff, had 118 hold, counting S6's `recital`, which ran apart at 6409681. S1's with one server and H8's restarts every 25 s fail, and are known issues.
+W9's `client_block` fails too: 96 offices gained 0.110 nats, but its one-office control gained 0.058, under the 0.1 that it demands.
+W2's case has no verdict as before, nor has W23's, which stops at the refusal that is its fix. A rerun an hour before gave the same, except that `recital` ran out of its 30 minutes on crowded cores.
 H13's `poor_link` held, after failing twice on three cores at c8301f4.
 
 Many need their set-up mended, and each bug's file says what it gave. The usual causes:

@@ -106,6 +106,12 @@ def test_authorities_dates_and_sums_stay(replace, text):
     assert replace(text) == text
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it reads like a rule's date")
+@pytest.mark.parametrize("words", ["on or before", "before 6 April 1951, namely on"])
+def test_a_birth_that_follows_born_before_goes(replace, words):
+    assert "17 March 1949" not in replace(f"She was born {words} 17 March 1949.")
+
+
 def test_a_birth_after_something_else_goes(replace):
     assert "1936" not in replace("She was born after a long labour on 12 March 1936.")
 
