@@ -99,7 +99,9 @@ so many were cut off: at 240 s for c8301f4, and 700 s for 7285e09. The first tur
 | `links`, overlapped: tokens a second; seconds in all | 6,490, 7,308, 7,034; 287, 244, 260 | | cut off in all three |
 
 **What the latest fixes cost.** `crowd` at 100 offices is as quick, but **gained less at each seed, by 0.8 to 2.8%,** and now just misses its target. Repeats of one seed had earlier differed by about a point.
-Both commits made 170 versions, with contributions equally late. We found no cause in the changes to the recipe and the optimizer, and had no time to bisect, so it may be a regression or noise.
+Both commits made 170 versions, with contributions equally late. We found no cause in the changes to the recipe and the optimizer, and had no time to bisect.
+Run again alternately on an idle machine at one seed, c8301f4 gained 0.2978, 0.3006 and 0.2998, and 78056ff 0.2922, 0.2950 and 0.2920, with the same recipe. So the 2.5% is no noise.
+Both train on as many tokens, within 0.1%. They hold out and order documents differently, and contributions were a version later at 78056ff in those runs. Neither was tested as the cause.
 `links` was then timed alone, on 8 cores of an idle machine, alternately. c8301f4 trained 8,182, 9,224 and 9,462 tokens a second, and 2ce0378 8,576, 8,316 and 8,846. The median is 7% lower, within the old range.
 
 400 offices had gained 0.289 to 0.299 before the fixes. Against the pooled gains of the 100 offices' text they would now keep 89.3, 94.0 and 91.3%, for a target of 91%.
