@@ -142,12 +142,31 @@ def test_a_revoked_caller_is_not_believed_about_etcd():
     assert asyncio.run(waiting.ask_endpoints()) == ["real"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.1.0's commands rely on it")
 def test_a_servers_invite_does_not_hold_the_operators_key_for_etcd():
     cluster = new_cluster(RegistrySettings(path=str(CLUSTER.resolve() / "registry.sqlite")))
     cluster.settings = replace(cluster.settings, certificate="its own", key="the operator's")
     cluster.invite_server("s2", "127.0.0.1:1", Path("s2.invite"))
     assert b"the operator's" not in msgspec.json.encode(read_invite(Path("s2.invite")))
+
+
+def test_an_operator_who_is_etcds_authority_issues_each_server_a_key(tmp_path, monkeypatch):
+    etcd = LocalEtcd(tmp_path, list(loopback_hosts("a").values()))
+    shutil.copy("certificate.pem", "ca.pem")
+    shutil.copy("key.pem", "ca-key.pem")
+    Path("revoked.txt").touch()
+    openssl(f"{CA} -gencrl -out crl.pem")
+    command = [*etcd.command(0), "--client-crl-file=crl.pem"]
+    monkeypatch.setattr(etcd, "command", lambda _: command)
+    with etcd:
+        new_cluster(etcd.settings)
+        keys = [read_invite(Path(name)).registry["key"] for name in ("s0", "s1")]
+        assert len({etcd.settings.key, *keys}) == 3
+        assert main(["revoke", "cluster", "s1"]) == 2
+        (issued,) = (CLUSTER / "issued/s1").iterdir()
+        openssl(f"{CA} -revoke {issued}")
+        openssl(f"{CA} -gencrl -out crl.pem")
+        assert main(["revoke", "cluster", "s1"]) == 0
+        assert start_server("s0").job == JOB == control.current_job(CLUSTER)
 
 
 def openssl(words):
@@ -172,13 +191,26 @@ def test_revoking_a_server_fails_until_etcd_refuses_it(tmp_path, monkeypatch, ca
     ca, own, key = (Path(f"{name}.pem").read_text() for name in ("ca", "operator", "operator-key"))
     etcd.settings = replace(etcd.settings, ca=ca, certificate=own, key=key)
     with etcd:
-        cluster = new_cluster(etcd.settings)
+        with monkeypatch.context() as patch:  # as releases up to 0.2.0 invited them
+            patch.setattr(Cluster, "_own_access", lambda self, *_: self.settings)
+            cluster = new_cluster(etcd.settings)
+            cluster.invite_server("s3", "127.0.0.1:3", Path("s3.invite"))
         invite = "invite cluster s2 --server 127.0.0.1:1 --etcd-cert {}.pem --etcd-key {}.pem"
         assert main(invite.format("certificate", "key").split()) == 2
+        assert main(invite.split()[:5]) == 2
+        assert "needs its own certificate" in capsys.readouterr().err
+        assert main(invite.format("operator", "operator-key").split()) == 2
+        assert "already used by you" in capsys.readouterr().err
+        assert not Path("s2.invite").exists()
         assert main(invite.format("own", "own-key").split()) == 0
+        assert (
+            main(invite.format("own", "own-key").replace("s2", "s4").replace(":1", ":4").split())
+            == 2
+        )
+        assert "already used by 's2'" in capsys.readouterr().err
         assert main(["revoke", "cluster", "s2"]) == 2
         assert "etcd still accepts" in capsys.readouterr().err
-        assert list(cluster.roster.servers()) == ["s0", "s1"]
+        assert list(cluster.roster.servers()) == ["s0", "s1", "s3"]
 
         openssl(f"{CA} -revoke own.pem")
         openssl(f"{CA} -gencrl -out crl.pem")
@@ -192,8 +224,6 @@ def test_revoking_a_server_fails_until_etcd_refuses_it(tmp_path, monkeypatch, ca
             open_server(Path("s2.invite")).registry.get("job")
         assert start_server("s0").job == JOB
         assert main(["revoke", "cluster", "s1"]) == 2  # it shares the operator's certificate
-        assert main(["invite", "cluster", "s3", "--server", "127.0.0.1:3"]) == 0
-        assert "cannot be shut out alone" in capsys.readouterr().out
         assert main(["revoke", "cluster", "s1", "--erased"]) == 0
 
         shutil.copytree("cluster", "older")

@@ -73,11 +73,6 @@ def run(arguments: argparse.Namespace) -> int:
         if stranded:
             print(f"Start it with the folder that it had, which may have the only {stranded[0]}.")
         print(f"Wrote {quoted}. Keep it secret. On the server: splitlap server {quoted} --dir DIR")
-        if cluster.settings.certificate and not pair:
-            print(
-                "It holds your own key for etcd, so this server cannot be shut out alone. "
-                "To allow that, invite it with its own --etcd-cert and --etcd-key."
-            )
     else:
         cluster.invite_clients(files)
         supply_servers(arguments.cluster)  # which were not yet up at `init`

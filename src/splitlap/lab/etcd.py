@@ -155,7 +155,7 @@ class LocalEtcd:
 
 
 def _self_signed(hosts: Sequence[str]) -> tuple[bytes, bytes]:
-    """One certificate and key, in PEM, for both ends: whoever has the key belongs to this run."""
+    """One certificate and key, in PEM, for etcd and the operator. It signs each server's own."""
     key = ec.generate_private_key(ec.SECP256R1())
     name = x509.Name.from_rfc4514_string("O=splitlap local etcd")
     addresses = [x509.IPAddress(ipaddress.ip_address(host)) for host in sorted(set(hosts))]
@@ -168,6 +168,7 @@ def _self_signed(hosts: Sequence[str]) -> tuple[bytes, bytes]:
         .not_valid_before(datetime.datetime(2000, 1, 1))
         .not_valid_after(datetime.datetime(9999, 1, 1))
         .add_extension(x509.SubjectAlternativeName(addresses), critical=False)
+        .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
         .sign(key, hashes.SHA256())
     )
     pem = serialization.Encoding.PEM

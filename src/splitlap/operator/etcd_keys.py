@@ -1,0 +1,56 @@
+"""Each server's own certificate and key for etcd, so that etcd can shut out one server alone."""
+
+from typing import cast
+
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric.types import CertificateIssuerPrivateKeyTypes
+
+from splitlap.errors import UserError
+from splitlap.storage.registry import RegistrySettings
+from splitlap.wire.credentials import key_to_text, new_key
+
+
+def issue(operator: RegistrySettings, serial: str) -> tuple[str, str]:
+    """Returns a new certificate and key. The operator's certificate must be able to sign."""
+    chain = x509.load_pem_x509_certificates(_pem(operator))
+    signer, key = chain[0], new_key()
+    if not any(
+        isinstance(x.value, x509.BasicConstraints) and x.value.ca for x in signer.extensions
+    ):
+        raise UserError(
+            "a server needs its own certificate for etcd, so that it can be shut out alone. Have "
+            "etcd's authority sign one, and give it with --etcd-cert and --etcd-key."
+        )
+    signing_key = serialization.load_pem_private_key(_pem(operator), None)
+    certificate = (
+        x509.CertificateBuilder()
+        .subject_name(x509.Name.from_rfc4514_string(f"O=splitlap server {serial}"))
+        .issuer_name(signer.subject)
+        .public_key(key.public_key())
+        .serial_number(x509.random_serial_number())
+        .not_valid_before(signer.not_valid_before_utc)
+        .not_valid_after(signer.not_valid_after_utc)
+        .sign(
+            cast(CertificateIssuerPrivateKeyTypes, signing_key),
+            hashes.SHA256() if signer.signature_hash_algorithm else None,  # Ed25519 takes none
+        )
+    )
+    texts = (x.public_bytes(serialization.Encoding.PEM).decode() for x in (certificate, *chain))
+    return "".join(texts), key_to_text(key)
+
+
+def same_key(one: RegistrySettings, other: RegistrySettings) -> bool:
+    """Compares the certificates' public keys, however their files were written."""
+    if not (has_key(one) and has_key(other)):
+        return False
+    first, second = (x509.load_pem_x509_certificate(_pem(x)).public_key() for x in (one, other))
+    return first == second
+
+
+def has_key(settings: RegistrySettings) -> bool:
+    return bool(settings.endpoints and (settings.certificate or settings.key))
+
+
+def _pem(settings: RegistrySettings) -> bytes:
+    return f"{settings.certificate}\n{settings.key}".encode()  # one file may hold both
