@@ -196,6 +196,8 @@ class Local(Section, frozen=True):
     tier_rtt_ms: NonNegative = 1
     tier_loss_percent: Percent = 0.01
     registry: Literal["sqlite", "etcd"] = "sqlite"
+    # Unset, it is not encoded. An office of release 0.2.0 rejects settings with an unknown key.
+    sites: Annotated[int, Meta(ge=1, le=64)] | msgspec.UnsetType = msgspec.UNSET
 
 
 class Job(Section, frozen=True):
