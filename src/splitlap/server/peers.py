@@ -6,6 +6,7 @@ generation in which it was asked for.
 
 import asyncio
 import io
+import secrets
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import closing, suppress
@@ -44,6 +45,8 @@ class Begin(Message, frozen=True):
     rollback: bool
     marks: tuple[int, ...] = ()
     restore: int = 0  # the mark of the last one
+    # Seeds the audit's projections of gradients. It is never stored or logged.
+    secret: bytes = msgspec.field(default_factory=secrets.token_bytes)
 
 
 class Sealed(Message, frozen=True):
