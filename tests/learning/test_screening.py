@@ -17,6 +17,7 @@ from splitlap.lab.faults import nonsense
 from splitlap.lab.faults.plan import Fault
 from splitlap.learning.base import Base
 from splitlap.learning.blocks import NO_LOSS, ClientBlock, ServerBlock
+from splitlap.learning.head import Head
 from splitlap.learning.known_answer import KnownAnswer
 from splitlap.learning.model import initial_weights
 from splitlap.learning.model_files import resolve_model
@@ -103,7 +104,6 @@ class Desk:
         self.stops = (0,) if job is JOB else ()  # the other jobs' labels are made up
         self.spare = 2**30 * (way == "kept graphs")
         self.worker.pass_size = 1 if self.spare else 8
-        self.has_misfit = False
 
     def run(self, batches, kinds=(), examine=True, scale=1):
         """One pass, in which the first trips have these kinds of fault."""
@@ -115,7 +115,7 @@ class Desk:
             received = codec.decode(output_kind(output.draft), [output.payload])
             fault = kind and Fault(kind=kind)
             answer = nonsense.answer(self.client, received, labels, output.draft, lambda f=fault: f)
-            item.output, item.graph, item.has_misfit = output.payload, output.graph, self.has_misfit
+            item.output, item.graph = output.payload, output.graph
             (item.gradient,) = codec.encode(3, answer)
             item.mask = np.packbits((labels != NO_LOSS).numpy()).tobytes()
         return self.worker.run(Task("backward", items, draft=outputs[0].draft), self.weights[1])
@@ -211,11 +211,11 @@ def test_a_negated_trip_of_answers_that_are_nearly_certain_is_refused(doubt):
     common, rare = head.rows([642, 4754])
     expected = common.lerp(rare, doubt).repeat(20, 1)
     screen, negated = TripScreen(head, 0.01), common - expected
-    assert screen.is_negated(negated, expected) and not screen.is_negated(-negated, expected)
+    assert screen.each_fits(-negated, expected) and not screen.each_fits(negated, expected)
 
 
 @pytest.mark.parametrize("way", WAYS)
-def test_after_a_misfit_the_shortest_negated_trips_are_refused_and_no_honest_one(way):
+def test_the_shortest_negated_trips_are_refused_and_no_honest_one(way):
     client, server, (lower, start), _ = pythia()
     desks = [
         Desk(way, (client, server, (lower, start.lerp(sure_of_short_answers(), share))))
@@ -223,19 +223,26 @@ def test_after_a_misfit_the_shortest_negated_trips_are_refused_and_no_honest_one
     ]
     certain, tags = answered(*[[0]] * 20), [*keywords(6, 0), 0]
     for desk in desks:
-        desk.has_misfit = True
         for batch in certain, answered([0]), one_word_answers(0), answered([0], tags):
             assert desk.refusal(batch) == ""
     assert desks[1].refusal(certain, "negated", examine=False) == MISFIT
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="their signs are not yet checked")
-def test_so_they_are_where_the_office_has_had_no_misfit():
-    client, server, (lower, start), _ = pythia()
-    desk = Desk(
-        next(iter(WAYS)), (client, server, (lower, start.lerp(sure_of_short_answers(), 0.2)))
-    )
-    assert desk.refusal(answered(*[[0]] * 20), "negated", examine=False) == MISFIT
+@pytest.mark.parametrize("is_rounded", [(False, False), (False, True), (True, True)])
+@pytest.mark.parametrize("apart", [0, 0.001, 0.01, 0.03, 1])
+def test_no_label_looks_negated_however_near_another_row_and_however_certain(apart, is_rounded):
+    """Tokens that a base model never saw, such as the end of a turn, have nearly equal rows."""
+    draws = torch.Generator().manual_seed(0)
+    rows = torch.randn(512, 128, generator=draws)
+    rows[1] = rows[0] + apart * torch.randn(128, generator=draws)
+    office, server = (Head(rows, None, torch.device("cpu"), each) for each in is_rounded)
+    screen, between = TripScreen(server, 0.01), rows[0] - rows[1]
+    for sureness in 0.05, 0.1, 0.2, 1:
+        for log_odds in torch.linspace(-4, 4, 17):
+            hidden = sureness * rows[:2].mean(0, keepdim=True)
+            hidden += (log_odds - hidden @ between) * between / (between @ between + 1e-12)
+            sent = office.gradient(hidden, torch.tensor([0]))
+            assert screen.each_fits(sent, server.expected(hidden)[0]), (sureness, log_odds)
 
 
 @pytest.mark.parametrize("bits", [2, 3, 4, 8])

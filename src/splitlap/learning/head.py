@@ -88,6 +88,14 @@ class Head:
         ruler._bias = torch.cat([-cold / 2 * self._squares, self._bias[len(self._squares) :]])
         return ruler.expected(cold * points)[0]
 
+    def gaps(self, points: Tensor) -> Tensor:
+        """Each point's squared distance to the nearest row: exact, but slower than `nearest`."""
+        tokens = torch.arange(len(self._squares), device=self._weight.device)
+        blocks = (self._counting.coarse_rows(self._weight, x) for x in tokens.split(ROWS_A_BLOCK))
+        exactly = "donot_use_mm_for_euclid_dist"
+        least = [torch.cdist(points, rows.float(), compute_mode=exactly).amin(1) for rows in blocks]
+        return torch.stack(least).amin(0).square()
+
     def rows(self, tokens: Sequence[int]) -> Tensor:
         """As a gradient has them. A token that is past the last row gets that one."""
         indices = torch.tensor(tokens, device=self._weight.device).clamp_max(len(self._squares) - 1)

@@ -4,7 +4,7 @@
    noise, and noise averages out. That takes a sweep of the head, so it is checked only when the
    shard asks, and whenever a gradient is long or one-sided enough to do harm on its own. Among
    answers a few tokens may be all that is left to learn, so each of the longest must always fit.
-   One too short to misfit still shows its sign, which is checked once an office has had a misfit.
+   One too short to misfit still shows its sign, which is always checked.
 2. Surprise. <g, h> is a token's loss less the model's entropy. It is large for labels that do not
    belong to the text, which fit as well as true ones. But so it is for a rare answer. So it counts
    only deep in a run of learnt tokens, and only if the base model is surprised too. An answer of
@@ -87,20 +87,22 @@ class TripScreen:
         return bool(error <= margin * noise + clipped + SHARED_ROUNDING * row * tokens**2)
 
     def each_fits(self, sent: Tensor, expected: Tensor) -> bool:
-        """Given as for `fits`, whose room for the rounding of many tokens could hide one."""
-        points = expected - sent
-        errors = (points - self._head.nearest(points)).square().sum(1)
-        return bool(self._beyond_noise(errors, sent).max() <= TOKEN_ROUNDING)
+        """Whether every token, given as for `fits`, fits by itself and has the right sign.
 
-    def is_negated(self, sent: Tensor, expected: Tensor) -> bool:
-        """Whether any token, given as for `fits`, fits only with the other sign, however short.
-
-        So may a true label whose row has a twin. So this is for offices that have had a misfit.
+        `fits` leaves room for the rounding of many tokens, which could hide one. The test of the
+        sign is relative to the token's length, so it holds however certain the model is.
         """
-        points = torch.cat([expected - sent, expected + sent])
-        errors, mirrored = (points - self._head.nearest(points)).square().sum(1).chunk(2)
-        noise = self._noise(sent)
-        return bool(((mirrored < noise) & (errors > 2 * noise)).any())
+        points, noise = torch.cat([expected - sent, expected + sent]), self._noise(sent)
+
+        def fits_only_negated(errors: Tensor) -> bool:
+            as_sent, negated = errors.chunk(2)
+            return bool(((negated < noise) & (as_sent > 2 * noise)).any())
+
+        errors = (points - self._head.nearest(points)).square().sum(1)
+        if not self._beyond_noise(errors[: len(sent)], sent).max() <= TOKEN_ROUNDING:
+            return False
+        # `nearest` blends rows that are nearly equal, so an honest label of those can look negated.
+        return not (fits_only_negated(errors) and fits_only_negated(self._head.gaps(points)))
 
     def ends_in(self, stops: Sequence[int], sent: Tensor, expected: Tensor) -> bool:
         """Whether at least half of these tokens, given as for `fits`, are labelled as stops."""

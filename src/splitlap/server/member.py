@@ -94,7 +94,6 @@ class Member:
         self._carried: dict[int, int] = {}  # bytes on each link, at the last report
         self._hang_ups: dict[int, s.HangUp] = {}
         self._links = itertools.count()
-        self._misfits: set[str] = set()  # offices that have had one here, in any session
         # Apart from compute, so that a slow pass does not hold up the other servers.
         self._tier = executor("tier", 1)
         self._merger = executor("merge", 1)
@@ -362,9 +361,7 @@ class Member:
         for item, trip in zip(items, trips, strict=True):
             item.output, item.gradient, item.mask = trip.output, trip.gradient or b"", trip.mask
             item.graph, item.examine = trip.graph, trip.examine
-            if trip.session.conduct.misfits:
-                self._misfits.add(trip.session.client)
-            item.stops, item.has_misfit = trip.session.stops, trip.session.client in self._misfits
+            item.stops = trip.session.stops
         return Task("backward", items, replay=trips[0].replay, aged=work.aged, draft=trips[0].draft)
 
     def _encode_once(self, block: m.Block, cut: int) -> msgspec.Raw:

@@ -49,7 +49,6 @@ class Item(Struct, array_like=True):
     cost: float = 1
     weight: float = 1  # of its gradient, and so of tensor 4 and the office's half too
     stops: tuple[int, ...] = ()  # the tokens that end its office's answers
-    has_misfit: bool = False  # whether its office has had one
 
 
 class Task(Struct, array_like=True):
@@ -308,8 +307,7 @@ class Worker(Sizes):
             ends = () if learnt.all() else ends_of_answers(learnt)
             if not (ends and len(ends[0])):
                 continue
-            longest = picked(index, longest_tokens(sent[index], learnt))
-            if not screen.each_fits(*longest) or (item.has_misfit and screen.is_negated(*longest)):
+            if not screen.each_fits(*picked(index, longest_tokens(sent[index], learnt))):
                 return MISFIT
             if item.stops:
                 if not screen.ends_in(item.stops, *picked(index, ends)):
