@@ -17,6 +17,7 @@ from splitlap.lab.compare.study import Study, study_modes
 from splitlap.lab.given import Data, write_data, write_model
 from splitlap.lab.run import run_job
 from splitlap.lab.summary import Summary
+from splitlap.learning.contention import watch_default_threads
 from splitlap.operator.control import export_checkpoint
 from splitlap.operator.folders import Choice
 
@@ -122,6 +123,7 @@ def export(
     `checkpoint` is a number, "best" or "last". The default is the last, unless a scored one is
     clearly better. `model` is the base model's folder, if it is not where the job says.
     """
+    watch_default_threads()
     base = Path(model) if model else None
     with ThreadPoolExecutor(1) as thread:  # the caller's may be running an event loop
         thread.submit(export_checkpoint, Path(folder), Path(out), checkpoint, merged, base).result()
@@ -136,6 +138,7 @@ def _job(
     model: Any,
     tokenizer: Any,
 ) -> Job:
+    watch_default_threads()
     options, given = _as_options(settings), {}
     if data is not None:
         given["local.data"] = write_data(data, Path(out))

@@ -19,7 +19,7 @@ def test_idle_cores_and_our_own_count_as_spare(monkeypatch, idle, ours, most, ex
     monkeypatch.setattr(  # half of this machine's cores are not ours to use
         threads.psutil,
         "cpu_times",
-        lambda percpu: [SimpleNamespace(idle=now * idle / 8, iowait=0)] * 16,
+        lambda percpu: [SimpleNamespace(idle=now * idle / 8, iowait=0, steal=0)] * 16,
     )
     spare = threads.SpareCores(most)
     now = 2
@@ -33,7 +33,9 @@ def test_cores_count_though_the_list_numbers_them_otherwise(monkeypatch):
     monkeypatch.setattr(threads, "time", clocks)
     monkeypatch.setattr(threads.os, "sched_getaffinity", lambda _: {3, 7, 12, 15})
     monkeypatch.setattr(
-        threads.psutil, "cpu_times", lambda percpu: [SimpleNamespace(idle=now, iowait=0)] * 4
+        threads.psutil,
+        "cpu_times",
+        lambda percpu: [SimpleNamespace(idle=now, iowait=0, steal=0)] * 4,
     )
     spare = threads.SpareCores(4)
     now = 2

@@ -13,6 +13,7 @@ from importlib.metadata import version
 from types import ModuleType
 
 from splitlap.errors import RunError, UserError, is_disk_full
+from splitlap.learning.contention import watch_default_threads
 from splitlap.server.allocator import restart_with_allocator_settings
 
 # Each is a module of this package with `add_arguments` and `run`. Only the chosen one is imported,
@@ -68,6 +69,8 @@ def main(argv: Sequence[str] | None = None) -> int:
             module.add_arguments(command)
             command.set_defaults(run=module.run)
     arguments = parser.parse_args(words, argparse.Namespace(words=words, cleanup=ExitStack()))
+    if words[0] != "server":  # which forks before any thread, and sets each one's cores
+        watch_default_threads()
     try:
         with arguments.cleanup:
             return int(arguments.run(arguments))

@@ -8,15 +8,20 @@ from concurrent.futures import ThreadPoolExecutor
 import psutil
 import torch
 
+from splitlap.learning.contention import watcher
+
 M_TRIM_THRESHOLD, M_TOP_PAD, M_MMAP_THRESHOLD, M_ARENA_MAX = -1, -2, -3, -8  # glibc's malloc.h
 
 NEGLIGIBLE = 0.25  # of a core
+SHARE_SECONDS = 1.0
 
 
 def use_cores(cores: int) -> None:
     """Sets the calling thread's share."""
     torch.get_num_threads()  # else torch's lazy set-up would later undo the next line
     torch.set_num_threads(cores)
+    if cores > 1:
+        watcher()
 
 
 def executor(name: str, cores: int, threads: int = 1) -> ThreadPoolExecutor:
@@ -53,9 +58,28 @@ class SpareCores:
         return max(1, min(self._most, int((after - before) / (now - then) + NEGLIGIBLE)))
 
     def _read(self) -> tuple[float, float]:
-        """The time, and the seconds for which the cores have been idle or ours."""
+        """The time, and the seconds for which the cores have run no other program."""
         times = psutil.cpu_times(percpu=True)
         if len(times) > len(self._cores):  # else all are ours, but a container renumbers them
             times = [each for core, each in enumerate(times) if core in self._cores]
-        idle = sum(each.idle + each.iowait for each in times)
+        idle = sum(each.idle + each.iowait + each.steal for each in times)
         return time.monotonic(), idle + time.process_time()
+
+
+class FairShare:
+    """How many threads a server runs, which unlike an office does not give way to other programs.
+
+    Beside a few of them it is fastest on the cores that they leave. Beside many it keeps all its
+    threads, since the kernel shares the cores out by threads.
+    """
+
+    def __init__(self, most: int) -> None:
+        self._most = self._count = most
+        self._spare, self._counted_at = SpareCores(most), time.monotonic()
+
+    def count(self) -> int:
+        if self._most > 1 and time.monotonic() - self._counted_at >= SHARE_SECONDS:
+            spare, self._counted_at = self._spare.count(), time.monotonic()
+            if spare > self._count or watcher().is_contended:
+                self._count = spare if 2 * spare > self._most else self._most
+        return self._count

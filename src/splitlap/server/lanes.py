@@ -30,7 +30,7 @@ from splitlap.job import Job, Model
 from splitlap.learning.blocks import ServerBlock
 from splitlap.learning.known_answer import KnownAnswer
 from splitlap.learning.model_files import Unwritten, weight_files
-from splitlap.learning.threads import executor, keep_freed_memory, use_cores
+from splitlap.learning.threads import FairShare, executor, keep_freed_memory, use_cores
 from splitlap.protocol.leader.placement import SLOW_FACTOR
 from splitlap.server.gpu import GpuWorker
 from splitlap.server.worker import Done, Sizes, Task, Worker
@@ -272,7 +272,7 @@ class Lanes:
             while self._forked:
                 self._forked.pop().line.close()
         self._all = [*self._forked] or [Lane(self._device) for _ in range(count)]
-        self._cores_a_lane = self._cores // self.count
+        self._cores_a_lane, self._share = self._cores // self.count, FairShare(self._cores)
         self._threads = executor("compute", self._cores_a_lane, self.count)
         for lane in self._all:
             self._free.put(lane)
@@ -304,6 +304,8 @@ class Lanes:
         with self._counting:
             self._running_since[lane] = time.monotonic()
             self._kinds[lane] = task.kind, size
+            if self._cores_a_lane > 1:
+                use_cores((self._share.count() + self._all.index(lane)) // self.count)
         try:
             done = lane.run(task, weights)
         finally:

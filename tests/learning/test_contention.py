@@ -1,0 +1,30 @@
+"""Threads that share a core sleep at OpenMP's barriers, and spin again once they need not."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+
+from splitlap.learning import threads
+
+
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="on one core nothing spins")
+def test_every_entry_stops_the_spinning_and_it_returns(tmp_path):
+    environment = os.environ | {"OMP_NUM_THREADS": "2", "MKL_NUM_THREADS": "2"}
+    program = Path(__file__).with_name("on_one_core.py")
+    subprocess.run([sys.executable, program], env=environment, cwd=tmp_path, check=True)
+
+
+def test_a_server_leaves_busy_cores_only_while_it_queues_and_keeps_most_of_them(monkeypatch):
+    watcher, spare = SimpleNamespace(), None
+    monkeypatch.setattr(threads, "watcher", lambda: watcher)
+    monkeypatch.setattr(threads, "SHARE_SECONDS", 0)
+    monkeypatch.setattr(threads.SpareCores, "count", lambda _: spare)
+    share, counts = threads.FairShare(8), []
+    for state in (7, False), (6, True), (6, False), (8, False), (4, True):
+        spare, watcher.is_contended = state
+        counts.append(share.count())
+    assert counts == [8, 6, 6, 8, 8]
