@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import itertools
 import os
 import signal
 import time
@@ -31,7 +32,9 @@ from splitlap.records.snapshot import Snapshot
 from splitlap.server import peers
 from splitlap.server.member import Member
 from splitlap.server.replica import Replica
+from splitlap.server.shared_block import PartialMerge
 from splitlap.server.watch import Notices
+from splitlap.storage import events
 from splitlap.storage.events import read_events
 from splitlap.wire.channel import Channel
 
@@ -79,7 +82,12 @@ def with_known_gradients(words):
     ClientBlock.loss = lambda self, output, labels: (0.0, torch.zeros_like(output))
     ClientBlock.backward = lambda self, tape, returned: client_gradient(self, returned)
     ServerBlock.forward = lambda self, weights, inputs, *_, **__: (torch.zeros_like(inputs), None)
-    ServerBlock.backward = lambda self, weights, inputs, *_, **__: (gradient(self, inputs), inputs)
+
+    def server_backward(self, weights, inputs, *more):
+        more[-1](flat := gradient(self, inputs))  # the witness
+        return flat, inputs
+
+    ServerBlock.backward = server_backward
     # A step shrinks with its fill, so with a batch that is never full it is a plain sum.
     Replica.step = lambda self, batch, *more: real_step(self, NEVER_FULL, *more)
     with nonsense.unscreened():
@@ -109,6 +117,21 @@ def with_gradients_added_twice(words):
 
     ServerBlock.backward = backward
     return main(words)
+
+
+def with_contributions_lost(words):
+    real_add, calls = PartialMerge.add, itertools.count()
+
+    def add(self, gradient, *counts):
+        real_add(self, gradient * (next(calls) % 2), *counts)
+
+    PartialMerge.add = add
+    return main(words)
+
+
+def with_short_logs(words):
+    events.PART_BYTES, events.KEPT_PARTS = 20_000, 2
+    return with_no_deadlines(words)
 
 
 def with_no_deadlines(words):

@@ -29,7 +29,9 @@ from splitlap.protocol.shard.core import Shard
 from splitlap.protocol.shard.pipeline import Pass
 from splitlap.protocol.shard.session import Session
 from splitlap.protocol.status import ServerLoad
+from splitlap.server.checksums import Term, change, checksum, step_event
 from splitlap.server.lanes import Lanes
+from splitlap.server.log_heads import LogHeads
 from splitlap.server.peers import Begin
 from splitlap.server.poller import Poller
 from splitlap.server.replica import Replica
@@ -85,8 +87,12 @@ class Member:
         self._weights = {start.record.version: self._saved_weights}
         self._encoded: dict[tuple[BlockId | None, int], tuple[m.Block, msgspec.Raw]] = {}
         self._decoding = asyncio.Lock()
-        self._gradient: Tensor | None = None
-        self._rehearsed: Tensor | None = None
+        self._begin, self.log_heads = begin, LogHeads(log, begin)
+        self._done: Done | None = None  # the last pass
+        firsts = {"server": start.record.version, "client": start.record.merges + 1}
+        self._steps = {side: itertools.count(first) for side, first in firsts.items()}
+        self._version_terms: list[Term] = []
+        self._merge_terms: list[Term] = []  # for the thread that folds
         self._merge = PartialMerge.empty(self._learnt_size, begin.job)
         self._contribution: tuple[Tensor, int | None] | None = None  # and its epoch
         self._screen = ContributionScreen(sizes.codec_errors()[1])
@@ -151,6 +157,8 @@ class Member:
             return
         elif isinstance(message, t.StartEvaluation):
             self._scored_weights = self._saved_weights
+        elif isinstance(message, t.Close) and message.cut is not None:
+            self.log_heads.before_cut()
         self.shard.from_leader(cast(t.ToShardMessage, message), time.monotonic())
         self.poller.soon()
 
@@ -296,13 +304,15 @@ class Member:
             case Pass():
                 self._start(effect, self._task(effect), self._weights[effect.version])
             case s.Accumulate(tokens, count, trips, padding):
-                gradient, self._gradient = self._gradient, None
-                assert gradient is not None
+                done, self._done = self._done, None
+                assert done is not None
+                gradient = done.gradient
+                self._version_terms.append(Term(done.checksum, count))
                 lower, own = gradient.tensor_split([len(gradient) - len(self.replica.weights)])
                 accumulate = partial(self.replica.accumulate, padding=padding)
                 self._run(self._tier, None, accumulate, own, tokens, count)
                 if len(lower):
-                    ours = lower, trips, self._rehearsed
+                    ours = lower, trips, done.rehearsed
                     self._run(self._merger, None, self._fold_own, self._merge, *ours)
             case s.Step(close, ages):
                 self._step(close, ages)
@@ -326,17 +336,32 @@ class Member:
     def _step(self, close: t.Close, ages: int) -> None:
         # Passes wait for a merge that they may run on, or one so large that it would stall them.
         waits = self.job.model.serves_shared_block or self.job.model.cut > 1
-        rates = close.batch, close.progress, close.share
-        self._run(self._tier, None if waits else self._stepped, self.replica.step, *rates)
+        terms, self._version_terms = self._version_terms, []
+        self._run(self._tier, None if waits else self._stepped, self._step_server, terms, close)
         if close.merge:
             part, self._merge = self._merge, PartialMerge.empty(self._learnt_size, self.job)
-            folded = self._merger.submit(lambda: part)  # after the folds before it
-            self._run(self._tier, self._merged, self._merge_shared, folded, ages, close)
+            folded = self._merger.submit(self._take_merge_terms)  # after the folds before it
+            self._run(self._tier, self._merged, self._merge_shared, part, folded, ages, close)
         if waits:
             self._run(self._tier, self._stepped, self._newest_for_passes)
         if close.cut is not None:
             self.at_cut = self._run(self._tier, None, self._copy_state)
             self.poller.spawn(self._report_copied(self.at_cut))
+
+    def _step_server(self, terms: list[Term], close: t.Close) -> Tensor:
+        weights = self.replica.step(close.batch, close.progress, close.share)
+        self._log_step("server", terms, self.replica)
+        return weights
+
+    def _log_step(self, side: str, terms: list[Term], replica: Replica) -> None:
+        fields = step_event(
+            self._begin.secret, side, next(self._steps[side]), terms, replica.summed
+        )
+        self.log.write("step", self.generation, servers=len(self._begin.members), **fields)
+
+    def _take_merge_terms(self) -> list[Term]:
+        terms, self._merge_terms = self._merge_terms, []
+        return terms
 
     def _for_passes(self, client: Tensor, server: Tensor) -> Tensor:
         has_both = self.job.model.serves_shared_block
@@ -388,19 +413,23 @@ class Member:
 
     def _pass_finished(self, effect: Pass | s.HeldOutPass, done: Done) -> None:
         if isinstance(effect, Pass) and done.gradient is not None:
-            done = done.with_gradient(self._corrected(done.gradient, effect.version))
+            done = self._corrected(done, effect.version)
             self._screen.note_pass(done.length, ((x.session.client, x.seq) for x in effect.trips))
-        self._gradient, self._rehearsed = done.gradient, done.rehearsed
+        self._done = done
         self.shard.set_pace(self.lanes.seconds_per_micro_batch)
         self.shard.pass_finished(effect, done.outcomes, time.monotonic())
         self.poller.now()  # an Accumulate refers to this gradient
 
-    def _corrected(self, gradient: Tensor, version: int) -> Tensor:
+    def _corrected(self, done: Done, version: int) -> Done:
         newest, correction = self.shard.pipeline.weights_version, self.job.train.correction
         if self.job.train.refreshes or version not in self._weights:  # that one is too old to apply
-            return gradient
+            return done
         then, now = self._weights[version], self._weights[newest]
-        return parts.correction(correction).correct(gradient, then, now, newest - version)
+        lower = len(done.gradient) - len(self.replica.weights)
+        before = checksum(done.gradient[lower:])
+        gradient = parts.correction(correction).correct(done.gradient, then, now, newest - version)
+        done.checksum += change(before, checksum(gradient[lower:]))
+        return done.with_gradient(gradient)
 
     def _stepped(self, weights: Tensor) -> None:
         self.shard.stepped()
@@ -419,9 +448,9 @@ class Member:
         seqs, cut = fold.contribution.seqs, self._cut_of(fold.client).layers
         sizes = cut * len(seqs), cut * fold.tokens
         share = self._screen.take(fold.client, gradient, epoch, *sizes, seqs)
-        merge.add(
-            gradient if share == 1 else share * gradient, fold.tokens, len(seqs), fold.padding
-        )
+        gradient = gradient if share == 1 else share * gradient
+        self._merge_terms.append(Term(checksum(gradient), len(seqs)))
+        merge.add(gradient, fold.tokens, len(seqs), fold.padding)
         return share < 1
 
     def _fold_own(
@@ -433,7 +462,9 @@ class Member:
     ) -> None:
         """For the layers of the shared block that this server ran."""
         cuts = [(self._cut_of(client).layers, tokens) for client, tokens in trips]
-        merge.add_served(self._learnt.evened(gradient), cuts)
+        evened = self._learnt.evened(gradient)
+        self._merge_terms.append(Term(checksum(evened)))
+        merge.add_served(evened, cuts)
         if rehearsed is not None:
             merge.rehearsed += self._learnt.evened(rehearsed)
 
@@ -442,9 +473,12 @@ class Member:
             self.log.write("shorten", self.generation, client=client)
 
     def _merge_shared(
-        self, folded: Future[PartialMerge], ages: int, close: t.Close
+        self, part: PartialMerge, folded: Future[list[Term]], ages: int, close: t.Close
     ) -> tuple[bytes, bytes]:
-        return self._shared.result().merge(folded.result(), ages, close)
+        shared, terms = self._shared.result(), folded.result()
+        coded = shared.merge(part, ages, close)
+        self._log_step("client", terms, shared.replica)
+        return coded
 
     def _merged(self, coded: tuple[bytes, bytes]) -> None:
         if self._shared.result().has_blown_up:

@@ -23,6 +23,8 @@ from splitlap.learning.optimizer import (
     squared_norm,
 )
 from splitlap.recipe import share_for_padding, share_of_rate
+from splitlap.server import checksums
+from splitlap.server.checksums import Summed, Term, checksum
 from splitlap.server.collective import Collective
 from splitlap.storage.contents import read_sealed, to_file
 
@@ -74,6 +76,8 @@ class Replica:
     optimizer's state, for more.
     """
 
+    summed: Summed  # by the last step
+
     def __init__(
         self,
         layout: Layout,
@@ -102,6 +106,9 @@ class Replica:
             tokens, count, age_sum = counts[:3].tolist()
             padding = float(optimizer_state.get(WAITING_PADDING, 0))
             self._waiting = Total(gradient, layers, tokens, count, age_sum, padding)
+        self._offset = sum(self._sizes[: collective.rank])
+        if self._waiting:
+            self.summed = Summed(checksum(self._waiting.gradient, self._offset), ())
         self.weights = weights.to(device)
         self._gradient = torch.zeros_like(self.weights)
         self._rehearsed: Tensor | float = 0  # of public chats, so no checkpoint needs it
@@ -139,9 +146,14 @@ class Replica:
 
     def step(self, batch: int, progress: float, share: float = 1) -> Tensor:
         """Steps on every server, by `share` of the rate. Returns the weights as a new tensor."""
-        total = self._reduce()
+        sent, terms = self._gradient.to(self._dtype), []
+        if sent is not self._gradient:  # so that rounding needs no wider tolerance
+            terms.append(Term(checksums.change(checksum(self._gradient), checksum(sent))))
+        total = self._reduce(sent)
         if self._waiting:
+            terms.append(Term(self.summed.checksum))
             total, self._waiting = self._waiting.joined_by(total, batch), None
+        self.summed = Summed(checksum(total.gradient, self._offset), terms)
         gradient, _, tokens, count, age_sum, padding = total
         filled = max(1, count - round(padding))
         if self._shared_width is None:
@@ -202,9 +214,9 @@ class Replica:
         scales = scales.repeat_interleave(len(self.weights) // len(each))
         return total.gradient * scales.split(self._sizes)[self._collective.rank], fewest
 
-    def _reduce(self) -> Total:
+    def _reduce(self, sent: Tensor) -> Total:
         counts = self._note(*self._counts, *self._layers.flatten().tolist())
-        pieces = self._gradient.to(self._dtype).split(self._sizes)
+        pieces = sent.split(self._sizes)
         sizes = [size + len(counts) for size in self._sizes]
         outgoing = torch.cat([part for piece in pieces for part in (piece, counts)]).split(sizes)
         length = sizes[self._collective.rank]

@@ -293,6 +293,7 @@ class Tier:
                     self._poller.soon()
             case peers.Sealed(reference, files) if self.member:
                 self.copies.remember(reference, self._engine.at_cut(self.member, Record()), files)
+                self.member.log_heads.sealed(files)
             case _ if self.member:
                 self.member.from_leader(message)
             case _:

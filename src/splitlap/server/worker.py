@@ -26,6 +26,7 @@ from splitlap.learning.screening import (
 from splitlap.protocol.shard.admission import Costs
 from splitlap.protocol.shard.conduct import MISFIT, OVERFLOW
 from splitlap.protocol.shard.pipeline import Outcome
+from splitlap.server.checksums import change, checksum
 from splitlap.wire.codec import Codec, held_out_codec, output_kind
 
 FRAMING_BYTES = 1024
@@ -67,6 +68,7 @@ class Done(Struct, array_like=True):
     seconds: float = 0
     length: float = 0  # of the gradient
     rehearsed: Any = None  # a rehearsal's gradient for the client block
+    checksum: Any = None  # of what the gradient should be, from where its parts were made
 
     def with_gradient(self, gradient: Tensor | None) -> "Done":
         """One that has overflowed could not be applied, so its trips are refused."""
@@ -145,6 +147,7 @@ class Worker(Sizes):
         self.block, self.job, self.device = block, job, device
         self._screen = TripScreen(block.head, self.codec_errors()[0])
         self._graph_bytes = 0
+        self._checksums: list[tuple[Outcome, Tensor]] = []  # each with one of its trips' outcomes
         # Many sequences go back a few at a time: large graphs would leave large holes in the heap.
         share = PASS_VALUES[torch.device(device).type] / self.values
         self._rows_a_piece = math.ceil(share * job.train.micro_batch)
@@ -159,13 +162,22 @@ class Worker(Sizes):
             if part is not None:
                 gradient = part if gradient is None else gradient.add_(part)
         done = Done([outcomes[at] for at in range(len(task.items))])
+        made, self._checksums = self._checksums, []
+        if gradient is not None:  # a GPU repeats trips when its memory runs out
+            done.checksum = sum(x for of, x in made if any(of is each for each in done.outcomes))
         if self._rehearsal and gradient is not None:
             taken = [item for at, item in enumerate(task.items) if not outcomes[at].refusal]
             tokens = sum(int.from_bytes(item.mask).bit_count() for item in taken)
-            seed = taken[0].activation[:256]
+            seed, before = taken[0].activation[:256], checksum(self._own(gradient))
             done.rehearsed = self._rehearsal.add(gradient, weights, len(taken), tokens, seed)
+            if done.rehearsed is not None:
+                done.checksum += change(before, checksum(self._own(gradient)))
         done = done.with_gradient(gradient)  # last: it waits for a GPU
         return replace(done, seconds=time.monotonic() - began)
+
+    def _own(self, gradient: Tensor) -> Tensor:
+        """The server block's part."""
+        return gradient[len(gradient) - self.block.layout.size :]
 
     def _run_at_one_cut(self, task: Task, weights: Tensor) -> tuple[list[Outcome], Tensor | None]:
         if task.kind == "backward":
@@ -230,6 +242,11 @@ class Worker(Sizes):
         # Before any check, since reading a number would make a GPU wait in the middle of its pass.
         graph, gradient, pieces, opens = items[0].graph, None, [], self._opens(items)
         rows = len(mask) if graph or self.pass_size > 1 else self._rows_a_piece
+        made: list[Tensor] = []
+
+        def note(flat: Tensor) -> None:
+            made.append(checksum(self._own(flat)))
+
         for at in (slice(first, first + rows) for first in range(0, len(mask), rows)):
             traced = graph or block.trace(weights, activations[at], items[0].cut, opens=opens[at])
             outputs = traced.outputs.detach()
@@ -237,7 +254,7 @@ class Worker(Sizes):
             gradients = block.refresh(outputs, sent[at], mask[at], theirs)
             weighted = self._weighted(gradients, items)
             part, returned = block.backward(
-                weights, activations[at], weighted, mask[at], None, traced, not task.replay
+                weights, activations[at], weighted, mask[at], None, traced, not task.replay, note
             )
             gradient = part if gradient is None or part is None else gradient.add_(part)
             pieces.append((outputs, gradients, weighted, returned))
@@ -263,6 +280,7 @@ class Worker(Sizes):
             means = channels.where(counted, 0).sum(1) / counted.sum(1).clamp_min(1)
             for outcome, sketch in zip(outcomes, means.tolist(), strict=True):
                 outcome.sketch = tuple(sketch)
+        self._checksums += [(outcomes[0], each) for each in made]
         return outcomes, gradient
 
     def _weighted(self, gradients: Tensor, items: list[Item]) -> Tensor:

@@ -9,6 +9,7 @@ checkpoint to the servers that store it, so that a crash cannot lose the record 
 
 import contextlib
 import gzip
+import math
 import mmap
 import os
 import re
@@ -19,6 +20,7 @@ import zlib
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor, wait
+from functools import cache
 from pathlib import Path
 from typing import Any
 
@@ -47,6 +49,7 @@ class EventLog:
     def __init__(self, path: Path, *, part_bytes: int = PART_BYTES) -> None:
         self.path = path
         self._part_bytes = part_bytes
+        self.rotations = 0
         self._lock = threading.Lock()  # never held while the disk is waited for
         self._writing = threading.RLock()
         self._buffer = bytearray()
@@ -61,15 +64,13 @@ class EventLog:
             os.close(self._open())
 
     def write(self, event: str, generation: int, **fields: Any) -> None:
-        line = _encoder.encode(
-            {"time": time.time(), "event": event, "generation": generation, **fields}
-        )
+        line = _line(event, generation, fields)
         with self._lock:
             self._generation = generation
             if self._lost or len(self._buffer) >= BACKLOG_BYTES:
                 self._lost += 1
                 return
-            self._add(line + b"\n")
+            self._add(line)
             due = len(self._buffer) >= self._flush_at
         if due:
             self.flush()
@@ -106,9 +107,10 @@ class EventLog:
             with self._lock:
                 self._flush_at = len(self._buffer) + FLUSH_BYTES
                 lost = self._lost if len(self._buffer) < BACKLOG_BYTES else 0
-                self._lost -= lost
+                if lost:  # under the lock, so that no later line gets in front of it
+                    self._lost = 0
+                    self._add(_line("lost", self._generation, {"events": lost}))
             if lost:
-                self.write("lost", self._generation, events=lost)
                 self._drain()
         return written == len(data)
 
@@ -142,6 +144,7 @@ class EventLog:
             self._archiver.join()
         number = max(_parts(self.path), default=0) + 1
         self.path.rename(self.path.with_suffix(f".{number}.jsonl"))
+        self.rotations += 1
         os.close(self._open())
         self._archiver = threading.Thread(target=_archive, args=[self.path], name="event-archiver")
         self._archiver.start()
@@ -151,7 +154,7 @@ class BackgroundLog(EventLog):
     """A server's. Every other server waits for this one, so it must not wait for its disk."""
 
     def __init__(self, path: Path) -> None:
-        super().__init__(path)
+        super().__init__(path, part_bytes=PART_BYTES)
         self._due, self._closed = threading.Event(), False
         self._writer = threading.Thread(target=self._keep_writing, name="events", daemon=True)
         self._writer.start()
@@ -196,6 +199,11 @@ class BackgroundLog(EventLog):
             time.sleep(WRITE_GAP_SECONDS)  # so that a busy server wakes this thread seldom
 
 
+def _line(event: str, generation: int, fields: Mapping[str, Any]) -> bytes:
+    line = {"time": time.time(), "event": event, "generation": generation, **fields}
+    return _encoder.encode(line) + b"\n"
+
+
 def keep_stranded(node_dir: Path, generation: int, number: int, lines: Mapping[str, bytes]) -> None:
     """Other servers' lines, by name, up to the cut of checkpoint `number`. Raises `OSError`."""
     with contextlib.closing(EventLog(node_dir / OTHERS_NAME)) as log:
@@ -207,12 +215,26 @@ def keep_stranded(node_dir: Path, generation: int, number: int, lines: Mapping[s
 
 def read_together(node_dirs: Mapping[str, Path]) -> dict[str, Iterator[dict[str, Any]]]:
     """Each node's events, with those that it lost and another kept."""
-    kept = [each for folder in node_dirs.values() for each in read_events(folder, OTHERS_NAME)]
+    after = cache(lambda name: _first_whole_after(node_dirs[name]))
+    kept = {
+        (cut, name): events
+        for folder in node_dirs.values()
+        for each in read_events(folder, OTHERS_NAME)
+        for name, events in each["events"].items()
+        if name in node_dirs and (cut := (each["generation"], each["checkpoint"])) > after(name)
+    }
     stranded: defaultdict[str, dict[bytes, dict[str, Any]]] = defaultdict(dict)
-    for each in sorted(kept, key=lambda each: (each["generation"], each["checkpoint"])):
-        for name, events in each["events"].items():
-            stranded[name] |= {_encoder.encode(event): event for event in events}
+    for cut, name in sorted(kept):
+        stranded[name] |= {_encoder.encode(event): event for event in kept[cut, name]}
     return {name: _mended(read_events(at), stranded[name]) for name, at in node_dirs.items()}
+
+
+def _first_whole_after(node_dir: Path) -> tuple[float, ...]:
+    """The generation and checkpoint of a rotated log's first cut. Earlier lines are not mended."""
+    if is_complete(node_dir):
+        return ()
+    cuts = (x for x in read_events(node_dir) if x.get("event") == "cut")
+    return next(((x["generation"], x["checkpoint"]) for x in cuts), (math.inf,))
 
 
 def _mended(

@@ -1,13 +1,18 @@
 """Checks a job's event logs and checkpoints against each promise."""
 
+import sqlite3
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
+from contextlib import closing
 
 from splitlap.errors import UserError
 from splitlap.job import Job
 from splitlap.operator.audit.history import History
 from splitlap.operator.audit.logs import Event, Evidence, LogReader
+from splitlap.operator.audit.replay import Replay
 from splitlap.operator.audit.report import Report, listed, named
+from splitlap.operator.audit.spool import Spool
+from splitlap.operator.audit.sums import check_sums
 from splitlap.protocol.ledger import Record, all_numbers
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.status import Ending
@@ -24,6 +29,7 @@ def audit_events(
     ending: Ending | None = None,
     roster: Iterable[str] = (),
     partial: Collection[str] = (),
+    filled: Collection[str] = (),
     per_epoch: Mapping[str, int] | None = None,
     gone_back_to: Collection[int] = (),
     restores: Sequence[Restore] = (),
@@ -31,25 +37,28 @@ def audit_events(
     """Reads each node's events once, in their order.
 
     `records` are committed checkpoints, the newest among them. `roster` names the clients that
-    stayed, and `partial` the nodes whose logs are known to lack events. `per_epoch` is the
-    number of micro-batches of clients that no record has. `gone_back_to` are the checkpoints to
-    which the operator has taken the job back, and `restores` are all its recoveries.
+    stayed, `partial` the nodes whose logs have lost their oldest events, and `filled` those whose
+    logs may lack any. `per_epoch` is the number of micro-batches of clients that no record has.
+    `gone_back_to` are the checkpoints to which the operator has taken the job back, and `restores`
+    are all its recoveries.
     """
     report = Report()
     kept = sorted(records, key=lambda record: record.number)
     kept = [record for record in kept if record.number]
     recorded = {name: a.per_epoch for record in kept for name, a in record.accounts.items()}
-    evidence = Evidence({**(per_epoch or {}), **recorded}, set(partial), restores)
-    for node, events in logs.items():
-        try:
-            LogReader(node, evidence, report).read(events)
-        except (KeyError, TypeError, ValueError, AttributeError, OverflowError) as error:
-            raise UserError(
-                f"{node}'s log has a line that no node writes ({error!r}). "
-                "Restore the log from a backup."
-            ) from error
-    history = History(evidence, kept, job.train.bound, report)
-    history.check(kept[-1].number if kept else None, gone_back_to)
+    sizes = {**(per_epoch or {}), **recorded}
+    try:
+        with closing(Spool()) as spool:
+            evidence = Evidence(spool, sizes, set(partial), filled, restores)
+            _read(logs, evidence, report)
+            history = History(evidence, kept, job.train.bound, report)
+            history.check(kept[-1].number if kept else None, gone_back_to)
+            Replay(history).check()
+            check_sums(spool, report)
+    except sqlite3.OperationalError as error:
+        raise UserError(
+            f"the audit cannot use its temporary file ({error}). Set TMPDIR to a folder with room."
+        ) from error
     _check_fresh(evidence, history, report)
     _check_accepted(evidence, job, ending, report)
     newest = kept[-1] if kept else Record()
@@ -62,6 +71,17 @@ def audit_events(
     _name_offices(newest, evidence, report)
     _check_withdrawn(newest, evidence, history.has_every_leader, report)
     return report
+
+
+def _read(logs: Mapping[str, Iterable[Event]], evidence: Evidence, report: Report) -> None:
+    for node, events in logs.items():
+        try:
+            LogReader(node, evidence, report).read(events)
+        except (KeyError, TypeError, ValueError, AttributeError, OverflowError) as error:
+            raise UserError(
+                f"{node}'s log has a line that no node writes ({error!r}). "
+                "Restore the log from a backup."
+            ) from error
 
 
 def _check_fresh(evidence: Evidence, history: History, report: Report) -> None:
@@ -79,7 +99,7 @@ def _check_accepted(evidence: Evidence, job: Job, ending: Ending | None, report:
     for number, generation in evidence.generations.items():
         budgets += [line.get("budget_bytes") for line in generation.resumes.values()]
         for server, trips in generation.unended.items():
-            if number == last and ending in ENDS_AT_REST and server not in evidence.partial:
+            if number == last and ending in ENDS_AT_REST and server not in evidence.holed:
                 for trip in trips:
                     report.violate("accepted", f"{server} accepted {trip}, and never ended it.")
             else:
@@ -153,4 +173,5 @@ def _name_gaps(evidence: Evidence, nodes: Collection[str], report: Report) -> No
         report.pass_over(f"{count:,} entries in the checkpoints' ledgers: no log has them.")
     if report.counts["client apply"] and not report.counts["adopt"]:
         report.pass_over("Whether all offices got the same shared block: no log has its digest.")
-    report.pass_over("What crossed the network, and the weights: logs cannot show either.")
+    unseen = "what the optimizer made of each sum" if report.counts["sums"] else "the weights"
+    report.pass_over(f"What crossed the network, and {unseen}: these logs cannot show either.")

@@ -61,7 +61,8 @@ def audit_folder(folder: Path, which: int | None = None) -> Report:
         records,
         ending=status.ending if status and has_ended else None,
         roster=[client.name for client in clients if client.state != "removed"],
-        partial={name for name, node in nodes.items() if not is_complete(node)} | _filled(folder),
+        partial={name for name, node in nodes.items() if not is_complete(node)},
+        filled=_filled(folder),
         gone_back_to=commit.gone_back_to,
         restores=commit.restores,
         # A job that diverged may have gone back to its start, and have no checkpoint.

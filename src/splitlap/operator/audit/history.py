@@ -1,19 +1,12 @@
-"""Rebuilds the checkpoints from the logs, and replays each client's ledger along them.
+"""Rebuilds the checkpoints from the logs: each generation starts from one and commits a chain."""
 
-Each generation starts from a checkpoint and commits a chain of them. A checkpoint at version V adds
-its generation's server gradients from before V, and the contributions to its merges.
-This shares no rule with `protocol/`, so that a broken rule cannot excuse itself.
-"""
-
-from bisect import bisect_left, bisect_right
-from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable, Mapping
-from dataclasses import dataclass, field, replace
+from collections import Counter
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
 from itertools import islice
-from operator import itemgetter
 
-from splitlap.operator.audit.logs import Applied, Evidence, Generation, Life
-from splitlap.operator.audit.report import Report, listed, named
+from splitlap.operator.audit.logs import BEGINNING, Block, Evidence, Generation, Life
+from splitlap.operator.audit.report import Report, listed
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.ranges import Ranges
 
@@ -23,7 +16,6 @@ class Checkpoint:
     number: int
     generation: int
     version: int
-    merged: Mapping[str, Ranges] | None = None  # None if its leader died before logging it
     merges: int | None = None
     saved: int | None = None
     record: Record | None = None
@@ -38,20 +30,8 @@ class Chain:
     bound: int
     whole: bool  # no line of any of its servers is missing
     has_leader: bool = False  # nor of its leader
+    members: Sequence[str] = ()  # empty if no log names them
     checkpoints: list[Checkpoint] = field(default_factory=list)
-
-
-@dataclass(frozen=True)
-class Ledger:
-    """One client's two sets at a checkpoint. Where lines are missing, the true sets are larger."""
-
-    server: Ranges = field(default_factory=Ranges)
-    client: Ranges = field(default_factory=Ranges)
-    server_exact: bool = True
-    client_exact: bool = True
-
-
-UNKNOWN = Ledger(server_exact=False, client_exact=False)
 
 
 class History:
@@ -61,9 +41,6 @@ class History:
         self.evidence, self.report = evidence, report
         self.checkpoints: dict[int, Checkpoint] = {}
         self.chains: dict[int, Chain] = {}
-        self._saved: Counter[int] = Counter()
-        self._inexact: set[int] = set()
-        self._unseen: set[str] = set()  # clients with a merged contribution that no log has
         self._gone_back_to: Collection[int] = ()
         self._gather_commits(records)
         last = max(evidence.generations, default=0)
@@ -92,29 +69,38 @@ class History:
         self._doubt_lives()
         self._check_starts(final)
         self._check_blocks()
-        lives: dict[str, list[Life]] = defaultdict(list)
         for life in self.evidence.lives:
             if not life.in_doubt:
                 self._check_resume(life)
-                lives[life.client].append(life)
-        clients = {c for each in self.evidence.generations.values() for c in each.applied}
-        clients |= {c for each in self.checkpoints.values() for c in each.merged or ()}
-        for client in sorted(clients | self.evidence.per_epoch.keys()):
-            self._replay(client, lives[client])
-        if self.checkpoints and (unsized := clients - self.evidence.per_epoch.keys()):
-            names = listed(unsized)
-            self.report.pass_over(f"The halves of the steps of {names}: no checkpoint has them.")
-        if self._unseen:
-            names = listed(self._unseen)
-            self.report.pass_over(f"Some of the own updates of {names}: no log has them.")
-        for number, checkpoint in self.checkpoints.items():
-            if number not in self._inexact and checkpoint.saved not in (None, self._saved[number]):
-                self._unsaved(
-                    f"checkpoint {number} counts {checkpoint.saved} saved steps, "
-                    f"but its merges add up to {self._saved[number]}"
-                )
 
-    # The checkpoints.
+    def has_every_line(self, chain: Chain, after: int, until: int) -> bool:
+        """Whether all the servers' logs are unbroken between these two checkpoints."""
+        logged = self.evidence.generations[chain.number]
+
+        def has_them(server: str) -> bool:
+            if server in logged.resumes and server not in self.evidence.holed:
+                return True
+            spans = () if server in self.evidence.filled else logged.spans.get(server, ())
+            return any(first <= after and until <= last for first, last in spans)
+
+        return bool(chain.members) and all(map(has_them, chain.members))
+
+    def merged(self, checkpoint: Checkpoint) -> Mapping[str, Ranges] | None:
+        """What it added to the client block. None if its leader died before logging that."""
+        return checkpoint.record.merged if checkpoint.record else self._logged_merged(checkpoint)
+
+    def stated_ledgers(self, checkpoint: Checkpoint) -> dict[str, tuple[Ranges, Ranges]] | None:
+        """Each client's server and client sets, if the checkpoint is kept or a log has them."""
+        if record := checkpoint.record:
+            return {name: (x.server_set, x.client_set) for name, x in record.accounts.items()}
+        sets = self.evidence.spool.get("ledger", checkpoint.generation, checkpoint.number)
+        if sets is None:
+            return None
+        return {name: (Ranges(tuple(a)), Ranges(tuple(b))) for name, (a, b) in sets.items()}
+
+    def _logged_merged(self, checkpoint: Checkpoint) -> dict[str, Ranges] | None:
+        merged = self.evidence.spool.get("merged", checkpoint.generation, checkpoint.number)
+        return None if merged is None else {name: Ranges(tuple(x)) for name, x in merged.items()}
 
     def _gather_commits(self, records: Iterable[Record]) -> None:
         for generation, logged in self.evidence.generations.items():
@@ -123,17 +109,15 @@ class History:
                 if number in self.checkpoints:
                     self._unsaved(f"checkpoint {number} was committed twice")
                 self.checkpoints[number] = Checkpoint(
-                    number,
-                    generation,
-                    line["version"],
-                    line["merged"],
-                    line.get("merges"),
-                    line["saved"],
+                    number, generation, line["version"], line.get("merges"), line["saved"]
                 )
         for record in records:
-            facts = record.generation, record.version, record.merged
+            facts = record.generation, record.version
             known = self.checkpoints.get(record.number)
-            if known and (known.generation, known.version, known.merged) != facts:
+            if known and (
+                (known.generation, known.version) != facts
+                or self._logged_merged(known) != record.merged
+            ):
                 self._unsaved(f"checkpoint {record.number} is not what its commit line says")
             self.checkpoints[record.number] = Checkpoint(
                 record.number, *facts, record.merges, known.saved if known else None, record
@@ -143,7 +127,10 @@ class History:
     def _add_chain(self, number: int, bound: int) -> None:
         resumes = self.evidence.generations[number].resumes
         if not resumes:
-            self.chains[number] = Chain(number, None, bound, whole=False)
+            line = self.evidence.generations[number].restated
+            self.chains[number] = Chain(
+                number, None, line.get("bound", bound), False, members=line.get("members", ())
+            )
             return
         if len({(line["checkpoint"], line["version"]) for line in resumes.values()}) > 1:
             self._unsaved(f"the servers of generation {number} resumed from different steps")
@@ -161,17 +148,36 @@ class History:
         elif line["version"] != (self.checkpoints[start].version if start else 0):
             self._unsaved(f"generation {number} resumed checkpoint {start} at another version")
         self.chains[number] = Chain(
-            number, start, line.get("bound", bound), all(whole), all(whole[:1])
+            number, start, line.get("bound", bound), all(whole), all(whole[:1]), list(members)
         )
 
     def _note_lost_tails(self, chain: Chain) -> None:
         """A server syncs its log at each cut, so one without the last has come back from a copy."""
         logged, last = self.evidence.generations[chain.number], chain.checkpoints[-1:]
-        for name, line in logged.resumes.items():
-            if line.get("logs_cuts") and last and logged.cuts.get(name, 0) < last[0].number:
-                self.evidence.partial.add(name)
+        cutting = {name for name, line in logged.resumes.items() if line.get("logs_cuts")}
+        rotated = (logged.unended.keys() & self.evidence.partial) - logged.resumes.keys()
+        for name in cutting | rotated:
+            reached = max((end for _, end in logged.spans.get(name, ())), default=BEGINNING)
+            if last and reached < last[0].number:
+                self.evidence.note_hole(name)
                 chain.whole = False
-                chain.has_leader &= name != line["members"][0]
+                chain.has_leader &= name not in chain.members[:1]
+
+    def _blocks(self) -> Iterator[tuple[Block, dict[str, str], list[tuple[str, Life]]]]:
+        """Each shared block, with the servers that sent it by digest, and those who adopted it.
+
+        It may have several digests, since processors may round the news differently.
+        """
+        spool = self.evidence.spool
+        for made_in in spool.generations("block"):
+            for merges, rows in spool.groups("block", made_in):
+                for form in sorted({row[:2] for row in rows}):
+                    seen = [row[2:] for row in rows if row[:2] == form]
+                    sent = {digest: by for digest, by in seen if isinstance(by, str)}
+                    adopted = [
+                        (x, self.evidence.lives[by]) for x, by in seen if isinstance(by, int)
+                    ]
+                    yield Block(made_in, merges, *form), sent, adopted
 
     def _doubt_lives(self) -> None:
         """A restore uses numbers again, so an office's log may have two generations of one number.
@@ -180,11 +186,12 @@ class History:
         """
         breaks = [*self._breaks, *(each.generation + 1 for each in self.evidence.restores)]
         joined, doubted = Counter[str](), set()
+        last = {life.last_block for life in self.evidence.lives}
+        blocks = self._blocks() if breaks and last else ()
+        made = {(block, x) for block, sent, _ in blocks for x in sent if (block, x) in last}
         for life in self.evidence.lives:
-            if life.last_block:
-                made_in, block, digest = life.last_block
-                if digest in self.evidence.shared.get(block, ()):
-                    joined[life.node] = max(joined[life.node], made_in)
+            if life.last_block in made:
+                joined[life.node] = max(joined[life.node], life.last_made_in)
             life.in_doubt = any(joined[life.node] < each <= life.generation for each in breaks)
             life.in_doubt |= self.evidence.is_past_a_restore(life.generation, life.checkpoint or 0)
             if life.in_doubt and life.applied.edges:
@@ -221,13 +228,13 @@ class History:
         return {start, newest} <= losses.keys() and losses[newest] > losses[start]
 
     def _check_blocks(self) -> None:
-        for block, lives in self.evidence.adopted.items():
-            if not (adopted := {x: life.node for x, life in lives.items() if not life.in_doubt}):
+        for block, shared, lives in self._blocks() if self.evidence.lives else ():
+            if not (adopted := {x: life.node for x, life in lives if not life.in_doubt}):
                 continue
-            sent = self.evidence.shared.get(block) or dict(islice(adopted.items(), 1))
+            sent = shared or dict(islice(adopted.items(), 1))
             known, witness = next(iter(sent.items()))
             for digest in adopted.keys() - sent.keys():
-                message = f"{block[0]} has two shared blocks: {witness} logged {known}"
+                message = f"{block.name} has two shared blocks: {witness} logged {known}"
                 self._unsaved(f"{message}, and {adopted[digest]} {digest}")
 
     def _check_resume(self, life: Life) -> None:
@@ -242,126 +249,6 @@ class History:
                 f"{life.node} resumed from checkpoint {life.checkpoint}, "
                 f"which is none of generation {chain.number}"
             )
-
-    # One client's ledger.
-
-    def _replay(self, client: str, lives: list[Life]) -> None:
-        # A trip's number depends on an epoch's length, which only a kept checkpoint has.
-        ledgers = {0: Ledger(server_exact=client in self.evidence.per_epoch)}
-        for chain in self.chains.values():
-            ledger = UNKNOWN if chain.start is None else ledgers.get(chain.start, UNKNOWN)
-            applied = self.evidence.generations[chain.number].applied.get(client, Applied())
-            self._check_server_once(client, chain, ledger, applied)
-            folded = self._folded(client, chain, ledger)
-            joined = sorted(zip(applied.versions, applied.seqs, strict=True))
-            taken = 0
-            for checkpoint in chain.checkpoints:
-                cut = bisect_left(joined, (checkpoint.version,))
-                if cut > taken:
-                    new = Ranges.of(seq for _, seq in joined[taken:cut])
-                    ledger, taken = replace(ledger, server=ledger.server | new), cut
-                if not chain.whole:
-                    ledger = replace(ledger, server_exact=False, client_exact=False)
-                ledger = self._merge(client, chain, checkpoint, ledger, folded)
-                self._saved[checkpoint.number] += len(ledger.client)
-                if not ledger.client_exact:
-                    self._inexact.add(checkpoint.number)
-                if checkpoint.record is not None:
-                    ledger = self._compare(client, checkpoint.record, ledger)
-                ledgers[checkpoint.number] = ledger
-        for life in lives:
-            resumed = self.checkpoints.get(life.checkpoint or 0)
-            if resumed and resumed.generation > life.generation:
-                continue  # another of that number, which a restore gave up
-            again = life.applied & ledgers.get(life.checkpoint or 0, UNKNOWN).client
-            if again.edges:
-                self._twice(f"{life.node} applied {named(again)} to a block that already had it")
-
-    def _check_server_once(
-        self, client: str, chain: Chain, start: Ledger, applied: Applied
-    ) -> None:
-        distinct = Ranges.of(applied.seqs)
-        again = distinct & start.server
-        if len(distinct) < len(applied.seqs):
-            again |= Ranges.of(seq for seq, count in Counter(applied.seqs).items() if count > 1)
-        if again.edges:
-            self._twice(
-                f"{named(again)} of {client} joined the server block a second time "
-                f"in generation {chain.number}"
-            )
-
-    def _folded(self, client: str, chain: Chain, start: Ledger) -> list[tuple[int, Ranges]]:
-        """The client block's set after each merge that changed it, by the servers' logs."""
-        sets = [(0, start.client)]
-        folds = self.evidence.generations[chain.number].folds.get(client, [])
-        for merge, seqs in sorted(folds, key=itemgetter(0)):
-            if (again := seqs & sets[-1][1]).edges:
-                self._twice(f"merge {merge} took {named(again)} of {client} a second time")
-            sets.append((merge, sets[-1][1] | seqs))
-        return sets
-
-    def _merge(
-        self,
-        client: str,
-        chain: Chain,
-        checkpoint: Checkpoint,
-        ledger: Ledger,
-        folded: list[tuple[int, Ranges]],
-    ) -> Ledger:
-        by_folds = None
-        if ledger.client_exact and checkpoint.merges is not None:
-            last = bisect_right(folded, checkpoint.merges, key=itemgetter(0)) - 1
-            by_folds = folded[last][1] - ledger.client
-        seqs = by_folds if checkpoint.merged is None else checkpoint.merged.get(client, Ranges())
-        if seqs is None:
-            self.report.pass_over(
-                f"Which contributions checkpoint {checkpoint.number} merged: no log has its commit."
-            )
-            return replace(ledger, client_exact=False)
-        where = f"checkpoint {checkpoint.number} merged"
-        if (again := seqs & ledger.client).edges:
-            self._twice(f"{where} {named(again)} of {client} a second time")
-        if (alone := seqs - ledger.server).edges and ledger.server_exact:
-            self._unsaved(f"{where} {named(alone)} of {client} without the server's half")
-        offered, base = self.evidence.offers.get(
-            (client, chain.number, checkpoint.number), (None, None)
-        )
-        if self.evidence.generations[chain.number].folds and by_folds is not None:
-            offered = by_folds
-        elif not seqs.edges:
-            return ledger
-        if offered is None:
-            self._unseen.add(client)
-        elif offered != seqs:
-            self._unsaved(f"{where} {named(seqs)} of {client}, which offered {named(offered)}")
-        elif base is not None and checkpoint.merges is not None:
-            age = checkpoint.merges - 1 - base
-            if age > chain.bound:
-                message = f"{where} {client}'s contribution at an age of {age}."
-                self.report.violate("fresh", message)
-        return replace(ledger, client=ledger.client | seqs)
-
-    def _compare(self, client: str, record: Record, ledger: Ledger) -> Ledger:
-        """The checkpoint's own ledger must be what the logs add up to."""
-        account = record.accounts.get(client)
-        kept = Ledger(account.server_set, account.client_set) if account else Ledger()
-        where = f"the ledger of checkpoint {record.number}"
-        for side, in_record, in_logs, exact in (
-            ("server", kept.server, ledger.server, ledger.server_exact),
-            ("client", kept.client, ledger.client, ledger.client_exact),
-        ):
-            if (forgotten := in_logs - in_record).edges:
-                self._twice(f"{where} omits {named(forgotten)} of {client}, in the {side} block")
-            if (unlogged := in_record - in_logs).edges and exact:
-                self._unsaved(f"{where} has {named(unlogged)} of {client}, not in the {side} block")
-            elif unlogged.edges:
-                self.report.counts["unlogged"] += len(unlogged)
-        if (alone := kept.client - kept.server).edges:
-            self._unsaved(f"{where} has only the client's half of {named(alone)} of {client}")
-        return kept
-
-    def _twice(self, what: str) -> None:
-        self.report.violate("once", f"{what}.")
 
     def _unsaved(self, what: str) -> None:
         self.report.violate("saved", f"{what}.")

@@ -1,24 +1,26 @@
-"""One pass over each node's log: checks what one log can show, and keeps little of it.
+"""One pass over each node's log: checks what one log can show, and spools the rest.
 
 Only the order within a log, generations and versions are used. Clocks may be wrong.
 """
 
-from array import array
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, NamedTuple
 
 from splitlap.operator.audit.report import Promise, Report, named
+from splitlap.operator.audit.spool import Spool
+from splitlap.operator.audit.sums import StepReader
 from splitlap.protocol.ledger import number
 from splitlap.protocol.ranges import Ranges
 from splitlap.storage.commit import Restore, restore_mark
 
 Event = dict[str, Any]
-Block = tuple[str, bool, int]  # its name, whole or news, and size (a job may change its codec)
 
+BEGINNING = -1  # of a generation, in the place of a checkpoint's number
+AT_CHECKPOINT = -1  # in the place of a block's generation, since release 0.1.0 merged there
 UNKNOWN_PER_EPOCH = 2**36  # more than any client has, so that numbers stay distinct
-LEDGER_FIELDS = ("seqs", "merged", "members", "trace")
+LEDGER_FIELDS = ("seqs", "merged", "members", "trace", "sets", "terms")
 TRIP_FIELDS = {"time", "event", "generation", "client", "epoch", "index", "side", "tokens"}
 TRIP_FIELDS |= {"computed_at", "applied_at"}
 SENTENCE_FIELDS = ("reason", "problem", "client", "source")
@@ -26,23 +28,27 @@ LONGEST_SENTENCE = 1000
 LONGEST_WORD = 64
 
 
-@dataclass
-class Applied:
-    """One client's gradients that joined the server block in one generation."""
+class Block(NamedTuple):
+    made_in: int
+    merges: int
+    whole: bool  # or news
+    size: int  # since a job may change its codec
 
-    seqs: "array[int]" = field(default_factory=lambda: array("q"))
-    versions: "array[int]" = field(default_factory=lambda: array("q"))
+    @property
+    def name(self) -> str:
+        if self.made_in == AT_CHECKPOINT:
+            return f"checkpoint {self.merges}"
+        return f"merge {self.merges} of generation {self.made_in}"
 
 
 @dataclass
 class Generation:
     resumes: dict[str, Event] = field(default_factory=dict)  # by server
-    cuts: dict[str, int] = field(default_factory=dict)  # each server's last checkpoint
+    restated: Event = field(default_factory=dict)  # what a `ledger` line repeats of them
+    # By server: the first and last checkpoint of each stretch in which no line is missing.
+    spans: dict[str, list[tuple[int, int]]] = field(default_factory=dict)
     diverged: bool = False
     commits: list[Event] = field(default_factory=list)
-    applied: dict[str, Applied] = field(default_factory=lambda: defaultdict(Applied))
-    # By client: the contributions that servers took, each with the merge that it joined.
-    folds: dict[str, list[tuple[int, Ranges]]] = field(default_factory=lambda: defaultdict(list))
     oldest: tuple[int, str] = (0, "")
     unended: dict[str, list[str]] = field(default_factory=dict)  # by server
 
@@ -56,29 +62,41 @@ class Life:
     checkpoint: int | None  # None where the log has lost the `resume`
     client: str = ""
     applied: Ranges = field(default_factory=Ranges)
-    last_block: tuple[int, Block, str] | None = None  # the generation that made it, and its digest
+    last_block: tuple[Block, str] | None = None  # with its digest
+    last_made_in: int = 0
     in_doubt: bool = False  # it may belong to a history that a restore gave up
 
 
 @dataclass
 class Evidence:
+    spool: Spool
     per_epoch: Mapping[str, int]
     partial: set[str]  # nodes whose logs are known to lack events
+    filled: Collection[
+        str
+    ] = ()  # those of them that may lack any line, with no `lost` in its place
     restores: Sequence[Restore] = ()
+    holed: set[str] = field(default_factory=set)  # those that lack more than their oldest lines
+    clients: set[str] = field(default_factory=set)  # that the servers' logs name
     generations: dict[int, Generation] = field(default_factory=lambda: defaultdict(Generation))
     lives: list[Life] = field(default_factory=list)
     # Release 0.1.0 merged at checkpoints. By client, generation and checkpoint: what it offered,
     # and the merge that this began from.
     offers: dict[tuple[str, int, int], tuple[Ranges, int | None]] = field(default_factory=dict)
-    # Their digests, each with a node that logged it. Processors may round the news differently.
-    shared: dict[Block, dict[str, str]] = field(default_factory=lambda: defaultdict(dict))
-    adopted: dict[Block, dict[str, Life]] = field(default_factory=lambda: defaultdict(dict))
     withdrawn: dict[str, Ranges] = field(default_factory=lambda: defaultdict(Ranges))
     losses: dict[int, float] = field(default_factory=dict)
     peak_held: dict[str, int] = field(default_factory=dict)
     # Of histories that a restore replaced. The job may have used their numbers again.
     replaced_generations: set[int] = field(default_factory=set)
     replaced_checkpoints: set[int] = field(default_factory=set)
+
+    def __post_init__(self) -> None:
+        for node in self.filled:
+            self.note_hole(node)
+
+    def note_hole(self, node: str) -> None:
+        self.partial.add(node)
+        self.holed.add(node)
 
     def is_past_a_restore(self, generation: int, checkpoint: int) -> bool:
         """Whether that generation saved it after the backup from which the job went on."""
@@ -94,6 +112,8 @@ class LogReader:
         self._generation = 0
         self._replaced: int | None = None  # this server's generation, if a restore gave it up
         self._open: set[tuple[str, int, int]] = set()
+        self._cut: tuple[int, int] | None = None  # the last one's generation and checkpoint
+        self._steps = StepReader(node, evidence.spool, report)
         self._life = Life(node, 0, None)
         self._held: set[int] = set()
         self._withdrawn = Ranges()
@@ -109,6 +129,7 @@ class LogReader:
                 self._take(event)
         self._leave_generation()
         self._end_life(0, None)
+        self.evidence.spool.flush()
         self.report.counts.update(events=count, logs=1)
 
     def _passes_over(self, event: Event) -> bool:
@@ -120,6 +141,8 @@ class LogReader:
             if event.get("restore", 0) != restore_mark(evidence.restores, generation):
                 self._replaced = generation
                 evidence.replaced_generations.add(generation)
+        elif kind == "ledger" and event["restore"] != restore_mark(evidence.restores, generation):
+            return True
         is_replaced: bool = generation == self._replaced and kind != "lost"
         if kind == "commit":
             is_replaced |= evidence.is_past_a_restore(generation, event["checkpoint"])
@@ -135,9 +158,10 @@ class LogReader:
             case "apply" if event["side"] == "server":
                 self._end_trip(event, "apply")
                 self._note_age(event)
-                applied = evidence.generations[generation].applied[event["client"]]
-                applied.seqs.append(self._seq(event))
-                applied.versions.append(event["applied_at"])
+                client, version = event["client"], event["applied_at"]
+                evidence.clients.add(client)
+                evidence.spool.add("apply", generation, version, client, self._seq(event))
+                self._steps.expect(generation, "server", version, 1)
             case "apply":
                 self._note_age(event)
                 self._apply_to_client(event)
@@ -150,9 +174,9 @@ class LogReader:
                 self._contribute(event)
             case "fold":
                 seqs = Ranges(tuple(event["seqs"]))
-                evidence.generations[generation].folds[event["client"]].append(
-                    (event["merge"], seqs)
-                )
+                evidence.clients.add(event["client"])
+                evidence.spool.add("fold", generation, event["merge"], event["client"], seqs.edges)
+                self._steps.expect(generation, "client", event["merge"], len(seqs))
                 self._note_merge_age(event)
             case "withdraw":
                 self._withdrawn = Ranges(tuple(event["seqs"]))
@@ -164,23 +188,31 @@ class LogReader:
                 many = len(seqs) > len(self._held)
                 self._held -= set(filter(seqs.__contains__, self._held) if many else seqs)
             case "commit":
-                merged = {name: Ranges(tuple(edges)) for name, edges in event["merged"].items()}
-                evidence.generations[generation].commits.append(event | {"merged": merged})
+                self._commit(event)
             case "cut":
-                evidence.generations[generation].cuts[self.node] = event["checkpoint"]
+                self._note_cut(generation, event["checkpoint"])
+            case "ledger":
+                sets = {name: (_edges(a), _edges(b)) for name, (a, b) in event["sets"].items()}
+                evidence.spool.put("ledger", generation, event["checkpoint"], sets)
+                restated = {"members": list(event["members"]), "bound": int(event["bound"])}
+                evidence.generations[generation].restated = restated
+            case "step":
+                self._steps.take(event, self.node in evidence.partial, self.node in evidence.holed)
             case "share":
-                evidence.shared[_block(event)][event["digest"]] = self.node
+                evidence.spool.add("block", *_block(event), str(event["digest"]), self.node)
             case "adopt":
                 self._adopt(event)
             case "resume" if "version" in event:
                 self._generation = generation
                 evidence.generations[generation].resumes[self.node] = event
+                self._cut = generation, BEGINNING
+                self._steps.begin(generation)
             case "resume":
                 self._end_life(generation, event["checkpoint"])
                 self._merges = event.get("merges", self._merges)
             case "shut_down":
                 for trip in sorted(self._open):
-                    self._lacks("accepted", f"accepted {_trip(*trip)}, and never ended it")
+                    self._unended(f"accepted {_trip(*trip)}, and never ended it")
                 self._open.clear()
             case "finish":
                 evidence.generations[generation].diverged = event["ending"] == "diverged"
@@ -190,11 +222,33 @@ class LogReader:
                 peak = evidence.peak_held.get(self.node, 0)
                 evidence.peak_held[self.node] = max(peak, event["peak_held_bytes"])
             case "lost":
-                evidence.partial.add(self.node)
+                evidence.note_hole(self.node)
+                self._cut = None
                 self._leave_generation()
                 self._end_life(generation, None)
 
     # A server's log.
+
+    def _commit(self, event: Event) -> None:
+        evidence, generation = self.evidence, event["generation"]
+        merged = {name: _edges(edges) for name, edges in event["merged"].items()}
+        evidence.clients.update(merged)
+        evidence.spool.put("merged", generation, event["checkpoint"], merged)
+        numbers = {name: event[name] for name in ("checkpoint", "version", "saved")}
+        evidence.generations[generation].commits.append(numbers | {"merges": event.get("merges")})
+
+    def _note_cut(self, generation: int, checkpoint: int) -> None:
+        spans = self.evidence.generations[generation].spans.setdefault(self.node, [])
+        first = BEGINNING if self._cut == (generation, BEGINNING) else checkpoint
+        if spans and self._cut == (generation, checkpoint - 1):
+            first, _ = spans.pop()
+        spans.append((first, checkpoint))
+        self._cut = generation, checkpoint
+
+    def _unended(self, what: str) -> None:
+        """An ending follows its `accept`, so the loss of the oldest lines is no excuse."""
+        if self.node not in self.evidence.holed:
+            self.report.violate("accepted", f"{self.node} {what}.")
 
     def _accept(self, event: Event) -> None:
         if event["generation"] != self._generation:
@@ -202,7 +256,7 @@ class LogReader:
             self._generation = event["generation"]
         trip = event["client"], event["epoch"], event["index"]
         if trip in self._open:
-            self._lacks("accepted", f"accepted {_trip(*trip)} again, without ending it first")
+            self._unended(f"accepted {_trip(*trip)} again, without ending it first")
         self._open.add(trip)
         self.report.counts["accept"] += 1
 
@@ -252,16 +306,17 @@ class LogReader:
             self.evidence.offers[key] = seqs, event.get("base")
 
     def _adopt(self, event: Event) -> None:
-        self.evidence.adopted[_block(event)][event["digest"]] = self._life
-        made_in = event["made_in" if "made_in" in event else "generation"]
-        self._life.last_block = made_in, _block(event), event["digest"]
+        block, digest = _block(event), str(event["digest"])
+        self.evidence.spool.add("block", *block, digest, len(self.evidence.lives))  # this life's
+        self._life.last_block = block, digest
+        self._life.last_made_in = event["made_in" if "made_in" in event else "generation"]
         self.report.counts["adopt"] += 1
         if not event["whole"] and event["merges"] - 1 != self._merges:
             self._lacks("saved", f"added merge {event['merges']}'s change to another block")
         self._merges = event["merges"]
 
     def _end_life(self, generation: int, checkpoint: int | None) -> None:
-        if self._held or self._life.checkpoint is not None:
+        if self._held or self._life.last_block or self._life.checkpoint is not None:
             self._life.applied = Ranges.of(self._held)
             self.evidence.lives.append(self._life)
         self._life, self._held = Life(self.node, generation, checkpoint), set()
@@ -309,12 +364,13 @@ def _could_hold_text(name: str, value: object) -> bool:
 
 def _block(event: Event) -> Block:
     if "checkpoint" in event:  # release 0.1.0
-        return f"checkpoint {event['checkpoint']}", event["whole"], event["size"]
-    return (
-        f"merge {event['merges']} of generation {event['made_in']}",
-        event["whole"],
-        event["size"],
-    )
+        return Block(AT_CHECKPOINT, event["checkpoint"], bool(event["whole"]), int(event["size"]))
+    return Block(event["made_in"], event["merges"], bool(event["whole"]), int(event["size"]))
+
+
+def _edges(edges: Iterable[int]) -> tuple[int, ...]:
+    """Raises `ValueError` unless they are those of a `Ranges`."""
+    return Ranges(tuple(edges)).edges
 
 
 def _trip(client: str, epoch: int, index: int) -> str:

@@ -69,7 +69,8 @@ class Report:
         words = {"apply": "applied", "replay": "replayed", "died": "lost with their server"}
         ended = [f"{counts[e]:,} {words.get(e, e.replace('_', ' '))}" for e in endings if counts[e]]
         evidence = {
-            "once": f"{counts['apply']:,} server and {counts['client apply']:,} client gradients",
+            "once": f"{counts['apply']:,} server and {counts['client apply']:,} client gradients"
+            + f", and {counted(counts['sums'], 'sum')} added up" * bool(counts["sums"]),
             "fresh": f"the oldest applied gradient was {counts['oldest']} versions old",
             "saved": "each saved step has both halves, and each resume is from a commit",
             "private": "the logs hold only names, counts and reasons",

@@ -1,0 +1,41 @@
+"""Writes the job's ledger near the head of each part of a server's log.
+
+Old parts are deleted, and `audit` then takes up the history from the first ledger that is left.
+"""
+
+from collections.abc import Mapping
+
+import msgspec
+
+from splitlap.protocol.ledger import Record
+from splitlap.server.peers import Begin
+from splitlap.storage.checkpoints import RECORD_FILE
+from splitlap.storage.events import EventLog
+
+
+class LogHeads:
+    """For one generation, whose first checkpoint is always logged."""
+
+    def __init__(self, log: EventLog, begin: Begin) -> None:
+        self._log, self._begin = log, begin
+        self._part_at_cut, self._part_with_ledger = 0, -1
+
+    def before_cut(self) -> None:
+        """A ledger is of use only if all the lines after its cut are in the same part."""
+        self._part_at_cut = self._log.rotations
+
+    def sealed(self, files: Mapping[str, bytes]) -> None:
+        if self._part_at_cut == self._part_with_ledger:
+            return
+        self._part_with_ledger, begin = self._part_at_cut, self._begin
+        record = msgspec.json.decode(files[RECORD_FILE], type=Record)
+        accounts = record.accounts.items()
+        self._log.write(
+            "ledger",
+            begin.generation,
+            checkpoint=record.number,
+            restore=begin.restore,
+            members=list(begin.members),
+            bound=begin.job.train.bound,
+            sets={name: (x.server_set.edges, x.client_set.edges) for name, x in accounts},
+        )
