@@ -17,6 +17,7 @@ import torch
 from torch import Tensor
 
 BUCKETS = 1021  # a prime, so that no tensor's rows line up with them
+ROWS_A_PIECE = 512  # so that bf16 is widened in the cache
 TOLERANCE = 2**-17  # of the terms' lengths. journal/audit-sums.md has the rounding that was seen
 LEAST_TOLERANCE = 1e-20  # the length of a shorter gradient underflows
 
@@ -39,7 +40,10 @@ def checksum(gradient: Tensor, offset: int = 0) -> Tensor:
     `offset` is where it begins in its block. Lengths only ever add up, to bound the rounding.
     """
     whole = len(gradient) - len(gradient) % BUCKETS
-    sums = gradient[:whole].view(-1, BUCKETS).sum(0, dtype=torch.float32)
+    first, *others = gradient[:whole].view(-1, BUCKETS).split(ROWS_A_PIECE)
+    sums = first.sum(0, dtype=torch.float32)
+    for piece in others:
+        sums += piece.sum(0, dtype=torch.float32)
     sums[: len(gradient) - whole] += gradient[whole:]
     return torch.cat([sums.roll(offset) if offset else sums, torch.linalg.vector_norm(sums)[None]])
 
