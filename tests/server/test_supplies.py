@@ -46,7 +46,7 @@ def test_an_earlier_jobs_base_is_sent_from_where_that_job_had_it(tmp_path):
 @pytest.mark.parametrize("first", ["hangs as it lists", "hangs as it reads", "is slow and alone"])
 def test_a_server_whose_disk_hangs_keeps_nobody_waiting(tmp_path, monkeypatch, asker, first):
     write_builtin_model(base := tmp_path / "base", layers=2, width=32)
-    key, listing, calls = fingerprint(base), transfer.list_files(shared_files(base)), []
+    key, listing, calls = fingerprint(base), transfer.list_files(base, shared_files(base)), []
     credentials, into = credentials_of("here"), tmp_path / "files" / key
     for module in transfer, requests:
         monkeypatch.setattr(module, "STALL_SECONDS", 0.01)

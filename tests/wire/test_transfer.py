@@ -3,8 +3,10 @@
 import random
 import socket
 from contextlib import closing
+from pathlib import Path
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 import uvloop
 from wire_helpers import HOST, credentials_for, identity
@@ -21,7 +23,7 @@ def download(source, folder, is_right=lambda _: True, host=HOST):
     """Returns the bytes that crossed."""
 
     async def both():
-        listing = transfer.list_files(source.iterdir())
+        listing = transfer.list_files(source, filter(Path.is_file, source.rglob("*")))
         server = credentials_for(identity("server"))
         listener = await listen(
             HOST, 0, server, lambda link: transfer.send_folder(link, source, listing), lambda _: 30
@@ -50,6 +52,19 @@ def test_a_transfer_that_broke_off_carries_on(source, tmp_path):
     assert (tmp_path / "copy/weights").read_bytes() == DATA
 
 
+def test_a_template_in_a_sub_folder_crosses_too(source, tmp_path):
+    (source / "templates").mkdir()
+    (source / "templates/tool use.jinja").write_text("{{ tools }}")
+    download(source, tmp_path / "copy")
+    assert (tmp_path / "copy/templates/tool use.jinja").read_text() == "{{ tools }}"
+
+
+@pytest.mark.parametrize("name", ["../a.jinja", "/a.jinja", "a/../../b.jinja", "a/.."])
+def test_no_listed_name_leads_out_of_the_folder(name):
+    with pytest.raises(msgspec.ValidationError):
+        msgspec.convert(name, transfer.Name)
+
+
 @pytest.mark.parametrize(("had", "is_right"), [(b"damaged", True), (b"", False)])
 def test_a_wrong_copy_is_never_kept(source, tmp_path, had, is_right):
     (tmp_path / "copy.partial/weights").write_bytes(had)
@@ -62,8 +77,8 @@ def test_a_wrong_copy_is_never_kept(source, tmp_path, had, is_right):
 def test_a_file_that_has_shrunk_since_it_was_listed_ends_the_transfer(
     source, tmp_path, monkeypatch
 ):
-    listing = transfer.list_files(source.iterdir())
-    monkeypatch.setattr(transfer, "list_files", lambda _: listing)
+    listing = transfer.list_files(source, source.iterdir())
+    monkeypatch.setattr(transfer, "list_files", lambda *_: listing)
     (source / "weights").write_bytes(DATA[:1000])
     with pytest.raises(ChannelClosed):
         download(source, tmp_path / "copy")

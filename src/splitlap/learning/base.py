@@ -2,6 +2,7 @@
 
 import math
 import threading
+from functools import cached_property
 from pathlib import Path
 from typing import Any
 from unittest.mock import patch
@@ -10,8 +11,9 @@ import torch
 from accelerate import init_empty_weights  # type: ignore[import-untyped]
 from safetensors import SafetensorError, safe_open
 from torch import Tensor, nn
-from transformers import AutoConfig, AutoModelForCausalLM
+from transformers import MODEL_FOR_CAUSAL_LM_MAPPING, AutoConfig, AutoModelForCausalLM
 from transformers.conversion_mapping import get_model_conversion_mapping
+from transformers.core_model_loading import WeightConverter, WeightRenaming, rename_source_key
 from transformers.initialization import no_init_weights
 from transformers.pytorch_utils import Conv1D
 
@@ -22,7 +24,6 @@ from splitlap.learning.model_files import weight_files
 
 OTHERS = "docs/models.md lists the families that work"
 FINAL_NORMS = ("norm", "final_layer_norm", "final_layernorm", "ln_f")
-STORED_HEADS = ("lm_head", "embed_out")
 INEXACT_SETTINGS = {
     "vision_config": "also reads images",
     "quantization_config": "is quantised",
@@ -58,6 +59,11 @@ def projections(layer: nn.Module) -> dict[str, tuple[int, int]]:
     return found
 
 
+def _is_plain(tensor: Tensor) -> bool:
+    """Integers and narrower floats are weights only together with their scales."""
+    return tensor.is_floating_point() and tensor.itemsize >= 2
+
+
 def _is_called(name: str, target: str) -> bool:
     return f".{name}".endswith(f".{target}")
 
@@ -78,17 +84,19 @@ class Base:
 
     def __init__(self, folder: Path, job: Job, depth: int | None = None) -> None:
         self.folder, self.job = folder, job
-        self.config = self._read_config(depth)
+        self.config = self._read_config()
         try:
             with _BUILDING, init_empty_weights(include_buffers=False), no_init_weights():
                 self.model: Any = AutoModelForCausalLM.from_config(
                     self.config, dtype=torch.float32, trust_remote_code=False
                 )
-        except ValueError as error:
-            raise self.refusal("is not a causal language model in transformers") from error
+        except Exception as error:  # each family's code fails in its own way
+            raise self.refusal(f"has a config that transformers fails on ({error!r})") from error
         self.model.eval().requires_grad_(False)
         self.backbone = backbone_of(self.model)
         self.names = {module: name for name, module in self.model.named_modules()}
+        self._state = dict.fromkeys(self.model.state_dict(), True)
+        self._rules = get_model_conversion_mapping(self.model)
         children = dict(self.backbone.named_children())
         lists = [name for name, child in children.items() if isinstance(child, nn.ModuleList)]
         norms = [name for name in FINAL_NORMS if name in children]
@@ -100,13 +108,14 @@ class Base:
         if len(norms) != 1:
             raise self.refusal("has no final norm that splitlap knows of")
         self.layers_key, self.norm_key = lists[0], norms[0]
-        self.layers: list[nn.Module] = list(children[self.layers_key])
+        self.layers: list[nn.Module] = list(children[self.layers_key])[:depth]
         self.norm: nn.Module = children[self.norm_key]
         self.width: int = self.head.in_features
         if getattr(self.backbone, "project_out", None):
             raise self.refusal("projects its last layer to another width, under its head")
         self.logit_scale = self._measure_logit_scale()
-        self._check_job()
+        if depth is None:
+            self._check_job()
         self._files: dict[str, Any] = {}
 
     def refusal(self, reason: str) -> UserError:
@@ -116,24 +125,52 @@ class Base:
         )
 
     def stored(self, module: nn.Module, parameter: str) -> Tensor:
-        """One parameter as the file has it, in the file's own dtype. Never write to it."""
-        self._files = self._files or open_weights(self.folder)
-        name = f"{self.names[module]}.{parameter}"
-        keys = [name, name.removeprefix(f"{self.model.base_model_prefix}.")]
-        if module is self.head:
-            keys += [f"{head}.{parameter}" for head in STORED_HEADS]
-        found = (self._files[key].get_tensor(key) for key in keys if key in self._files)
-        tensor: Tensor | None = next(found, None)
-        if tensor is None and module is self.head and self.config.tie_word_embeddings:
-            return self.stored(self.model.get_input_embeddings(), parameter)
-        if tensor is None and get_model_conversion_mapping(self.model, add_legacy=False):
+        """One parameter or buffer as the file has it, in its own dtype. Never write to it."""
+        name, wanted = f"{self.names[module]}.{parameter}", getattr(module, parameter)
+        tensor = self._tensor(self._keys[name]) if self._keys.get(name) else None
+        fits = tensor is not None and tensor.shape == wanted.shape
+        if tensor is not None and fits and (_is_plain(tensor) or tensor.dtype == wanted.dtype):
+            return tensor
+        beside = (key for x, key in self._keys.items() if x.startswith(f"{self.names[module]}."))
+        for key in filter(None, beside):
+            if not _is_plain(other := self._tensor(key)):
+                raise self.refusal(f"is quantised ({key} is stored as {other.dtype})")
+        if self._keys.get(name) == "":
             raise self.refusal(f"stores {name} in a form that transformers converts as it loads")
-        if tensor is None or tensor.shape != getattr(module, parameter).shape:
-            raise UserError(
-                f"the weights in {self.folder} have no {name} of the shape that config.json "
-                f"({self.config.model_type}) calls for. Copy the whole model again."
-            )
+        raise UserError(
+            f"the weights in {self.folder} have no {name} of the shape that config.json "
+            f"({self.config.model_type}) calls for. Copy the whole model again."
+        )
+
+    def stored_buffers(self, module: nn.Module) -> dict[str, Tensor]:
+        """Copies of the module's own buffers that the file has, such as a layer's fixed scale."""
+        return {
+            name: self.stored(module, name).to(buffer.dtype, copy=True)
+            for name, buffer in module.named_buffers(recurse=False)
+            if f"{self.names[module]}.{name}" in self._keys.keys() & self._state.keys()
+        }
+
+    def _tensor(self, key: str) -> Tensor:
+        self._files = self._files or open_weights(self.folder)
+        tensor: Tensor = self._files[key].get_tensor(key)
         return tensor
+
+    @cached_property
+    def _keys(self) -> dict[str, str]:
+        """Each tensor's key in the files, by transformers' own rules. A converted one's is ''."""
+        renamings = [each for each in self._rules if isinstance(each, WeightRenaming)]
+        converters = [each for each in self._rules if isinstance(each, WeightConverter)]
+        keys, scope = {}, (self.model.base_model_prefix, self._state)
+        for key in sorted(open_weights(self.folder)):
+            name, converted = rename_source_key(key, renamings, converters, *scope)
+            if name not in self._state and key in self._state:
+                name, converted = key, None
+            keys[name] = "" if converted else key
+        for tied in self.model.all_tied_weights_keys.items():
+            for name, other in (tied, tied[::-1]):
+                if other in keys:
+                    keys.setdefault(name, keys[other])
+        return keys
 
     def forget_read_pages(self) -> None:
         """Drops the mapping, so that what has been copied out no longer counts as resident."""
@@ -185,7 +222,7 @@ class Base:
             raise self.refusal("soft-caps its logits, so no refresh would be exact")
         return float(small)
 
-    def _read_config(self, depth: int | None) -> Any:
+    def _read_config(self) -> Any:
         try:
             self.config = config = AutoConfig.from_pretrained(self.folder, trust_remote_code=False)
         except Exception as error:  # a config can fail in any of several libraries' ways
@@ -196,10 +233,8 @@ class Base:
         for setting, reason in INEXACT_SETTINGS.items():
             if getattr(config, setting, None):
                 raise self.refusal(reason)
-        if depth is not None:
-            config.num_hidden_layers = depth
-            if vars(config).get("layer_types"):
-                config.layer_types = config.layer_types[:depth]
+        if type(config) not in MODEL_FOR_CAUSAL_LM_MAPPING:
+            raise self.refusal("is not a causal language model in transformers")
         return config
 
     def _check_job(self) -> None:

@@ -70,7 +70,7 @@ def export(
                 Path(scratch, "generation_config.json")
             )
             tokenizer.save(scratch, as_it_came=older_split)  # 0.1.0 taught no template of ours
-            older_readers.rewrite_tokenizer_config(place.scratch)
+            older_readers.rewrite_tokenizer_config(place.scratch, tokenizer)
             if with_base:
                 _copy_base(folder, place.scratch / BASE_FOLDER)
             card = "MODEL_CARD.md" if place.is_users("README.md") else "README.md"
@@ -86,12 +86,13 @@ def export(
 
 
 def _copy_base(folder: Path, to: Path) -> None:
-    to.mkdir()
     for file in shared_files(folder):
+        copy = to / file.relative_to(folder)
+        copy.parent.mkdir(parents=True, exist_ok=True)
         try:
-            (to / file.name).hardlink_to(file.resolve())
+            copy.hardlink_to(file.resolve())
         except OSError:  # another disk, or one that has no links
-            shutil.copyfile(file, to / file.name)
+            shutil.copyfile(file, copy)
 
 
 def _generation_config(folder: Path, tokenizer: ModelTokenizer) -> GenerationConfig:

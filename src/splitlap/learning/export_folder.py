@@ -67,7 +67,7 @@ class ExportFolder:
             if name not in new or (name in CONFIGS and new[name] != digest):
                 (out / name).unlink()
         for name in sorted(new, key=CONFIGS.__contains__):
-            (out / name).parent.mkdir(exist_ok=True)
+            (out / name).parent.mkdir(parents=True, exist_ok=True)
             (scratch / name).replace(out / name)
         for folder in {(out / name).parent for name in new}:
             _sync(folder)

@@ -11,7 +11,6 @@ import re
 import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from fnmatch import fnmatch
 from pathlib import Path
 from typing import TypeVar
 
@@ -59,7 +58,7 @@ def cached(name: str, revision: str | None, patterns: Sequence[str]) -> Path | N
         )
     except (OSError, ValueError):
         return None
-    damaged = [p for p in folder.iterdir() if _matches(p, patterns) and not _is_sound(p)]
+    damaged = {path for each in patterns for path in folder.glob(each) if not _is_sound(path)}
     for path in damaged:
         _log.warning("%s fails its checksum, and will be downloaded again.", path)
         with suppress(OSError):
@@ -93,10 +92,6 @@ def download(
 def knock(name: str, revision: str | None) -> None:
     """The hub's client lists files and commits with no time limit, and a hub may be silent."""
     hub.HfApi().model_info(name, revision=revision, timeout=KNOCK_SECONDS)
-
-
-def _matches(path: Path, patterns: Sequence[str]) -> bool:
-    return any(fnmatch(path.name, pattern) for pattern in patterns)
 
 
 def _is_sound(path: Path) -> bool:

@@ -1,21 +1,29 @@
 """Describes and checks the base model before any training starts."""
 
+from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 import msgspec
 import torch
 from msgspec.structs import replace
 from torch import Tensor
 
+from splitlap.errors import UserError
 from splitlap.job import Job
 from splitlap.learning import stock
-from splitlap.learning.base import Base
+from splitlap.learning.base import Base, backbone_of
 from splitlap.learning.blocks import NO_LOSS, ClientBlock, ServerBlock
 from splitlap.learning.layout import Layout
+from splitlap.learning.stack import Stack, Stem
 from splitlap.learning.start import put_start
 
 # An exact split differs by fp32 rounding alone: under 1e-4 on every pretrained model measured.
 TOLERANCE = 0.02
+PROBE_TOKENS, PADDING = 16, 4
+TRIP_LAYERS = 2
+ROWS_AT_ONCE = 4096  # of the head, in fp32
+FAILURES = (TypeError, ValueError, AttributeError, IndexError, KeyError, RuntimeError)
 
 
 class Shape(msgspec.Struct, frozen=True):
@@ -62,36 +70,93 @@ def _initial_weights(base: Base) -> tuple[Tensor, Tensor]:
 
 
 def check_split(folder: Path, job: Job) -> None:
-    """Refuses a model whose split loss or refreshed gradient is not the unsplit model's.
+    """Refuses a model that, once split, does not compute what stock transformers does.
 
-    The numbers come from the real embedding, head and first two layers, so that a model of
-    billions of parameters is checked in seconds. Of the rest, every tensor must be present.
+    The logits come from every layer, and the gradients from the first two. Neither side holds more
+    than those two and one other, so a model of billions of parameters is checked in seconds.
     """
     whole = Base(folder, job)
     for module in whole.names:
         for parameter, _ in module.named_parameters(recurse=False):
             whole.stored(module, parameter)
+    _require_one_rotary_table(whole)
     plain = replace(job.model, client_layers=1, cuts=None, rehearsal=None, precision="fp32")
-    job = replace(job, model=plain)
-    try:
-        error = _split_error(Base(folder, job, depth=2))
-    except (TypeError, ValueError, AttributeError, IndexError, KeyError, RuntimeError) as failure:
-        raise whole.refusal(f"has layers that do not run apart from it ({failure})") from failure
-    if not error <= TOLERANCE:
-        raise whole.refusal(f"gives results that differ by {error:.0%} once it is split")
-
-
-def _split_error(base: Base) -> float:
-    """The worst relative error of one trip whose gradient is refreshed after an update."""
+    short = Base(folder, replace(job, model=replace(plain, lora_targets=None)), TRIP_LAYERS)
     generator = torch.Generator().manual_seed(0)
-    length = min(16, base.job.train.sequence_length)
-    input_ids, labels = torch.randint(base.head.out_features, (2, 1, length), generator=generator)
+    length = min(PROBE_TOKENS, job.train.sequence_length)
+    input_ids, labels = torch.randint(whole.head.out_features, (2, 1, length), generator=generator)
     labels[0, 0] = NO_LOSS
+    # Stock transformers does not see the last tokens, which stand for a sequence's padding.
+    real = max(1, length - PADDING)
+    try:
+        logits = _split_logits(whole, input_ids)[:, :real]
+        trip_error = _trip(short, input_ids, labels, generator)
+    except FAILURES as failure:
+        raise whole.refusal(f"has layers that do not run apart from it ({failure!r})") from failure
+    try:
+        model = stock.load_lazily(whole, TRIP_LAYERS)
+        with torch.no_grad():
+            true = model(input_ids=input_ids[:, :real], use_cache=False).logits
+        if not (error := _error(*(x - x.mean(-1, keepdim=True) for x in (logits, true)))) <= TOLERANCE:
+            raise whole.refusal(
+                f"gives logits that differ by {error:.0%} from those of transformers, once its "
+                "layers run apart and its input is padded"
+            )
+        del getattr(backbone_of(model), whole.layers_key)[TRIP_LAYERS:]
+        if not (error := trip_error(stock.trainable(short, model))) <= TOLERANCE:
+            raise whole.refusal(f"gives gradients that differ by {error:.0%} once it is split")
+    except FAILURES as failure:
+        raise whole.refusal(f"fails as transformers and peft check it ({failure!r})") from failure
+
+
+def _require_one_rotary_table(base: Base) -> None:
+    """LongRoPE chooses its table by the input's length, which packing and padding change."""
+    rope = getattr(base.config, "rope_parameters", None) or {}
+    length = base.job.train.sequence_length
+    for each in (rope, *rope.values()):
+        if isinstance(each, dict) and each.get("rope_type") == "longrope":
+            most = each["original_max_position_embeddings"]
+            if length > most:
+                raise UserError(
+                    f"train.sequence_length is {length}, but {base.job.model.name} encodes "
+                    f"positions in another way in inputs of over {most} tokens, so shorter texts "
+                    f"would not be learnt as they are asked. Set it to {most} or less."
+                )
+
+
+def _split_logits(base: Base, input_ids: Tensor) -> Tensor:
+    """Runs the base model a layer at a time, as if it were cut at each."""
+    stem, cpu = Stem(base), torch.device("cpu")
+    hidden = stem.embed(input_ids)
+    for index in range(len(base.layers)):
+        stem.calls.cache_clear()  # a layer may leave something in its arguments for a later one
+        span, is_last = range(index, index + 1), index == len(base.layers) - 1
+        layer = Stack(base, stem, span, Layout((), ()), torch.float32, cpu, final_norm=is_last)
+        hidden = layer.run(torch.empty(0), hidden)
+    rows = base.stored(base.head, "weight").split(ROWS_AT_ONCE)
+    logits = torch.cat([hidden @ each.float().T for each in rows], -1)
+    bias = 0 if base.head.bias is None else base.stored(base.head, "bias")
+    base.forget_read_pages()
+    return logits + bias
+
+
+@torch.no_grad()
+def _error(got: Tensor, true: Tensor) -> float:
+    return float((true - got).norm() / true.norm())
+
+
+def _trip(
+    base: Base, input_ids: Tensor, labels: Tensor, generator: torch.Generator
+) -> Callable[[Any], float]:
+    """Runs one trip whose gradient is refreshed after an update.
+
+    Returns a function that gives its worst relative error against an unsplit model.
+    """
     client_weights, old = _initial_weights(base)
     new = old + 1e-3 * torch.randn(len(old), generator=generator)
 
-    client = ClientBlock(base.folder, base.job, depth=2)
-    server = ServerBlock(base.folder, base.job, depth=2)
+    client = ClientBlock(base.folder, base.job, depth=TRIP_LAYERS)
+    server = ServerBlock(base.folder, base.job, depth=TRIP_LAYERS)
     activation, tape = client.forward(client_weights, input_ids)
     sent, _ = server.forward(old, activation)
     _, stale = client.loss(sent, labels)
@@ -100,18 +165,14 @@ def _split_error(base: Base) -> float:
     )
     client_gradient = client.backward(tape, returned)
     loss, _ = client.loss(server.forward(new, activation)[0], labels)
-    del client, server, tape
-
-    model = stock.load_unsplit(base)
-    model.set_attn_implementation("eager")  # see attention.py for what can ail the fused kernel
-    stock.set_weights(base, model, client_weights, new)
-    true_loss = stock.loss_sum(model, input_ids, labels)
-    true_client, true_server = stock.gradients(base, model, true_loss)
     assert server_gradient is not None
-    pairs = [
-        (torch.tensor(loss), true_loss),
-        (client_gradient, true_client),
-        (server_gradient, true_server),
-    ]
-    with torch.no_grad():
-        return float(torch.stack([(true - got).norm() / true.norm() for got, true in pairs]).max())
+    split = torch.tensor(loss), client_gradient, server_gradient
+
+    def error(model: Any) -> float:
+        model.set_attn_implementation("eager")  # see attention.py for what can ail the fused kernel
+        stock.set_weights(base, model, client_weights, new)
+        true_loss = stock.loss_sum(model, input_ids, labels)
+        true = true_loss, *stock.gradients(base, model, true_loss)
+        return float(torch.tensor(list(map(_error, split, true))).max())
+
+    return error

@@ -24,8 +24,9 @@ TEXT_FILES = (
     "merges.txt",
     "chat_template.jinja",
 )
+NAMED_TEMPLATES = "additional_chat_templates/*.jinja"  # all but the default one
 DOWNLOADS = [*TEXT_FILES, "generation_config.json", "model*.safetensors", "model*.index.json"]
-DOWNLOADS += ["adapter_config.json"]  # so that an adapter is refused as one
+DOWNLOADS += [NAMED_TEMPLATES, "adapter_config.json"]  # so that an adapter is refused as one
 ADAPTER_FILES = ("adapter_config.json", "adapter_model.safetensors")
 SAMPLES, SAMPLE_BYTES = 4096, 4096
 
@@ -169,14 +170,18 @@ def _stamp(path: Path) -> tuple[int, int] | None:
 
 
 def is_model(digest: str, folder: Path) -> bool:
-    """A job that release 0.1.0 began knows only a sample of its weights."""
+    """A job of 0.1.0 knows only a sample of its weights, and one of 0.2.0 no named templates."""
     require_whole(folder)
-    return digest == _digest(folder, _sample) or digest == fingerprint(folder)
+    return digest in _digests(folder, _sample) or digest in _digests(folder, _every_byte)
 
 
 def fingerprint(folder: Path) -> str:
-    """Of the config, the tokenizer and every byte of the weights."""
-    return _digest(folder, lambda file: hashlib.file_digest(file, "sha256").digest())
+    """Of the config, the tokenizer, its templates and every byte of the weights."""
+    return _digests(folder, _every_byte)[1]
+
+
+def _every_byte(file: FileIO) -> bytes:
+    return hashlib.file_digest(file, "sha256").digest()
 
 
 def _sample(file: FileIO) -> bytes:
@@ -185,7 +190,8 @@ def _sample(file: FileIO) -> bytes:
     return b"%d" % size + b"".join(os.pread(file.fileno(), SAMPLE_BYTES, at) for at in offsets)
 
 
-def _digest(folder: Path, of_weights: Callable[[FileIO], bytes]) -> str:
+def _digests(folder: Path, of_weights: Callable[[FileIO], bytes]) -> tuple[str, str]:
+    """Hashes the model without its named templates, and with them."""
     digest = hashlib.sha256()
     try:
         for name in TEXT_FILES:
@@ -194,8 +200,11 @@ def _digest(folder: Path, of_weights: Callable[[FileIO], bytes]) -> str:
         for path in weight_files(folder):
             with path.open("rb", buffering=0) as file:
                 digest.update(of_weights(file))
+        without = digest.hexdigest()
+        for path in sorted(folder.glob(NAMED_TEMPLATES)):
+            digest.update(path.name.encode() + path.read_bytes())
     except OSError as error:
         raise UserError(
             f"cannot read {error.filename or folder}. Download or copy it again."
         ) from error
-    return digest.hexdigest()
+    return without, digest.hexdigest()

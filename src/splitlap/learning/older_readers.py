@@ -4,21 +4,36 @@ import json
 from pathlib import Path
 from typing import Any
 
+from splitlap.learning.tokenizer import ModelTokenizer
+
 Settings = dict[str, Any]
 
 
-def rewrite_tokenizer_config(folder: Path) -> None:
-    """Both versions then take tokenizer.json as it is, where a model's own class would amend it."""
+def rewrite_tokenizer_config(folder: Path, trained: ModelTokenizer) -> None:
+    """Names the base's tokenizer class if that encodes as in training, and else the general one.
+
+    llama.cpp knows some tokenizers by their class, but a class may amend tokenizer.json. Version 5
+    is asked. In version 4, a class rebuilds the start tokens, and any tokenizer not of bytes.
+    """
     path = folder / "tokenizer_config.json"
     config = json.loads(path.read_bytes())
-    config["tokenizer_class"] = "PreTrainedTokenizerFast"
     config["model_input_names"] = ["input_ids", "attention_mask"]  # `generate` refuses any other
     if isinstance(config.get("extra_special_tokens"), list):
         config["additional_special_tokens"] = config.pop("extra_special_tokens")
-    splitter = json.loads((folder / "tokenizer.json").read_bytes())["pre_tokenizer"] or {}
+    pipeline = json.loads((folder / "tokenizer.json").read_bytes())
+    splitter, decoder = pipeline["pre_tokenizer"] or {}, pipeline["decoder"] or {}
     if "add_prefix_space" in splitter:
         config["add_prefix_space"] = splitter["add_prefix_space"]
-    path.write_text(json.dumps(config, indent=2, sort_keys=True))
+
+    def name_class(name: str) -> None:
+        path.write_text(json.dumps(config | {"tokenizer_class": name}, indent=2, sort_keys=True))
+
+    is_in_both = trained.named_class not in ("", "TokenizersBackend")
+    if is_in_both and decoder.get("type") == "ByteLevel" and not trained.start:
+        name_class(trained.named_class)
+        if trained.encodes_like(folder):
+            return
+    name_class("PreTrainedTokenizerFast")
 
 
 def rotary_settings(config: Settings) -> Settings:

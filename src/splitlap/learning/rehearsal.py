@@ -8,6 +8,7 @@ project. journal/general-skills.md has the rules that lost.
 
 import math
 import random
+from contextlib import suppress
 from importlib.resources import files
 from itertools import cycle
 from pathlib import Path
@@ -18,6 +19,7 @@ from torch import Tensor
 
 from splitlap.job import Job
 from splitlap.learning.blocks import ServerBlock
+from splitlap.learning.chat_layout import ChatLayout
 from splitlap.learning.model import base_weights
 from splitlap.learning.tokenizer import ModelTokenizer, Refused
 
@@ -85,22 +87,13 @@ class Rehearsal:
 
 
 def _chats(folder: Path) -> list[tuple[list[int], int]]:
-    tokenizer, chats = ModelTokenizer(folder), []
+    """Each chat's inputs, and the first position that predicts its answer."""
+    layout, chats = ChatLayout(ModelTokenizer(folder)), []
     lines = files(__package__).joinpath("rehearsal.tsv").read_text("utf-8").splitlines()
     for line, system in zip(lines, cycle(SYSTEM_PROMPTS)):
-        question, answer = line.replace("\\n", "\n").split("\t")
-        try:
-            chats.append(_laid_out(tokenizer, system, question, answer))
-        except Refused:  # some templates take no system prompt
-            chats.append(_laid_out(tokenizer, "", question, answer))
+        question, text = line.replace("\\n", "\n").split("\t")
+        turns = [*ModelTokenizer.opening(question, system), {"role": "assistant", "content": text}]
+        with suppress(Refused):
+            prompt, answer, _ = layout.exchange(turns, [])
+            chats.append((prompt + answer[:-1], len(prompt) - 1))
     return chats
-
-
-def _laid_out(
-    tokenizer: ModelTokenizer, system: str, question: str, answer: str
-) -> tuple[list[int], int]:
-    """The chat's inputs, and the first position that predicts its answer."""
-    turns = [*tokenizer.opening(question, system), {"role": "assistant", "content": answer}]
-    text = tokenizer.render(turns).removesuffix(tokenizer.after_answer)
-    ids = tokenizer.stock.encode(text, add_special_tokens=False)
-    return ids, min(len(tokenizer.asking(question, system)), len(ids)) - 1

@@ -48,6 +48,7 @@ class Stem:
                 stored = base.stored(module, name)
                 # An embedding stays mapped: only the rows in use are read, and nodes share them.
                 _set(module, name, stored if isinstance(module, nn.Embedding) else stored.float())
+            module._buffers.update(base.stored_buffers(module))
             if isinstance(module, nn.Embedding):
                 _look_up_in_fp32(module)
         # Most models only look rows up here. Their masks and positions are the same every time.
@@ -205,6 +206,8 @@ class Stack:
                     if path not in adapted or name != "weight" or (trains and not in_integers):
                         frozen = frozen.to(self._device, self._dtype_for(module))
                     _set(module, name, frozen)
+            for name, buffer in base.stored_buffers(original).items():
+                module._buffers[name] = buffer.to(self._device)
             if isinstance(module, Projection):
                 if in_integers:
                     module.use_wide_kernel(self.dtype, backward=trains)

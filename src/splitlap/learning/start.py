@@ -17,6 +17,7 @@ if TYPE_CHECKING:
     from torch import Tensor
 
 PEFT_PREFIX = "base_model.model."
+MERGE = "Merge it, and give that as model.name"
 
 
 class _Config(msgspec.Struct):
@@ -30,13 +31,14 @@ class _Config(msgspec.Struct):
     rank_pattern: dict[str, int] | None = None
     layer_replication: list[list[int]] | None = None
     alora_invocation_tokens: list[int] | None = None
+    use_dora: bool = False
     init_lora_weights: bool | str = True
 
     @property
     def is_plain(self) -> bool:
         uneven = self.alpha_pattern or self.rank_pattern or self.layer_replication
         leaves_base = self.init_lora_weights in (True, False, "gaussian", "eva", "orthogonal")
-        return leaves_base and not (uneven or self.alora_invocation_tokens)
+        return leaves_base and not (uneven or self.alora_invocation_tokens or self.use_dora)
 
 
 def with_start(job: Job) -> Job:
@@ -82,10 +84,14 @@ def put_start(start: Path, weights: dict[str, "Tensor"]) -> None:
     for key in file.keys():  # noqa: SIM118 (it is no dict)
         given, place = file.get_tensor(key).float(), weights.get(key.removeprefix(PEFT_PREFIX))
         is_a = key.endswith("lora_A.weight")
-        if place is not None:
-            place = place[:rank] if is_a else place[:, :rank]
-        if place is None or place.shape != given.shape or not given.isfinite().all():
+        if place is None:
+            cure = f"{MERGE}, unless it is only model.lora_targets that leaves this out"
+            raise _refusal(start, f"has a tensor that this job does not train ({key})", cure)
+        place = place[:rank] if is_a else place[:, :rank]
+        if place.shape != given.shape:
             raise _refusal(start, f"has a tensor that does not fit ({key})", "Give its base model")
+        if not given.isfinite().all():
+            raise _refusal(start, f"has numbers that are not finite ({key})", "Give a sound one")
         place.copy_(given if is_a else scale * given)
 
 
@@ -97,7 +103,7 @@ def _config(folder: Path) -> _Config:
         cure = "Give a folder that `splitlap export` wrote. A whole model goes in model.name"
         raise _refusal(folder, f"is not a LoRA adapter ({error})", cure) from error
     if not config.is_plain:
-        raise _refusal(folder, "is not plain LoRA", "Merge it, and give that as model.name")
+        raise _refusal(folder, "is not plain LoRA", MERGE)
     return config
 
 

@@ -48,11 +48,27 @@ def named_weights(base: Base, client: Tensor, server: Tensor) -> dict[str, Tenso
 
 def load_unsplit(base: Base) -> Any:
     """In fp32 with dropout off, wrapped by peft if the job trains an adapter."""
+    return trainable(base, _load(base))
+
+
+def load_lazily(base: Base, resident: int) -> Any:
+    """Loads the base model, but reads each layer above the first `resident` only as it runs."""
+    lazy = [base.names[layer] for layer in base.layers[resident:]]
+    above = {name[:at] for name in lazy for at, sign in enumerate(name) if sign == "."}
+    rest = [x for x in base.names.values() if x and x.rpartition(".")[0] in {"", *above}]
+    places = {name: "disk" if name in lazy else "cpu" for name in rest if name not in above}
+    return _load(base, device_map=places)
+
+
+def _load(base: Base, **options: Any) -> Any:
     require_whole(base.folder)
     with quiet():
-        model = AutoModelForCausalLM.from_pretrained(
-            base.folder, config=base.config, dtype=torch.float32, trust_remote_code=False
+        return AutoModelForCausalLM.from_pretrained(
+            base.folder, dtype=torch.float32, trust_remote_code=False, **options
         )
+
+
+def trainable(base: Base, model: Any) -> Any:
     if base.job.model.adapter == "lora":
         return get_peft_model(model, lora_config(base)).eval()
     return model.eval()

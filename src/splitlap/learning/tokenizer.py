@@ -19,6 +19,8 @@ from itertools import takewhile
 from pathlib import Path
 from typing import Any
 
+from tokenizers import Tokenizer
+
 from splitlap.errors import UserError
 
 Turn = dict[str, Any]
@@ -64,6 +66,14 @@ class ModelTokenizer:
 
     def name(self, token: int) -> str:
         return str(self.stock.convert_ids_to_tokens(token))
+
+    @cached_property
+    def backend(self) -> Tokenizer:
+        """A copy of the stock pipeline that neither truncates nor pads."""
+        backend = Tokenizer.from_str(self.stock.backend_tokenizer.to_str())
+        backend.no_truncation()
+        backend.no_padding()
+        return backend
 
     @cached_property
     def template(self) -> str | dict[str, str]:
@@ -129,6 +139,16 @@ class ModelTokenizer:
         # transformers leaves it out, and llama.cpp then cuts text into other tokens in silence.
         if (pieces := self.folder / "tokenizer.model").is_file():
             shutil.copyfile(pieces, Path(folder, pieces.name))
+
+    @cached_property
+    def named_class(self) -> str:
+        return _json_file(self.folder / "tokenizer_config.json").get("tokenizer_class") or ""
+
+    def encodes_like(self, folder: Path) -> bool:
+        """Whether stock `AutoTokenizer` builds this very pipeline from that folder."""
+        ours, theirs = (x.backend_tokenizer.to_str() for x in (self.stock, _load(folder)))
+        unset = {"truncation": None, "padding": None}
+        return bool(json.loads(ours) | unset == json.loads(theirs) | unset)
 
     def require_learnable(self) -> None:
         """Refuses a model that could never be taught to stop."""

@@ -47,7 +47,7 @@ def _note(cluster: Path, model: str) -> Path:
 
 def deliver(cluster: Cluster, key: str, folder: Path, path: str = "") -> None:
     """To the first server that answers, from which the others get it."""
-    listing = t.list_files(shared_files(folder))
+    listing = t.list_files(folder, shared_files(folder))
 
     async def send(address: str) -> None:
         credentials, at = cluster.credentials, t.FILES_PATH

@@ -10,8 +10,8 @@ from pathlib import Path
 
 import numpy as np
 from msgspec.structs import replace
-from tokenizers import Tokenizer
 
+from splitlap.learning.chat_layout import THOUGHT
 from splitlap.learning.tokenizer import ModelTokenizer
 from splitlap.records.chats import NO_LOSS as NO_LOSS
 from splitlap.records.chats import ChatEncoder
@@ -32,9 +32,7 @@ Encoded = Tokens | list[Tokens]
 class Tokeniser:
     def __init__(self, model_folder: Path) -> None:
         self._model = model = ModelTokenizer(model_folder)
-        self._tokenizer = Tokenizer.from_str(model.stock.backend_tokenizer.to_str())
-        self._tokenizer.no_truncation()
-        self._tokenizer.no_padding()
+        self._tokenizer = model.backend
         self.end_of_text = model.end_of_text
         self.start: Tokens = np.array(model.start, np.uint32) | NO_LOSS
         names = sorted(model.controls, key=len, reverse=True)
@@ -48,22 +46,22 @@ class Tokeniser:
     def without_controls(self, document: Document) -> Document:
         """Text for other trainers often has the start and end tokens, which are added here anyway.
 
-        Any other control token raises `Unusable`.
+        Any other control token raises `Unusable`, but for the tags around an answer's reasoning.
         """
         if not any(self._control.search(text) for _, text in strings(document)):
             return document
         if isinstance(document, Text):
             document = Text(self._bare(document.text, [self.end_of_text]))
-        else:
-            messages = (
-                replace(
-                    m, content=self._bare(m.content, self._model.stops * (m.role == "assistant"))
-                )
-                for m in document.messages
-            )
-            document = replace(document, messages=tuple(messages))
-        self._refuse_controls(text for _, text in strings(document))
-        return document
+            self._refuse_controls(document)
+            return document
+        messages, untagged = [], []
+        for each in document.messages:
+            is_answer = each.role == "assistant"
+            text = self._bare(each.content, self._model.stops * is_answer)
+            messages.append(replace(each, content=text))
+            untagged.append(replace(each, content=THOUGHT.sub(r"\1 ", text) if is_answer else text))
+        self._refuse_controls(Chat(tuple(untagged), document.tools))
+        return Chat(tuple(messages), document.tools)
 
     def encode_all(self, passages: Iterable[Passage], cores: int) -> Iterator[Encoded]:
         """Each passage's tokens, in order, reading only a little ahead."""
@@ -87,7 +85,7 @@ class Tokeniser:
 
     @cached_property
     def _chats(self) -> ChatEncoder:
-        return ChatEncoder(self._model, self._tokenizer)
+        return ChatEncoder(self._model)
 
     def _bare(self, text: str, stops: list[int]) -> str:
         bare = text.removeprefix("".join(map(self._model.name, self._model.start)))
@@ -99,8 +97,9 @@ class Tokeniser:
             raise Unusable("has no text")
         return bare
 
-    def _refuse_controls(self, texts: Iterable[str]) -> None:
+    def _refuse_controls(self, document: Document) -> None:
         """As a token it would forge a turn. Spelt in pieces, it would teach the model to."""
+        texts = (text for _, text in strings(document))
         if found := next(filter(None, map(self._control.search, texts)), None):
             raise Unusable(
                 f"quotes the model's control token {found[0]}; remove it, or give a chat as "

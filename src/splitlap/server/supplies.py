@@ -100,7 +100,7 @@ class Supplies:
                 self._found[key] = await asyncio.to_thread(find_detector, None)
             if key not in self._listings:
                 files = shared_files(self._found[key])
-                self._listings[key] = await asyncio.to_thread(t.list_files, files)
+                self._listings[key] = await asyncio.to_thread(t.list_files, self._found[key], files)
         return self._listings[key]
 
     async def _find(self, key: str, *places: Path) -> bool:

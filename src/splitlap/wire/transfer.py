@@ -30,7 +30,8 @@ STALL_SECONDS = 20.0  # at first: a large model on a sound disk may need longer 
 T = TypeVar("T")
 
 Key = Annotated[str, Meta(pattern=r"\A([0-9a-f]{64}|detector)\Z")]
-Name = Annotated[str, Meta(pattern=r"\A[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}\Z")]
+_PART = "[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}"
+Name = Annotated[str, Meta(pattern=rf"\A{_PART}(/[^/\x00]{{1,127}}\.jinja)?\Z")]
 
 
 class Stalled(ChannelClosed):
@@ -70,8 +71,8 @@ _LISTING, _BYTES = msgspec.msgpack.Decoder(Listing), msgspec.msgpack.Decoder(Byt
 _ANSWER = msgspec.msgpack.Decoder(Rest | Enough)
 
 
-def list_files(paths: Iterable[Path]) -> Listing:
-    return Listing({path.name: (path.stat().st_size, _sha256(path)) for path in paths})
+def list_files(folder: Path, paths: Iterable[Path]) -> Listing:
+    return Listing({str(x.relative_to(folder)): (x.stat().st_size, _sha256(x)) for x in paths})
 
 
 async def send_folder(channel: Channel, folder: Path, listing: Listing) -> None:
@@ -99,14 +100,14 @@ async def receive_folder(
     )
     try:
         partial.mkdir(parents=True, exist_ok=True)
-        had = sum(path.stat().st_size for path in partial.iterdir())
+        had = sum(path.stat().st_size for path in _files_in(partial))
         needed = sum(size for size, _ in files.values())
         if needed > had + shutil.disk_usage(partial).free:
             raise OSError(errno.ENOSPC, f"it needs {needed / 2**20:,.0f} MiB")
         for name, (size, _) in files.items():
             await _receive_file(channel, partial / name, size, patience)
         if not await asyncio.to_thread(
-            lambda: list_files(partial.iterdir()).files == files and is_right(partial)
+            lambda: list_files(partial, _files_in(partial)).files == files and is_right(partial)
         ):
             shutil.rmtree(partial)
             raise ChannelClosed("its copy fails the check of its digest")
@@ -124,6 +125,7 @@ async def decline(channel: Channel) -> None:
 
 
 async def _receive_file(channel: Channel, path: Path, size: int, patience: float | None) -> None:
+    path.parent.mkdir(exist_ok=True)
     with path.open("ab") as file:
         if file.tell() < size:
             channel.send(Rest(path.name, file.tell()))
@@ -143,6 +145,10 @@ async def _next(channel: Channel, decoder: msgspec.msgpack.Decoder[T], patience:
             async with asyncio.timeout(left):
                 return await channel.receive(decoder)
     raise Stalled("its disk does not answer")
+
+
+def _files_in(folder: Path) -> Iterable[Path]:
+    return filter(Path.is_file, folder.rglob("*"))
 
 
 def _sha256(path: Path) -> str:

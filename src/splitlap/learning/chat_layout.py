@@ -1,0 +1,201 @@
+"""Lays out one answer with a model's chat template, and checks the result.
+
+- What stands before the answer is the prompt that a user's program sends, token for token.
+- The answer runs to the token that ends its turn, or to an end-of-text token if it has none.
+- Every word of the messages is in the result. A copy with a numbered mark after each word is laid
+  out too, and its marks are counted: the words themselves might be there for another reason.
+  Only the reasoning of earlier answers may be missing, and ids that the order already gives.
+"""
+
+import re
+from collections import Counter
+from contextlib import suppress
+from functools import cached_property
+from typing import Any, NamedTuple
+
+from splitlap.learning.tokenizer import ANSWER, QUESTION, ModelTokenizer, Refused, Turn
+
+PROBE = "probe-field"
+REASONING = "reasoning_content"
+THOUGHT_FIELDS = (REASONING, "reasoning", "thinking")
+THOUGHT = re.compile(r"\A\s*<think>(.*?)</think>(?:\s*\n| (?=\S))?", re.DOTALL)
+OPENING_TAG = re.compile(r"([<\[])([\w:]+[>\]])\Z")
+MARK = "73910468"  # digits, so that a number stays one. The part's own number follows
+WORD_END = re.compile(r"(?<=\S)(?=[\s<]|\Z)")
+CONTENTS = {
+    "system": "a system message",
+    "user": "text in a question",
+    "assistant": "text in an answer",
+    "tool": "a tool's reply",
+}
+NO_THOUGHT = "has reasoning, but the model's chat template asks for answers with none; remove it"
+OTHER_PROMPT = (
+    "has an answer that the model's chat template does not write after its own prompt; "
+    "correct the template"
+)
+
+
+class Unfit(Refused):
+    """The template takes these messages, but not rightly. The reason quotes none of them."""
+
+
+class Exchange(NamedTuple):
+    prompt: list[int]
+    answer: list[int]
+    tail: list[int]  # the rest of the template
+
+
+class ChatLayout:
+    def __init__(self, model: ModelTokenizer) -> None:
+        self._model, self._render = model, model.render
+        self._end = model.name(model.end_of_text)
+        self._stop = re.compile("|".join(re.escape(model.name(token)) for token in model.stops))
+
+    def exchange(self, turns: list[Turn], tools: list[Turn]) -> Exchange:
+        """Encodes a chat whose last turn is the answer. Raises `Refused`."""
+        marks = _Marks()
+        prompt, answer, tail = self._texts(turns, tools)
+        marks.require_in("".join(self._texts(*marks.put_in(turns, tools))[:2]))
+        asked, whole, rest = self._encode(prompt, prompt + answer, self._end + tail)
+        if whole[: len(asked)] == asked:
+            return Exchange(asked, whole[len(asked) :], rest[self._end_size :])
+        # One token would span the prompt's end. Some tokenizers put a space before a bare text.
+        (own,) = self._encode(self._end + answer)
+        return Exchange(asked, own[self._end_size :], rest[self._end_size :])
+
+    def _encode(self, *texts: str) -> list[list[int]]:
+        encodings = self._model.backend.encode_batch_fast(list(texts), add_special_tokens=False)
+        return [each.ids for each in encodings]
+
+    def _texts(self, turns: list[Turn], tools: list[Turn]) -> tuple[str, str, str]:
+        *context, last = map(self._with_thought_in_place, turns)
+        if [turn["role"] for turn in context[:2]] == ["system", "user"] and not self._takes_system:
+            joined = "\n\n".join(turn["content"] for turn in context[:2])
+            context[:2] = [context[1] | {"content": joined}]
+        prompt = self._render(context, tools, prompt=True)
+        text = self._after(prompt, self._render([*context, last], tools), last, tools)
+        if stop := self._stop.search(text):
+            return prompt, text[: stop.end()], text[stop.end() :]
+        return prompt, text.removesuffix(self._model.after_answer) + self._end, ""
+
+    def _after(self, prompt: str, finished: str, answer: Turn, tools: list[Turn]) -> str:
+        """What the model must write. A finished chat need not begin with its own last prompt."""
+        thought, bare = split_thought(answer)
+        if thought and prompt.rstrip().endswith("</think>"):
+            raise Unfit(NO_THOUGHT)
+        is_written = not thought or self._thought_field
+        if is_written and finished.startswith(prompt):
+            return finished.removeprefix(prompt)
+        asked = self._render([QUESTION], tools, prompt=True)
+        header = self._render([QUESTION, ANSWER], tools).partition(ANSWER["content"])[0]
+        tag = OPENING_TAG.search(prompt.rstrip())
+        if tag and not header.rstrip().endswith(tag[0]):  # the prompt opens a thought
+            gap = "" if prompt.endswith("\n") else "\n"
+            lead, answer, heads = f"{gap}{thought}\n{tag[1]}/{tag[2]}\n\n", bare, [header, asked]
+        elif is_written:
+            lead, heads = "", [asked] if thought else [asked, header]
+        else:
+            lead, answer, heads = _in_tags(thought), bare, [asked]
+        alone = self._render([QUESTION, answer], tools)
+        for head in filter(alone.startswith, heads):
+            return lead + alone.removeprefix(head)
+        raise Unfit(NO_THOUGHT if thought and not lead else OTHER_PROMPT)
+
+    def _with_thought_in_place(self, turn: Turn) -> Turn:
+        thought, bare = split_thought(turn)
+        if self._thought_field in THOUGHT_FIELDS:
+            return bare | {self._thought_field: thought} if thought else bare
+        if REASONING in turn:
+            return bare | {"content": (_in_tags(thought) + bare["content"]).rstrip()}
+        return turn
+
+    @cached_property
+    def _thought_field(self) -> str:
+        """The field from which the template writes the last answer's reasoning, if any."""
+        probes = dict.fromkeys(THOUGHT_FIELDS, PROBE) | {"content": _in_tags(PROBE) + "."}
+        shown = (x for x, text in probes.items() if self._shows([QUESTION, ANSWER | {x: text}]))
+        return next(shown, "")
+
+    @cached_property
+    def _takes_system(self) -> bool:
+        return self._shows([{"role": "system", "content": PROBE}, QUESTION], prompt=True)
+
+    @cached_property
+    def _end_size(self) -> int:
+        return len(self._encode(self._end)[0])
+
+    def _shows(self, turns: list[Turn], prompt: bool = False) -> bool:
+        with suppress(Refused):
+            return PROBE in self._render(turns, prompt=prompt)
+        return False
+
+
+def split_thought(turn: Turn) -> tuple[str, Turn]:
+    """An answer's reasoning, from a field or from the tags that open it, and the rest of it."""
+    bare = dict(turn)
+    thoughts = [bare.pop(field, "") for field in THOUGHT_FIELDS]
+    if turn["role"] == "assistant" and (inline := THOUGHT.match(turn["content"])):
+        thoughts.append(inline[1].strip())
+        bare["content"] = turn["content"][inline.end() :]
+    return "\n\n".join(dict.fromkeys(filter(None, thoughts))), bare
+
+
+def _in_tags(thought: str) -> str:
+    return f"<think>\n{thought}\n</think>\n\n"
+
+
+class _Marks:
+    """Marks the parts of one chat, and finds which of them a template has left out."""
+
+    def __init__(self) -> None:
+        self._parts: dict[str, tuple[str, int]] = {}  # what each mark is in, and how many times
+
+    def put_in(self, turns: list[Turn], tools: list[Turn]) -> tuple[list[Turn], list[Turn]]:
+        thought, last = split_thought(turns[-1])
+        turns = [*(split_thought(turn)[1] for turn in turns[:-1]), last]
+        if thought:
+            last[REASONING] = self._marked(thought, "reasoning")
+        awaited: list[str] = []
+        for turn in turns:
+            turn["content"] = self._marked(turn["content"], CONTENTS[turn["role"]])
+            if calls := turn.get("tool_calls"):
+                turn["tool_calls"] = [self._function(call, "a tool call") for call in calls]
+                awaited = [call.get("id") for call in calls]
+            elif (call_id := turn.get("tool_call_id")) and call_id in awaited:
+                if call_id != awaited[0]:
+                    turn["tool_call_id"] = self._id_out_of_order(call_id)
+                awaited.remove(call_id)
+        return turns, [self._function(tool, "a tool's definition") for tool in tools]
+
+    def require_in(self, text: str) -> None:
+        found = Counter(re.findall(MARK + r"\d{6}", text))
+        for mark, (part, count) in self._parts.items():
+            if found[mark] < count and text.count(mark) < count:
+                raise Unfit(
+                    f"has {part} that the model's chat template leaves out; remove it, or write "
+                    "it as a plain question or answer"
+                )
+
+    def _id_out_of_order(self, call_id: str) -> str:
+        """Its mark is as long as it is, since some templates insist on one length."""
+        mark = f"q{len(self._parts)}z".ljust(max(len(call_id), 8), "q")
+        self._parts[mark] = "the id of a reply that is out of order, an id", 1
+        return mark
+
+    def _function(self, tool: Turn, part: str) -> Turn:
+        function = dict(tool["function"])
+        for field in filter(function.get, ("name", "description", "arguments")):
+            function[field] = self._marked(function[field], part)
+        return tool | {"function": function}
+
+    def _marked(self, value: Any, part: str) -> Any:
+        if isinstance(value, dict):
+            return {self._marked(k, part): self._marked(v, part) for k, v in value.items()}
+        if isinstance(value, list):
+            return [self._marked(each, part) for each in value]
+        if not value or value is True:  # a template may test these, and their keys are marked
+            return value
+        mark = f"{MARK}{len(self._parts):06}"
+        value, count = WORD_END.subn(mark, value) if isinstance(value, str) else (int(mark), 1)
+        self._parts[mark] = part, count
+        return value
