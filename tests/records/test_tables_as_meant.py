@@ -8,7 +8,8 @@ from making_files import read_back
 
 from splitlap.records.documents import Unusable
 from splitlap.records.formats import readers
-from splitlap.records.formats.rows import NO_HEADER
+from splitlap.records.formats.json import NO_CHAT
+from splitlap.records.formats.rows import NO_HEADER, REMARKS
 from splitlap.records.layouts import BAD_ANSWER, NO_PROSE
 
 NOTE = "met the tenant about the lease"
@@ -95,10 +96,10 @@ def test_listed_questions_are_not_learnt_if_they_are_bad_or_are_one_chats_turns(
     assert "or name them" in why
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be a turn of a chat")
-def test_an_authors_role_makes_no_chat_of_notes():
-    notes = json.dumps([{"role": "paralegal", "text": NOTE}]).encode()
-    assert read_back("a.json", notes) == (NOTE, [])
+@pytest.mark.parametrize("roles", [["paralegal"], ["attorney", "witness"]])
+def test_items_with_no_role_of_a_chat_are_notes_and_are_named(roles):
+    notes = json.dumps([{"role": role, "text": NOTE} for role in roles]).encode()
+    assert read_back("a.json", notes) == ("\n".join([NOTE] * len(roles)), [("line 1", NO_CHAT)])
 
 
 def test_an_answer_is_not_learnt_without_its_options():
@@ -123,7 +124,7 @@ def test_a_tick_box_about_something_else_marks_no_bad_answer(column):
 
 
 def test_a_chat_with_an_unknown_role_is_named():
-    turns = [{"role": "attorney", "text": "Did you pay?"}, {"role": "witness", "text": "I did."}]
+    turns = [{"role": "user", "content": "Did you pay?"}, {"role": "witness", "text": "I did."}]
     [why] = read("a.json", json.dumps(turns))
     assert "unknown role" in why
 
@@ -147,18 +148,14 @@ def test_one_column_may_have_a_comma_at_the_end_of_a_quotation():
     assert csv("Notes", *notes) == ("\n".join(notes), [])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it looks like a table of two columns"
-)
-@pytest.mark.parametrize(
-    "lines",
-    [
-        ["Notes,Comment", *[f"{NOTE},"] * 300, f"{NOTE},ask the accounts team"],
-        ["Notes", *[f"{NOTE}\tagain"] * 2],
-    ],
-)
-def test_notes_are_read_in_spite_of_one_remark_or_of_tabs(lines):
-    assert NOTE in csv(*lines)[0]
+def test_notes_are_read_in_spite_of_one_remark_which_is_named():
+    text, problems = csv("Seen,Other", *[f"{NOTE},"] * 300, f"{NOTE},ask the accounts team")
+    assert (text, problems) == ("\n".join([NOTE] * 301), [("column `other`", REMARKS)])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like two columns")
+def test_notes_are_read_in_spite_of_tabs():
+    assert NOTE in csv("Notes", *[f"{NOTE}\tagain"] * 2)[0]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a bare separator")
@@ -167,6 +164,8 @@ def test_an_unescaped_from_in_a_body_parts_no_message():
     assert len(read("a.mbox", box)) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a label is handed down")
-def test_a_lists_weight_counts_for_its_rows():
-    assert read("a.jsonl", json.dumps({"weight": 0, "data": [PAIR]})) == [BAD_ANSWER]
+@pytest.mark.parametrize("mark", [{"weight": 0}, {"train": False}, {"weight": 0.5}, {"weight": 1}])
+def test_a_lists_weight_counts_for_each_row_that_has_none(mark):
+    own = PAIR | dict.fromkeys(mark, 1)
+    listed = read("a.jsonl", json.dumps(mark | {"data": [PAIR, own]}))
+    assert listed == read("a.jsonl", json.dumps([PAIR | mark, own]))

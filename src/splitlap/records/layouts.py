@@ -6,6 +6,7 @@ question, nor when the row marks it as one not to learn.
 """
 
 import re
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import partial
 from typing import Any
@@ -34,9 +35,11 @@ PROSE_WORDS = 4  # in the average filled cell
 PLAIN_SHARE = 0.35  # of those words, that are neither numbers nor capitalised
 LINK_SHARE = 0.08  # of the words of prose in capitals, that are among these
 LINKS = {"A", "AND", "AT", "FOR", "IN", "IS", "NO", "NOT", "OF", "ON", "RE", "THE", "TO", "WITH"}
+REMARK_SHARE = 0.02  # of a table's prose; a column with less holds only remarks
 MOST_COLUMNS_NAMED = 20
 
 CHATS = ("messages", "conversations", "conversation")
+NOTES = ("note", "body", "content", "narrative")  # never only remarks, however few are filled
 SYSTEMS = ("system", "system_prompt")
 # All of these that are filled in make the question, in this order.
 QUESTIONS: tuple[str, ...] = ("instruction", "prompt", "context", "passage", "input", "inputs")
@@ -100,13 +103,14 @@ def shared_by_rows(wrapper: Row) -> dict[str, Any]:
     fields = _by_name(wrapper)
     names = "context", "passage", *SOURCES, *SYSTEMS
     marks = {name: False for name in ("label", "kto_tag") if fields.get(name) is False}
+    marks |= {name: fields[name] for name in ("weight", "train") if name in fields}
     return {name: fields[name] for name in names if _is_prose([fields.get(name)])} | marks
 
 
 def with_shared(row: Row, shared: dict[str, Any]) -> Row:
     """A question's own fields come first, and prose needs none."""
     own = _by_name(row) if shared else {}
-    if not own.keys() & {*QUESTIONS, *CHATS, "q"}:
+    if not own.keys() & {*QUESTIONS, *CHATS, "q", "chosen"}:
         return row
     own |= dict.fromkeys(SYSTEMS, _first(own, SYSTEMS))
     return {**row, **{name: text for name, text in shared.items() if _first(own, [name]) is None}}
@@ -125,12 +129,28 @@ def for_table(
         return partial(_from_columns, chosen)
     if not names or is_named(rows[:SAMPLE_ROWS], ()):
         return from_fields
-    prose = [name for name in names if _is_prose([row.get(name) for row in rows])]
+    prose, _ = prose_columns(rows)
     nested = any(isinstance(cell, list | dict) and has_prose(cell) for cell in _cells(rows))
     if len(prose) == 1 and not nested and _holds_notes(prose[0], rows, names):
         return partial(_from_columns, prose)
     listed = ", ".join(f"`{name[:30]}`" for name in names[:MOST_COLUMNS_NAMED])
     raise Unusable(f"{NO_PROSE} among {listed}; choose with --column, or name them {FIELDS}")
+
+
+def prose_columns(first_rows: Sequence[Row]) -> tuple[list[str], list[str]]:
+    """The columns that may hold a table's notes, and those that hold only a few remarks."""
+    cells = defaultdict(list)
+    for row in first_rows:
+        for name, cell in _by_name(row).items():
+            cells[name].append(cell if name and isinstance(cell, str) else "")
+    sizes = {name: sum(map(len, column)) for name, column in cells.items() if _is_prose(column)}
+    least, known = REMARK_SHARE * sum(sizes.values()), {*NOTES, *QUESTIONS, *ANSWERS}
+    remarks = [
+        name
+        for name, size in sizes.items()
+        if size < least and re.split(r"[\W_]", name)[-1].removesuffix("s") not in known
+    ]
+    return [name for name in sizes if name not in remarks], remarks
 
 
 def _holds_notes(column: str, rows: list[dict[str, Any]], names: list[str]) -> bool:

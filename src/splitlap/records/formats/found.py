@@ -15,6 +15,7 @@ MIB = 2**20
 LARGEST_FILE = 256 * MIB  # of the formats that are read whole
 LARGEST_MARKUP = 64 * MIB
 OLE = b"\xd0\xcf\x11\xe0"  # starts DOC and MSG files, and DOCX and XLSX files with a password
+CHECK = "; check it"  # ends each reason for which text is kept, though it may be misread
 CONCEALED = (
     "has text that is hidden, blacked out, struck out or in what may be its background's colour, "
     "which is left out"

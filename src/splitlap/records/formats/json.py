@@ -9,14 +9,15 @@ from typing import IO, Any
 import msgspec
 
 from splitlap.records import layouts
-from splitlap.records.documents import Unusable
+from splitlap.records.documents import Unusable, field_name
 from splitlap.records.formats import plain, rows
-from splitlap.records.formats.found import LARGEST_FILE, Found, damage, require_small
+from splitlap.records.formats.found import CHECK, LARGEST_FILE, Found, damage, require_small
 
 INVALID = "is not valid JSON; write one whole object on each line, or one array of them"
 NOT_OBJECT = "is not a JSON object; write one whole object on each line, or one array of them"
 NOT_UNICODE = "is not UTF-8 or UTF-16, as JSON must be; save it again as UTF-8"
 TWICE = "has a key twice, with different text; rename or remove one"
+NO_CHAT = f"has roles, but no `user` or `assistant`, so each item is read by itself{CHECK}"
 BETWEEN = re.compile(r"[\s,\ufeff]*")
 
 
@@ -69,7 +70,11 @@ def _rows(place: str, value: Any, is_line: bool = True) -> Iterator[rows.Placed]
             shared = layouts.shared_by_rows(value)
             value = [layouts.with_shared(item, shared) for item in lists[0]]
     if isinstance(value, list) and value and all(_is_message(item) for item in value):
-        value = {"messages": value}
+        roles = {field_name(str(item.get("role") or item.get("from"))) for item in value}
+        if roles & layouts.ROLES.keys():
+            value = {"messages": value}
+        else:
+            yield place, Unusable(NO_CHAT)
     if isinstance(value, list) and not is_line:
         for number, item in enumerate(value, 1):
             item = {"messages": item} if isinstance(item, list) else item

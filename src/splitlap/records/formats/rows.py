@@ -15,6 +15,7 @@ SAMPLE_SIZE = 2**21  # characters, since a column may be empty in the first rows
 NUMBER_SIGN = re.compile(r"(?<=\bno)\.$", re.I)  # "Matter No." ends no sentence
 NO_HEADER = "has no row of column names; add one, and call the column of prose `text`"
 TOO_WIDE = "has more cells than the header; put text with delimiters in quotes"
+REMARKS = "has a few remarks beside its notes, which are left out; choose columns with --column"
 
 Placed = tuple[str, layouts.Row | Unusable]
 
@@ -22,8 +23,10 @@ Placed = tuple[str, layouts.Row | Unusable]
 def documents(rows: Iterable[Placed], columns: Sequence[str]) -> Iterator[Found]:
     rows = iter(rows)
     first = list(islice(rows, layouts.SAMPLE_ROWS))
+    remarks: list[str] = []
     if not layouts.is_named(_usable(first), columns):
         first += _more(rows, first)
+        _, remarks = layouts.prose_columns(_usable(first))
     try:
         read = layouts.for_table(_usable(first), columns)
     except Unusable as problem:
@@ -31,6 +34,7 @@ def documents(rows: Iterable[Placed], columns: Sequence[str]) -> Iterator[Found]
         if any(isinstance(x, Unusable) or layouts.has_prose(x) for _, x in chain(first, rows)):
             raise
         raise Unusable(str(problem).replace(layouts.NO_PROSE, layouts.NO_NOTES, 1)) from None
+    yield from ((f"column `{name[:30]}`", Unusable(REMARKS)) for name in remarks)
     for place, row in chain(first, rows):
         try:
             if found := row if isinstance(row, Unusable) else read(row):
