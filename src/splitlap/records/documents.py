@@ -15,6 +15,8 @@ UNSEEN = re.compile("[\0\xad\u200b\u2060\ufeff]")  # soft hyphens, and spaces of
 class Unusable(Exception):
     """A file or a part of one cannot be trained on. The reason never quotes its text."""
 
+    cells: Any = None  # of skipped rows, as JSON nests them: a reread must not erase their text
+
 
 class Text(msgspec.Struct, frozen=True):
     text: str
