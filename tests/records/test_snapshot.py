@@ -92,6 +92,15 @@ def test_every_token_and_every_end_of_text_is_predicted_once(make, monkeypatch, 
         assert ((labels[:, :-1] == ids[:, 1:]) | (labels[:, :-1] == -100)).all()
 
 
+def test_each_label_is_owned_by_its_document(make):
+    snapshot = make(NOTES, "train.micro_batch=3")
+    owners = [snapshot.owners(0, at) for at in range(snapshot.per_epoch)]
+    owners += [snapshot.held_out_owners(at) for at in range(snapshot.held_out)]
+    labels = np.array([labels for _, labels in batches(snapshot) + held_out(snapshot)])
+    found = (labels[(np.array(owners) == n + 1) & (labels >= 0)] for n in range(len(NOTES)))
+    assert sorted(map(sorted, found)) == sorted(sorted(tokens_of(x).elements()) for x in NOTES)
+
+
 def test_padding_has_no_loss_and_a_lone_document_is_not_held_out(make):
     snapshot = make(["the rent"])
     (ids,), (labels,) = snapshot.batch(0, 0)

@@ -7,6 +7,7 @@ import msgspec
 from msgspec import field
 
 from splitlap.errors import UserError
+from splitlap.records.formats.found import CHECK
 from splitlap.text import counted, printable
 
 PLACES_NAMED = 5
@@ -52,13 +53,18 @@ class Report(msgspec.Struct):
         if folders:
             lines.append(f"Passed over {counted(len(folders), 'folder')} (hidden, bin or system):")
             lines += _listed(folders, most_names)
-        if self.skipped:
-            partly = len(self.skipped.keys() & self.read.keys())
-            whole = _files(len(self.skipped) - partly)
+        by_reason = self._names_by_reason()
+        if left := {
+            x for x, why in self.skipped.items() if not all(y.endswith(CHECK) for y in why)
+        }:
+            partly = len(left & self.read.keys())
+            whole = _files(len(left) - partly)
             lines.append(f"Skipped {whole}" + (f", and parts of {partly:,}:" if partly else ":"))
-        for reason, names in self._names_by_reason().items():
-            lines.append(f"  {reason} ({_files(len(names))})")
-            lines += _listed(names, most_names)
+        doubts = [reason for reason in by_reason if reason.endswith(CHECK)]
+        for reason in sorted(by_reason, key=doubts.__contains__):
+            lines += ["Kept, but to be checked:"] * (reason in doubts[:1])
+            lines.append(f"  {reason} ({_files(len(by_reason[reason]))})")
+            lines += _listed(by_reason[reason], most_names)
         return lines
 
     def _names_by_reason(self) -> dict[str, list[str]]:

@@ -95,7 +95,7 @@ class Snapshot:
         held = shuffled(manifest.held_out.start, manifest.held_out.sequences, 0, 0)
         rows, width = manifest.rows, self.recipe.sequence_length + 1
         self.rows = np.frombuffer(self._content, "<u4", rows * width).reshape(rows, width)
-        self._hold_out(self.rows[held])
+        self._hold_out(self.rows[held], held)
 
     @classmethod
     def load(cls, node_dir: Path) -> "Snapshot":
@@ -112,10 +112,12 @@ class Snapshot:
         held = self.rows[part.start : part.start + part.sequences].copy()
         for first, end in spans[np.isin(spans[:, 0], documents), 1:] - part.start * held.shape[1]:
             held.reshape(-1)[max(0, first) : max(0, end)] |= NO_LOSS
-        self._hold_out(held[shuffled(0, part.sequences, 0, 0)])
+        order = shuffled(0, part.sequences, 0, 0)
+        self._hold_out(held[order], part.start + order)
 
-    def _hold_out(self, sequences: Tokens) -> None:
-        self._held = sequences[(sequences[:, 1:] < NO_LOSS).any(1)]
+    def _hold_out(self, sequences: Tokens, rows: packing.Indices) -> None:
+        has_loss = (sequences[:, 1:] < NO_LOSS).any(1)
+        self._held, self._held_at = sequences[has_loss], rows[has_loss]
         self.held_out = -(-len(self._held) // self.recipe.micro_batch)
         self.held_out_digest = hashlib.sha256(self._held.tobytes()).hexdigest()[:16]
 
@@ -150,6 +152,19 @@ class Snapshot:
 
     def held_out_opens(self, index: int) -> NDArray[np.bool_]:
         return self._opens(self._held_rows(index))
+
+    def owners(self, epoch: int, index: int) -> packing.Indices:
+        """Numbers the document of each label in that batch."""
+        return self._owners(self.manifest.rows_of(epoch, index))
+
+    def held_out_owners(self, index: int) -> packing.Indices:
+        size = self.recipe.micro_batch
+        return self._owners(self._held_at[index * size : (index + 1) * size])
+
+    def _owners(self, rows: packing.Indices) -> packing.Indices:
+        spans, width = self.manifest.owners(), self.rows.shape[1]
+        places = np.resize(rows, self.recipe.micro_batch)[:, None] * width + np.arange(1, width)
+        return spans[np.searchsorted(spans[:, 1], places, "right") - 1, 0]
 
     def differences(self, data: Path, node_dir: Path) -> str:
         """How the folder has changed since it was last read. Empty if that changes nothing."""

@@ -31,15 +31,21 @@ def documents(rows: Iterable[Placed], columns: Sequence[str]) -> Iterator[Found]
         read = layouts.for_table(_usable(first), columns)
     except Unusable as problem:
         # A reread must tell a table whose notes were cleared from one that it cannot read.
-        if any(isinstance(x, Unusable) or layouts.has_prose(x) for _, x in chain(first, rows)):
-            raise
-        raise Unusable(str(problem).replace(layouts.NO_PROSE, layouts.NO_NOTES, 1)) from None
+        cells = []
+        for _, row in chain(first, rows):
+            if isinstance(row, Unusable) or layouts.has_prose(row):
+                raise
+            cells.append(row)
+        cleared = Unusable(str(problem).replace(layouts.NO_PROSE, layouts.NO_NOTES, 1))
+        cleared.cells = cells
+        raise cleared from None
     yield from ((f"column `{name[:30]}`", Unusable(REMARKS)) for name in remarks)
     for place, row in chain(first, rows):
         try:
             if found := row if isinstance(row, Unusable) else read(row):
                 yield place, found
         except Unusable as problem:
+            problem.cells = row
             yield place, problem
 
 
