@@ -16,6 +16,7 @@ from splitlap.learning import stock
 from splitlap.learning.base import Base
 from splitlap.learning.export import export
 from splitlap.learning.model import initial_weights
+from splitlap.learning.model_files import fingerprint, has_digest
 from splitlap.learning.tokenizer import PLAIN_TEMPLATE, ModelTokenizer
 from splitlap.records.documents import Chat, Message
 from splitlap.records.tokenising import NO_LOSS, Tokeniser
@@ -134,13 +135,38 @@ def test_an_export_carries_its_bases_sentencepiece_model(tmp_path, merged):
     assert (out / "tokenizer.model").read_bytes() == b"pieces"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the class could amend the tokenizer")
 def test_an_export_names_the_class_by_which_llama_cpp_knows_phi_4s_tokenizer(tmp_path):
     folder, out = write_model(tmp_path / "base", "phi3"), tmp_path / "out"
     path = folder / "tokenizer_config.json"
     path.write_text(json.dumps(json.loads(path.read_text()) | {"tokenizer_class": "GPT2Tokenizer"}))
     export(folder, job_for(folder), *initial_weights(folder, job_for(folder)), out, merged=True)
     assert json.loads((out / path.name).read_text())["tokenizer_class"] == "GPT2Tokenizer"
+
+
+def test_an_export_names_no_class_that_would_encode_otherwise(tmp_path):
+    """For this family transformers ignores the class, but an adapter's folder names no family."""
+    folder, out = write_model(tmp_path / "base", "phi3"), tmp_path / "out"
+    for file, change in {
+        "tokenizer_config.json": {"tokenizer_class": "GPT2Tokenizer"},
+        "tokenizer.json": {"normalizer": {"type": "Lowercase"}},
+    }.items():
+        (folder / file).write_text(json.dumps(json.loads((folder / file).read_text()) | change))
+    export(folder, job_for(folder), *initial_weights(folder, job_for(folder)), out)
+    taught, asked = (AutoTokenizer.from_pretrained(each).encode for each in (folder, out))
+    assert asked("Due") == taught("Due") == taught("due")
+
+
+def test_named_templates_are_part_of_a_model_and_go_with_its_copy(tmp_path):
+    folder, out = base_model(tmp_path / "base", CHATML), tmp_path / "out"
+    as_released = fingerprint(folder)
+    (folder / "additional_chat_templates").mkdir()
+    (folder / "additional_chat_templates/tool_use.jinja").write_text("{{ tools }}" + CHATML)
+    assert fingerprint(folder) != as_released and has_digest(as_released, folder)
+    for _ in range(2):
+        weights = initial_weights(folder, job_for(folder))
+        export(folder, job_for(folder), *weights, out, with_base=True)
+        assert fingerprint(out / "base-model") == fingerprint(folder)
+        assert "tool_use" in AutoTokenizer.from_pretrained(out).chat_template
 
 
 @pytest.mark.parametrize("template", [None, CHATML])

@@ -44,7 +44,9 @@ def test_only_a_model_that_was_tuned_on_its_template_is_an_assistant(tmp_path):
     assert not is_assistant(base_model(tmp_path / "bare"))
 
 
-@pytest.mark.parametrize("template", [CHATML, NO_SYSTEM + CHATML])
+@pytest.mark.parametrize(
+    "template", [CHATML, NO_SYSTEM + CHATML, CHATML.replace("assistant\n", "assistant\n<think>")]
+)
 def test_the_chats_begin_as_a_user_asks_and_none_is_in_the_report(tmp_path, template):
     tokenizer = ModelTokenizer(base_model(tmp_path, template))
     chats = rehearsal._chats(tmp_path)
@@ -53,4 +55,5 @@ def test_the_chats_begin_as_a_user_asks_and_none_is_in_the_report(tmp_path, temp
     assert len(questions) == len(chats)
     texts = "".join(tokenizer.stock.decode(ids) for ids, _ in chats)
     assert not any(each.prompt in texts for each in instructions())
-    assert ("You are a helpful assistant." in texts) == (template == CHATML)
+    assert ("system\nYou are a helpful assistant." in texts) == (NO_SYSTEM not in template)
+    assert ("user\nYou are a helpful assistant." in texts) == (NO_SYSTEM in template)

@@ -59,3 +59,13 @@ def test_an_adapter_that_cannot_be_gone_on_from_is_refused(job, tmp_path, settin
     path.write_text(json.dumps(json.loads(path.read_text()) | config))
     with pytest.raises(UserError, match=words):
         check_new_job(with_settings(job, [setting.format(tmp_path)]))
+
+
+@pytest.mark.parametrize(
+    "settings", [{"use_dora": True}, {"bias": "all"}, {"target_modules": ["embed_in"]}]
+)
+def test_another_kind_of_adapter_of_the_right_base_is_to_be_merged(job, tmp_path, settings):
+    base = AutoModelForCausalLM.from_pretrained(tmp_path / "base")
+    get_peft_model(base, LoraConfig(**settings)).save_pretrained(tmp_path / "start")
+    with pytest.raises(UserError, match="Merge it"):
+        check_new_job(job)

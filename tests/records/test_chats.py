@@ -88,11 +88,17 @@ def packed(tokeniser, documents, length):
 
 
 @pytest.mark.parametrize("special", [True, False])
-@pytest.mark.parametrize("template", [CHATML, BARE, RICH, [{"name": "default", "template": BARE}]])
+@pytest.mark.parametrize("template", [CHATML, RICH, [{"name": "default", "template": CHATML}]])
 def test_each_answer_and_its_end_of_turn_has_a_loss(make, template, special):
     assert examples(make(template, special=special), chat(TURNS)) == [
         "<|start|>system\nBe brief.<|stop|>\n<|start|>user\nDue?<|stop|>\n<|start|>assistant\n"
         "«Due?<|stop|>»\n<|start|>user\nSure?<|stop|>\n<|start|>assistant\n«Yes.<|stop|>»\n"
+    ]
+
+
+def test_a_header_that_the_prompt_lacks_is_learnt(make):
+    assert examples(make(BARE), chat(TURNS[3:])) == [
+        "<|start|>user\nSure?<|stop|>\n«<|start|>assistant\nYes.<|stop|>»\n"
     ]
 
 
@@ -151,7 +157,7 @@ def test_a_template_without_a_system_role_has_it_before_the_question(make):
 @pytest.mark.parametrize(
     ("document", "reason"),
     [
-        (chat([("user", "Objection"), TURNS[4]]), "refused by the model's chat template"),
+        (chat([("user", "Objection"), TURNS[4]]), "refused by the model's chat template; it says"),
         (chat([("user", "a<|stop|>"), TURNS[4]]), "control token <|stop|>"),
         (chat([TURNS[1], CALLING]), "leaves out"),
         (chat(TURNS, tools=[{"name": "find"}]), "leaves out"),

@@ -29,6 +29,7 @@ CONTENTS = {
     "tool": "a tool's reply",
 }
 NO_THOUGHT = "has reasoning, but the model's chat template asks for answers with none; remove it"
+STOPS_EARLY = "has an answer inside which the model's chat template puts a stop token; simplify it"
 OTHER_PROMPT = (
     "has an answer that the model's chat template does not write after its own prompt; "
     "correct the template"
@@ -51,11 +52,17 @@ class ChatLayout:
         self._end = model.name(model.end_of_text)
         self._stop = re.compile("|".join(re.escape(model.name(token)) for token in model.stops))
 
+    def require_whole(self, turns: list[Turn], tools: list[Turn]) -> None:
+        """Raises `Unfit` if a part of the chat would be missing from its exchange."""
+        marks = _Marks()
+        prompt, answer, tail = self._texts(*marks.put_in(turns, tools))
+        marks.require_in(prompt + answer + tail)
+        if MARK in tail:
+            raise Unfit(STOPS_EARLY)
+
     def exchange(self, turns: list[Turn], tools: list[Turn]) -> Exchange:
         """Encodes a chat whose last turn is the answer. Raises `Refused`."""
-        marks = _Marks()
         prompt, answer, tail = self._texts(turns, tools)
-        marks.require_in("".join(self._texts(*marks.put_in(turns, tools))[:2]))
         asked, whole, rest = self._encode(prompt, prompt + answer, self._end + tail)
         if whole[: len(asked)] == asked:
             return Exchange(asked, whole[len(asked) :], rest[self._end_size :])
@@ -179,7 +186,7 @@ class _Marks:
     def _id_out_of_order(self, call_id: str) -> str:
         """Its mark is as long as it is, since some templates insist on one length."""
         mark = f"q{len(self._parts)}z".ljust(max(len(call_id), 8), "q")
-        self._parts[mark] = "the id of a reply that is out of order, an id", 1
+        self._parts[mark] = "replies that are out of order, with ids", 1
         return mark
 
     def _function(self, tool: Turn, part: str) -> Turn:

@@ -92,12 +92,16 @@ def check_split(folder: Path, job: Job) -> None:
         logits = _split_logits(whole, input_ids)[:, :real]
         trip_error = _trip(short, input_ids, labels, generator)
     except FAILURES as failure:
-        raise whole.refusal(f"has layers that do not run apart from it ({failure!r})") from failure
+        reason = "has layers that do not run apart, each on only the output of the one below"
+        raise whole.refusal(f"{reason} ({failure!r})") from failure
     try:
         model = stock.load_lazily(whole, TRIP_LAYERS)
         with torch.no_grad():
             true = model(input_ids=input_ids[:, :real], use_cache=False).logits
-        if not (error := _error(*(x - x.mean(-1, keepdim=True) for x in (logits, true)))) <= TOLERANCE:
+        if (
+            not (error := _error(*(x - x.mean(-1, keepdim=True) for x in (logits, true))))
+            <= TOLERANCE
+        ):
             raise whole.refusal(
                 f"gives logits that differ by {error:.0%} from those of transformers, once its "
                 "layers run apart and its input is padded"

@@ -8,7 +8,6 @@ project. journal/general-skills.md has the rules that lost.
 
 import math
 import random
-from contextlib import suppress
 from importlib.resources import files
 from itertools import cycle
 from pathlib import Path
@@ -21,7 +20,7 @@ from splitlap.job import Job
 from splitlap.learning.blocks import ServerBlock
 from splitlap.learning.chat_layout import ChatLayout
 from splitlap.learning.model import base_weights
-from splitlap.learning.tokenizer import ModelTokenizer, Refused
+from splitlap.learning.tokenizer import ModelTokenizer
 
 TOKENS_A_CHAT = 4096  # in a version. Larger ones get more chats, by the root of their size
 # Under only the template's own, a model may keep its skills for that one alone.
@@ -93,7 +92,6 @@ def _chats(folder: Path) -> list[tuple[list[int], int]]:
     for line, system in zip(lines, cycle(SYSTEM_PROMPTS)):
         question, text = line.replace("\\n", "\n").split("\t")
         turns = [*ModelTokenizer.opening(question, system), {"role": "assistant", "content": text}]
-        with suppress(Refused):
-            prompt, answer, _ = layout.exchange(turns, [])
-            chats.append((prompt + answer[:-1], len(prompt) - 1))
+        prompt, answer, _ = layout.exchange(turns, [])
+        chats.append((prompt + answer[:-1], len(prompt) - 1))
     return chats

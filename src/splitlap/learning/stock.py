@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from contextlib import contextmanager
+from logging import getLogger
 from typing import Any
 
 import torch
@@ -57,6 +58,7 @@ def load_lazily(base: Base, resident: int) -> Any:
     above = {name[:at] for name in lazy for at, sign in enumerate(name) if sign == "."}
     rest = [x for x in base.names.values() if x and x.rpartition(".")[0] in {"", *above}]
     places = {name: "disk" if name in lazy else "cpu" for name in rest if name not in above}
+    getLogger("accelerate.big_modeling").setLevel("ERROR")  # it warns of what is asked for here
     return _load(base, device_map=places)
 
 

@@ -78,6 +78,7 @@ class ChatEncoder:
         for turn in turns:
             turn.pop("weight", None)
             turn["content"] = SEPARATOR.sub("", turn["content"].lstrip("\n").rstrip())
+        self._layout.require_whole(turns, list(chat.tools))
         exchange = self._layout.exchange(turns, list(chat.tools))
         if never := self._model.unlearnable.intersection(exchange.answer):
             raise Unusable(

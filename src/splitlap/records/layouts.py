@@ -48,6 +48,7 @@ QUESTIONS += ("question", "query", "problem")
 SOURCES = ("document", "article", "contract", "clause", "facts", "background", "transcript")
 ANSWERS: tuple[str, ...] = ("completion", "output", "response", "answer", "reply", "chosen")
 ANSWERS += ("solution", "outputs", "target", "targets")
+REJECTIONS = ("rejected", *(f"rejected_{name}" for name in ANSWERS))
 CHOICES = ("choices", "options", "option b", "option_b", "option 2", "choice b", "choice_b")
 REASONING = ("reasoning_content", "reasoning", "thinking")
 WEIGHTS = ("weight", "train", "training", "loss")
@@ -175,6 +176,10 @@ def from_fields(row: Row) -> Document | None:
     if _first(fields, QUESTIONS):
         raise Unusable("has a prompt but no completion; add the answer")
     return None
+
+
+def has_rejected(row: Row) -> bool:
+    return bool(_first(_by_name(row), REJECTIONS))
 
 
 def _meant(fields: dict[str, Any]) -> dict[str, Any]:

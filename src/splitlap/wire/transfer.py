@@ -105,7 +105,7 @@ async def receive_folder(
         if needed > had + shutil.disk_usage(partial).free:
             raise OSError(errno.ENOSPC, f"it needs {needed / 2**20:,.0f} MiB")
         for name, (size, _) in files.items():
-            await _receive_file(channel, partial / name, size, patience)
+            await _receive_file(channel, partial, name, size, patience)
         if not await asyncio.to_thread(
             lambda: list_files(partial, _files_in(partial)).files == files and is_right(partial)
         ):
@@ -124,11 +124,14 @@ async def decline(channel: Channel) -> None:
     channel.send(Enough())
 
 
-async def _receive_file(channel: Channel, path: Path, size: int, patience: float | None) -> None:
+async def _receive_file(
+    channel: Channel, folder: Path, name: str, size: int, patience: float | None
+) -> None:
+    path = folder / name
     path.parent.mkdir(exist_ok=True)
     with path.open("ab") as file:
         if file.tell() < size:
-            channel.send(Rest(path.name, file.tell()))
+            channel.send(Rest(name, file.tell()))
         while file.tell() < size:
             await asyncio.to_thread(file.write, (await _next(channel, _BYTES, patience)).data)
         file.flush()

@@ -24,11 +24,18 @@ def batches(file: IO[bytes]) -> Iterator[Any]:
         yield batch
 
 
+def _unpadded(value: Any) -> Any:
+    """Arrow gives all of a column's objects the same keys, and a null for each that one lacked."""
+    if isinstance(value, dict):
+        return {key: _unpadded(each) for key, each in value.items() if each is not None}
+    return list(map(_unpadded, value)) if isinstance(value, list) else value
+
+
 def _rows(file: IO[bytes]) -> Iterator[rows.Placed]:
     number = 0
     for batch in batches(file):
         # As JSON, so that a date or a decimal is read as it would be from any other table.
         cells = msgspec.to_builtins([each.to_pylist() for each in batch.columns], str_keys=True)
-        for row in zip(*cells, strict=True):
+        for row in zip(*_unpadded(cells), strict=True):
             number += 1
             yield f"row {number}", layouts.by_name(zip(batch.schema.names, row, strict=True))

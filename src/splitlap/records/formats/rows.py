@@ -1,12 +1,12 @@
 """What CSV, Excel and JSON files share: finding a header, and making a document of each row."""
 
 import re
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import chain, islice
 from statistics import median_high
 
 from splitlap.records import layouts
-from splitlap.records.documents import Unusable, field_name
+from splitlap.records.documents import Chat, Unusable, field_name
 from splitlap.records.formats.found import Found, damage
 
 HEADER_WITHIN = 50  # rows
@@ -16,6 +16,7 @@ NUMBER_SIGN = re.compile(r"(?<=\bno)\.$", re.I)  # "Matter No." ends no sentence
 NO_HEADER = "has no row of column names; add one, and call the column of prose `text`"
 TOO_WIDE = "has more cells than the header; put text with delimiters in quotes"
 REMARKS = "has a few remarks beside its notes, which are left out; choose columns with --column"
+REJECTED = "has a `rejected` answer, which is left out; the chosen one is learnt as a plain answer"
 
 Placed = tuple[str, layouts.Row | Unusable]
 
@@ -44,6 +45,8 @@ def documents(rows: Iterable[Placed], columns: Sequence[str]) -> Iterator[Found]
         try:
             if found := row if isinstance(row, Unusable) else read(row):
                 yield place, found
+            if isinstance(found, Chat) and isinstance(row, Mapping) and layouts.has_rejected(row):
+                yield place, Unusable(REJECTED)
         except Unusable as problem:
             problem.cells = row
             yield place, problem
@@ -110,7 +113,9 @@ def under(header: list[str], rows: Iterable[tuple[str, list[str] | Unusable]]) -
         elif _filled(row[len(header) :]):
             yield place, Unusable(TOO_WIDE)
         elif _filled(row) and not (len(row) == len(header) and names(row) == header):
-            yield place, layouts.by_name(zip(keys, map(str.strip, row), strict=False))
+            # Spaces before one line are padding, and before several an indent.
+            cells = (x.rstrip() if "\n" in x.strip() else x.strip() for x in row)
+            yield place, layouts.by_name(zip(keys, cells, strict=False))
 
 
 def names(row: Sequence[str]) -> list[str]:
