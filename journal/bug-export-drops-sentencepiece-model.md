@@ -8,5 +8,11 @@
 
 **Test.** `test_an_export_carries_its_bases_sentencepiece_model`. **Cost:** the file's size.
 
-**Open.** The converter knows Phi-4's tokenizer by the class `GPT2Tokenizer`. An export names the general class, since a model's own can amend `tokenizer.json` and so differ from training. Its test is expected to fail.
-`llama-server` also puts a space after a SentencePiece model's start and end tokens. The tiny tuned Mistral got 6 of 10 answers there, and all in `transformers`. That is in llama.cpp, was not tried on a real model, and has no test.
+**The tokenizer's class.** The converter knows Phi-4's tokenizer by the class `GPT2Tokenizer`. Exports named the general class, since a model's own can amend `tokenizer.json`.
+An export now names the base's class if it is a tokenizer of bytes with no start token, and `AutoTokenizer` builds the same pipeline from the written folder.
+Always keeping the class would be wrong: for some families `transformers` overrules it by `config.json`, which an adapter's folder lacks.
+Adapters of SmolLM2, Pythia and phi-1_5 keep their class, and those of granite-4.0-350m and distilgpt2 get the general one. All five gave training's ids for 98 texts, in versions 4.57.6 and 5.27.1.
+A random Phi-3 with Granite's `GPT2Tokenizer` stood in for Phi-4. It converts, and llama.cpp build 9222 gave training's ids for 96 of 96 prompts.
+
+**A limit.** `llama-server` puts a space after a SentencePiece model's special tokens. With Mistral v0.3's tokenizer and template, all 96 prompts had one token more than in training.
+The tiny tuned Mistral got 6 of 10 answers there, and all in `transformers`. The effect on a real model's answers was not measured.

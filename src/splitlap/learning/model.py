@@ -19,7 +19,7 @@ from splitlap.learning.stack import Stack, Stem
 from splitlap.learning.start import put_start
 
 # An exact split differs by fp32 rounding alone: under 1e-4 on every pretrained model measured.
-TOLERANCE = 0.02
+LOGITS_TOLERANCE, TOLERANCE = 0.002, 0.02
 PROBE_TOKENS, PADDING = 16, 4
 TRIP_LAYERS = 2
 ROWS_AT_ONCE = 4096  # of the head, in fp32
@@ -98,12 +98,10 @@ def check_split(folder: Path, job: Job) -> None:
         model = stock.load_lazily(whole, TRIP_LAYERS)
         with torch.no_grad():
             true = model(input_ids=input_ids[:, :real], use_cache=False).logits
-        if (
-            not (error := _error(*(x - x.mean(-1, keepdim=True) for x in (logits, true))))
-            <= TOLERANCE
-        ):
+        error = _error(*(each - each.mean(-1, keepdim=True) for each in (logits, true)))
+        if not error <= LOGITS_TOLERANCE:
             raise whole.refusal(
-                f"gives logits that differ by {error:.0%} from those of transformers, once its "
+                f"gives logits that differ by {error:.1%} from those of transformers, once its "
                 "layers run apart and its input is padded"
             )
         del getattr(backbone_of(model), whole.layers_key)[TRIP_LAYERS:]
