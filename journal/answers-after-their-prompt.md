@@ -30,7 +30,7 @@ The 114 templates in TRL 1.21.1 that take plain text, less its variants for trai
 | Reasoning between tags | 64, 3, 47 | 101, 0, 13 |
 | A tool call and its reply | 65, 14, 35 | 78, 0, 36 |
 
-Of the 13, twelve ask with a closed thought, and one ends the thought with a stop token. Most of the 36 write no tool calls. DeepSeek's eight do, but not from the form that `transformers` documents, so those chats are skipped as before.
+Of the 13, twelve ask with a closed thought, and one ends the thought with a stop token. Most of the 36 write no tool calls. DeepSeek's eight do, but not from the form that `transformers` documents, so those chats are skipped.
 
 Under SmolLM2's template, 2,400 ordinary chats and the rehearsal chats have the very tokens and losses of 0.2.0. The release fails all 36 seeds of `test_random_chats.py`.
 
