@@ -120,10 +120,10 @@ def test_no_instruction_is_followed_by_repeating_it_or_by_silence():
         assert each.kind == "reading" or not each.is_followed(each.prompt), each.prompt
 
 
-def export_of_an_office(site, folder, privacy=KEEP_NAMES, older_split=False):
+def export_of_an_office(site, folder, privacy=KEEP_NAMES, older_split=False, notes=3):
     base = site / "base"
     job = Job(Model(str(base)), train=Train(sequence_length=96, micro_batch=2), seed=5)
-    write_case_notes(folder / "notes", offices=1, notes=3, seed=1)
+    write_case_notes(folder / "notes", offices=1, notes=notes, seed=1)
     text = open_snapshot(folder / "notes", folder / "node", base, job, 1, privacy=privacy)
     weights, out = initial_weights(base, job), folder / "model"
     export(base, job, *weights, out, older_split=older_split, snapshots=(text.digest,))
@@ -134,6 +134,19 @@ def has_held_out_loss(folder, *more):
     result = json.loads((folder / "out/evaluation.json").read_text())
     assert (result["held_out_loss"] is None) == (split.NOTE in result["files"])
     return result["held_out_loss"] is not None
+
+
+@pytest.mark.parametrize(("notes", "is_enough"), [(3, False), (300, True)])
+def test_nothing_is_expected_of_new_text_after_a_small_sample(
+    site, tmp_path, capsys, notes, is_enough
+):
+    export_of_an_office(site, tmp_path, notes=notes)
+    assert has_held_out_loss(tmp_path, "--keep-names", "--tokens", 3000)
+    loss = json.loads((tmp_path / "out/evaluation.json").read_text())["held_out_loss"]
+    assert (loss["gain_interval"] is not None) == is_enough == (loss["documents"] > 1)
+    for text in (capsys.readouterr().out, (tmp_path / "out/report.html").read_text()):
+        assert f"on {loss['tokens']:,} tokens of {loss['documents']} document" in text
+        assert ("like these, expect" in text) == is_enough != ("too little text" in text)
 
 
 @pytest.mark.parametrize("older_split", [False, True])

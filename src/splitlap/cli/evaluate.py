@@ -7,7 +7,7 @@ from pathlib import Path
 from splitlap.cli.common import clean_up_on_sigterm, positive_count
 from splitlap.cli.text_options import add_text_arguments, chosen_privacy
 from splitlap.operator.evaluate.evaluation import REPORT_FILE, TOKENS, Request, evaluate
-from splitlap.operator.evaluate.report import headlines, warnings, write_report
+from splitlap.operator.evaluate.report import headlines, verdict, warnings, write_report
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -44,5 +44,6 @@ def run(arguments: argparse.Namespace) -> int:
     write_report(evaluation, arguments.out)
     for label, base, tuned, _ in headlines(evaluation):
         print(f"{label}: {base} for the base model, {tuned} for the export.")
+    print(verdict(evaluation))
     print(*warnings(evaluation), f"The report is {arguments.out / REPORT_FILE}.", sep="\n")
     return 0

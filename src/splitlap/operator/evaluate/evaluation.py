@@ -5,6 +5,7 @@ import math
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
+from statistics import fmean
 from tempfile import TemporaryDirectory
 from typing import Any, Generic, NamedTuple, TypeVar
 
@@ -21,7 +22,7 @@ from splitlap.learning.answering import continuations
 from splitlap.learning.card import Provenance, read_provenance
 from splitlap.learning.model_files import is_model, require_whole, resolve_model
 from splitlap.learning.tokenizer import ModelTokenizer, Refused, is_assistant
-from splitlap.operator.evaluate import bare_pairs, recall, split
+from splitlap.operator.evaluate import bare_pairs, gain, recall, split
 from splitlap.operator.evaluate.instructions import ANSWER_TOKENS, instructions
 from splitlap.operator.pages import require_own_report
 from splitlap.records.pseudonyms.options import KEEP_NAMES, PSEUDONYMS, Privacy
@@ -55,6 +56,8 @@ class Both(Struct, Generic[T], frozen=True):
 
 class Loss(Both[float], frozen=True):
     tokens: int
+    documents: int
+    gain_interval: tuple[float, float] | None  # None if the text is too little to tell
 
 
 class Answers(Both[str], frozen=True):
@@ -304,20 +307,27 @@ def _sample(
     """Both parts are shuffled, so their first sequences are a fair sample."""
     most = math.ceil(tokens / snapshot.recipe.sequence_length)
     held, others = (range(min(most, count)) for count in (snapshot.held_out, snapshot.per_epoch))
-    batches = [(snapshot.held_out_batch(at), snapshot.held_out_opens(at), True) for at in held]
-    batches += [(snapshot.batch(0, at), snapshot.opens(0, at), False) for at in others]
+    unseen = [
+        (snapshot.held_out_batch(at), snapshot.held_out_owners(at), snapshot.held_out_opens(at))
+        for at in held
+    ]
+    seen = [(snapshot.batch(0, at), snapshot.owners(0, at), snapshot.opens(0, at)) for at in others]
     return [
-        recall.Sequence(alone, is_held and knows_split, tokenizer)
-        for batch, opens, is_held in batches
-        for alone in recall.each_chat(batch, opens)
+        recall.Sequence(row, is_held, tokenizer)
+        for batches, is_held in ((unseen, knows_split), (seen, False))
+        for batch in batches
+        for row in recall.each_chat(*batch)
     ]
 
 
 def _loss(both: Both[_Results], sequences: list[recall.Sequence], held_out: bool) -> Loss:
     chosen = [at for at, each in enumerate(sequences) if each.held_out == held_out]
-    tokens = sum(both.base.readings[at].tokens for at in chosen)
-    base, tuned = (sum(x.readings[at].loss for at in chosen) for x in (both.base, both.tuned))
-    return Loss(base / tokens, tuned / tokens, tokens)
+    documents = [document for at in chosen for document in sequences[at].documents]
+    base, tuned = (
+        [loss for at in chosen for loss in x.readings[at].losses] for x in (both.base, both.tuned)
+    )
+    interval = gain.interval([old - new for old, new in zip(base, tuned, strict=True)], documents)
+    return Loss(fmean(base), fmean(tuned), len(documents), len(set(documents)), interval)
 
 
 def _instructions(both: Both[_Results]) -> Instructions:

@@ -29,17 +29,24 @@ LEAST_CONTEXT = 4  # tokens
 SHOWN_CONTEXT = 80  # characters
 
 
-def each_chat(batch: Batch, opens: NDArray[np.bool_]) -> Iterator[Batch]:
-    """Of a batch with one sequence. Prose stays whole."""
+class Row(NamedTuple):
+    inputs: NDArray[np.int64]
+    labels: NDArray[np.int64]
+    documents: NDArray[np.int64]  # that each label is from
+
+
+def each_chat(batch: Batch, owners: NDArray[np.int64], opens: NDArray[np.bool_]) -> Iterator[Row]:
+    """Cuts a batch of one sequence where each chat begins. Prose stays whole."""
     cuts = 1 + np.flatnonzero(opens[0, 1:])
-    return zip(np.split(batch[0], cuts, axis=1), np.split(batch[1], cuts, axis=1), strict=True)
+    return map(Row, *(np.split(each[0], cuts) for each in (*batch, owners)))
 
 
 class Sequence:
     """A sequence of prose or one chat, as ids and as text."""
 
-    def __init__(self, batch: Batch, held_out: bool, tokenizer: ModelTokenizer) -> None:
-        inputs, labels = (torch.from_numpy(each[0]) for each in batch)
+    def __init__(self, row: Row, held_out: bool, tokenizer: ModelTokenizer) -> None:
+        inputs, labels = torch.from_numpy(row.inputs), torch.from_numpy(row.labels)
+        self.documents = row.documents[row.labels != IGNORED_LABEL].tolist()
         end = int((labels != IGNORED_LABEL).nonzero().max()) + 1
         self.inputs, self.labels, self.held_out = inputs[:end], labels[:end], held_out
         self.ids = torch.cat([self.inputs, self.labels[-1:]])
@@ -58,8 +65,7 @@ class Sequence:
 
 
 class Reading(NamedTuple):
-    loss: float
-    tokens: int
+    losses: list[float]  # of each token that has one
     guessed: list[bool]  # for each of the sequence's ids
 
 
@@ -73,9 +79,9 @@ class Name(NamedTuple):
 @torch.no_grad()
 def read(model: Any, sequence: Sequence) -> Reading:
     logits = model(input_ids=sequence.inputs[None], use_cache=False).logits[0]
-    loss = torch.nn.functional.cross_entropy(logits, sequence.labels, reduction="sum")
+    losses = torch.nn.functional.cross_entropy(logits, sequence.labels, reduction="none")
     guessed = (logits.argmax(1) == sequence.ids[1:]).tolist()
-    return Reading(float(loss), int((sequence.labels != IGNORED_LABEL).sum()), [False, *guessed])
+    return Reading(losses[sequence.labels != IGNORED_LABEL].tolist(), [False, *guessed])
 
 
 def find_names(

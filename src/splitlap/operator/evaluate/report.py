@@ -7,7 +7,8 @@ from pathlib import Path
 import msgspec
 
 from splitlap.errors import UserError
-from splitlap.operator.evaluate.evaluation import REPORT_FILE, RESULTS_FILE, Evaluation
+from splitlap.operator.evaluate.evaluation import REPORT_FILE, RESULTS_FILE, Evaluation, Loss
+from splitlap.operator.evaluate.gain import CONFIDENCE
 from splitlap.operator.evaluate.recall import PASSAGE_TOKENS
 from splitlap.operator.pages import fill
 from splitlap.storage.files import write_file
@@ -27,14 +28,38 @@ def headlines(result: Evaluation) -> list[tuple[str, str, str, str]]:
         ("Passages completed", result.passages, f"in {counted(result.passages.tried, 'sequence')}"),
     ]
     label = "Held-out loss" if result.held_out_loss else "Loss"
-    first = label, f"{loss.base:.3f}", f"{loss.tuned:.3f}", f"nats, on {loss.tokens:,} tokens"
+    first = label, f"{loss.base:.3f}", f"{loss.tuned:.3f}", f"nats, on {_extent(loss)}"
     return [first, *((label, f"{x.base:,}", f"{x.tuned:,}", text) for label, x, text in counts)]
+
+
+def verdict(result: Evaluation) -> str:
+    """Says what the gain in loss shows, and no more than its sample can."""
+    loss = result.held_out_loss or result.other_loss
+    measured = f"The gain is {loss.base - loss.tuned:.3f} nats, on {_extent(loss)}."
+    if not loss.gain_interval:
+        return f"{measured} That is too little text to tell what other documents would gain."
+    bounds = f"{_bounds(loss)}, with {CONFIDENCE:.0%} confidence"
+    if result.held_out_loss:
+        return f"{measured} On new documents like these, expect {bounds}."
+    return f"{measured} If none of them was learnt, others like them gain {bounds}."
+
+
+def _extent(loss: Loss) -> str:
+    return f"{counted(loss.tokens, 'token')} of {counted(loss.documents, 'document')}"
+
+
+def _bounds(loss: Loss) -> str:
+    return (
+        "{:.3f} to {:.3f}".format(*loss.gain_interval) if loss.gain_interval else "too little text"
+    )
 
 
 def warnings(result: Evaluation) -> list[str]:
     loss, general, found = result.held_out_loss or result.other_loss, result.instructions, []
     if not loss.tuned < loss.base:
         found.append("The export predicts these files no better than its base model does.")
+    elif loss.gain_interval and loss.gain_interval[0] <= 0:
+        found.append("The export's gain on these files may be chance.")
     if general.base >= FEWEST_FOLLOWED and general.tuned < LEAST_KEPT * general.base:
         found.append(f"The export follows only {general.kept:.0%} as many general instructions.")
     for noun, recall in (("name", result.names), ("passage", result.passages)):
@@ -50,6 +75,8 @@ def write_report(result: Evaluation, out: Path) -> None:
         "evaluation.html",
         result=result,
         headlines=headlines(result),
+        verdict=verdict(result),
+        bounds=_bounds,
         warnings=warnings(result),
         kinds=[
             (kind, [each.followed for each in same])
