@@ -42,7 +42,7 @@ FEWEST_VERSIONS = 128
 USEFUL_EPOCHS = 4  # a job with more may be at its best by then, so its rank and versions suit that
 QUIET_TOKENS = 1024  # a smaller batch is too noisy for the whole rate
 NOISE_POWER = 0.75  # of its tokens, by which the rate falls
-LONE_PADDING_POWER = 0.5  # for a batch of one, which is what a small job gets
+PADDED_TOKENS = 512  # the batch below whose rate padding cuts no step
 NOISIEST_TOKENS = 128  # the smallest for which the rate was tuned
 RANK_FROM_TOKENS = {1500: 64, 400: 32, 0: 16}  # tokens for each unit of the model's width
 RATE, RATE_RANK, RATE_VERSIONS = 3e-3, 32, 128  # the best rate at that rank and those versions
@@ -170,14 +170,18 @@ def share_of_rate(tokens: float, fullest: float) -> float:
 
 
 def share_for_padding(job: Job, padding: float) -> float:
-    """For a batch of which this share is padding: the rate was chosen for a full one.
+    """Shortens the step of a batch with this share of padding: the rate suits a full one.
 
-    A small job has too few steps to learn its answers if each is cut in full.
+    Chats are padded where they are few, and then have too few steps to be learnt by short ones.
+    So SOAP's rate stays at least that of a small batch.
     """
     if job.train.optimizer == "sgd":
         return 1
-    is_lone = job.train.optimizer == "soap" and job.train.batch == 1
-    return float((1 - padding) ** (LONE_PADDING_POWER if is_lone else NOISE_POWER))
+    share = float((1 - padding) ** NOISE_POWER)
+    if job.train.optimizer != "soap":
+        return share
+    least = _noise((job.train.batch or 1) * trip_tokens(job)) / _noise(PADDED_TOKENS)
+    return min(1, max(share, least))
 
 
 def _noise(tokens: float) -> float:

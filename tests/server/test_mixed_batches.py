@@ -26,10 +26,13 @@ def test_short_answers_take_a_shorter_step_only_beside_prose_even_across_a_resta
     assert short == pytest.approx(whole / 8**0.75, rel=0.01)
 
 
-@pytest.mark.parametrize("optimizer", ["soap", "adam", "sgd"])
+@pytest.mark.parametrize(
+    ("optimizer", "batch", "share"),
+    [("adam", 16, 1 / 8), ("sgd", 16, 1), ("soap", 16, 0.5**0.75), ("soap", 4, 1), ("soap", 1, 1)],
+)
 @pytest.mark.parametrize("width", [None, 128])
-def test_a_batch_that_is_mostly_padding_takes_a_shorter_step(width, optimizer):
-    job = Job(Model("unused"), train=Train(optimizer=optimizer, sequence_length=128))
+def test_padding_shortens_a_step_but_soaps_only_to_a_small_batchs(width, optimizer, batch, share):
+    job = Job(Model("unused"), train=Train(optimizer=optimizer, sequence_length=128, batch=batch))
 
     def step(padding):
         start, alone = torch.zeros(LAYOUT.size), Collective.alone("cpu")
@@ -37,22 +40,4 @@ def test_a_batch_that_is_mostly_padding_takes_a_shorter_step(width, optimizer):
         replica.accumulate(GRADIENT * 256, 256, 128, padding=padding)
         return float(replica.step(batch=128, progress=0).norm())
 
-    assert step(0) == pytest.approx(step(120) * (1 if optimizer == "sgd" else 8), rel=0.01)
-
-
-def small_jobs_step(padding, width=None):
-    job = Job(Model("unused"), train=Train(optimizer="soap", sequence_length=128, batch=1))
-    start, count = torch.zeros(LAYOUT.size), 1 if width is None else 128
-    replica = Replica(LAYOUT, job, Collective.alone("cpu"), start, None, shared_width=width)
-    replica.accumulate(GRADIENT * 8 * count, 8 * count, count, padding=padding * count)
-    return float(replica.step(batch=count, progress=0).norm())
-
-
-@pytest.mark.parametrize("width", [None, 128])
-def test_padding_shortens_the_few_steps_of_a_small_job_less(width):
-    assert small_jobs_step(0, width) == pytest.approx(small_jobs_step(15 / 16, width) * 4, rel=0.01)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="noisy answers need the shorter step")
-def test_a_small_job_of_fixed_answers_steps_at_the_whole_rate():
-    assert small_jobs_step(3 / 4) == pytest.approx(small_jobs_step(0), rel=0.01)
+    assert step(120) == pytest.approx(step(0) * share, rel=0.01)
