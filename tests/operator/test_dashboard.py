@@ -1,6 +1,7 @@
 """The terminal view, the live page and the metrics."""
 
 import io
+from threading import Lock
 from unittest.mock import Mock
 from urllib.error import HTTPError
 from urllib.request import Request, urlopen
@@ -133,6 +134,23 @@ def test_the_last_status_stays_while_no_leader_answers(status, monkeypatch):
     assert "regrouping" in seen[1]["notice"]
     assert "registry" in seen[2]["notice"]
     assert seen[3] == seen[0]
+
+
+def test_a_scrape_is_answered_while_the_registry_hangs(status, monkeypatch):
+    hangs, answers = Lock(), iter([status, replace(status, checkpoint=32)])
+
+    def read():
+        with hangs:
+            return next(answers, None)
+
+    monkeypatch.setattr(live_page, "FRESH_SECONDS", 0)
+    with serve(read, "127.0.0.1", 0) as url:
+        get(url + "metrics")
+        with hangs, monkeypatch.context() as patch:
+            patch.setattr(live_page, "ANSWER_SECONDS", 0.1)
+            assert samples(get(url + "metrics"))["splitlap_checkpoint",] == 31
+            assert "slow to answer" in get(url)
+        assert samples(get(url + "metrics"))["splitlap_checkpoint",] == 32
 
 
 def test_a_job_that_is_resumed_with_its_servers_down_is_not_up(status, monkeypatch):

@@ -21,6 +21,8 @@ from splitlap.operator.pages import fill
 from splitlap.protocol.status import Status
 
 FRESH_SECONDS = 1
+ANSWER_SECONDS = 5  # Prometheus gives up on a scrape after 10
+SLOW = "The registry or a server is slow to answer, so these figures may be old."
 HTML = "text/html; charset=utf-8"
 POLICY = (
     "default-src 'none'; script-src 'self'; connect-src 'self'; style-src 'unsafe-inline'; "
@@ -70,15 +72,35 @@ class _Server(ThreadingHTTPServer):
         self._reported: Status | None = None
         self._lock = threading.Lock()
         self._status: Status | None = None
+        self._error: UserError | None = None
         self._read_at = -math.inf
+        self._reader = threading.Thread()
 
     def status(self) -> Status | None:
-        """However many people watch, the job is asked once a second."""
+        """Returns within `ANSWER_SECONDS`. However many watch, the job is asked once a second."""
         with self._lock:
-            if time.monotonic() - self._read_at >= FRESH_SECONDS:
-                self._status = self._newest()
-                self._read_at = time.monotonic()
-            return self._status
+            if not self._reader.is_alive() and time.monotonic() - self._read_at >= FRESH_SECONDS:
+                self._reader = threading.Thread(target=self._refresh, daemon=True)
+                self._reader.start()
+            reader = self._reader
+        reader.join(ANSWER_SECONDS)
+        if error := self._error:
+            raise error
+        if (status := self._status) and reader.is_alive():
+            return replace(status, notice=f"{status.notice} {SLOW}".strip())
+        return status
+
+    def _refresh(self) -> None:
+        """Reads the status, and goes on while that is slow, so that a scrape finds a recent one."""
+        while self.socket.fileno() >= 0:
+            began = time.monotonic()
+            try:
+                self._status, self._error = self._newest(), None
+            except UserError as error:
+                self._error = error
+            self._read_at = time.monotonic()
+            if self._read_at - began < ANSWER_SECONDS:
+                return
 
     def _newest(self) -> Status | None:
         """While no leader answers, the last figures stay, and the notice says why.
