@@ -75,7 +75,8 @@ def test_one_followers_crash_costs_sixteen_servers_one_regrouping_and_no_downloa
 
 def test_a_server_that_returns_catches_up_and_joins_however_slow_the_whole_tier_is():
     world = run(world_of(4, block_bytes=2**22, tier_rate=2**20), 60)
-    lost = next(name for name in members(world) if not world.tier.machines[name].disk)
+    lost = members(world)[-1]
+    world.tier.machines[lost].disk.clear()
     world.tier.crash(lost, 20)
     run(world, 200)
     assert (world.tier.generation.number, len(members(world))) == (3, 4)

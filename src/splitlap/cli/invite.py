@@ -30,6 +30,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--server", metavar="HOST:PORT", help="invite a server, which others reach at this address"
     )
+    parser.add_argument(
+        "--site",
+        metavar="NAME",
+        help="the server's failure domain; each checkpoint is kept at two (default: as before)",
+    )
     parser.add_argument("--out", type=Path, metavar="FILE", help="default: NAME.invite")
     parser.add_argument(
         "--etcd-cert", type=Path, metavar="FILE", help="this server's own certificate for etcd"
@@ -40,6 +45,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(arguments: argparse.Namespace) -> int:
     if len(arguments.names) > 1 and (arguments.out or arguments.server):
         raise UserError("--out and --server go with one NAME. Quote a name that has spaces.")
+    if arguments.site is not None:
+        if arguments.server is None:
+            raise UserError("only a server has a site. Give --server, or leave out --site.")
+        if not (
+            arguments.site.strip() and arguments.site.isprintable() and len(arguments.site) <= 64
+        ):
+            raise UserError("--site needs a name of 1 to 64 printable characters.")
     pair = None
     if arguments.etcd_cert or arguments.etcd_key:
         if not (arguments.etcd_cert and arguments.etcd_key and arguments.server):
@@ -69,7 +81,7 @@ def run(arguments: argparse.Namespace) -> int:
     if arguments.server is not None:
         (name,) = arguments.names
         stranded = before_replacing(cluster, name)
-        cluster.invite_server(name, arguments.server, files[name], pair)
+        cluster.invite_server(name, arguments.server, files[name], pair, arguments.site)
         if stranded:
             print(f"Start it with the folder that it had, which may have the only {stranded[0]}.")
         print(f"Wrote {quoted}. Keep it secret. On the server: splitlap server {quoted} --dir DIR")

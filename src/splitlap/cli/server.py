@@ -32,6 +32,7 @@ def run(arguments: argparse.Namespace) -> int:
         Lanes(arguments.device, node_cores(arguments)),
         arguments.device,
         node_cores(arguments),
+        drains=True,
     )
     try:
         run_node(run_server(options))

@@ -40,6 +40,14 @@ def name_nodes(job: Job, offices: dict[str, Path]) -> dict[str, Role]:
     return roles
 
 
+def local_sites(servers: list[str], count: int) -> dict[str, str]:
+    """Gives the first of `count` equal parts of the servers the first site, and so on."""
+    if count > len(servers):
+        raise UserError(f"local.sites is {count}, with {len(servers)} in local.servers. Lower it.")
+    parts = {name: at * count // len(servers) for at, name in enumerate(servers)}
+    return {name: f"site-{part}" if count else "" for name, part in parts.items()}
+
+
 class LocalCluster:
     """Making one opens the network and the registry. Servers and clients start with `tend`."""
 
@@ -56,6 +64,7 @@ class LocalCluster:
         self._device, self._privacy = job.local.device, local_privacy(job)
         roles = name_nodes(job, offices)
         self._servers = [name for name in roles if roles[name] == "server"]
+        self._sites = local_sites(self._servers, job.local.sites or 0)
         members = [name for name in roles if roles[name] == "etcd"]
         links = draw_links(job, list(offices))
         self.network = cleanup.enter_context(
@@ -147,7 +156,8 @@ class LocalCluster:
     def _invite(self, node: Node) -> None:
         invite = self._invite_file(node.name)
         if node.role == "server":
-            self._operator.invite_server(node.name, self._address(node.name), invite)
+            address, site = self._address(node.name), self._sites[node.name]
+            self._operator.invite_server(node.name, address, invite, site=site)
         else:
             self._operator.invite_client(node.name, invite)
         self._invited.add(node.name)

@@ -1,8 +1,9 @@
 """Which servers have the kept checkpoints: for `status`, and so that `revoke` strands none."""
 
 import asyncio
+import sys
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 
 from splitlap.errors import UserError
@@ -10,14 +11,17 @@ from splitlap.job import job_number
 from splitlap.operator.cluster import CLUSTER_FILE, Cluster, reaching_registry
 from splitlap.operator.control import require_current
 from splitlap.operator.folders import listed
-from splitlap.protocol.generation import REGISTRY_SILENCE_SECONDS
-from splitlap.protocol.replication import COPIES
+from splitlap.protocol.generation import LEAVE_SECONDS
+from splitlap.protocol.outage import MEMBERS_LEASE_SECONDS, REGISTRY_SILENCE_SECONDS
+from splitlap.protocol.replication import COPIES, elsewhere, site_name, sites_of
 from splitlap.server import peers
 from splitlap.storage.checkpoints import Reference, copy_name
-from splitlap.storage.commit import Commit, RegistryLost, read_commit, read_job
+from splitlap.storage.commit import ALIVE_LEASES, Commit, RegistryLost, read_commit, read_job
 from splitlap.storage.etcd_gateway import MEMBER_SECONDS
 from splitlap.storage.files import locked
+from splitlap.storage.members_lease import leased_members
 from splitlap.storage.registry import RegistryUnavailable
+from splitlap.text import printable
 
 MOVE_SECONDS = 1800.0  # for one server to get one checkpoint
 SLACK_SECONDS = 4.0  # for the rest of a server's look at the registry, and the gap to its next
@@ -56,6 +60,12 @@ def _too_few(
             f"Copies are short: {kept[worst]} needs {needed}, and of the servers that are up it is "
             f"on {where}."
         )
+    sites = cluster.roster.read().sites
+    for each in (x for x in kept if x in still_kept):
+        if len(found := sites_of(having[each], sites)) == 1 < len(set(sites.values())):
+            return (
+                f"Of the servers that are up, only those of {site_name(*found)} have {kept[each]}."
+            )
     model = [each.reference for each in commits[-1].checkpoints if commits[-1].final]
     if lacking := sorted({x for each in model for x in census if x not in having[each]}):
         return f"The model has yet to reach {', '.join(lacking)}, so leave another server up."
@@ -63,11 +73,11 @@ def _too_few(
 
 
 def revoke(cluster: Cluster, name: str, at_once: bool = False) -> None:
-    """Unless `at_once`, a server goes only when another has each kept checkpoint."""
+    """Unless `at_once`, a server goes once its work is saved and another has each checkpoint."""
     with reaching_registry():
         if at_once or name not in cluster.refresh().servers:
             cluster.revoke(name)
-            announce(cluster, [name])
+            announce(cluster, [name], is_revoked=True)
             try:
                 read_job(cluster.registry)
             except RegistryLost as error:  # the servers may go by another
@@ -93,9 +103,17 @@ def revoke(cluster: Cluster, name: str, at_once: bool = False) -> None:
                 f"({listed(strays)}), so it is not revoked. They may hold saved work. Move them "
                 "out of its folder, and run this again. To shut it out at once, add --now."
             )
+        _drain(cluster, name)
         cluster.revoke(name)
-        announce(cluster, [name])
+        announce(cluster, [name], is_revoked=True)
         hand_over(cluster, name, COPIES)
+
+
+def _drain(cluster: Cluster, name: str) -> None:
+    """Has the tier commit its work and regroup without that server, if it is up and not alone."""
+    if len(servers := cluster.roster.servers()) > 1 and name in servers:
+        seconds, credentials = LEAVE_SECONDS + SLACK_SECONDS, cluster.credentials
+        asyncio.run(peers.ask(servers[name], credentials, peers.Leave(), seconds, name=name))
 
 
 def _only_strays(cluster: Cluster, name: str) -> list[int]:
@@ -105,10 +123,11 @@ def _only_strays(cluster: Cluster, name: str) -> list[int]:
     return sorted(each.number for each in strays if copy_name(each) not in elsewhere)
 
 
-def announce(cluster: Cluster, names: Sequence[str]) -> None:
-    """That their invites have ended. Returns once no server is training those offices.
+def announce(cluster: Cluster, names: Sequence[str], is_revoked: bool = False) -> None:
+    """Tells the servers that those invites have ended, and returns once none trains with them.
 
-    A server that has just lost the registry goes on for a while, so a silent one is outwaited.
+    A server goes on for a while without the registry, so a silent one is outwaited. A server's new
+    invite waits for nobody, since it is made while the others may all be down.
     """
     roster, began = cluster.roster.last_read(), time.monotonic()
     ended = [roster.members[name] for name in names]
@@ -116,11 +135,55 @@ def announce(cluster: Cluster, names: Sequence[str]) -> None:
     news, addresses = peers.TellKnown(ended, ()), {*roster.servers.values(), *left}
     if asyncio.run(peers.tell(addresses, cluster.credentials, news)):
         return
-    if any(each.role == "client" for each in ended) and _may_be_training(cluster):
-        # It leaves only once a look has failed, which takes two tries of each member.
-        failing = 2 * MEMBER_SECONDS * len(cluster.settings.endpoints)
-        until = began + max(REGISTRY_SILENCE_SECONDS, failing) + SLACK_SECONDS
-        time.sleep(max(0, until - time.monotonic()))
+    has_office = any(each.role == "client" for each in ended)
+    if not (has_office or is_revoked):
+        return
+    unaware = _untold(cluster, roster.servers.keys() - {*names}, news)
+    if unaware & _leased(cluster, unaware) or (has_office and _may_be_training(cluster)):
+        _outwait_last_look(cluster, began)
+        _outwait_outage(cluster, unaware, news, began + MEMBERS_LEASE_SECONDS)
+
+
+def _outwait_last_look(cluster: Cluster, since: float) -> None:
+    """Waits until a server has either read the registry, or left a generation that is over."""
+    # It leaves only once a look has failed, which takes two tries of each member.
+    failing = 2 * MEMBER_SECONDS * len(cluster.settings.endpoints)
+    until = since + max(REGISTRY_SILENCE_SECONDS, failing) + SLACK_SECONDS
+    time.sleep(max(0, until - time.monotonic()))
+
+
+def _outwait_outage(
+    cluster: Cluster, unaware: set[str], news: peers.TellKnown, until: float
+) -> None:
+    """Waits until each of those members has the news, reads the registry, or cannot be training."""
+    has_waited = False
+    while time.monotonic() < until:
+        with suppress(RegistryUnavailable):
+            unaware -= {x.removeprefix(ALIVE_LEASES) for x in cluster.shared.holders(ALIVE_LEASES)}
+        if not (awaited := unaware & _leased(cluster, unaware)):
+            if unaware and has_waited:  # their generation has only just ended
+                _outwait_last_look(cluster, time.monotonic())
+            return
+        if not has_waited:
+            notice = (
+                f"Waiting up to {until - time.monotonic():.0f} s for {', '.join(sorted(awaited))}, "
+                "which cannot be told and may be training without the registry."
+            )
+            print(printable(notice), file=sys.stderr)
+        has_waited = True
+        time.sleep(1)
+        unaware = _untold(cluster, unaware, news)
+
+
+def _leased(cluster: Cluster, otherwise: Iterable[str]) -> set[str]:
+    with suppress(RegistryUnavailable):
+        return leased_members(cluster.shared)
+    return set(otherwise)
+
+
+def _untold(cluster: Cluster, servers: set[str], news: peers.TellKnown) -> set[str]:
+    addresses = {name: cluster.roster.last_read().members[name].address for name in servers}
+    return servers - asyncio.run(peers.acknowledging(addresses, cluster.credentials, news))
 
 
 def _may_be_training(cluster: Cluster) -> bool:
@@ -132,22 +195,27 @@ def _may_be_training(cluster: Cluster) -> bool:
 def before_replacing(cluster: Cluster, name: str) -> list[str]:
     """A new invite shuts a server out too, but its folder may come back under it."""
     with reaching_registry():
-        return hand_over(cluster, name, COPIES) if name in cluster.refresh().servers else []
+        if name not in cluster.refresh().servers:
+            return []
+        stranded = hand_over(cluster, name, COPIES)
+        _drain(cluster, name)
+        return stranded
 
 
 def hand_over(cluster: Cluster, name: str, count: int) -> list[str]:
     """Has `count` other servers keep each checkpoint. Returns those that only `name` may have."""
     servers, kept = cluster.roster.servers(), _kept(cluster.commits())
+    sites = cluster.roster.read().sites
 
     async def spread(reference: Reference, census: dict[str, frozenset[str]]) -> int:
-        having, copies = peers.having(census, reference), 0
+        having, holders = peers.having(census, reference), list[str]()
         for other in sorted(census.keys() - {name}, key=lambda x: (x not in having, x)):
-            if copies < count:
+            if len(holders) < count or (count > 1 and elsewhere([other], holders, sites)):
                 request = peers.AskCopies(secure=reference)
                 at, credentials = servers[other], cluster.credentials
                 held = await peers.ask_copies(other, at, credentials, request, MOVE_SECONDS)
-                copies += copy_name(reference) in (held or ())
-        return copies
+                holders += [other] * (copy_name(reference) in (held or ()))
+        return len(holders)
 
     async def left_behind() -> list[Reference]:
         census = await peers.census(servers, cluster.credentials) if kept else {}

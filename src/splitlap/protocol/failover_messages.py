@@ -1,13 +1,17 @@
 """What the rules in `generation.py` hear from the registry and other servers, and ask for."""
 
-from collections.abc import Collection
-from dataclasses import dataclass
+from collections.abc import Collection, Mapping
+from dataclasses import dataclass, field
+from math import inf
+
+import msgspec
 
 from splitlap.job import Job
 from splitlap.protocol.effects import Effect
 from splitlap.protocol.messages import Message
 
 SILENCE_SECONDS = 6.0  # after which a link between servers is broken
+HEARTBEAT_SECONDS = 0.5
 
 
 @dataclass(slots=True)
@@ -26,6 +30,20 @@ class View:
     seen_at: float
     obstacle: str = ""  # why the look after that failed
     unwritten_since: float | None = None  # a commit has been failing, though reads may work
+    sites: Mapping[str, str] = field(default_factory=dict)  # by server
+
+
+class Health(msgspec.Struct, frozen=True, omit_defaults=True):
+    """What the tier remembers of one server's failures. `probation.py` has the rules."""
+
+    revision: int = 0
+    process: float | None = None  # the one that last joined, unless its end is accounted for
+    struck_at: float = -inf
+    waited: float = 0  # seconds that the others have lost, as of `waited_at`
+    waited_at: float = -inf
+    out_until: float = -inf
+    doublings: int = 0
+    why: str = ""
 
 
 # From a follower.
@@ -36,6 +54,13 @@ class Join(Message, frozen=True):
     was_member: bool  # of an earlier generation, so the other servers are probably up too
     too_slow: bool = False
     could_not_meet: str = ""  # why not: a knock may pass where TLS does not
+    process: float = 0  # tells a restart from a new connection
+    health: dict[str, Health] = msgspec.field(default_factory=dict)
+
+
+class Heartbeat(Message, frozen=True):
+    has_registry: bool
+    is_cut_off: bool  # from the registry, for so long that the others must regroup without it
 
 
 class Knocked(Message, frozen=True):
@@ -44,12 +69,24 @@ class Knocked(Message, frozen=True):
     padding: bytes = b""  # a link that loses only large packets must not pass for a good one
 
 
+class Leaving(Message, frozen=True):
+    """It is about to stop, and waits for the others to commit and regroup without it."""
+
+
 class Stored(Message, frozen=True):
     checkpoint: int
     problem: str = ""
 
 
+ToFailover = Heartbeat | Knocked | Leaving | Stored  # the leader's other rules never see these
+
+
 # From the leader.
+
+
+class LeaderHeartbeat(Message, frozen=True):
+    rides_outage: bool
+    health: dict[str, Health]
 
 
 class TooSlow(Message, frozen=True):
@@ -71,6 +108,13 @@ class Renew(Effect):
     """The leader's lease. Answer with `elected`."""
 
     inquires: bool = False  # say first, with `unreached_by`, who has failed to dial this server
+
+
+@dataclass(slots=True)
+class RenewMembers(Effect):
+    """The lease that names the members. If that works, answer with `members_renewed`."""
+
+    asked_at: float
 
 
 @dataclass(slots=True)
@@ -96,7 +140,10 @@ class Prepare(Effect):
 
 @dataclass(slots=True)
 class Open(Effect):
-    """Claim the next generation by compare-and-swap, and begin it. Answer with `leads`."""
+    """Claim the next generation by compare-and-swap, take its members' lease, and begin it.
+
+    Answer with `leads`.
+    """
 
     members: list[str]  # in rank order, this server first
 
@@ -134,7 +181,12 @@ class TimePasses(Effect):
 
 @dataclass(slots=True)
 class End(Effect):
-    """Leave the generation, if any, and close every link to another server."""
+    """Leave the generation, if any, and free its members' lease. Close all links to servers."""
 
     reason: str  # none if it ended in good order
     was_member: bool
+
+
+@dataclass(slots=True)
+class Left(Effect):
+    """The answer to `leave`: this server may stop now."""

@@ -13,14 +13,17 @@
   try. None may do better, and each try gives up unsaved work, so it does so ever less often.
 - Any broken link between members ends the generation, and the next starts from the newest
   committed checkpoint. There is no other way to start, so every crash exercises it.
-- A change that can wait (a server joins, a slow one sits out, the job's settings change) drains
+- A change that can wait (a server joins, leaves or sits out, the job's settings change) drains
   the tier and commits first. While nothing can be saved it is put off, or it would stop training.
+- A generation trains long enough to pay for its regrouping before it makes way for newcomers. So
+  in a rolling restart, one regrouping lets one server go and takes the last one back.
 - Nothing here gives up a download or a load, but the others may go on without its server.
 
 Feed it events, then call `poll` and carry out the effects in order.
 """
 
 from collections.abc import Collection
+from itertools import groupby
 from math import inf
 from statistics import median_low
 from typing import Literal
@@ -30,7 +33,15 @@ from splitlap.protocol.effects import Core, Effect
 from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.leader.placement import SLOW_FACTOR
 from splitlap.protocol.lineup import TOO_SLOW, Lineup
-from splitlap.protocol.replication import COPIES, Replication
+from splitlap.protocol.outage import (
+    CUT_OFF_DRAIN_SECONDS,
+    MEMBERS_RENEWAL_SECONDS,
+    REGISTRY_SILENCE_SECONDS,
+    Outage,
+    has_registry,
+)
+from splitlap.protocol.probation import Stalls
+from splitlap.protocol.replication import COPIES, Replication, spread
 
 LEASE_SECONDS = 3.0
 REST_SECONDS = 0.1
@@ -40,10 +51,16 @@ HEAD_START_SECONDS = 1.0
 WARM_GATHER_SECONDS = 1.0  # since the last arrival
 COLD_GATHER_SECONDS = 20.0
 STEER_SECONDS = 1.0
-REGISTRY_SILENCE_SECONDS = 12.0
+RIVAL_SECONDS = REGISTRY_SILENCE_SECONDS + COLD_GATHER_SECONDS  # to stand down, after an outage
 LONELY_SECONDS = 6.0
 SHORT_SECONDS, FIRST_YIELD_GAP_SECONDS, LONGEST_YIELD_GAP_SECONDS = 8.0, 120.0, 3600.0
 STUCK_DRAIN_SECONDS = 30.0
+LEAVE_SECONDS = 80.0  # systemd kills a service 90 s after it has asked it to stop
+STUCK_LEAVE_SECONDS = 10.0  # for a server that is restarting to show itself
+SCORES_AWAITED_SECONDS = 5.0  # by a regrouping that a member must not outstay
+AWAY_SECONDS = 30.0  # after it has left, for its revocation to arrive
+REGROUP_SECONDS = 5.0  # about what one costs the whole tier
+LONGEST_JOIN_GAP_SECONDS = 30.0
 TIMING_GAP_SECONDS = 20.0  # while it sits out as too slow
 LONGEST_SLOW_SECONDS = 1800.0  # then it is judged by real work again
 
@@ -59,10 +76,13 @@ class Failover(Core):
         self.name, self.model, self.view, self.now = name, model, view, now
         self.phase: Phase = "resting"
         self.lineup, self.replication = Lineup(), Replication()
+        self.probation, self.outage = self.lineup.probation, Outage()
+        self._process = self._heartbeat_at = now
         self.leader: Leader | None = None  # its rules within the generation, once all have met
         self._due_at = now  # the end of a rest, or the next renewal of the lease
         self._stands_from = now
         self._is_member = self._was_member = False
+        self._leave_by = inf
         # As a follower.
         self._followed = self._lost_leader = ""
         self._followed_in = 0  # the registry's generation when it dialled
@@ -75,12 +95,20 @@ class Failover(Core):
         self._heard_at: dict[str, float] = {}
         self._gather_until = self._warm_until = self._steer_at = self._accompanied_at = 0.0
         self._knocking = self._draining = False
+        self._led_since = self._renews_members_at = now
+        self._stalls = Stalls(name, now)
+        self._parting_since = inf  # a member is to go
         self._unreached_by: set[str] = set()
         self._short_since, self._yields_from, self._yield_gap = inf, now, FIRST_YIELD_GAP_SECONDS
 
     @property
     def notice(self) -> str:
         parts = [*self.lineup.notices(self.now), self.replication.notice(self.now)]
+        if self.leader is not None:
+            parts.append(self.replication.site_notice(self.view.sites, self._together))
+        if self._rides_outage:
+            seconds = self.outage.seconds_left(self.now) + REGISTRY_SILENCE_SECONDS
+            parts.append(f"Training goes on without the registry for {seconds:.0f} s more.")
         if self._short_since < inf:
             parts.append(f"{', '.join(sorted(self._unreached_by))} cannot reach {self.name}.")
         return " ".join(filter(None, parts))
@@ -92,7 +120,11 @@ class Failover(Core):
         self.now = now
         if self.phase in WITH_LEASE:
             self._due_at = now + LEASE_SECONDS / 4
-            if holder not in (None, self.name):
+            # Any server may be first to a lease that lapsed in an outage, and then stands down.
+            is_passing = self.leader is not None and now - self.outage.shared_at < RIVAL_SECONDS
+            if holder not in (None, self.name) and not (
+                is_passing and self.view.leader == self.name
+            ):
                 self.end("another server has become the leader", now)
         elif self.phase == "campaigning":
             if holder is None or (holder == self.name and now < self._stands_from):
@@ -109,22 +141,34 @@ class Failover(Core):
             return
         self.emit(f.End(reason, self._is_member))
         self._note_save()
-        silent = self.lineup.note_silence(self._heard_at, now)
+        gone = [self._followed, *self.lineup.leaving]
+        gone += self.lineup.note_silence(self._heard_at | {self.name: now}, now)
+        if self.view.ended:
+            self.probation.forget_processes()
         for server in list(self.lineup.linked):
             self.lineup.remove(server)
         self.replication.end()
+        self.outage.in_touch.clear()
         if self._is_member:
             self._lost_leader = self._followed
         if self.phase != "campaigning":
-            self._gone, self._followed = [self._followed, *silent], ""
-            if self._usual_seconds is not None:
+            self._gone, self._followed = gone, ""
+            if self._unfitness:
                 self._stands_from = now + ABSTAIN_SECONDS
             elif now < self._yields_from:  # those that have not tried come first
                 self._stands_from = max(self._stands_from, now + HEAD_START_SECONDS)
         self.phase, self.leader, self._members, self._heard_at = "resting", None, [], {}
         self._is_member = self._knocking = self._draining = False
-        self._unreached_by, self._short_since = set(), inf
+        self._unreached_by, self._short_since, self._parting_since = set(), inf, inf
         self._due_at = now + (ENDED_REST_SECONDS if self.view.ended else REST_SECONDS)
+
+    def leave(self, now: float) -> None:
+        """This server is to stop. The answer is `Left`, once the tier has saved its work."""
+        self._leave_by = min(self._leave_by, now + LEAVE_SECONDS)
+        if self.phase == "following":
+            self.emit(f.Tell(self._followed, f.Leaving()))
+        self.probation.excuse(self.name, now)
+        self._heartbeat_at = now
 
     def met(self) -> None:
         """This server and the other members have connected, and it takes offices."""
@@ -145,6 +189,11 @@ class Failover(Core):
             self._lost_leader = ""  # only once, in case it was a firewall's doing
             self.emit(f.Release(self._followed))
         self.end(reason, now)
+
+    def leader_heartbeat(self, heartbeat: f.LeaderHeartbeat, now: float) -> None:
+        self.probation.merge(heartbeat.health, now)
+        if heartbeat.rides_outage:
+            self.outage.shared_at = now
 
     def too_slow(self, usual_seconds: float, now: float) -> None:
         self._usual_seconds, self._slow_since = usual_seconds, now
@@ -172,12 +221,19 @@ class Failover(Core):
 
     def heard(self, server: str, message: object, now: float) -> None:
         """Any message from a server that has joined, or a `Stored` of this one's own."""
-        if isinstance(message, f.Knocked):
+        self._stalls.heard(server, now)
+        if server in self._members:
+            self._heard_at[server] = now
+        if isinstance(message, f.Heartbeat):
+            _mark(self.outage.in_touch, server, message.has_registry)
+            _mark(self.lineup.without_registry, server, message.is_cut_off)
+        elif isinstance(message, f.Knocked):
             self.lineup.knocked(server, message, self.phase == "leading", now)
+        elif isinstance(message, f.Leaving):
+            self.lineup.leaving.add(server)
+            self.probation.excuse(server, now)
         elif isinstance(message, f.Stored):
             self.replication.stored(server, message.checkpoint, message.problem, now)
-        elif server in self._members:
-            self._heard_at[server] = now
 
     def unreached_by(self, servers: Collection[str]) -> None:
         self._unreached_by = set(servers)
@@ -185,6 +241,8 @@ class Failover(Core):
     def lost(self, server: str, reason: str, now: float) -> None:
         self.lineup.remove(server)
         self.replication.lost(server)
+        self.outage.in_touch.discard(server)
+        self._stalls.forget(server)
         if server in self._members:
             self.end(f"{server}: {reason}", now)
 
@@ -195,7 +253,11 @@ class Failover(Core):
 
     def leads(self, leader: Leader, now: float) -> None:
         if self.phase == "leading":
-            self.leader, self._steer_at, self._accompanied_at = leader, now, now
+            self.leader, self._stalls = leader, Stalls(self.name, now)
+            self._led_since = self._steer_at = self._accompanied_at = now
+
+    def members_renewed(self, asked_at: float) -> None:
+        self.outage.leased_at = max(self.outage.leased_at, asked_at)
 
     def replicate(self, checkpoint: int, now: float) -> None:
         """The answer is `Replicated`, after which it may be committed."""
@@ -205,8 +267,9 @@ class Failover(Core):
     def finished(self, ended: bool, now: float) -> None:
         """All is committed, and the job has `ended` or regroups."""
         self.now = now
-        if not ended and self._usual_seconds is not None and len(self._members) > 1:
-            self._stand_down(TOO_SLOW)
+        self.probation.forget_processes()
+        if not ended and self._unfitness and len(self._members) > 1:
+            self._stand_down(self._unfitness)
         else:
             if ended:  # or a prompt resume would follow a leader that is no more
                 self.emit(f.Release(self.name))
@@ -216,6 +279,12 @@ class Failover(Core):
 
     def poll(self, now: float) -> list[Effect]:
         self.now = now
+        if self.view.obstacle:
+            self.outage.lacked_at = now
+        if self._rides_outage:
+            self.outage.shared_at = now
+        if self._leave_by < inf and (now >= self._leave_by or not self._is_member):
+            self._depart()
         if self.phase == "resting" and now >= self._due_at:
             self.phase = "campaigning"
             self.emit(f.Campaign(stands=now >= self._stands_from))
@@ -230,22 +299,63 @@ class Failover(Core):
             self._line_up([self.name, *others])
         if self.leader is not None and self.replication.checkpoint is not None:
             self._replicate(self.leader)
+        if self.leader is not None:
+            self._count_stalls()
         if self.leader is not None and now >= self._steer_at:
             self._steer(self.leader)
+        if now >= self._heartbeat_at:
+            self._send_heartbeats()
         return self.take_effects()
+
+    def _send_heartbeats(self) -> None:
+        now, self._heartbeat_at = self.now, self.now + f.HEARTBEAT_SECONDS
+        if self.phase == "following":
+            heartbeat = f.Heartbeat(has_registry(self.view, now), self._is_cut_off)
+            self.emit(f.Tell(self._followed, heartbeat))
+        elif self.phase in WITH_LEASE:
+            if self._leave_by == inf:
+                self.probation.note_process(self.name, self._process, now)
+            self.probation.keep_only(self.view.servers)
+            ours = f.LeaderHeartbeat(self._rides_outage, self.probation.records(now))
+            for server in sorted(self.lineup.linked):
+                self.emit(f.Tell(server, ours))
+
+    def _count_stalls(self) -> None:
+        for server, seconds in self._stalls.ended(self.now).items():
+            # If the last leader stalled too, the cause may be the work of leading.
+            if server != self.name or self.probation.lately_out(self.now) <= {server}:
+                self.probation.waited(server, seconds, len(self._together), self.now)
+
+    @property
+    def _together(self) -> set[str]:
+        return {self.name, *self.lineup.linked}
+
+    @property
+    def _unfitness(self) -> str:
+        """Why another server had better lead, if so."""
+        is_slow = self._usual_seconds is not None
+        return TOO_SLOW if is_slow else self.probation.out(self.now).get(self.name, "")
+
+    def _depart(self) -> None:
+        self.end("this server had to stop before the tier had saved its work", self.now)
+        self.emit(f.Release(self.name))
+        self.emit(f.Left())
+        self._leave_by, self._due_at = inf, self.now + AWAY_SECONDS
 
     def _follow(self, leader: str) -> None:
         self.phase, self._followed, self._followed_in = "following", leader, self.view.generation
         self._time_at = min(self._time_at, self.now + TIMING_GAP_SECONDS)
         slow = self._usual_seconds is not None
         unmet = self._unmet[-1] if len(self._unmet) > 1 else ""  # once may be another's death
-        self.emit(f.Follow(leader, f.Join(self.model, self._was_member, slow, unmet)))
+        health = self.probation.records(self.now)
+        join = f.Join(self.model, self._was_member, slow, unmet, self._process, health)
+        self.emit(f.Follow(leader, join))
 
     def _keep_following(self) -> None:
-        view = self.view
+        view, drain = self.view, CUT_OFF_DRAIN_SECONDS * self._is_member
         if view.generation != self._followed_in and view.leader != self._followed:
             self.end("another server has become the leader", self.now)
-        elif self._is_cut_off:  # it would go on serving offices that have been revoked
+        elif self.outage.is_cut_off(view, self.now - drain):
             self.end(view.obstacle, self.now)
         elif self._usual_seconds is not None and not self._is_member and self.now >= self._time_at:
             self._time_at = inf
@@ -254,18 +364,18 @@ class Failover(Core):
     def _take_lead(self) -> None:
         self.phase, self._due_at = "gathering", self.now + LEASE_SECONDS / 4
         self._usual_seconds = None  # it is judged afresh
+        self.probation.excuse(self.name, self.now)
         self._gather_until = self.now + COLD_GATHER_SECONDS
         self._warm_until = self.now + WARM_GATHER_SECONDS if self._was_member else inf
 
     @property
     def _is_cut_off(self) -> bool:
-        return bool(self.view.obstacle) and self.now - self.view.seen_at > REGISTRY_SILENCE_SECONDS
+        return self.outage.is_cut_off(self.view, self.now)
 
     @property
-    def _cannot_commit(self) -> bool:
-        """Its small renewals of the lease may still get through."""
-        since = self.view.unwritten_since
-        return since is not None and self.now - since > REGISTRY_SILENCE_SECONDS
+    def _rides_outage(self) -> bool:
+        together = 1 + len(self.lineup.linked)
+        return self.leader is not None and self.outage.may_ride(self.view, together, self.now)
 
     @property
     def _is_short(self) -> bool:
@@ -273,11 +383,17 @@ class Failover(Core):
         too_few = 1 + len(self.lineup.linked) < min(COPIES, len(self.view.servers))
         return too_few or self.replication.stuck_since < inf
 
+    @property
+    def _is_hopeless(self) -> bool:
+        """Whether copies are lacking, and no server that is starting could make up for that."""
+        is_stuck = self.now - self.replication.stuck_since > STUCK_LEAVE_SECONDS
+        return is_stuck and self.view.alive <= 1 + len(self.lineup.linked)
+
     def _keep_lease(self) -> None:
         # Perhaps only this server has lost the registry, and another could save.
         if self._is_cut_off:
             self.end(self.view.obstacle, self.now)
-        elif self._cannot_commit and self.lineup.linked:
+        elif self.outage.cannot_commit(self.view, self.now) and self.lineup.linked:
             self._stand_down("this server cannot write to the registry")
         elif self.now >= self._due_at:
             self._due_at = inf
@@ -288,6 +404,10 @@ class Failover(Core):
         awaited = set(self.view.servers) - excused - self.lineup.linked
         outnumbered = 2 * (1 + len(self.lineup.linked)) < self.view.alive
         if (awaited or outnumbered) and self.now < min(self._gather_until, self._warm_until):
+            return
+        # The last leader may have ridden out an outage, and not yet have seen its end.
+        is_early = self.now - self.outage.lacked_at < REGISTRY_SILENCE_SECONDS
+        if is_early and self.view.leader not in ("", *self._together):
             return
         if outnumbered:
             self._stand_down("most servers are up but cannot reach this one")
@@ -305,18 +425,21 @@ class Failover(Core):
     def _line_up(self, able: list[str]) -> None:
         if self.phase == "knocking":
             self.phase, self._members, self._is_member = "leading", able, True
+            self.outage.leased_at, self._heard_at = self.now, dict.fromkeys(able, self.now)
             self.emit(f.Open(able))
         elif self.leader is not None and len(able) > len(self._members):
             self._regroup(self.leader)
 
     def _replicate(self, leader: Leader) -> None:
-        def preference(server: str) -> tuple[bool, bool, bool, str]:
+        def preference(server: str) -> tuple[bool, bool]:
             member = server in self._members  # which needs no download
             slow = member and leader.placement.is_slow(server, self.now)
-            return not member, slow, server != self.name, server
+            return not member, slow
 
-        copies, servers = self.replication, sorted({self.name, *self.lineup.linked}, key=preference)
-        for server in copies.whom_to_ask(servers, len(self.view.servers), self.now):
+        copies, sites = self.replication, self.view.sites
+        ranks = groupby(sorted(self._together, key=preference), preference)
+        servers = [x for _, equals in ranks for x in spread(equals, sites, copies.checkpoint or 0)]
+        for server in copies.whom_to_ask(servers, len(self.view.servers), sites, self.now):
             self.emit(f.AskToStore(server))
         if copies.is_done:
             self.emit(f.Replicated(tuple(copies.holders)))
@@ -326,6 +449,9 @@ class Failover(Core):
         view, now, lineup = self.view, self.now, self.lineup
         self._steer_at = now + STEER_SECONDS
         self._note_save()
+        if now >= self._renews_members_at:
+            self._renews_members_at = now + MEMBERS_RENEWAL_SECONDS
+            self.emit(f.RenewMembers(now))
         leader.set_roster(view.clients, view.dismissed)
         if view.stop_requested:
             leader.request("stopped")
@@ -333,8 +459,13 @@ class Failover(Core):
             self._leave_out(laggards, leader)
         if laggards or view.job != leader.job:
             self._regroup(leader)
+        is_left = self._leave_by < inf or not lineup.leaving.isdisjoint(self._members)
+        is_sick = self.name in self.probation.out(now) and len(self._members) > 1
+        if is_left or is_sick or lineup.must_go(now).keys() & self._members:
+            self._parting_since = min(self._parting_since, now)
+            self._regroup(leader)
         newcomers = set(lineup.eligible(view.servers, now)) - set(self._members)
-        if newcomers and not (self._knocking or self._draining):
+        if self._is_worth_regrouping(len(newcomers)) and not (self._knocking or self._draining):
             self._knock()
         if lineup.linked or leader.directory.owners or view.alive == 1:
             self._accompanied_at = now
@@ -349,8 +480,15 @@ class Failover(Core):
             self._yields_from = now + self._yield_gap
             self._yield_gap = min(2 * self._yield_gap, LONGEST_YIELD_GAP_SECONDS)
             self._stand_down("a server that is needed for the copies cannot reach this one")
+        elif is_left and self._is_hopeless:
+            self.end("a server is leaving, and too few are up to save the tier's work", now)
         elif self._draining and stuck and not view.stop_requested:
             self.end("the checkpoint before a regrouping cannot be saved", now)
+
+    def _is_worth_regrouping(self, newcomers: int) -> bool:
+        """Whether they would have done as much in this generation as a regrouping costs."""
+        wait = REGROUP_SECONDS * len(self._members) / max(1, newcomers)
+        return newcomers > 0 and self.now - self._led_since >= min(wait, LONGEST_JOIN_GAP_SECONDS)
 
     def _note_save(self) -> None:
         if self.leader is not None and self.leader.cadence.took_seconds:
@@ -367,12 +505,16 @@ class Failover(Core):
                 self.emit(f.Tell(server, f.TooSlow(usual)))
 
     def _regroup(self, leader: Leader) -> None:
-        if self.replication.stuck_since == inf:
+        if self.replication.stuck_since == inf and has_registry(self.view, self.now):
             self._draining = True
-            leader.request("regroup")
+            leader.request("regroup", self.now - self._parting_since > SCORES_AWAITED_SECONDS)
 
     def _stand_down(self, reason: str) -> None:
         self.log("resign", reason=reason)
         self.emit(f.Release(self.name))
         self.end(reason, self.now)
         self._stands_from = self.now + ABSTAIN_SECONDS
+
+
+def _mark(servers: set[str], server: str, is_among: bool) -> None:
+    (servers.add if is_among else servers.discard)(server)

@@ -6,8 +6,9 @@
   the others train, and they regroup for it only if that was quick: they will wait for one more
   download, and its link will carry as much at every save. Even then they do not wait for long.
 - A slow server sits out until it says that it is quick again.
-- Only taking part can show that a server has stopped falling silent, or can meet the others. Each
-  try may cost a rollback, so each of its terms out is twice the last.
+- Only taking part can show that a server can meet the others. Each try may cost a rollback, so
+  each of its terms out is twice the last.
+- A server on probation sits out, but never more than half of them: then the fault is not theirs.
 """
 
 from collections import Counter
@@ -15,15 +16,15 @@ from collections.abc import Collection, Mapping
 from math import inf
 
 from splitlap.protocol.failover_messages import SILENCE_SECONDS, Join, Knocked
+from splitlap.protocol.probation import MOST_DOUBLINGS, SILENT, Probation
 
 UNMET_TERM_SECONDS = 30.0
-SILENT_TERM_SECONDS = 60.0
-SILENCE_REMEMBERED_SECONDS = 180.0
-MOST_DOUBLINGS = 5
 QUICK_FETCH_SECONDS, QUICK_FETCH_SAVES = 5.0, 3  # whichever is longer
 FETCH_TERM_SECONDS = 30.0
 LONGEST_KNOCK_SECONDS = SILENCE_SECONDS + 2
 FETCHING = "it is still fetching a checkpoint"
+LEAVING = "it is leaving"
+NO_REGISTRY = "it cannot reach the registry"
 TOO_SLOW = "it is so slow that every step waited for it"
 
 
@@ -31,33 +32,47 @@ class Lineup:
     def __init__(self) -> None:
         self.linked: set[str] = set()
         self.slow: set[str] = set()
+        self.leaving: set[str] = set()
+        self.without_registry: set[str] = set()
+        self.probation = Probation()
         self.save_seconds = 0.0  # of the last one, in which the members exchanged about as much
         self._terms: dict[str, tuple[float, str]] = {}  # until when, and why
         self._former: set[str] = set()  # members of an earlier generation
         self._times: Counter[str] = Counter()
-        self._silent_at: dict[str, float] = {}
         self._knocks: dict[str, Collection[str] | None] = {}  # whom each could not reach
         self._knocked_at = self._most_awaited_at = 0.0
         self._cut_off: dict[str, list[str]] = {}
 
     def add(self, server: str, join: Join, now: float) -> None:
         self.linked.add(server)
+        self.probation.merge(join.health, now)
+        self.probation.note_process(server, join.process, now)
         self._former = self._former | {server} if join.was_member else self._former - {server}
         self.slow = self.slow | {server} if join.too_slow else self.slow - {server}
         if self._is_fetching(server):  # the answer was lost with its last link
             self._terms[server] = (now + FETCH_TERM_SECONDS, FETCHING)
         if join.could_not_meet:
-            self._exclude(server, join.could_not_meet, UNMET_TERM_SECONDS, now)
+            self._exclude(server, join.could_not_meet, now)
 
     def remove(self, server: str) -> None:
         self.linked.discard(server)
+        self.leaving.discard(server)
+        self.without_registry.discard(server)
         self._knocks.pop(server, None)
         self._cut_off.pop(server, None)
 
     def excluded(self, now: float) -> dict[str, str]:
         """With the reasons."""
         terms = {server: why for server, (until, why) in self._terms.items() if now < until}
-        return terms | dict.fromkeys(self.slow, TOO_SLOW)
+        return terms | dict.fromkeys(self.slow, TOO_SLOW) | self.must_go(now)
+
+    def must_go(self, now: float) -> dict[str, str]:
+        """Returns those whom the tier is to regroup without at once, with the reasons."""
+        out = self.probation.out(now)
+        for spared in [each for each in out if each in self.linked][(1 + len(self.linked)) // 2 :]:
+            del out[spared]
+        cut_off = dict.fromkeys(self.without_registry, NO_REGISTRY)
+        return out | cut_off | dict.fromkeys(self.leaving, LEAVING)
 
     def eligible(self, roster: Collection[str], now: float) -> list[str]:
         return sorted(self.linked.intersection(roster) - self.excluded(now).keys())
@@ -66,7 +81,8 @@ class Lineup:
         cut = {name: f"it is cut off from {', '.join(x)}" for name, x in self._cut_off.items()}
         reasons = sorted((self.excluded(now) | cut).items())
         late = self._awaited if now - self._knocked_at > LONGEST_KNOCK_SECONDS else []
-        return [f"{name} sits out: {why}." for name, why in reasons if name in self.linked] + [
+        named = self.linked | self.probation.out(now).keys()  # between two crashes too
+        return [f"{name} sits out: {why}." for name, why in reasons if name in named] + [
             f"{name} is fetching a checkpoint." for name in late
         ]
 
@@ -108,9 +124,7 @@ class Lineup:
         if 2 * len(silent) > len(followers):  # then the fault is more likely this server's
             return []
         for server in silent:
-            if now - self._silent_at.get(server, -inf) < SILENCE_REMEMBERED_SECONDS:
-                self._exclude(server, "it keeps falling silent", SILENT_TERM_SECONDS, now)
-            self._silent_at[server] = max(now, self._terms.get(server, (now, ""))[0])
+            self.probation.strike(server, SILENT, now)
         return silent
 
     @property
@@ -124,9 +138,9 @@ class Lineup:
     def _is_fetching(self, server: str) -> bool:
         return self._terms.get(server) == (inf, FETCHING)
 
-    def _exclude(self, server: str, why: str, first_seconds: float, now: float) -> None:
+    def _exclude(self, server: str, why: str, now: float) -> None:
         if server not in self._terms or now >= self._terms[server][0]:
-            seconds = first_seconds * 2 ** min(self._times[server], MOST_DOUBLINGS)
+            seconds = UNMET_TERM_SECONDS * 2 ** min(self._times[server], MOST_DOUBLINGS)
             self._terms[server] = (now + seconds, why)
             self._times[server] += 1
 

@@ -1,15 +1,57 @@
-"""Whom the leader asks to store a checkpoint, until enough of them have.
+"""Which servers store a checkpoint, at its commit and when copies have been lost since.
 
-Any three servers will do. One that is slow is not given up, but a spare is asked beside it, and the
-first three to answer are the holders. A server that was slow or failed is asked last the next time.
+- A commit needs three servers, at two sites if two can store it. Servers with no site count as one.
+- The three are far apart in the order of sites and names, and move on with each checkpoint.
+- One that is slow is not given up, but a spare is asked beside it, and those that answer first are
+  the holders. A server that was slow or failed is asked last the next time.
 """
 
+import hashlib
+from collections.abc import Collection, Iterable, Mapping
 from math import inf
 
 COPIES = 3
 LEAST_PATIENCE_SECONDS = 2.0
 RETRY_SECONDS = 1.0
 LATE_SECONDS = 15.0
+SECOND_SITE_SECONDS = 60.0  # then a site whose disks all hang counts as out of reach
+
+
+def sites_of(servers: Iterable[str], sites: Mapping[str, str]) -> set[str]:
+    return {sites.get(server, "") for server in servers}
+
+
+def elsewhere(servers: Iterable[str], having: Iterable[str], sites: Mapping[str, str]) -> list[str]:
+    """Returns those that would add a second site to `having`, if it has exactly one."""
+    covered = sites_of(having, sites)
+    return [each for each in servers if len(covered) == 1 and sites.get(each, "") not in covered]
+
+
+def site_name(site: str) -> str:
+    return f"site {site!r}" if site else "the unnamed site"
+
+
+def spread(servers: Iterable[str], sites: Mapping[str, str], checkpoint: int) -> list[str]:
+    """Orders them so that the first three are evenly spaced, since neighbours share a rack."""
+    ring = sorted(servers, key=lambda server: (sites.get(server, ""), server))
+    places = [*(copy * len(ring) // COPIES for copy in range(COPIES)), *range(len(ring))]
+    return [ring[(checkpoint + place) % len(ring)] for place in dict.fromkeys(places)]
+
+
+def next_holders(
+    digest: str,
+    having: Collection[str],
+    lacking: Iterable[str],
+    sites: Mapping[str, str],
+    rounds: int,
+) -> list[str]:
+    """Returns who is to fetch a committed checkpoint that has lacked copies for that many rounds.
+
+    Each server works this out alike. More take a turn in each round, in case a disk is full.
+    """
+    order = sorted(lacking, key=lambda x: hashlib.sha256(f"{digest}{x}".encode()).digest())
+    far, short = elsewhere(order, having, sites)[:rounds], max(0, COPIES - len(having)) * rounds
+    return far + [each for each in order if each not in far][: max(0, short - len(far))]
 
 
 class Replication:
@@ -18,6 +60,8 @@ class Replication:
         self.holders: list[str] = []
         self.stuck_since = inf  # with no way to get enough copies
         self._needed = COPIES
+        self._awaits_site = False
+        self._last_holders: list[str] = []
         self._began_at = 0.0
         self._patience = LEAST_PATIENCE_SECONDS
         self._asked_at: dict[str, float] = {}  # of those that have yet to answer
@@ -28,6 +72,7 @@ class Replication:
         self.checkpoint, self._began_at = checkpoint, now
 
     def end(self) -> None:
+        self._last_holders = self.holders if self.is_done else []
         self._unreliable |= self._asked_at.keys() | self._problems.keys()
         self.checkpoint, self.holders, self.stuck_since = None, [], inf
         self._asked_at, self._problems = {}, {}
@@ -51,15 +96,20 @@ class Replication:
 
     @property
     def is_done(self) -> bool:
-        return len(self.holders) >= self._needed
+        return len(self.holders) >= self._needed and not self._awaits_site
 
-    def whom_to_ask(self, servers: list[str], roster_size: int, now: float) -> list[str]:
+    def whom_to_ask(
+        self, servers: list[str], roster_size: int, sites: Mapping[str, str], now: float
+    ) -> list[str]:
         """`servers` are all that are within reach, the best first."""
         self._needed = min(COPIES, roster_size)
         others = [server for server in servers if server not in self.holders]
-        hopeful = len(self.holders) + sum(server not in self._problems for server in others)
-        self.stuck_since = min(self.stuck_since, now) if hopeful < self._needed else inf
-        awaited = sum(now - at < self._patience for at in self._asked_at.values())
+        hopeful = [server for server in others if server not in self._problems]
+        is_stuck = len(self.holders) + len(hopeful) < self._needed
+        self.stuck_since = min(self.stuck_since, now) if is_stuck else inf
+        is_early = now - self._began_at < SECOND_SITE_SECONDS
+        self._awaits_site = is_early and bool(elsewhere(hopeful, self.holders, sites))
+        awaited = [server for server, at in self._asked_at.items() if now - at < self._patience]
         free = [
             server
             for server in others
@@ -67,12 +117,31 @@ class Replication:
             and now - self._problems.get(server, (-inf, ""))[0] >= RETRY_SECONDS
         ]
         free.sort(key=lambda server: (server in self._problems, server in self._unreliable))
-        chosen = free[: max(0, self._needed - len(self.holders) - awaited)]
+        chosen: list[str] = []
+        while True:
+            counted = [*self.holders, *awaited, *chosen]
+            far = elsewhere((x for x in free if x not in self._problems), counted, sites)
+            if not (far or (free and len(counted) < self._needed)):
+                break
+            chosen.append((far or free)[0])
+            free.remove(chosen[-1])
         self._asked_at |= dict.fromkeys(chosen, now)
         return chosen
 
+    def site_notice(self, sites: Mapping[str, str], reachable: Iterable[str]) -> str:
+        """Says so if the roster has several sites, and copies go to only one."""
+        for storing in sites_of(reachable, sites), sites_of(self._last_holders, sites):
+            if len(storing) == 1 < len(set(sites.values())):
+                return (
+                    f"Only {site_name(*storing)} can store checkpoints, so they would not survive "
+                    "its loss. They spread again when another site is back."
+                )
+        return ""
+
     def notice(self, now: float) -> str:
         count = f"checkpoint {self.checkpoint} has {len(self.holders)} of {self._needed} copies"
+        if len(self.holders) >= self._needed:
+            count = f"checkpoint {self.checkpoint} is at only one site"
         if self.stuck_since <= now:
             causes = "; ".join(f"{server}: {why}" for server, (_, why) in self._problems.items())
             return f"Nothing is being saved: {count} ({causes or 'too few servers are up'})."

@@ -20,6 +20,7 @@ from splitlap.job import Job, Local, job_number
 from splitlap.learning.model_files import require_unchanged
 from splitlap.learning.threads import executor, use_cores
 from splitlap.protocol import messages as m
+from splitlap.protocol.generation import LEAVE_SECONDS
 from splitlap.protocol.ledger import Record, unsent
 from splitlap.protocol.status import ServerLoad
 from splitlap.recipe import trip_tokens
@@ -96,6 +97,7 @@ class ServerOptions:
     lanes: Lanes
     device: str
     cores: int = 1
+    drains: bool = False  # a first cancellation is a planned stop, and the tier saves before it
 
 
 async def run_server(options: ServerOptions) -> None:
@@ -152,8 +154,8 @@ async def _serve_job(options: ServerOptions, watch: Watch, log: BackgroundLog) -
         gc.freeze()  # a collection would otherwise stop the loop to walk all of torch
         await node.tier.run(engine)
 
-    try:
-        await first_of(
+    serving = asyncio.create_task(
+        first_of(
             train(),
             node.keep_looking(),
             node.keep_reporting(),
@@ -161,7 +163,16 @@ async def _serve_job(options: ServerOptions, watch: Watch, log: BackgroundLog) -
             node.upkeep.run(),
             keep_telling(watch),
         )
+    )
+    try:
+        await asyncio.shield(serving)
+    except asyncio.CancelledError:
+        if options.drains:
+            await first_of(node.leave(), asyncio.wait([serving]))
+        raise
     finally:
+        serving.cancel()
+        await asyncio.gather(serving, return_exceptions=True)
         listener.close()
         node.log_load()
 
@@ -256,8 +267,16 @@ class Node:
                 case peers.TellKnown() as news:
                     self._doubt(news.members)
                     self.watch.hear(channel.peer.serial, news)
+                case peers.Leave() if channel.peer.role == "operator":
+                    await self.leave()
+                    channel.send(peers.Leave())
                 case peers.AskStatus():
                     channel.send(peers.TellStatus(self.tier.notices.status, self.watch.obstacle))
+
+    async def leave(self) -> None:
+        if self.tier.member:
+            _log.info("Leaving once the tier has saved its work, within %d s.", LEAVE_SECONDS)
+        await self.tier.leave()
 
     def _greet(self, channel: Channel, job: Job, commit: Commit, resolved: bool = True) -> None:
         # An office is never told a path to read.

@@ -126,6 +126,10 @@ class TellKnown(Message, frozen=True):
     serial: str = ""  # of its invite, which the asker takes from the certificate
 
 
+class Leave(Message, frozen=True):
+    """From the operator, before a revocation. It is sent back once the server is no member."""
+
+
 class AskStatus(Message, frozen=True):
     pass
 
@@ -136,9 +140,9 @@ class TellStatus(Message, frozen=True):
 
 
 DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
-    ToLeaderMessage | ToShardMessage | Join | Knock | f.Knocked | f.TooSlow | f.Stored
+    ToLeaderMessage | ToShardMessage | Join | Knock | f.ToFailover | f.TooSlow | f.LeaderHeartbeat
     | Begin | Sealed | Stranded | Store | Over | Get | Piece | Answer | AskStatus | TellStatus
-    | AskCopies | TellCopies | AskKnown | TellKnown
+    | AskCopies | TellCopies | AskKnown | TellKnown | Leave
 )  # fmt: skip
 
 
@@ -234,10 +238,22 @@ async def tell(addresses: Iterable[str], credentials: Credentials, news: TellKno
     return None not in await asyncio.gather(*telling)
 
 
+async def acknowledging(
+    servers: Mapping[str, str], credentials: Credentials, news: TellKnown
+) -> set[str]:
+    """Tells them, and returns the names of those that have acted on it in time."""
+    answers = await _ask_each(servers, credentials, news, CENSUS_SECONDS, NEWS_PATH)
+    return {server for server, answer in answers.items() if answer is not None}
+
+
 async def _ask_each(
-    servers: Mapping[str, str], credentials: Credentials, request: Message, seconds: float
+    servers: Mapping[str, str],
+    credentials: Credentials,
+    request: Message,
+    seconds: float,
+    path: str = "/",
 ) -> dict[str, Message | None]:
-    asking = (ask(at, credentials, request, seconds, name=name) for name, at in servers.items())
+    asking = (ask(at, credentials, request, seconds, path, name) for name, at in servers.items())
     return dict(zip(servers, await asyncio.gather(*asking), strict=True))
 
 

@@ -13,9 +13,10 @@ from typing import Any
 from splitlap.job import Job
 from splitlap.protocol import failover_messages as f
 from splitlap.protocol.effects import Effect, Log
-from splitlap.protocol.generation import Failover
+from splitlap.protocol.generation import LEASE_SECONDS, Failover
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.messages import Ended, Message
+from splitlap.protocol.outage import MEMBERS_RENEWAL_SECONDS
 from splitlap.protocol.tier_messages import Copied
 from splitlap.server import peers
 from splitlap.server.collective import CollectiveError, Meeting
@@ -36,6 +37,7 @@ from splitlap.storage.checkpoints import Reference
 from splitlap.storage.commit import HEAD_FILE, LEADER_LEASE, STATUS_FILE
 from splitlap.storage.contents import Contents
 from splitlap.storage.events import BackgroundLog, keep_stranded
+from splitlap.storage.members_lease import MembersLease
 from splitlap.storage.profiles import read_offices
 from splitlap.storage.registry import RegistryUnavailable
 from splitlap.text import printable
@@ -67,11 +69,14 @@ class Tier:
         self._rules = Failover(self.name, "", self._view(), time.monotonic())
         self._invited_to = watch.commit.generation  # at first, the one that it came too late for
         self._change = asyncio.Event()
+        self._left = asyncio.Event()
+        self._releases: set[asyncio.Future[None]] = set()  # of leases, under way
         # What lasts until the next `End`.
         self._links: dict[str, Channel] = {}  # the leader's to the others, or the one to the leader
         self._tasks: set[asyncio.Task[None]] = set()
         self._cleanup = ExitStack()
         self._committer: Committer | None = None
+        self._lease: MembersLease | None = None
         self._prepared: tuple[Job, Contents] | None = None
         self._early: deque[tuple[str, Message]] = deque()  # came before all had met
         self._stranded: dict[str, bytes] = {}  # members' log lines, for the open checkpoint
@@ -86,6 +91,16 @@ class Tier:
             self._poller.stop()
             self._rules.end("", time.monotonic())  # so that it takes nobody on
             self._clear_away()
+
+    async def leave(self) -> None:
+        """Has the tier commit its work and go on without this server, within `LEAVE_SECONDS`."""
+        self._left.clear()
+        self._rules.leave(time.monotonic())
+        if self._rules.model:  # or else it is still loading
+            self._poller.now()
+            await self._left.wait()
+        if self._releases:
+            await asyncio.wait(self._releases, timeout=LEASE_SECONDS)
 
     async def welcome(self, channel: Channel, join: f.Join) -> None:
         """Serves another server that has dialled this one as its leader."""
@@ -143,6 +158,7 @@ class Tier:
             seen_at=watch.seen_at,
             obstacle=watch.obstacle,
             unwritten_since=watch.unwritten_since,
+            sites=roster.sites,
         )
 
     def _poll(self, now: float) -> None:
@@ -158,8 +174,10 @@ class Tier:
                 self._spawn(self._campaign(stands))
             case f.Renew(inquires):
                 self._spawn(self._renew(inquires))
+            case f.RenewMembers(asked_at) if self._lease:
+                self._spawn(self._renew_members(self._lease, asked_at))
             case f.Release(holder):
-                self._poller.spawn(self.watch.resign(holder))
+                self._release(self.watch.resign(holder))
             case f.Follow(leader, join):
                 self._spawn(self._follow(leader, join))
             case f.Prepare():
@@ -178,12 +196,20 @@ class Tier:
                 self._committer.replicated(holders)
             case f.TimePasses():
                 self._spawn(self._time_passes())
+            case f.Left():
+                self._left.set()
             case f.End(reason, was_member):
+                if self._lease:
+                    self._release(_free(self._lease))
                 self._clear_away()
                 if reason and was_member:
                     self.log.write("regroup", self.watch.commit.generation, reason=reason)
                     _log.info("The generation is over: %s.", printable(reason.rstrip(".")))
                 self.log.flush()
+
+    def _release(self, work: Coroutine[Any, Any, None]) -> None:
+        self._releases.add(task := self._poller.watch(asyncio.create_task(work), None))
+        task.add_done_callback(self._releases.discard)
 
     def _spawn(self, work: Coroutine[Any, Any, None]) -> None:
         def finished(task: asyncio.Task[None]) -> None:
@@ -208,7 +234,7 @@ class Tier:
     def _clear_away(self) -> None:
         while self._tasks:
             self._tasks.pop().cancel()
-        self.member = self.notices.status = self._committer = self._prepared = None
+        self.member = self.notices.status = self._committer = self._prepared = self._lease = None
         self._cleanup.close()
         self.meeting.clear()
         self._early.clear()
@@ -238,6 +264,15 @@ class Tier:
             self._rules.unreached_by(await self.watch.unreached_by() if inquires else ())
         self._rules.elected(holder, time.monotonic())
 
+    async def _renew_members(self, lease: MembersLease, asked_at: float) -> None:
+        with suppress(RegistryUnavailable):
+            await asyncio.to_thread(lease.hold)
+            self._rules.members_renewed(asked_at)
+
+    def _lease_of(self, begin: Begin) -> MembersLease:
+        watch = self.watch
+        return MembersLease(watch.registry, watch.commit.job, begin.generation, begin.members)
+
     async def _time_passes(self) -> None:
         self._rules.timed(await self._engine.seconds_a_micro_batch(), time.monotonic())
 
@@ -264,7 +299,7 @@ class Tier:
 
     def _from_server(self, server: str, message: Message) -> None:
         self._rules.heard(server, message, time.monotonic())
-        if isinstance(message, f.Knocked | f.Stored):
+        if isinstance(message, f.ToFailover):
             self._poller.soon()
         elif isinstance(message, peers.Stranded):
             self._stranded[server] = message.lines
@@ -277,9 +312,12 @@ class Tier:
         match message:
             case Begin():
                 self._rules.invited()
+                self._lease = self._lease_of(message)
                 self._spawn(self._serve_under(leader, message))
             case peers.Knock(servers, newest):
                 self._spawn(self._knock(leader, servers, newest))
+            case f.LeaderHeartbeat():
+                self._rules.leader_heartbeat(message, time.monotonic())
             case f.TooSlow(usual_seconds):
                 self._rules.too_slow(usual_seconds, time.monotonic())
             case peers.Store(reference, stranded):
@@ -383,6 +421,8 @@ class Tier:
         )
         self._spawn(self._report_unwritten(job))
         begin = await open_generation(job, start, members, watch, engine)
+        self._lease = self._lease_of(begin)
+        await asyncio.to_thread(self._lease.hold)
         for server in members[1:]:
             self._send(server, begin)
         member = await self._take_part(self.name, begin, start)
@@ -467,3 +507,11 @@ class Tier:
         self.copies.download_seconds = 0
         self.announce()
         return member
+
+
+async def _free(lease: MembersLease) -> None:
+    """Releases it once the registry answers, since etcd renews every lease when it restarts."""
+    while True:
+        with suppress(RegistryUnavailable):
+            return await asyncio.to_thread(lease.release)
+        await asyncio.sleep(MEMBERS_RENEWAL_SECONDS)

@@ -2,14 +2,13 @@
 
 It goes by what the roster's servers have now, and not by who stored a checkpoint first.
 
-- While a job runs, a checkpoint is on three servers that answer. Those that lack a short one take
-  turns, so that one with a full disk holds nobody up.
+- While a job runs, a checkpoint is on three servers that answer, at two sites if two do. Those
+  that lack a short one take turns, so that one with a full disk holds nobody up.
 - Once it has ended or is stopped, every server has them all, so any one may be the last left up.
   Nothing is pruned then, so a folder can be copied, unless a kept checkpoint finds no room.
 """
 
 import asyncio
-import hashlib
 import itertools
 import time
 from collections import Counter
@@ -19,7 +18,7 @@ from pathlib import Path
 from typing import NoReturn
 
 from splitlap.errors import UserError
-from splitlap.protocol.replication import COPIES
+from splitlap.protocol.replication import next_holders
 from splitlap.server import peers
 from splitlap.server.copies import Copies
 from splitlap.server.poller import first_of
@@ -75,9 +74,10 @@ class Upkeep:
         for commit, kept in lacking:
             reference = kept.reference
             having = peers.having(census, reference)
-            if len(having) < COPIES:
-                self._rounds_short[reference] = rounds[reference] + 1
-            copies = self._copies[commit.job]
+            copies, sites = self._copies[commit.job], self._watch.roster.sites
+            without, turn = {*census, copies.name} - {*having}, rounds[reference] + 1
+            if takers := next_holders(reference.digest, having, without, sites, turn):
+                self._rounds_short[reference] = turn
             if not (having or copies.remembers(reference)):
                 continue
             due_at, gap = retries.get(reference, (0.0, LEAST_ROUND_SECONDS))
@@ -87,7 +87,7 @@ class Upkeep:
                 commit.final
                 or copies.name in kept.holders
                 or copies.is_damaged(reference)
-                or self._has_turn(reference, census.keys() - having, len(having))
+                or copies.name in takers
             ) and not await self._secure(reference, {name: others[name] for name in having}):
                 await self._make_room(census)
                 # A full disk would download it again and again.
@@ -129,13 +129,6 @@ class Upkeep:
             for commit in (job.commit for job in record.jobs):
                 if commit.newest and peers.having(census, commit.newest):
                     await self._copies[commit.job].make_room(commit, record.strays)
-
-    def _has_turn(self, reference: Reference, others_lacking: set[str], count: int) -> bool:
-        def lot(server: str) -> bytes:
-            return hashlib.sha256(f"{reference.digest}{server}".encode()).digest()
-
-        before = sum(lot(server) < lot(self._current.name) for server in others_lacking)
-        return before < (COPIES - count) * self._rounds_short[reference]
 
     async def _secure(self, reference: Reference, sources: Mapping[str, str]) -> bool:
         with suppress(UserError):  # of a newer format

@@ -38,6 +38,7 @@ class Member(msgspec.Struct, frozen=True, omit_defaults=True):
     invited_at: float = 0  # orders one name's invites
     revocations: tuple[Revocation, ...] = ()  # of all this server's invites that have ended
     revoked_at: float = 0  # ends each invite up to then, also one that the revoker had forgotten
+    site: str = ""  # a server's failure domain
 
     @property
     def is_signed_off(self) -> bool:
@@ -51,7 +52,9 @@ def _merged(known: Member | None, other: Member | None) -> Member | None:
         merged = other if other.invited_at > known.invited_at else known
     else:
         state = max(known.state, other.state, key=("active", "left", "revoked").index)
-        merged = replace(known, state=state, key=known.key or other.key)
+        merged = replace(
+            known, state=state, key=known.key or other.key, site=known.site or other.site
+        )
     revoked_at = max(known.revoked_at, other.revoked_at)
     merged = replace(merged, revocations=_all_revocations(known, other), revoked_at=revoked_at)
     has_ended = merged.is_signed_off or revoked_at > merged.invited_at
@@ -107,6 +110,10 @@ class RosterView:
     @cached_property
     def servers(self) -> dict[str, str]:
         return {member.name: member.address for member in self.active("server")}
+
+    @cached_property
+    def sites(self) -> dict[str, str]:
+        return {member.name: member.site for member in self.active("server")}
 
     @cached_property
     def revocations(self) -> list[Revocation]:

@@ -1,17 +1,18 @@
-"""Runs a range of seeds: python -m splitlap.lab.simulator FIRST STOP [--clients N] [--cores N]."""
+"""Runs a range of seeds: python -m splitlap.lab.simulator FIRST STOP [OPTIONS]."""
 
 import argparse
 from collections import Counter
 from functools import partial
 from multiprocessing import Pool
 
+from splitlap.lab.simulator.membership import simulate_membership
 from splitlap.lab.simulator.scenario import draw
 from splitlap.lab.simulator.world import simulate
 
 
-def try_seed(seed: int, clients: int | None) -> Counter[str]:
+def try_seed(seed: int, clients: int | None, membership: bool) -> Counter[str]:
     try:
-        result = simulate(draw(seed, clients))
+        result = simulate_membership(seed) if membership else simulate(draw(seed, clients))
     except Exception as error:  # a core that raises has failed as well
         print(f"seed {seed}: {type(error).__name__}: {str(error)[:200]}", flush=True)
         return Counter(failed=1)
@@ -23,11 +24,16 @@ def main() -> int:
     parser.add_argument("first", type=int, help="the first seed")
     parser.add_argument("stop", type=int, help="one more than the last seed")
     parser.add_argument("--clients", type=int, help="default: drawn from each seed")
+    parser.add_argument(
+        "--membership", action="store_true", help="restarts, sick servers, sites and outages"
+    )
     parser.add_argument("--cores", type=int, default=1)
     options = parser.parse_args()
     seeds = range(options.first, options.stop)
     with Pool(options.cores) as pool:
-        counts = pool.imap_unordered(partial(try_seed, clients=options.clients), seeds)
+        counts = pool.imap_unordered(
+            partial(try_seed, clients=options.clients, membership=options.membership), seeds
+        )
         totals = sum(counts, Counter[str]())
     print(f"{totals['failed']} of {len(seeds)} seeds failed.", dict(sorted(totals.items())))
     return int(totals["failed"] > 0)

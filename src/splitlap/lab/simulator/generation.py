@@ -38,13 +38,17 @@ class Generation:
         self.process = host.term
         self.saving_since: float | None = None
         self._rollback = before.running
+        self.tier.rollbacks += before.running
         self._arrived: set[str] = set()
         self._waiting: dict[str, tuple[Process, Callable[[], None]]] = {}
 
     @property
+    def serving(self) -> list[str]:
+        return [name for name, member in self.members.items() if member.process.alive]
+
+    @property
     def is_running(self) -> bool:
-        alive = [each for each in self.members.values() if each.process.alive]
-        return len(alive) == len(self.servers)
+        return len(self.serving) == len(self.servers)
 
     def arrive(self, server: str, process: Process, then: Callable[[], None]) -> None:
         """Each has met the others once those of higher rank have dialled it."""
@@ -93,6 +97,7 @@ class Generation:
         machines = self.tier.machines
         copies = sum(self.reference in machines[name].disk for name in set(holders))
         require(copies >= min(COPIES, len(machines)), "saved", "it has only {} copies", copies)
+        self.tier.check_sites(self, holders)
         self._then("stored", self._swap, self._new)
 
     def _poll(self) -> None:

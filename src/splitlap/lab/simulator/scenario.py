@@ -20,6 +20,7 @@ SERVER_FAULTS = (
     *("slow_server", "regroup", "stop"),
 )
 MACHINE_FAULTS = ("lose_power", "cut_link", "lose_registry", "fill_disk", "busy_disk")
+MEMBERSHIP_FAULTS = ("restart", "stop_registry")
 
 
 @dataclass(frozen=True)
@@ -55,6 +56,7 @@ class Scenario:
     tier_rate: float = 125e6  # bytes a second, from each server
     block_bytes: int = 2**16  # of the server block, in fp32
     seed: int = 0
+    sites: tuple[str, ...] = ()  # of each server, or none
 
     @property
     def checkpoint_bytes(self) -> int:

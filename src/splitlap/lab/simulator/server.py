@@ -12,6 +12,7 @@ from splitlap.lab.simulator.member import Member
 from splitlap.protocol import failover_messages as f
 from splitlap.protocol.effects import Effect, Log
 from splitlap.protocol.generation import Failover
+from splitlap.protocol.outage import MEMBERS_LEASE_SECONDS
 
 if TYPE_CHECKING:
     from splitlap.lab.simulator.tier import Tier
@@ -100,6 +101,8 @@ class Server:
                 soon(self._renew, inquires)
             case f.Release(holder) if self.clock.now >= self.machine.registry_lost_until:
                 self.process.after(self.network.delay(), self.registry.release, holder)
+            case f.RenewMembers(asked_at):
+                soon(self._renew_members, asked_at)
             case f.Follow(leader, join):
                 soon(self._dial, leader, join)
             case f.Prepare():
@@ -117,6 +120,8 @@ class Server:
             case f.TimePasses():
                 pace = 2 * self.tier.scenario.server_compute * self.machine.slowdown
                 self.term.after(1, self.tell_rules, self.rules.timed, pace)
+            case f.Left():
+                self.tier.left(self.name)
             case f.End():
                 self._clear_away()
 
@@ -124,6 +129,9 @@ class Server:
         self.term.alive, self.term = False, Process(self.clock)
         if self.member:
             self.member.close()
+            if self.clock.now >= self.machine.registry_lost_until:
+                leases, number = self.registry.members_until, self.member.generation
+                leases[number] = min(leases[number], self.clock.now)
         self.member, self._leads, self._early = None, None, []
         while self.links:
             self.links.popitem()[1].close()
@@ -153,6 +161,14 @@ class Server:
         if answers:
             self.rules.unreached_by(self.registry.unreached_by(self.name) if inquires else ())
         self.tell_rules(self.rules.elected, self.registry.hold(self.name) if answers else None)
+
+    def _renew_members(self, asked_at: float) -> None:
+        if self.clock.now >= self.machine.registry_lost_until:
+            self._hold_members()
+            self.rules.members_renewed(asked_at)
+
+    def _hold_members(self) -> None:
+        self.registry.members_until[self.commit.generation] = self.clock.now + MEMBERS_LEASE_SECONDS
 
     # Links.
 
@@ -198,7 +214,7 @@ class Server:
 
     def _from_server(self, server: str, message: Any) -> None:
         self.rules.heard(server, message, self.clock.now)
-        if isinstance(message, f.Knocked | f.Stored):
+        if isinstance(message, f.ToFailover):
             self.poller.soon()
         elif self._leads:
             self._leads.from_shard(server, message)
@@ -214,6 +230,8 @@ class Server:
                 self._find(newest, partial(self._knock, leader, servers))
             case Knock(servers):
                 self._knock(leader, servers, True)
+            case f.LeaderHeartbeat():
+                self.rules.leader_heartbeat(message, self.clock.now)
             case f.TooSlow(usual_seconds):
                 self.rules.too_slow(usual_seconds, self.clock.now)
             case Store(reference):
@@ -299,6 +317,7 @@ class Server:
 
     def _open(self, members: list[str]) -> None:
         def begin() -> None:
+            self._hold_members()
             generation = self.tier.generation = Generation(self, members, base)
             for server in members[1:]:
                 self.send(server, generation)

@@ -1,6 +1,7 @@
 """The servers together: the faults that hit them, and how long they may take to get over one."""
 
 from collections.abc import Callable
+from functools import partial
 from random import Random
 
 from splitlap.lab.simulator.clock import Process
@@ -24,6 +25,9 @@ LONGEST_DRAIN_SECONDS = 25  # from the last credit to the end of the generation
 PASSES_AWAITED = 40  # by either of those besides, at the slowest pace since it began
 CHECKPOINTS_MOVED = 8  # whose time on the network each may take besides
 
+STOP_SECONDS = 90  # systemd's
+REVOKE_SECONDS = 16  # that the command waits for any server that it cannot tell
+
 
 def _is_draining(leader: Leader) -> bool:
     """The last evaluation stops no training."""
@@ -37,15 +41,18 @@ class Tier:
         self.scenario, self.clock = referee.scenario, referee.clock
         self.process = Process(self.clock)  # never fails
         self.servers = [f"server-{number}" for number in range(self.scenario.servers)]
+        self.sites = dict(zip(self.servers, self.scenario.sites, strict=False))
+        self.rollbacks = 0
         self.roster = frozenset(office.name for office in self.scenario.offices)
         self.final: Status | None = None
-        self.stop_requested = False
+        self.stop_requested, self._resumes = False, True
         self.traps: dict[str, Callable[[], None]] = {}  # by the step of a commit that springs them
         self.registry, self.network = Registry(self.clock), Network(self.scenario, self.clock, rng)
         self.machines = {name: Machine(Process(self.clock)) for name in self.servers}
         self.generation: Generation | None = None  # the newest
         self.processes = {name: Server(name, self) for name in self.servers}
         self._down_until = dict.fromkeys(self.servers, 0.0)
+        self._away_seconds: dict[str, float] = {}  # after a planned stop
         self._troubled_until = dict.fromkeys(self.servers, 0.0)  # by any fault but its disk's
         self._calm_since = self._running_at = self._admitting_at = 0.0
         self._slowed_at: dict[float, float] = {}  # when each slowdown was last in force
@@ -67,6 +74,7 @@ class Tier:
             stop_requested=self.stop_requested,
             ended=commit.ended,
             seen_at=self.clock.now,
+            sites=self.sites,
         )
 
     def answering(self, server: str) -> Member | None:
@@ -77,7 +85,7 @@ class Tier:
             self.process.after(self.rng.choice([0, 0.002]), self.traps.pop(step))
 
     def finished(self, leader: Leader, finish: Finish) -> None:
-        if finish.ending == "stopped":
+        if finish.ending == "stopped" and self._resumes:
             self.process.after(self.rng.uniform(0.1, 2), self._resume)
         elif finish.ending != "regroup":
             self.final = overview(leader, 0, 0)
@@ -85,6 +93,18 @@ class Tier:
             for server in self.processes.values():  # the clock stops before they would hear of it
                 if server.member:
                     server.member.close()
+
+    def stop_for_good(self) -> None:
+        self.stop_requested, self._resumes = True, False
+
+    def check_sites(self, generation: Generation, holders: tuple[str, ...]) -> None:
+        """A commit may be at one site only if no member elsewhere was able to store it."""
+        since, covered = generation.saving_since or 0, {self.sites.get(x) for x in holders}
+        for name in generation.serving if len(covered) == 1 else ():
+            disk = max(self.machines[name].disk_full_until, self.machines[name].disk_busy_until)
+            was_able = max(disk, *self._troubled_until.values()) < since
+            is_missed = was_able and self.sites.get(name) not in covered
+            require(not is_missed, "saved", "{} are at one site, and {} is not", holders, name)
 
     def _resume(self) -> None:
         self.stop_requested = False
@@ -97,6 +117,18 @@ class Tier:
         self.processes[server].kill()
         self._down_until[server] = max(self._down_until[server], self.clock.now + seconds)
         self.process.after(seconds, self._restart, server)
+
+    def restart(self, server: str, seconds: float) -> None:
+        """A planned stop, after which the server is down for that long."""
+        host = self.processes[server]
+        self._away_seconds[server] = seconds
+        host.process.after(0, host.tell_rules, host.rules.leave)
+        # After the first wait, a server that was paused gets a moment to notice the time.
+        killed = partial(require, False, "progress", "{} outlasted its time to stop", server)
+        host.process.after(STOP_SECONDS - 1, host.process.after, 1, killed)
+
+    def left(self, server: str) -> None:
+        self.processes[server].process.after(0.5, self.crash, server, self._away_seconds[server])
 
     def lose_power(self, server: str, seconds: float) -> None:
         """A crash that closes no connection."""
@@ -117,6 +149,11 @@ class Tier:
         self._note_fault(seconds, server)
         machine = self.machines[server]
         machine.registry_lost_until = max(machine.registry_lost_until, self.clock.now + seconds)
+
+    def stop_registry(self, seconds: float) -> None:
+        """Each server finds it again at its own time."""
+        for server in self.servers:
+            self.lose_registry(server, seconds + self.rng.uniform(0, 4))
 
     def pause(self, server: str, seconds: float) -> None:
         self._note_fault(seconds, server)
@@ -162,13 +199,15 @@ class Tier:
         """Only while the servers that no fault is troubling could do it by themselves."""
         now, generation = self.clock.now, self.generation
         self.referee.check_progress()
+        self._check_revocations()
         self.process.after(1, self._check_times)
         self._slowed_at |= {machine.slowdown: now for machine in self.machines.values()}
         sound = {x: self.machines[x] for x in self.servers if self._troubled_until[x] <= now}
         if generation and generation.is_running:
             self._running_at = now
-            free = [x for x in sound.values() if max(x.disk_full_until, x.disk_busy_until) <= now]
+            free = [n for n, x in sound.items() if max(x.disk_full_until, x.disk_busy_until) <= now]
             able = len(free) >= min(COPIES, len(self.servers)) and generation.name in sound
+            able &= len({self.sites.get(x) for x in free}) >= min(2, len({*self.sites.values()}))
             leader = generation.host.rules.leader
             if leader is None or not _is_draining(leader):
                 self._admitting_at = now
@@ -190,6 +229,15 @@ class Tier:
         )
         if has_copy and 2 * len(sound) > len(self.servers):
             self._require_within(LONGEST_REGROUPING_SECONDS, "a regrouping", self._running_at)
+
+    def _check_revocations(self) -> None:
+        """`revoke` outwaits a member that lacks the registry only while a lease names it."""
+        for name, server in self.processes.items():
+            if server.member and server.process.alive:
+                leased_until = self.registry.members_until[server.member.generation]
+                since = max(leased_until, server.rules.view.seen_at, server.process.paused_until)
+                is_outwaited = self.clock.now - since < REVOKE_SECONDS
+                require(is_outwaited, "revoked", "{} could be training a revoked office", name)
 
     def _require_passes(self, seconds: float, what: str, began_at: float) -> None:
         slowdown = max(factor for factor, at in self._slowed_at.items() if at >= began_at)

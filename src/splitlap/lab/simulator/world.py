@@ -11,6 +11,7 @@ from splitlap.lab.simulator.office import LOST, Office
 from splitlap.lab.simulator.referee import Referee, require
 from splitlap.lab.simulator.scenario import (
     MACHINE_FAULTS,
+    MEMBERSHIP_FAULTS,
     SERVER_FAULTS,
     Fault,
     OfficeSpec,
@@ -53,7 +54,7 @@ class World:
         for spec in scenario.offices:
             self._after(late.get(spec.name, 0), self._ensure_running, spec)
         for fault in scenario.faults:
-            at_server = fault.kind in SERVER_FAULTS + MACHINE_FAULTS
+            at_server = fault.kind in SERVER_FAULTS + MACHINE_FAULTS + MEMBERSHIP_FAULTS
             self._after(fault.at, self._hit_server if at_server else self._hit_office, fault)
 
     def run(self) -> Result:
@@ -144,6 +145,10 @@ class World:
                 tier.pause(server, fault.seconds)
             case "partition" | "lose_power" | "lose_registry" | "fill_disk" | "busy_disk":
                 getattr(tier, fault.kind)(server, fault.seconds)
+            case "restart":
+                tier.restart(server, fault.seconds)
+            case "stop_registry":
+                tier.stop_registry(fault.seconds)
             case "cut_link":
                 other = tier.servers[(fault.target + 1) % len(tier.servers)]
                 tier.cut_link(server, other, fault.seconds)

@@ -83,6 +83,7 @@ class Leader(Core):
         self.gathered: frozenset[str] = frozenset()  # for a new job; the rest have had their wait
         self._next_checkpoint = next_checkpoint
         self._request: Literal["stopped", "regroup"] | None = None
+        self._is_urgent = False
         self._start_unscored = not score_in_seconds  # a checkpoint never holds its own score
         self.evaluator.due_at = now + score_in_seconds
         self._work_at_cut = 0
@@ -180,7 +181,9 @@ class Leader(Core):
             self.measures.roster = clients
             self.measures.count_work()
 
-    def request(self, what: Literal["stopped", "regroup"]) -> None:
+    def request(self, what: Literal["stopped", "regroup"], urgent: bool = False) -> None:
+        """An `urgent` regrouping leaves a scoring under way to the next generation."""
+        self._is_urgent |= urgent
         self._request = "stopped" if self._request == "stopped" else what
         self.evaluator.is_stopping = self._request == "stopped"
 
@@ -296,13 +299,15 @@ class Leader(Core):
         batching, bound, now = self.batching, self.job.train.bound, self.now
         diverged = self.has_diverged
         # A regrouping has to wait for the scores anyway, so training goes on until they are in.
-        request = None if self._request == "regroup" and self.evaluator.scoring else self._request
+        is_put_off = self._request == "regroup" and self.evaluator.scoring and not self._is_urgent
+        request = None if is_put_off else self._request
         ending = "diverged" if diverged else self.measures.ending() or request
         started = self.measures.started_at is not None
         has_work = batching.total("results") + batching.total("folded") > self._work_at_cut
         has_work = has_work or bool(self.measures.reread and self.open is None)
         if self._start_unscored and started and ending in (None, "regroup", "diverged"):
             self._score_start(has_work, hurry=diverged)
+        awaits_scores = self.evaluator.scoring and not (self._is_urgent and ending == "regroup")
         waits = self.evaluator.scoring if diverged else self.evaluator.holds_up_cut(now)
         can_cut = self.open is None and not waits
         if diverged and can_cut:
@@ -342,7 +347,7 @@ class Leader(Core):
         elif full or (idle and batching.total("done")):
             in_time = oldest < oldest_before_merge(bound)
             self._close(merge=wants_merge and in_time and batching.has_mixed_merge())
-        elif ending and idle and can_cut and not (has_work or self.evaluator.scoring):
+        elif ending and idle and can_cut and not (has_work or awaits_scores):
             self._wrap_up(ending)
         elif bound or (admitting and not overdue):
             grants = batching.grant(self.batch, slow, self.placement.paces, overdue and may_cut)

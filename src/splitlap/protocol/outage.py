@@ -1,0 +1,50 @@
+"""How long a server goes on training without the registry.
+
+- If no server of the generation can reach it, none could save or lead any better. So they ride out
+  the outage together: the open checkpoint waits, and its compare-and-swap still fences it.
+- A server that lacks it while another has it is cut off after a few seconds.
+- A server without the registry misses revocations. So the leader keeps the members' names in the
+  registry under a lease that outlasts any such training, and `revoke` waits for those named there.
+"""
+
+from math import inf
+
+from splitlap.protocol.failover_messages import View
+
+REGISTRY_SILENCE_SECONDS = 12.0
+STALE_VIEW_SECONDS = 4.0  # a call that hangs shows in this long before it fails
+OUTAGE_SECONDS = 300.0
+CUT_OFF_DRAIN_SECONDS = 20.0  # for the others to save the work of a follower that is cut off
+MEMBERS_RENEWAL_SECONDS = 10.0
+MEMBERS_LEASE_SECONDS = 360.0  # more than all of those together
+
+
+def has_registry(view: View, now: float) -> bool:
+    return not view.obstacle and now - view.seen_at < STALE_VIEW_SECONDS
+
+
+class Outage:
+    def __init__(self) -> None:
+        self.lacked_at = -inf  # when this server was last without the registry
+        self.shared_at = -inf  # when its generation was last known to be riding out an outage
+        # As the leader.
+        self.leased_at = -inf  # when it asked for the last renewal of the members' lease
+        self.in_touch: set[str] = set()  # followers that have the registry
+
+    def seconds_left(self, now: float) -> float:
+        return self.leased_at + OUTAGE_SECONDS - now
+
+    def may_ride(self, view: View, together: int, now: float) -> bool:
+        """Whether a leader, with that many servers in all, is in an outage to be ridden out."""
+        is_shared = not (has_registry(view, now) or self.in_touch)
+        return is_shared and 2 * together > view.alive and self.seconds_left(now) > 0
+
+    def is_cut_off(self, view: View, now: float) -> bool:
+        return bool(view.obstacle) and self._is_long(view.seen_at, now)
+
+    def cannot_commit(self, view: View, now: float) -> bool:
+        """Its reads and its small renewals of the lease may still get through."""
+        return view.unwritten_since is not None and self._is_long(view.unwritten_since, now)
+
+    def _is_long(self, since: float, now: float) -> bool:
+        return now - max(since, self.shared_at) > REGISTRY_SILENCE_SECONDS

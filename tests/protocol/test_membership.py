@@ -1,0 +1,144 @@
+"""Planned stops, sick servers, sites and outages: quick seeds, and each rule broken in turn."""
+
+from math import inf
+from random import Random
+
+import pytest
+from test_failover import members, notice, run, times, world_of
+
+from splitlap.lab.simulator.membership import simulate_membership
+from splitlap.lab.simulator.referee import Violation
+from splitlap.protocol import generation, outage, probation, replication
+from splitlap.protocol.generation import Failover
+from splitlap.protocol.outage import Outage
+from splitlap.protocol.probation import Probation, Stalls
+from splitlap.protocol.replication import COPIES, next_holders, sites_of, spread
+
+HARMLESS, SICK, SITES, STORM = (range(kind, 800, 4) for kind in range(4))
+
+
+def nothing(*_):
+    return {}
+
+
+def the_lease_is_never_renewed(self, effect, real=Failover.emit):
+    if isinstance(effect, generation.f.RenewMembers):
+        self.members_renewed(effect.asked_at)
+    else:
+        real(self, effect)
+
+
+MUTATIONS = {
+    "a stop does not wait": (generation, "LEAVE_SECONDS", 0, HARMLESS, "a restart undid work"),
+    "a stop waits for ever": (generation, "LEAVE_SECONDS", 1e9, STORM, "outlasted its time"),
+    "no newcomer joins": (Failover, "_is_worth_regrouping", nothing, HARMLESS, "was kept out"),
+    "crashes are not counted": (Probation, "note_process", nothing, SICK, "never named"),
+    "stalls are not counted": (Stalls, "ended", nothing, SICK, "never named"),
+    "terms do not grow": (probation, "MOST_DOUBLINGS", 0, SICK, "times as a member"),
+    "a new leader forgets": (Probation, "merge", nothing, SICK, "times as a member"),
+    "a restart is a crash": (Probation, "excuse", nothing, SICK, "was kept out"),
+    "sites are ignored": (replication, "elsewhere", nothing, SITES, "are at one site"),
+    "no outage is ridden out": (Outage, "may_ride", nothing, HARMLESS, "outage stopped the job"),
+    "a lapsed lease ends the lead": (generation, "RIVAL_SECONDS", 0, HARMLESS, "outage undid"),
+    "no drain when cut off": (generation, "CUT_OFF_DRAIN_SECONDS", 0, HARMLESS, "undid work"),
+    "an outage has no limit": (outage, "OUTAGE_SECONDS", inf, STORM, "a revoked office"),
+    "the lease is not renewed": (Failover, "emit", the_lease_is_never_renewed, STORM, "revoked"),
+}
+
+
+@pytest.mark.parametrize("first", [0, 8])
+def test_no_fault_costs_more_than_its_limit(first):
+    for seed in range(first, first + 8):
+        assert simulate_membership(seed).status.ending
+
+
+@pytest.mark.parametrize("mutation", MUTATIONS)
+def test_the_simulator_notices(mutation, monkeypatch):
+    *change, seeds, evidence = MUTATIONS[mutation]
+    monkeypatch.setattr(*change)
+
+    def violation(seed):
+        try:
+            simulate_membership(seed)
+        except Violation as error:
+            return str(error)
+        return ""
+
+    assert any(evidence in violation(seed) for seed in seeds)
+
+
+def test_a_rolling_restart_regroups_once_for_each_server():
+    world = world_of(8)
+    for turn, server in enumerate(world.tier.servers):
+        run(world, 20 + 15 * turn).tier.restart(server, 5)
+    run(world, 170)
+    assert (world.tier.generation.number, world.tier.rollbacks, len(members(world))) == (10, 0, 8)
+
+
+def test_a_planned_stop_does_not_wait_for_a_long_scoring():
+    world = run(world_of(4), 20)
+    leader = world.tier.generation.leader
+    leader.evaluator.scoring, leader.evaluator.advance = leader.measures.record, nothing
+    world.tier.restart(members(world)[1], 1000)
+    assert (len(members(run(world, 120))), world.tier.rollbacks) == (3, 0)
+
+
+def test_a_planned_stop_does_not_wait_for_a_save_that_cannot_come():
+    world = run(world_of(3), 20)
+    _, first, second = members(world)
+    world.tier.restart(first, 1000)
+    run(world, 30).tier.restart(second, 1000)
+    assert not run(world, 50).tier.machines[second].process.alive
+
+
+def test_one_crash_or_one_long_pause_of_the_whole_tier_puts_nobody_out():
+    world = run(world_of(4), 20)
+    world.tier.lose_power(members(world)[1], 10)
+    for server in members(run(world, 70)):
+        world.tier.pause(server, 30)
+    assert (len(members(run(world, 110))), notice(world)) == (4, "")
+
+
+def test_at_most_half_of_the_servers_sit_out():
+    world = world_of(5)
+    followers = members(world)[1:]
+    for moment in 10, 20:
+        for server in followers:
+            run(world, moment).tier.crash(server, 1)
+    assert len(members(run(world, 50))) == 3
+
+
+def test_nothing_is_called_saved_in_an_outage_and_training_ends_at_its_limit():
+    world = run(world_of(3, offices=1), 20)
+    world.tier.stop_registry(1000)
+    assert "Training goes on without the registry" in notice(run(world, 60))
+    assert 310 < times(run(world, 400), "apply")[-1] < 335
+    assert times(world, "commit")[-1] < 21
+
+
+def test_saving_goes_on_when_the_other_sites_disks_are_full_or_hang():
+    for fault in "fill_disk", "busy_disk":
+        world = run(world_of(4, sites=("a", "a", "a", "b"), offices=1), 10)
+        getattr(world.tier, fault)("server-3", 1000)
+        assert times(run(world, 90), "commit")[-1] > 60
+        assert "Only site 'a' can store" in notice(world)
+
+
+@pytest.mark.parametrize("count", [5, 6, 8, 16, 64])
+def test_without_sites_no_half_of_the_tier_by_name_has_every_copy(count):
+    servers = [f"server-{number:02}" for number in range(count)]
+    halves = [set((2 * servers)[at : at + count // 2]) for at in range(count)]
+    holders = [set(spread(servers, {}, checkpoint)[:COPIES]) for checkpoint in range(count)]
+    assert not any(each <= half for each in holders for half in halves)
+    assert set().union(*holders) == set(servers)
+
+
+def test_one_round_of_repair_restores_the_count_and_the_sites_with_no_copy_to_spare():
+    for rng in map(Random, range(5000)):
+        sites = {f"server-{n}": rng.choice(["", "a", "a", "b"]) for n in range(rng.randint(1, 9))}
+        having = set(rng.sample(sorted(sites), rng.randint(1, min(4, len(sites)))))
+        takers = next_holders(str(rng.random()), having, sites.keys() - having, sites, 1)
+        wanted = min(2, len(set(sites.values())))
+        assert len(sites_of({*having, *takers}, sites)) >= wanted
+        short = min(COPIES, len(sites)) - len(having), wanted - len(sites_of(having, sites))
+        assert len(takers) == max(0, *short)
