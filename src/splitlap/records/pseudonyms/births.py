@@ -5,9 +5,11 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from splitlap.records.pseudonyms.patterns import BORN, DATE, Kind, Span, compiled
+from splitlap.records.pseudonyms.tables import BORDER, CELL, LINE, Spaced
 
 ANY_DATE = compiled(DATE)
 BIRTH_HEADING = compiled(rf"(?<![a-z])(?:{BORN})(?:\ on)?\W{{0,9}}(?:[(/].{{0,30}})?\Z")
+NAMES_BIRTH = compiled(rf"(?<![a-z])(?:{BORN})(?![a-z])")
 ASKS_BIRTH = compiled(r"""
     (?:(?:\b(?:what|give|state|confirm|enter|tell|provide|know)\b[^.?!\d]{0,60}|\A(?:\S+\s){0,2})
     \b(?:date\ of\ birth|birth\s?(?:date|day)|d[./]?o[./]?b)\b[^.?!\d]{0,40}
@@ -29,7 +31,6 @@ LEADS_TO_EVENT = re.compile(r"\D*\b(?:on|for|until|by|from|since|of) ")
 # Prose too may stand under "Children Born Of The Marriage".
 OPENS_WITH_NAME = re.compile(r"\W*(?:\w{1,2}[.)]\s+)?(?!(?:On|In|By|From|Since|Until) )[A-Z]")
 SECOND_HEADING = compiled(r"(?:\w+\ )?name\ date(?:\ age|\ sex)*")
-CELL = re.compile(r"(?:^|(?<=[\t|]))[^\t|\n]*")
 
 
 def birth_answer(question: str, text: str) -> Iterator[Span]:
@@ -58,7 +59,7 @@ def spaced_birth_columns(text: str) -> Iterator[Span]:
     spare = 0  # lines that may still pass without a date, as a wrapped cell's does
     may_open = False  # a row; otherwise a line that a date opens is a chronology's
     is_loose = False
-    for line in re.finditer(r"(?m)^.*", text):
+    for line in LINE.finditer(text):
         dates = list(ANY_DATE.finditer(line[0])) if spare else []
         opens = len(dates) == 1 and not dates[0].start()
         is_no_row = opens and (dates[0][0] == line[0] or (spare == 2 and not may_open))
@@ -85,22 +86,41 @@ def _earliest(dates: list[re.Match[str]]) -> list[re.Match[str]]:
     return [date for date, year in zip(dates, years, strict=True) if year <= first]
 
 
-def birth_columns(text: str) -> Iterator[Span]:
-    """In a table, the dates below a heading such as Date of birth.
+def in_tables(text: str) -> Iterator[Span]:
+    """The dates below a heading such as Date of birth, however the cells are parted."""
+    yield from _birth_columns(text)
+    yield from spaced_birth_columns(text)
+    if BORDER.search(text) and NAMES_BIRTH.search(text):
+        spaced = Spaced(text)
+        # A line with no borders has no columns, even below headings that have them.
+        for span in spaced.restored(spaced_birth_columns(spaced.text)):
+            line = LINE.match(text, text.rfind("\n", 0, span.start) + 1)
+            if line and not BORDER.search(line[0]):
+                yield span
+
+
+def _birth_columns(text: str) -> Iterator[Span]:
+    """In a table of births, a date stays only under another heading.
 
     A line with one cell may be a cell's second paragraph, so it does not end the table.
     """
-    columns: list[int] = []
+    others: set[int] | None = None  # the columns with other headings, within such a table
     follows_prose = False
-    for line in re.finditer(r"(?m)^.*", text):
+    for line in LINE.finditer(text):
         cells = list(CELL.finditer(line[0]))
-        for cell in (cells[at] for at in columns if at < len(cells) > 1):
-            if date := ANY_DATE.search(line[0], *cell.span()):
+        for at, cell in enumerate(cells):
+            is_birth = others is not None and at not in others and len(cells) > 1
+            if is_birth and (date := ANY_DATE.search(line[0], *cell.span())):
                 yield Span(line.start() + date.start(), line.start() + date.end(), Kind.BIRTH)
         if not line[0].strip():
-            columns = []
+            others = None
         elif len(cells) > 1 and not ANY_DATE.search(line[0]):
-            headed = [at for at, cell in enumerate(cells) if BIRTH_HEADING.search(cell[0])]
-            is_new_table = follows_prose and not any(map(str.isdigit, line[0]))
-            columns = headed if headed or is_new_table else columns
+            said = {at: cell[0].strip() for at, cell in enumerate(cells) if cell[0].strip()}
+            headed = {at for at in said if BIRTH_HEADING.search(said[at])}
+            if not headed and SPACED_HEADING.fullmatch(" ".join(said.values())):
+                headed = {at for at in said if NAMES_BIRTH.search(said[at])}
+            if headed:
+                others = said.keys() - headed
+            elif follows_prose and not any(map(str.isdigit, line[0])):
+                others = None
         follows_prose = len(cells) == 1

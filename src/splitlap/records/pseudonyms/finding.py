@@ -7,13 +7,14 @@ ordinary one.
 """
 
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from itertools import pairwise, zip_longest
 
-from splitlap.records.pseudonyms import authorities, births, patterns, words
+from splitlap.records.pseudonyms import words
 from splitlap.records.pseudonyms.detector import Tag
 from splitlap.records.pseudonyms.patterns import Kind, Span
+from splitlap.records.pseudonyms.shapes import CITED, FREE, INSTITUTION, TAKEN, claims_on
 from splitlap.records.pseudonyms.words import fold, is_common, is_known_name
 
 SURE, LIKELY, PLAUSIBLE, POSSIBLE, FAINT = 90, 50, 35, 10, 2  # percent
@@ -21,7 +22,6 @@ NO_TAG = Tag(0, 0, 0, 0, 0, False)
 JOINED = re.compile(r"[-'\u2019]|[ \n]| {2}")
 AFTER_SHORT_FORM = re.compile(r"\.?[ \n]?")
 IN_FIRM = re.compile(r"[-'\u2019]|,? |\. | ?& ?")
-SPEAKER = re.compile(r"(?:^[ \t\d]{0,12}|\?\s)([QA])[.\s]", re.M)  # in a transcript, no initial
 # These are names far less often than they are words, so they need the detector's word for it.
 MOSTLY_WORDS = (
     words.MONTHS
@@ -33,7 +33,6 @@ FORMS_AND_WORDS = ("limited", "incorporated", "corporation", "co")
 FORMS_OF_ADDRESS = frozenset({"mr", "mrs", "ms", "mx"})
 NOT_IN_NAMES = words.ROLES | words.LEGAL
 NOT_IN_PEOPLE = words.NEVER | words.TRADES | words.PUBLIC_BODIES | words.PUBLIC_NAMES | words.LEGAL
-FREE, CITED, TAKEN, INNOCENT, INSTITUTION = range(5)
 
 
 @dataclass
@@ -143,39 +142,15 @@ def find(texts: list[str], tags: list[dict[int, Tag]], known: Known) -> list[lis
 
 def _read(text: str, tags: dict[int, Tag], previous: str) -> tuple[list[Span], list[Word]]:
     """What the patterns find, and the words, each knowing whether something has claimed it."""
-    states, spans, plain = bytearray(len(text)), [], text.translate(patterns.DASHES)
-
-    def take(found: Iterable[Span]) -> None:
-        for span in found:
-            if not any(states[span.start : span.end]):
-                spans.append(span)
-                protect([span[:2]], TAKEN)
-
-    def protect(found: Iterable[tuple[int, int]], state: int) -> None:
-        for start, end in found:
-            states[start:end] = bytes(old or state for old in states[start:end])
-
-    take(patterns.matches(patterns.CERTAIN, plain))
-    take(births.birth_answer(previous, plain))
-    take(births.birth_answers(plain))
-    take(births.further_births(plain, spans))
-    take(births.birth_columns(plain))
-    take(births.spaced_birth_columns(plain))
-    protect(authorities.cited_cases(text), CITED)
-    take(patterns.matches(patterns.LABELLED, plain))
-    protect((match.span() for match in patterns.INNOCENT.finditer(plain)), INNOCENT)
-    take(patterns.matches(patterns.LIKELY, plain))
-    protect(authorities.laws_and_terms(text), INNOCENT)
-    if any(mark[1] == "Q" for mark in SPEAKER.finditer(text)):
-        protect((mark.span(1) for mark in SPEAKER.finditer(text)), INNOCENT)
-    protect(authorities.institutions(text), INSTITUTION)
+    claims = claims_on(text, previous)
+    states = claims.states
     string: list[Word] = []
     for match in words.WORD.finditer(text):
         start, before = match.start(), string[-1] if string else None
         gap, tag = text[before.end if before else 0 : start], tags.get(start, NO_TAG)
         state = FREE if states[start] == INSTITUTION and tag.person >= LIKELY else states[start]
         string.append(Word(start, match[0], fold(match[0]), gap, tag, state, before))
-    return spans, string
+    return claims.spans, string
 
 
 def _mark_listed(string: list[Word], known: Known) -> None:

@@ -1,0 +1,62 @@
+"""Lays the patterns over one text in order of rank, and notes what claims each character."""
+
+import re
+from collections.abc import Iterable
+
+from splitlap.records.pseudonyms import authorities, births, patterns
+from splitlap.records.pseudonyms.patterns import Span
+from splitlap.records.pseudonyms.tables import BORDER, CONTENT, Spaced
+
+FREE, CITED, TAKEN, INNOCENT, INSTITUTION = range(5)
+SPEAKER = re.compile(r"(?:^[ \t\d]{0,12}|\?\s)([QA])[.\s]", re.M)  # in a transcript, no initial
+
+
+class Claims:
+    """The first claim on a character stands."""
+
+    def __init__(self, text: str) -> None:
+        self.states = bytearray(len(text))
+        self.spans: list[Span] = []
+
+    def take(self, found: Iterable[Span]) -> None:
+        for span in found:
+            if not any(self.states[span.start : span.end]):
+                self.spans.append(span)
+                self.protect([span[:2]], TAKEN)
+
+    def protect(self, found: Iterable[tuple[int, int]], state: int) -> None:
+        for start, end in found:
+            self.states[start:end] = bytes(old or state for old in self.states[start:end])
+
+
+def claims_on(text: str, previous: str) -> Claims:
+    """Finds the identifiers that need no detector. `previous` is the message before."""
+    plain = text.translate(patterns.DASHES)
+    claims = _numbers(text, previous, births.in_tables(plain))
+    if BORDER.search(text):
+        spaced = Spaced(text)
+        for start, end, kind in spaced.restored(_numbers(spaced.text, previous, ()).spans):
+            left = ("\t" if claims.states[at] == TAKEN else text[at] for at in range(start, end))
+            for part in CONTENT.finditer("".join(left)):
+                span = Span(start + part.start(), start + part.end(), kind)
+                claims.states[span.start : span.end] = bytes(len(part[0]))
+                claims.take([span])
+    claims.protect(authorities.laws_and_terms(text), INNOCENT)
+    if any(mark[1] == "Q" for mark in SPEAKER.finditer(text)):
+        claims.protect((mark.span(1) for mark in SPEAKER.finditer(text)), INNOCENT)
+    claims.protect(authorities.institutions(text), INSTITUTION)
+    return claims
+
+
+def _numbers(text: str, previous: str, in_tables: Iterable[Span]) -> Claims:
+    claims, plain = Claims(text), text.translate(patterns.DASHES)
+    claims.take(patterns.matches(patterns.CERTAIN, plain))
+    claims.take(births.birth_answer(previous, plain))
+    claims.take(births.birth_answers(plain))
+    claims.take(births.further_births(plain, claims.spans))
+    claims.take(in_tables)
+    claims.protect(authorities.cited_cases(text), CITED)
+    claims.take(patterns.matches(patterns.LABELLED, plain))
+    claims.protect((match.span() for match in patterns.INNOCENT.finditer(plain)), INNOCENT)
+    claims.take(patterns.matches(patterns.LIKELY, plain))
+    return claims
