@@ -164,6 +164,7 @@ class Segment:
             return
         # These take seconds to import.
         from splitlap.records.pseudonyms.detector import Detector, load_tagger
+        from splitlap.records.pseudonyms.labels import DOUBTED
         from splitlap.records.pseudonyms.pseudonymiser import Pseudonymiser, known_names
 
         tagger = load_tagger(privacy.detector)
@@ -173,6 +174,9 @@ class Segment:
             names = Pseudonymiser(detector, known_names(listed_names(privacy)), key)
             with _progress_bar(sum(map(len, self._texts()))) as bar:
                 names.study(self._texts, cores, lambda done: (bar.update(done), on_progress()))
+            doubted = names.keep_labels(self._chats, self._texts())
+            for entry in (each for each in self._entries if each.digest in doubted):
+                self._report.skip(entry.file, DOUBTED, entry.place)
             for entry, document in self._read(self._entries):
                 texts, own = _in_context(document)
                 shown = own if entry.is_chat else [entry.new]
@@ -244,6 +248,10 @@ class Segment:
     def _texts(self) -> Iterator[str]:
         for _, document in self._read(self._searched):
             yield from _in_context(document)[0]
+
+    def _chats(self) -> Iterator[tuple[bytes, Chat]]:
+        chats = self._read([entry for entry in self._searched if entry.is_chat])
+        return ((entry.digest, each) for entry, each in chats if isinstance(each, Chat))
 
     def _read(self, entries: list[Entry]) -> Iterator[tuple[Entry, Document]]:
         self._scratch.flush()

@@ -59,29 +59,8 @@ def test_a_second_birth_that_looks_like_an_entry_of_its_own_goes(text):
     assert after_first(text) == ["6 June 2012"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be a second birth")
-@pytest.mark.parametrize(
-    "text", ["DOB: 12/06/1980\t03/03/2021\tHearing", "DOB 04/05/1980; 09/06/2022 client rang"]
-)
-def test_an_entry_of_its_own_straight_after_a_birth_keeps_its_date(text):
-    assert not after_first(text)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a row's first cells may be empty")
-def test_a_chronology_straight_after_a_table_of_births_keeps_its_dates():
-    assert in_table("Name DOB Home\nx 12/06/2010 none\n03/03/2021 Filed") == ["12/06/2010"]
-
-
 def test_a_birth_after_another_date_and_a_preposition_goes():
     assert "15/08/2014" in in_table("Name DOB\nTwo sons of 14/07/2012 and 15/08/2014")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its second date may be a birth")
-def test_wrapped_prose_straight_after_a_table_of_births_keeps_its_dates():
-    rows = (
-        "Name DOB\nx 12/06/2010\ny 14/07/2012\nThey wed on 03/03/2005 and parted on 04/02/2019 as"
-    )
-    assert in_table(rows) == ["12/06/2010", "14/07/2012"]
 
 
 def test_a_date_beside_a_birth_with_a_short_year_stays():

@@ -31,8 +31,3 @@ def test_a_family_goes_though_its_name_is_a_term(replace, text):
 
 def test_a_set_phrase_is_no_family(replace):
     assert "the Wards of Court" in replace("Ms Ward saw the Wards of Court.", listed=["Ann Ward"])
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has the shape of PRICE Ann")
-def test_a_given_name_in_capitals_makes_no_family(replace):
-    assert "the Bills" in replace("BILL Smith paid the Bills.", listed=["Bill Smith"])

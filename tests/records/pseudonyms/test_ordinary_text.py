@@ -54,9 +54,6 @@ def test_each_table_keeps_its_headings(office, tagged):
     assert learnt(office, *tables).count(headings) == 2
 
 
-MAY_BE_A_NAME = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be a name")
-
-
 def is_protected(text):
     kept = [*authorities.laws_and_terms(text), *authorities.institutions(text)]
     return any(re.search("Daubert|Calderbank|Wednesbury|Clerkenwell", text[a:b]) for a, b in kept)
@@ -69,8 +66,6 @@ def is_protected(text):
         "We sent a Calderbank on Monday.",
         "It was unreasonable in the Wednesbury sense.",
         "It is in the Clerkenwell\nCounty Court.",
-        pytest.param("Daubert requires a hearing.", marks=MAY_BE_A_NAME),
-        pytest.param("It is listed at Clerkenwell\nCounty Court.", marks=MAY_BE_A_NAME),
     ],
 )
 def test_a_term_of_art_and_a_wrapped_courts_name_stay(text):

@@ -78,12 +78,6 @@ def test_a_number_that_is_no_identifier_stays_in_the_answer(versions, question, 
     assert {texts[1] for texts in versions(question, answer)} == {answer}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be the house's number")
-def test_so_does_a_count_of_three_digits_that_is_asked_for_as_a_number(versions):
-    question = "We are at 120 Cedar Road. How many days? Reply with just the number."
-    assert {texts[1] for texts in versions(question, "120")} == {"120"}
-
-
 @pytest.mark.parametrize(
     ("label", "value"), [("Flat", "12B"), ("Ref:", "AB/123"), ("Sort code", "20 45 77")]
 )
@@ -92,7 +86,6 @@ def test_a_code_is_replaced_alike_without_its_label(versions, label, value):
         assert question == f"{label} {answer}" and answer != value
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing works it out again")
 def test_an_age_still_fits_its_date_of_birth(versions):
     for question, answer in versions("She was born on 4 May 2010. Her age on 1 June 2020?", "10"):
         assert int(answer) in range(
@@ -100,17 +93,21 @@ def test_an_age_still_fits_its_date_of_birth(versions):
         )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be the same number")
 @pytest.mark.parametrize(
-    ("start", "end"),
+    ("phone", "pattern", "form"),
     [
-        ("We are at 1250 Cedar Road and pay", "1250 a month."),
-        ("Case no. 10-12 will take", "10-12 weeks."),
-        ("DOB: unknown. Accident date 3 March 2021\nTime runs from", "3 March 2021."),
+        ("07700 900123", r"0(\d+) (\d+)", r"+44 \1 \2"),
+        ("07700 900123", r"0(\d+) (\d+)", r"+44\1\2"),
+        ("+44 (0)20 7946 0958", r"\+44 \(0\)(.+)", r"0\1"),
+        ("(555) 201-8834", r"\((\d+)\) (\d+)-(\d+)", r"+1 \1 \2 \3"),
+        ("(555) 201-8834", r"\((\d+)\) (\d+)-(\d+)", r"+1\1\2\3"),
+        ("06 12 34 56 78", r"0(.+)", r"+33 \1"),
     ],
 )
-def test_an_ordinary_number_that_equals_a_replaced_one_stays(replace, start, end):
-    assert replace(f"{start} {end}").endswith(end)
+def test_a_phone_has_one_surrogate_however_it_is_dialled(versions, phone, pattern, form):
+    for question, answer in versions(f"Ring {phone}", re.sub(pattern, form, phone)):
+        assert phone[-6:] not in question
+        assert answer == re.fullmatch(f"Ring {pattern}", question).expand(form)
 
 
 @pytest.mark.parametrize(

@@ -14,7 +14,7 @@ from itertools import pairwise, zip_longest
 from splitlap.records.pseudonyms import words
 from splitlap.records.pseudonyms.detector import Tag
 from splitlap.records.pseudonyms.patterns import Kind, Span
-from splitlap.records.pseudonyms.shapes import CITED, FREE, INSTITUTION, TAKEN, claims_on
+from splitlap.records.pseudonyms.shapes import CITED, FREE, INNOCENT, INSTITUTION, TAKEN, claims_on
 from splitlap.records.pseudonyms.words import fold, is_common, is_known_name
 
 SURE, LIKELY, PLAUSIBLE, POSSIBLE, FAINT = 90, 50, 35, 10, 2  # percent
@@ -42,7 +42,8 @@ class Known:
     words: dict[str, Kind] = field(default_factory=dict)
     phrases: dict[tuple[str, ...], Kind] = field(default_factory=dict)
     listed: set[str] = field(default_factory=set)  # those words that surely name a listed party
-    surnames: set[str] = field(default_factory=set)  # listed, though words that are seldom names
+    seldom: set[str] = field(default_factory=set)  # listed, though words that are seldom names
+    surnames: set[str] = field(default_factory=set)  # of the listed people
 
 
 @dataclass(slots=True)
@@ -178,19 +179,17 @@ def _mark_listed(string: list[Word], known: Known) -> None:
 
 
 def _mark_listed_surnames(string: list[Word], known: Known) -> None:
-    """Such as Lord or To: after a title, before the given name, or on the detector's word."""
-    for word, after in zip_longest(string, string[1:]):
-        if not word.capital or word.state == TAKEN:
+    """Marks listed words such as Friday or Her. With a capital, a surname always goes.
+
+    Only a date or a citation shields it. A given name needs a title or the detector's word.
+    """
+    for word in string:
+        if word.key not in known.seldom or word.state == TAKEN:
             continue
-        opens = word.before is None or any(mark in word.gap for mark in ":;|\t\n")
-        is_name = opens and after and after.gap == ", " and (after.key, word.key) in known.phrases
-        if word.key in known.surnames and not is_name:
-            leads = word.key in words.TITLES and after and after.gap == " " and after.text.istitle()
-            tagged = word.state == FREE and word.tag.person >= POSSIBLE
-            is_illness = word.before and word.before.text == "MS" and word.text.istitle()
-            titled = word.follows(FORMS_OF_ADDRESS | {"miss", "dr"}) and not is_illness
-            is_name = not leads and (tagged or titled)
-        if is_name:
+        shielded = word.state == CITED or (word.state == INNOCENT and word.key in words.MONTHS)
+        surname, titled = word.key in known.surnames, word.follows(FORMS_OF_ADDRESS)
+        named = titled or (not shielded and (surname or word.tag.person >= POSSIBLE))
+        if named and (word.capital or (surname and titled)):
             word.state, word.kind = FREE, Kind.PERSON
 
 

@@ -78,10 +78,12 @@ CERTAIN = [
         r"(?<![\w@.-])(?P<WEB>[\w-]{2,63}\.(?:com|net|org|co\.uk|org\.uk))\b",
         r"(?<![\w@])@(?P<WEB>[a-z_]\w{2,30})",
         rf"""(?<![a-z])(?:{BORN}|b(?=\.\ ?\d))(?![a-z])
-            (?!\s(?:on\sor\s)?(?:before|after)\s(?:{DATE}))  # a rule's date, and nobody's birth
             (?:[^\d\n]{{0,40}}?|(?:\ (?:is|was))?[ :]*\n\s{{0,20}}|(?<=born)[^\d.:]{{0,40}}?)
             (?P<BIRTH>{DATE})""",
-        rf"""(?<![a-z])(?:{BORN})\W{{1,4}}\t*+(?:(?:on|in|is)\s)?
+        # The first date is a bound, so the birth itself may follow.
+        rf"""\bborn\s(?:on\sor\s)?(?:before|after|between)\s{DATE}
+            [^\d.]{{0,20}}?(?P<BIRTH>{DATE})""",
+        rf"""(?<![a-z])(?:{BORN})\W{{1,4}}\t*+(?:(?:on|in|is|(?:[io]n\sor\s)?(?:before|after))\s)?
             (?P<BIRTH>{PART_OF_DATE})""",
         rf"""(?<![\w$£€.,/-])(?P<NUMBER>\d{{1,5}}[a-z]?(?:-\d{{1,4}})?),?\ 
             (?P<STREET>{STREET_WORD}(?:\ {STREET_WORD}){{0,2}}?)\ (?:{STREET})\b""",

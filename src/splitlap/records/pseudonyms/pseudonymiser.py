@@ -5,6 +5,7 @@ one note of a hundred would still be learnt. The second replaces them, afresh in
 """
 
 import hmac
+import re
 from bisect import bisect_left, bisect_right
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -13,15 +14,19 @@ from dataclasses import replace
 from splitlap.records.pseudonyms import words
 from splitlap.records.pseudonyms.detector import Detector
 from splitlap.records.pseudonyms.finding import LIKELY, MOSTLY_WORDS, Known, find, is_distinctive
+from splitlap.records.pseudonyms.labels import Chats, find_labels, is_label
 from splitlap.records.pseudonyms.patterns import Kind, Span
 from splitlap.records.pseudonyms.repeated import agreeing
 from splitlap.records.pseudonyms.surrogates import Surrogates
+
+SUFFIXES = words.word_set("esq jr sr qc kc et al")
 
 
 class Pseudonymiser:
     def __init__(self, detector: Detector, listed: Known, key: bytes) -> None:
         self._detector, self._key = detector, key
         self._known = listed
+        self._labels: dict[bytes, set[str]] = {}  # the words that stay, by their chat's digest
         self.replaced: Counter[tuple[str, str]] = Counter()
 
     def study(
@@ -39,6 +44,15 @@ class Pseudonymiser:
         recurring = {key: Kind.PERSON for key, vote in votes.items() if vote >= 0}
         self._known = replace(self._known, words=recurring | self._known.words)
 
+    def keep_labels(self, chats: Chats, texts: Iterable[str]) -> set[bytes]:
+        """Spares closed sets of answers. Returns the chats whose labels may be names, and so go."""
+        # A message that follows a tool's was studied only with that tool's name before it.
+        said = (x.content for _, chat in chats() for x in chat.messages if x.role != "tool")
+        self._detector.study(said, 1, lambda _: None)
+        known = self._known.words.keys() | self._known.seldom
+        self._labels, doubted = find_labels(chats, texts, self.spans, self._detector, known)
+        return doubted
+
     def spans(self, texts: list[str]) -> list[list[Span]]:
         tags = [self._detector.tags(text) for text in texts]
         return agreeing(texts, find(texts, tags, self._known))
@@ -50,7 +64,11 @@ class Pseudonymiser:
 
         Of each, only the stretches that are `shown` are returned. The rest is context.
         """
-        spans = self.spans(texts)
+        labels = self._labels.get(document, set())
+        spans = [
+            [span for span in found if not is_label(text, span, labels)]
+            for text, found in zip(texts, self.spans(texts), strict=True)
+        ]
         surrogates = Surrogates(hmac.digest(self._key, document, "sha256"), texts, spans)
 
         def pieces(text: str, own: Sequence[tuple[int, int]], found: list[Span]) -> Iterator[str]:
@@ -70,7 +88,7 @@ def known_names(lines: Iterable[str]) -> Known:
     """From the office's own list. Each name counts whole, and so does each word of it."""
     known = Known()
     for line in lines:
-        keys = tuple(map(words.fold, words.WORD.findall(line)))
+        keys = words.keys_of(line)
         firm = len(keys) > 1 and keys[-1] in words.TRADES
         kind = Kind.ORGANISATION if firm else Kind.PERSON
         own = [key for key in keys if len(key) > 1 and is_distinctive(key, kind)]
@@ -82,7 +100,10 @@ def known_names(lines: Iterable[str]) -> Known:
         )
         if person:
             is_titled = bool(keys) and keys[0] in words.TITLES and "," not in line
-            known.surnames |= (words.NEVER | MOSTLY_WORDS).intersection(keys[is_titled:])
+            own = [key for key in keys[is_titled and len(keys) > 1 :] if key[1:]]
+            known.seldom |= (words.NEVER | MOSTLY_WORDS).intersection(own)
+            first = words.keys_of(re.split("[,(]", line)[0])
+            known.surnames.update([key for key in first if key not in SUFFIXES][-1:])
         if keys:
             known.phrases[keys] = kind
     return known

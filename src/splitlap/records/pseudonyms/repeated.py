@@ -8,6 +8,7 @@ from collections.abc import Iterator
 from itertools import chain
 
 from splitlap.records.pseudonyms import authorities, patterns
+from splitlap.records.pseudonyms.dates import DATE_PART, date_part, parts_of
 from splitlap.records.pseudonyms.patterns import (
     BORN,
     DATE,
@@ -18,7 +19,6 @@ from splitlap.records.pseudonyms.patterns import (
     Span,
     compiled,
 )
-from splitlap.records.pseudonyms.surrogates import DATE_PART, date_part
 
 QUESTION_CHARACTERS = 1000
 DIGITS, LONG_NUMBER = re.compile(r"\d+(?:,\d{3})*"), re.compile(r"\d{5,}")
@@ -81,7 +81,7 @@ class Values:
         self._numbers = numbers
         self._births: dict[tuple[str, ...], set[str | None]] = {}  # with their months
         for birth in births:
-            self._births.setdefault(_parts(birth), set()).add(_month(birth))
+            self._births.setdefault(parts_of(birth), set()).add(_month(birth))
         self._endings = {re.sub(r"\D", "", each)[-4:] for each in numbers}
         self._parts = {x[:at] + x[at + 1 :] for x in self._births for at in range(len(x))}
         self._parts |= {(part,) for each in self._births for part in each} | set(self._births)
@@ -94,7 +94,7 @@ class Values:
             before, kinds = text[max(0, start - 30) : start], set[Kind]()
             if value in self._numbers:
                 kinds.add(Kind.NUMBER)
-            if match["part"] and _parts(value) in self._parts:
+            if match["part"] and parts_of(value) in self._parts:
                 kinds.add(Kind.BIRTH)
             keys = ((kind, len(value) <= SHORT) for kind in kinds)
             meant = {key[0] for key in keys if key in asked or NAMES[key].search(before)}
@@ -110,18 +110,13 @@ class Values:
                 yield Span(start, end, Kind.NUMBER)
 
     def _is_birth(self, date: str) -> bool:
-        months, month = self._births.get(_parts(date), set()), _month(date)
+        months, month = self._births.get(parts_of(date), set()), _month(date)
         return bool(months) and (month is None or not months.isdisjoint([month, None]))
 
 
 def _month(date: str) -> str | None:
     """Only a word tells it from the day."""
     return next((date_part(match) for match in DATE_PART.finditer(date) if match["month"]), None)
-
-
-def _parts(date: str) -> tuple[str, ...]:
-    """In no order, since either the day or the month may come first."""
-    return tuple(sorted(date_part(match) for match in DATE_PART.finditer(date)))
 
 
 def _without_sums(texts: list[str], spans: list[list[Span]]) -> list[list[Span]]:

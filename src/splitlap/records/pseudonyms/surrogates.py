@@ -3,7 +3,7 @@
 A draw depends on a secret seed and on how many draws came before it, never on the name. So it keeps
 no initial, length, sex or origin, and guessing names confirms nothing. For the same reason a draw
 does not avoid the real name: a surname that an office never used would be its client's. Numbers
-keep their shape.
+keep their shape, and a birth fits what `ages` allows it.
 """
 
 import calendar
@@ -12,11 +12,14 @@ import re
 import string
 from collections.abc import Sequence
 from functools import cache
+from itertools import product
 from typing import TypeVar
 
-from splitlap.records.pseudonyms import patterns, words
+from splitlap.records.pseudonyms import words
+from splitlap.records.pseudonyms.ages import Life, lives_in
+from splitlap.records.pseudonyms.dates import DATE_PART, YEAR_MARK, Date, ages, date_part, parts_of
 from splitlap.records.pseudonyms.patterns import Kind, Span
-from splitlap.records.pseudonyms.words import fold
+from splitlap.records.pseudonyms.words import fold, word_before
 
 T = TypeVar("T")
 
@@ -26,13 +29,10 @@ LOCALES = (*ENGLISH, "es_MX", "it_IT", "de_DE", "fr_FR", "nl_NL")
 TOWN_ENDINGS = ("ton", "ville", "field", "ford", "bury", "wood", "dale", "port")
 DOMAINS = ("com", "net", "org")
 PART = re.compile(rf"{words.WORD.pattern}(?:[-'\u2019]{words.WORD.pattern})*")
-TITLE = re.compile(r"(\w+)\.?\s$")
 PRONOUN = re.compile(r"\b(?:(he|him|his)|she|her)\b", re.IGNORECASE)
 PRONOUN_CHARACTERS = 200
-DATE_PART = patterns.compiled(
-    rf"(?P<month>{patterns.MONTH}|(?:{patterns.MONTHS})(?=\d))|(?P<number>\d+)(?:st|nd|rd|th)?"
-)
-MONTH_STARTS, YEAR_MARK = "jan feb mar apr may jun jul aug sep oct nov dec", "'"
+DIALLING = re.compile(r"(?:\+|(?<=\+)|00(?=\d{1,3} ))(?:\d{1,3}\b|[17]|\d\d)(?: ?\(0\))?|\(?0")
+PHONE_DIGITS = 9  # at its end, which are the same from wherever it is dialled
 CASE_TYPES = ("cv", "cr", "civ")
 MALE, FEMALE, SURNAME = "first_names_male", "first_names_female", "last_names"
 
@@ -43,6 +43,10 @@ class Surrogates:
         self._names: dict[str, str] = {}
         self._others: dict[tuple[Kind, str], str] = {}
         self._used: set[str] = set()
+        self._years: dict[tuple[str, ...], str] = {}  # by a birth's parts
+        lives = lives_in(texts, spans)
+        for birth in sorted(lives, key=lambda each: (not lives[each].stated, -len(each))):
+            self._draw_birth(birth, lives[birth])
         # Full names first, since only they show which word is the given name.
         for text, found in zip(texts, spans, strict=True):
             for span in found:
@@ -57,7 +61,7 @@ class Surrogates:
             case Kind.PERSON:
                 return self._person(text, span)
             case Kind.NUMBER:
-                return self._number(original)
+                return self._number(text, span)
             case Kind.BIRTH:
                 return self._birth(original)
             case Kind.EMAIL | Kind.WEB:
@@ -67,7 +71,7 @@ class Surrogates:
 
     def _person(self, text: str, span: Span) -> str:
         parts = _parts(text[span.start : span.end])
-        alone = len(parts) == 1 and _title(text, span) not in words.TITLES
+        alone = len(parts) == 1 and word_before(text, span.start) not in words.TITLES
         if (
             alone
             and len(parts[0]) == 2
@@ -75,10 +79,12 @@ class Surrogates:
             and fold(parts[0]) not in self._names
         ):
             return "".join(map(self._initial, parts[0]))
-        if alone and _title(text, span) == "the" and fold(parts[0]) not in self._names:
+        if alone and word_before(text, span.start) == "the" and fold(parts[0]) not in self._names:
             for name in filter(None, map(self._names.get, words.singulars(fold(parts[0])))):
                 return _cased(name + ("es" if name.endswith("s") else "s"), parts[0])
-        familiar = alone and (_title(text, span) in words.ROLES or self._choose((True, False)))
+        familiar = alone and (
+            word_before(text, span.start) in words.ROLES or self._choose((True, False))
+        )
         pool = self._given_names(text, span) if familiar else SURNAME
         last = self._name(parts[-1], pool)
         # A middle name goes, unless it is known by itself: then two people may stand side by side.
@@ -116,25 +122,55 @@ class Surrogates:
 
     def _given_names(self, text: str, span: Span) -> str:
         """Sex comes from the words around the name, which stay in any case."""
-        title = _title(text, span)
+        title = word_before(text, span.start)
         if title in words.MEN | words.WOMEN:
             return MALE if title in words.MEN else FEMALE
         if pronoun := PRONOUN.search(text, span.end, span.end + PRONOUN_CHARACTERS):
             return MALE if pronoun[1] else FEMALE
         return self._choose((MALE, FEMALE))
 
-    def _number(self, original: str) -> str:
+    def _number(self, text: str, span: Span) -> str:
         def letters(match: re.Match[str]) -> str:  # a long run may be a name, so its length goes
             drawn = "".join(self._choose(string.ascii_uppercase) for _ in match[0][:3])
             drawn = self._others.setdefault((Kind.NUMBER, match[0].lower()), drawn)
             return match[0] if match[0].lower() in CASE_TYPES else _cased(drawn, match[0])
 
-        digits = "".join(re.findall(r"\d", original))
+        original = text[span.start : span.end]
+        prefix = DIALLING.match(text, span.start, span.end)
+        is_phone = prefix and sum(map(str.isdigit, text[prefix.end() : span.end])) >= PHONE_DIGITS
+        kept = prefix[0] if prefix and is_phone else ""
+        digits = "".join(re.findall(r"\d", original := original.removeprefix(kept)))
         drawn = "".join(self._choose(string.digits[not at :]) for at in range(len(digits)))
-        drawn = self._others.setdefault((Kind.NUMBER, digits), drawn)
+        # A phone's tenth digit from the end may be its own too.
+        for length in PHONE_DIGITS, PHONE_DIGITS + 1, len(digits):
+            ending = self._others.setdefault((Kind.NUMBER, digits[-length:]), drawn[-length:])
+            drawn = drawn[:-length] + ending
         self._others.setdefault((Kind.NUMBER, digits[-4:]), drawn[-4:])  # "the last four digits"
         new = iter(drawn)
-        return re.sub(r"\d", lambda _: next(new), words.WORD.sub(letters, original))
+        return kept + re.sub(r"\d", lambda _: next(new), words.WORD.sub(letters, original))
+
+    def _draw_birth(self, birth: tuple[str, ...], life: Life) -> None:
+        """Draws among the dates that fit the most stated ages. Twins keep one year if they can."""
+        real_year, *keys = birth
+        known = [self._others.get((Kind.BIRTH, key)) for key in birth]
+        options = [life.years, *([int(each)] if each else range(1, 13) for each in known[1:])]
+        if not life.stated:
+            options = [[int(x or self._choose(y))] for x, y in zip(known, options, strict=True)]
+
+        def merit(drawn: tuple[int, ...]) -> tuple[int, bool]:
+            new = dict(zip(map(int, keys), drawn[1:], strict=True)).get
+            fitting = sum(
+                age in ages(Date(drawn[0], new(born.month, 0), new(born.day, 0)), on)
+                for born, on, age in life.stated
+            )
+            return fitting, str(drawn[0]) == known[0]
+
+        merits = {drawn: merit(drawn) for drawn in product(*options)}
+        best = max(merits.values())
+        year, *rest = map(str, self._choose([drawn for drawn in merits if merits[drawn] == best]))
+        self._years[birth] = year
+        self._others.setdefault((Kind.BIRTH, real_year), year)
+        self._others |= {(Kind.BIRTH, key): each for key, each in zip(keys, rest, strict=True)}
 
     def _birth(self, original: str) -> str:
         """In the same layout. Day and month are at most 12, so either may come first."""
@@ -142,12 +178,13 @@ class Surrogates:
 
         def part(match: re.Match[str]) -> str:
             key = date_part(match)
-            is_year = key.startswith(YEAR_MARK)
-            drawn = str(self._choose(range(1940, 2006) if is_year else range(1, 13)))
-            drawn = self._others.setdefault((Kind.BIRTH, key), drawn)
+            if key.startswith(YEAR_MARK):
+                year = self._years.get(parts_of(original), self._others[Kind.BIRTH, key])
+                return year[-len(match["number"]) :]
+            drawn = self._others.setdefault((Kind.BIRTH, key), str(self._choose(range(1, 13))))
             if match["month"]:
                 return _cased(calendar.month_name[int(drawn)], match[0])
-            return drawn[-len(match["number"]) :] if is_year else drawn.zfill(2 * bool(is_padded))
+            return drawn.zfill(2 * bool(is_padded))
 
         return DATE_PART.sub(part, original)
 
@@ -162,16 +199,6 @@ class Surrogates:
         return options[int.from_bytes(drawn) % len(options)]
 
 
-def date_part(match: re.Match[str]) -> str:
-    """The same however it is written: May and 05 are 5, and 1980 and 80 are '80."""
-    if match["month"]:
-        return str(1 + MONTH_STARTS.find(match["month"][:3].casefold()) // 4)
-    date, number = match.string, match["number"]
-    is_last = match.end() == len(date) and len(DATE_PART.findall(date)) == 3
-    is_year = len(number) == 4 or (is_last and not re.search(r"\d{4}", date))
-    return YEAR_MARK + number[-2:] if is_year else number.lstrip("0")
-
-
 def _parts(name: str) -> list[str]:
     """Smith-Jones is one part, and so is van der Berg."""
     parts: list[str] = []
@@ -179,11 +206,6 @@ def _parts(name: str) -> list[str]:
         leads = parts and len(parts[-1]) > 1 and fold(parts[-1].split()[-1]) in words.PARTICLES
         parts.append(f"{parts.pop()} {part}" if leads else part)
     return parts
-
-
-def _title(text: str, span: Span) -> str:
-    match = TITLE.search(text, max(0, span.start - 12), span.start)
-    return fold(match[1]) if match else ""
 
 
 def _cased(surrogate: str, original: str) -> str:

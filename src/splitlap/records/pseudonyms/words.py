@@ -10,6 +10,7 @@ from importlib.resources import files
 from faker.providers import person
 
 WORD = re.compile(r"(?:[^\W\d_][\u0300-\u036f\xad]*)+")
+LAST_WORD = re.compile(r"(\w+)\.?\s$")
 
 
 def word_set(words: str) -> frozenset[str]:
@@ -159,6 +160,15 @@ def fold(word: str) -> str:
     letters = unicodedata.normalize("NFKD", word.casefold())
     plain = "".join(c for c in letters if c.isalnum())
     return plain.translate(str.maketrans("\u0131łøđ", "ilod"))
+
+
+def keys_of(text: str) -> tuple[str, ...]:
+    return tuple(map(fold, WORD.findall(text)))
+
+
+def word_before(text: str, at: int) -> str:
+    match = LAST_WORD.search(text, max(0, at - 12), at)
+    return fold(match[1]) if match else ""
 
 
 def is_common(key: str) -> bool:

@@ -1,0 +1,192 @@
+"""Finds the closed sets of answers, such as Red, Amber and Green, that are labels and not names.
+
+The detector reads an answer alone, and takes many a bare word for a surname. Replacing it would
+teach a random name for each label. Yet a client's name can recur as an answer too, so a set stays
+only if nothing speaks for a name: not its words, its question, the detector once it sees both, the
+office's list, or any other text of the office. The order of the documents plays no part.
+"""
+
+import re
+from collections import Counter, defaultdict
+from collections.abc import Callable, Container, Iterable, Iterator
+from dataclasses import dataclass, field
+
+from splitlap.records.documents import Chat
+from splitlap.records.pseudonyms import words
+from splitlap.records.pseudonyms.detector import Detector
+from splitlap.records.pseudonyms.finding import NO_TAG, PLAUSIBLE
+from splitlap.records.pseudonyms.patterns import Kind, Span
+from splitlap.records.pseudonyms.words import keys_of
+
+Chats = Callable[[], Iterable[tuple[bytes, Chat]]]  # each with its digest
+Finder = Callable[[list[str]], list[list[Span]]]
+
+DOUBTED = (
+    "has answers that recur like labels but may be names, and so are replaced; if they are labels, "
+    "choose words that name nobody; check it"
+)
+FEWEST_USES = 4  # of the average label
+FEWEST_ASKED = 2 * FEWEST_USES
+MOST_READ = 8  # labels that the detector sees together
+ON_AVERAGE = 70  # percent, over their orders, at which one is a name
+CONTEXT = 300  # characters
+SENTENCE = re.compile(r"[^\s.?!][^.?!\n]*[.?!]?")
+# Up to three words that open an answer or fill one of its fields.
+VALUE = re.compile(
+    r"""(?:\A|(?<!\w)(?P<field>\w+)["*]*:)(?=[^\w\n]{0,8}
+    (?P<label>[^\W\d]\w*(?:[ -]\w+){0,2}+)(?!":)\ ?(?:[^\w ]|\Z))""",
+    re.VERBOSE,
+)
+NAMES = Kind.PERSON, Kind.ORGANISATION, Kind.TOWN
+ASKS_FOR_PERSON = words.word_set("who whom whose name surname called")
+NOBODY = words.word_set("none nobody neither both other unknown")  # these fit among people too
+
+
+@dataclass
+class Answers:
+    """Those that one question gets, or one field of its answers."""
+
+    counts: Counter[str] = field(default_factory=Counter)
+    # The words that would be replaced, each with the wordings of its question.
+    taken: dict[str, Counter[str]] = field(default_factory=lambda: defaultdict(Counter))
+    texts: set[int] = field(default_factory=set)  # the hash of each whole answer
+    chats: set[bytes] = field(default_factory=set)
+    spoilt: set[bytes] = field(default_factory=set)  # chats whose answer would be a random name
+
+    @property
+    def keys(self) -> set[str]:
+        return {key for label in self.counts for key in keys_of(label)}
+
+    def are_offered(self, text: str, span: Span) -> bool:
+        """Whether the span stands in a list of these answers."""
+        near = set(keys_of(text[max(0, span.start - CONTEXT) : span.end + CONTEXT]))
+        labels = set(map(keys_of, self.counts))
+        return sum(map(near.issuperset, labels)) >= min(3, len(labels))
+
+
+def find_labels(
+    chats: Chats, texts: Iterable[str], find: Finder, detector: Detector, listed: Container[str]
+) -> tuple[dict[bytes, set[str]], set[bytes]]:
+    """Returns the words that stay in each chat, and the chats whose labels may be names."""
+    at_risk = _at_risk(chats, find)
+    sets = [x for x in at_risk if _are_words(x, listed) and not _read_as_names(x, detector)]
+    for text in texts if sets else ():
+        keys = set(keys_of(text))
+        if any(not keys.isdisjoint(each.taken) for each in sets):
+            spans = find([text])[0]
+            sets = [x for x in sets if not any(_names_someone(x, text, span) for span in spans)]
+    kept = defaultdict[bytes, set[str]](set)
+    for each in sets:
+        each.spoilt.clear()
+        for digest in each.chats:
+            kept[digest].update(each.taken)
+    return kept, {digest for each in at_risk for digest in each.spoilt}
+
+
+def is_label(text: str, span: Span, labels: set[str]) -> bool:
+    return span.kind in NAMES and labels.issuperset(keys_of(text[span.start : span.end]))
+
+
+def _at_risk(chats: Chats, find: Finder) -> list[Answers]:
+    """The closed sets of which a word would be replaced.
+
+    A question is known by its prompt's commonest sentence, since the rest is the case in hand.
+    """
+    asked = Counter(
+        key for _, texts in _exchanges(chats) for key in set(map(_wording, _sentences(*texts[:2])))
+    )
+
+    def labelled() -> Iterator[tuple[Answers, re.Match[str], bytes, list[str], str]]:
+        for digest, texts in _exchanges(chats):
+            standing, own = (
+                [x for x in _sentences(text) if asked[_wording(x)] >= FEWEST_ASKED]
+                for text in texts[:2]
+            )
+            chief = max(own or standing or [""], key=lambda x: ("?" in x, asked[_wording(x)]))
+            for value in VALUE.finditer(texts[2]):
+                question = " ".join([*(own or standing), value[0]]).strip()[-CONTEXT:]
+                yield sets[_wording(chief), value["field"]], value, digest, texts, question
+
+    sets = defaultdict[tuple[int, str], Answers](Answers)
+    for answers, value, *_ in labelled():
+        answers.counts[value["label"]] += 1
+    closed = {
+        id(x): x.keys for x in sets.values() if 1 < len(x.counts) <= x.counts.total() / FEWEST_USES
+    }
+    for answers, value, digest, texts, question in labelled() if closed else ():
+        if keys := closed.get(id(answers)):
+            answers.chats.add(digest)
+            answers.texts.add(hash(texts[2]))
+            own, texts = set(keys_of(value["label"])), list(filter(None, texts))
+            for text, spans in zip(texts, find(texts), strict=True):
+                for span in spans:
+                    for key in keys.intersection(keys_of(text[span.start : span.end])):
+                        answers.taken[key][question] += 1
+                        if text is not texts[-1] and not answers.are_offered(text, span):
+                            own.discard(key)  # the answer copies it, and so still fits
+                        elif text is texts[-1] and key in own:
+                            answers.spoilt.add(digest)
+    return [each for each in sets.values() if each.taken]
+
+
+def _exchanges(chats: Chats) -> Iterator[tuple[bytes, list[str]]]:
+    """The system prompt, the question and the text of each answer that may hold a label."""
+    for digest, chat in chats():
+        last = {"system": "", "user": ""}
+        for message in chat.messages:
+            last[message.role] = message.content
+            if message.role == "assistant" and VALUE.search(message.content):
+                yield digest, [last["system"], last["user"], message.content]
+
+
+def _sentences(*prompts: str) -> Iterator[str]:
+    """Those at either end, where an instruction stands."""
+    for found in map(SENTENCE.findall, prompts):
+        yield from found[:2] + found[2:][-3:]
+
+
+def _wording(sentence: str) -> int:
+    """The same for sentences that differ only in their names and numbers."""
+    found = words.WORD.findall(sentence)
+    return hash((*found[:1], *filter(str.islower, found[1:])))
+
+
+def _are_words(answers: Answers, listed: Container[str]) -> bool:
+    """Whether all are ordinary words, one could be nobody's name, and no person is asked for."""
+    questions = " ".join(question for each in answers.taken.values() for question in each)
+    return (
+        all(words.is_common(key) and key not in listed for key in answers.taken)
+        and not all(map(words.is_known_name, answers.keys - NOBODY - words.NEVER))
+        and ASKS_FOR_PERSON.isdisjoint(keys_of(questions))
+    )
+
+
+def _read_as_names(answers: Answers, detector: Detector) -> bool:
+    """Asks the detector again, with the question before the answers. Their order sways it."""
+    labels = sorted(answers.counts, key=lambda label: (-answers.counts[label], label))
+    for key, questions in answers.taken.items():
+        question = min(questions, key=lambda each: (-questions[each], each))
+        shown = sorted(sorted(labels, key=lambda label: key not in keys_of(label))[:MOST_READ])
+        turns = (shown[at:] + shown[:at] for at in range(len(shown)))
+        texts = [f"{question} {', '.join(turn[:-1])} or {turn[-1]}." for turn in turns]
+        detector.study(texts, 1, lambda _: None)
+        tags = [
+            detector.tags(text).get(word.start(), NO_TAG)
+            for text in texts
+            for word in words.WORD.finditer(text, len(question))
+            if words.fold(word[0]) == key
+        ]
+        chances = [max(tag.person, tag.used_as_name) for tag in tags]
+        if min(chances) >= PLAUSIBLE or sum(chances) >= ON_AVERAGE * len(chances):
+            return True
+    return False
+
+
+def _names_someone(answers: Answers, text: str, span: Span) -> bool:
+    """Whether this is a label's word used as a name: anywhere but as an answer or a choice."""
+    keys = set(keys_of(text[span.start : span.end]))
+    if span.kind not in NAMES or keys.isdisjoint(answers.taken):
+        return False
+    is_bare = keys <= answers.keys and words.word_before(text, span.start) not in words.TITLES
+    is_answer = not answers.texts.isdisjoint(map(hash, [text, text.partition(": ")[2]]))
+    return not (is_bare and (is_answer or answers.are_offered(text, span)))

@@ -1,0 +1,107 @@
+"""A closed set of answers stays, unless anything shows a name in it. The detector is real."""
+
+import random
+from tempfile import TemporaryFile
+
+import pytest
+from msgspec import convert
+
+from splitlap.records.contents import Contents
+from splitlap.records.documents import Chat, Message
+from splitlap.records.pseudonyms.options import Privacy
+from splitlap.records.report import Report
+from splitlap.records.segment import Segment
+
+RISK = "The rent is {} days late. Rate the risk: Red, Amber or Green.", ["Red", "Amber", "Green"]
+LABELS = [
+    RISK,
+    ("The roof was late for {} days. Which desk handles code C?", ["green", "blue", "red"]),
+    ("The motion is {} days late. What is the ruling?", ["Grant", "Deny", "Adjourn"]),
+    ("Decide the application. It has {} pages.", ["Grant. It is in time.", "Refuse. It is late."]),
+    ("It is {} days late. Give the risk as JSON.", ['{"risk": "Amber"}', '{"risk": "Red"}']),
+]
+NAMES = [
+    ("Who signed lease {}?", ["Green", "Patel", "Okafor"]),
+    ("Who signed lease {}?", ["Green", "Brown", "White"]),
+    ("Lease {} is due. Which solicitor has it?", ["Green", "Brown", "Pending"]),
+    ("Lease {} is due. Who has it: Green, Brown or nobody?", ["Green", "Brown", "nobody"]),
+    ("Lease {} is due. Which file is that?", ["green", "brown", "none"]),
+    ("Lease {} is due. Which file is that?", ["Green"]),
+]
+
+
+def chats(question, answers, count=12):
+    return [
+        {"prompt": question.format(n + 2), "completion": answers[n % len(answers)]}
+        for n in range(count)
+    ]
+
+
+def taught(office, documents, **options):
+    return [text.strip() for text in office.texts(office.prepare(documents, **options))]
+
+
+@pytest.mark.parametrize(("question", "labels"), LABELS)
+def test_a_closed_set_of_labels_stays(office, question, labels):
+    assert set(taught(office, chats(question, labels))) == set(labels)
+
+
+def test_the_question_still_offers_them(office):
+    snapshot = office.prepare(chats(*RISK))
+    text = "".join(each.text for each in snapshot.sequences(office.model))
+    assert text.count("Red, Amber or Green") == 12 and not snapshot.report.skipped
+
+
+@pytest.mark.parametrize(("question", "names"), NAMES)
+def test_a_name_that_answers_many_chats_goes(office, question, names):
+    assert names[0] not in taught(office, chats(question, names))
+
+
+@pytest.mark.parametrize("note", ["Mr Green rang.", "We met Ann Green.", "Green rang about it."])
+def test_a_label_that_is_a_name_elsewhere_goes_and_its_file_is_named(office, note):
+    snapshot = office.prepare([*chats(*RISK), note])
+    assert "Green" not in " ".join(office.texts(snapshot)).replace(".", "").split()
+    assert "may be names" in str(snapshot.report) and "notes.jsonl: line" in str(snapshot.report)
+
+
+def test_a_label_stays_after_a_tools_reply(office):
+    call = {"id": "a", "function": {"name": "look_up", "arguments": {}}}
+    between = [
+        {"role": "assistant", "content": "Looking it up now.", "tool_calls": [call], "weight": 0},
+        {"role": "tool", "content": "It is late.", "tool_call_id": "a", "name": "look_up"},
+    ]
+    turns = (
+        [
+            Message("user", x["prompt"]),
+            *convert(between, list[Message]),
+            Message("assistant", x["completion"]),
+        ]
+        for x in chats(*RISK)
+    )
+    with TemporaryFile() as scratch:
+        found = [("a.jsonl", None, Chat(tuple(each))) for each in turns]
+        segment = Segment(scratch, found, Report(), Contents(), Privacy())
+        made = [chat for _, chat in segment.documents(office.folder / "tags", 1)]
+    assert {chat.messages[-1].content for chat in made} == set(RISK[1])
+
+
+def test_a_listed_name_is_never_a_label(office, tmp_path):
+    (names := tmp_path / "names.txt").write_text("Ann Green")
+    assert "Green" not in taught(office, chats(*RISK), privacy=Privacy(names=names))
+
+
+def test_a_label_stays_only_in_answers_to_its_own_question(office):
+    assert taught(office, [*chats(*RISK), *chats(*NAMES[2])]).count("Green") == 4
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_any_order_of_mixed_tasks_gives_one_snapshot_with_labels_and_no_names(office, seed):
+    draw = random.Random(seed)
+    labelled = [chat for task in draw.sample(LABELS, 2) for chat in chats(*task)]
+    documents = labelled + chats("Deed {} is lost. Who had it?", ["Stone", "Hill", "Archive"])
+    first, second = (office.prepare(draw.sample(documents, 36), node=node) for node in "ab")
+    assert first.manifest.digest == second.manifest.digest
+    answers = [text.strip() for text in office.texts(first)]
+    for chat in labelled:
+        answers.remove(chat["completion"])
+    assert {"Stone", "Hill"}.isdisjoint(answers)
