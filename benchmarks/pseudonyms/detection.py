@@ -6,8 +6,8 @@
 It exits 1 if any count of errors is above that in errors.json, or if a corpus has changed. A corpus
 that is not given is left out. `--record` writes that file.
 
-The rules were tuned on every other case and post, and on notes_tuning.txt. The figures are from the
-rest, and from notes_fresh.txt. A name is hidden only if all of it is, its title aside.
+The rules were tuned on every other case and post, and on *_tuning.txt. The figures are from the
+rest, and from *_fresh.txt. A name is hidden only if all of it is, its title aside.
 """
 
 import argparse
@@ -196,7 +196,7 @@ def main() -> None:
         "notes": HERE / ("notes_tuning.txt" if arguments.tuning else "notes_fresh.txt"),
         "hard dates": HERE / "hard_dates.txt",
         "hard names": HERE / "hard_names.txt",
-        "labels": HERE / "labels.txt",
+        "labels": HERE / ("labels_tuning.txt" if arguments.tuning else "labels_fresh.txt"),
     }
     if arguments.record and (arguments.tuning or not all(given.values())):
         parser.error("--record needs all three corpora, and no --tuning")

@@ -28,7 +28,8 @@ DOUBTED = (
 FEWEST_USES = 4  # of the average label
 FEWEST_ASKED = 2 * FEWEST_USES
 MOST_READ = 8  # labels that the detector sees together
-ON_AVERAGE = 70  # percent, over their orders, at which one is a name
+# The mean chance, in percent, at which a label is a name: if most could be names, and if not.
+AMONG_NAMES, AMONG_WORDS = 40, 70
 CONTEXT = 300  # characters
 SENTENCE = re.compile(r"[^\s.?!][^.?!\n]*[.?!]?")
 # Up to three words that open an answer or fill one of its fields.
@@ -39,7 +40,7 @@ VALUE = re.compile(
 )
 NAMES = Kind.PERSON, Kind.ORGANISATION, Kind.TOWN
 ASKS_FOR_PERSON = words.word_set("who whom whose name surname called")
-NOBODY = words.word_set("none nobody neither both other unknown")  # these fit among people too
+NOBODY = words.word_set("none nobody neither both all other unknown")  # these fit among people
 
 
 @dataclass
@@ -164,6 +165,8 @@ def _are_words(answers: Answers, listed: Container[str]) -> bool:
 def _read_as_names(answers: Answers, detector: Detector) -> bool:
     """Asks the detector again, with the question before the answers. Their order sways it."""
     labels = sorted(answers.counts, key=lambda label: (-answers.counts[label], label))
+    names = sum(all(map(words.is_known_name, keys_of(label))) for label in labels)
+    limit = AMONG_NAMES if 2 * names > len(labels) else AMONG_WORDS
     for key, questions in answers.taken.items():
         question = min(questions, key=lambda each: (-questions[each], each))
         shown = sorted(sorted(labels, key=lambda label: key not in keys_of(label))[:MOST_READ])
@@ -177,7 +180,7 @@ def _read_as_names(answers: Answers, detector: Detector) -> bool:
             if words.fold(word[0]) == key
         ]
         chances = [max(tag.person, tag.used_as_name) for tag in tags]
-        if min(chances) >= PLAUSIBLE or sum(chances) >= ON_AVERAGE * len(chances):
+        if min(chances) >= PLAUSIBLE or sum(chances) >= limit * len(chances):
             return True
     return False
 
