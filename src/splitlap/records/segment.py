@@ -164,7 +164,6 @@ class Segment:
             return
         # These take seconds to import.
         from splitlap.records.pseudonyms.detector import Detector, load_tagger
-        from splitlap.records.pseudonyms.labels import DOUBTED
         from splitlap.records.pseudonyms.pseudonymiser import Pseudonymiser, known_names
 
         tagger = load_tagger(privacy.detector)
@@ -174,9 +173,9 @@ class Segment:
             names = Pseudonymiser(detector, known_names(listed_names(privacy)), key)
             with _progress_bar(sum(map(len, self._texts()))) as bar:
                 names.study(self._texts, cores, lambda done: (bar.update(done), on_progress()))
-            doubted = names.keep_labels(self._chats, self._texts())
-            for entry in (each for each in self._entries if each.digest in doubted):
-                self._report.skip(entry.file, DOUBTED, entry.place)
+            told = names.keep_labels(self._chats, self._texts())
+            for entry in (each for each in self._entries if each.digest in told):
+                self._report.skip(entry.file, told[entry.digest], entry.place)
             for entry, document in self._read(self._entries):
                 texts, own = _in_context(document)
                 shown = own if entry.is_chat else [entry.new]

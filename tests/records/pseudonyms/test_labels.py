@@ -1,6 +1,7 @@
 """A closed set of answers stays, unless anything shows a name in it. The detector is real."""
 
 import random
+from collections import Counter
 from tempfile import TemporaryFile
 
 import pytest
@@ -11,14 +12,15 @@ from splitlap.records.documents import Chat, Message
 from splitlap.records.pseudonyms.options import Privacy
 from splitlap.records.report import Report
 from splitlap.records.segment import Segment
+from splitlap.records.snapshot import open_snapshot
 
 RISK = "The rent is {} days late. Rate the risk: Red, Amber or Green.", ["Red", "Amber", "Green"]
 LABELS = [
     RISK,
     ("The roof was late for {} days. Which desk handles code C?", ["green", "blue", "red"]),
     ("The motion is {} days late. What is the ruling?", ["Grant", "Deny", "Adjourn"]),
-    ("Decide the application. It has {} pages.", ["Grant. It is in time.", "Refuse. It is late."]),
-    ("It is {} days late. Give the risk as JSON.", ['{"risk": "Amber"}', '{"risk": "Red"}']),
+    ("The scan has {} pages. What is it?", ["Bill. It asks for money.", "Receipt. It is paid."]),
+    ("The wall is {} feet high. Describe it.", ['{"material": "Stone"}', '{"material": "Glass"}']),
 ]
 NAMES = [
     ("Who signed lease {}?", ["Green", "Patel", "Okafor"]),
@@ -27,6 +29,7 @@ NAMES = [
     ("Lease {} is due. Who has it: Green, Brown or nobody?", ["Green", "Brown", "nobody"]),
     ("Lease {} is due. Which file is that?", ["green", "brown", "none"]),
     ("Lease {} is due. Which file is that?", ["Green"]),
+    ("Parcel {} came today. Give its addressee.", ["Green", "Illegible"]),
 ]
 
 
@@ -49,7 +52,8 @@ def test_a_closed_set_of_labels_stays(office, question, labels):
 def test_the_question_still_offers_them(office):
     snapshot = office.prepare(chats(*RISK))
     text = "".join(each.text for each in snapshot.sequences(office.model))
-    assert text.count("Red, Amber or Green") == 12 and not snapshot.report.skipped
+    assert text.count("Red, Amber or Green") == 12
+    assert "stay as labels" in str(snapshot.report)
 
 
 @pytest.mark.parametrize(("question", "names"), NAMES)
@@ -92,6 +96,21 @@ def test_a_listed_name_is_never_a_label(office, tmp_path):
 
 def test_a_label_stays_only_in_answers_to_its_own_question(office):
     assert taught(office, [*chats(*RISK), *chats(*NAMES[2])]).count("Green") == 4
+
+
+def test_a_reread_keeps_a_new_chats_label_and_teaches_no_chat_again(office):
+    def reread(*documents):
+        data, node = office.write(documents), office.folder / "node"
+        snapshot = open_snapshot(data, node, office.model, office.job, 1, reread="changes")
+        return Counter(text.strip() for text in office.texts(snapshot))
+
+    few = Counter(taught(office, chats(*RISK, 3)))  # too few to show a set
+    enough = reread(*chats(*RISK, 12))
+    assert "Green" not in few and enough == few + Counter(RISK[1] * 3)
+    more = reread(*chats(*RISK, 15))
+    assert more == enough + Counter(RISK[1])
+    named = reread(*chats(*RISK, 15), "Mr Green rang.")
+    assert named > more and named.total() == 16
 
 
 @pytest.mark.parametrize("seed", range(2))

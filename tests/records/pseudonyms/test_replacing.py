@@ -4,9 +4,7 @@ import re
 
 import pytest
 
-from splitlap.records.documents import Text
 from splitlap.records.pseudonyms.language import english_only
-from splitlap.records.repeats import Repeats
 
 
 @pytest.mark.parametrize(
@@ -281,12 +279,3 @@ def test_a_title_shows_that_the_word_before_a_court_is_a_name(replace):
 def test_foreign_sentences_are_found_and_shorthand_is_not(foreign):
     shorthand = "adv cl re hrg, f/u w/ oc abt depo sched nxt wk"
     assert english_only(f"She wrote this. {foreign}{shorthand}") == f"She wrote this. {shorthand}"
-
-
-def test_a_repeated_paragraph_is_dropped_however_it_is_wrapped_or_quoted():
-    repeats = Repeats()
-    first = "Advice\n\nThe landlord must return the deposit\nwithin thirty days.\nYours,\n"
-    assert repeats.new_part(Text(first)).text == first
-    again = "Advice\n\n> The landlord must return\n> the deposit within thirty days.\n\nIt is late."
-    kept = repeats.new_part(Text(again)).text
-    assert (kept, repeats.dropped) == ("Advice\n\nIt is late.", 1)

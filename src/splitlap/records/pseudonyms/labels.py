@@ -10,6 +10,7 @@ import re
 from collections import Counter, defaultdict
 from collections.abc import Callable, Container, Iterable, Iterator
 from dataclasses import dataclass, field
+from statistics import fmean
 
 from splitlap.records.documents import Chat
 from splitlap.records.pseudonyms import words
@@ -25,17 +26,19 @@ DOUBTED = (
     "has answers that recur like labels but may be names, and so are replaced; if they are labels, "
     "choose words that name nobody; check it"
 )
+KEPT = (
+    "has answers that stay as labels, though such words can be names; if they are, list them in "
+    "--names; check it"
+)
 FEWEST_USES = 4  # of the average label
 FEWEST_ASKED = 2 * FEWEST_USES
 MOST_READ = 8  # labels that the detector sees together
-# The mean chance, in percent, at which a label is a name: if most could be names, and if not.
-AMONG_NAMES, AMONG_WORDS = 40, 70
 CONTEXT = 300  # characters
 SENTENCE = re.compile(r"[^\s.?!][^.?!\n]*[.?!]?")
 # Up to three words that open an answer or fill one of its fields.
 VALUE = re.compile(
     r"""(?:\A|(?<!\w)(?P<field>\w+)["*]*:)(?=[^\w\n]{0,8}
-    (?P<label>[^\W\d]\w*(?:[ -]\w+){0,2}+)(?!":)\ ?(?:[^\w ]|\Z))""",
+    (?P<label>[^\W\d_]\w*(?:[ -]\w+){0,2}+)(?!":)\ ?(?:[^\w ]|\Z))""",
     re.VERBOSE,
 )
 NAMES = Kind.PERSON, Kind.ORGANISATION, Kind.TOWN
@@ -43,7 +46,7 @@ ASKS_FOR_PERSON = words.word_set("who whom whose name surname called")
 NOBODY = words.word_set("none nobody neither both all other unknown")  # these fit among people
 
 
-@dataclass
+@dataclass(eq=False)
 class Answers:
     """Those that one question gets, or one field of its answers."""
 
@@ -52,7 +55,7 @@ class Answers:
     taken: dict[str, Counter[str]] = field(default_factory=lambda: defaultdict(Counter))
     texts: set[int] = field(default_factory=set)  # the hash of each whole answer
     chats: set[bytes] = field(default_factory=set)
-    spoilt: set[bytes] = field(default_factory=set)  # chats whose answer would be a random name
+    in_doubt: set[bytes] = field(default_factory=set)  # chats whose answer reads as a name
 
     @property
     def keys(self) -> set[str]:
@@ -67,8 +70,8 @@ class Answers:
 
 def find_labels(
     chats: Chats, texts: Iterable[str], find: Finder, detector: Detector, listed: Container[str]
-) -> tuple[dict[bytes, set[str]], set[bytes]]:
-    """Returns the words that stay in each chat, and the chats whose labels may be names."""
+) -> tuple[dict[bytes, set[str]], dict[bytes, str]]:
+    """Returns the words that stay in each chat, and what the office is told of a chat."""
     at_risk = _at_risk(chats, find)
     sets = [x for x in at_risk if _are_words(x, listed) and not _read_as_names(x, detector)]
     for text in texts if sets else ():
@@ -78,10 +81,10 @@ def find_labels(
             sets = [x for x in sets if not any(_names_someone(x, text, span) for span in spans)]
     kept = defaultdict[bytes, set[str]](set)
     for each in sets:
-        each.spoilt.clear()
         for digest in each.chats:
             kept[digest].update(each.taken)
-    return kept, {digest for each in at_risk for digest in each.spoilt}
+    told = {digest: KEPT for each in sets for digest in each.in_doubt}
+    return kept, told | {digest: DOUBTED for x in at_risk if x not in sets for digest in x.in_doubt}
 
 
 def is_label(text: str, span: Span, labels: set[str]) -> bool:
@@ -105,7 +108,8 @@ def _at_risk(chats: Chats, find: Finder) -> list[Answers]:
             )
             chief = max(own or standing or [""], key=lambda x: ("?" in x, asked[_wording(x)]))
             for value in VALUE.finditer(texts[2]):
-                question = " ".join([*(own or standing), value[0]]).strip()[-CONTEXT:]
+                ending = [f"What is the {value['field']}?"] * bool(value["field"])
+                question = " ".join((own or standing) + ending)[-CONTEXT:]
                 yield sets[_wording(chief), value["field"]], value, digest, texts, question
 
     sets = defaultdict[tuple[int, str], Answers](Answers)
@@ -126,7 +130,7 @@ def _at_risk(chats: Chats, find: Finder) -> list[Answers]:
                         if text is not texts[-1] and not answers.are_offered(text, span):
                             own.discard(key)  # the answer copies it, and so still fits
                         elif text is texts[-1] and key in own:
-                            answers.spoilt.add(digest)
+                            answers.in_doubt.add(digest)
     return [each for each in sets.values() if each.taken]
 
 
@@ -163,25 +167,29 @@ def _are_words(answers: Answers, listed: Container[str]) -> bool:
 
 
 def _read_as_names(answers: Answers, detector: Detector) -> bool:
-    """Asks the detector again, with the question before the answers. Their order sways it."""
+    """Asks the detector again, with the question before the answers, in several orders."""
     labels = sorted(answers.counts, key=lambda label: (-answers.counts[label], label))
-    names = sum(all(map(words.is_known_name, keys_of(label))) for label in labels)
-    limit = AMONG_NAMES if 2 * names > len(labels) else AMONG_WORDS
+    # After a verb, another reads as its object: "Deny or Grant".
+    are_verbs = all(words.is_verb(keys_of(label)[0]) for label in labels)
     for key, questions in answers.taken.items():
         question = min(questions, key=lambda each: (-questions[each], each))
-        shown = sorted(sorted(labels, key=lambda label: key not in keys_of(label))[:MOST_READ])
-        turns = (shown[at:] + shown[:at] for at in range(len(shown)))
-        texts = [f"{question} {', '.join(turn[:-1])} or {turn[-1]}." for turn in turns]
-        detector.study(texts, 1, lambda _: None)
-        tags = [
-            detector.tags(text).get(word.start(), NO_TAG)
-            for text in texts
-            for word in words.WORD.finditer(text, len(question))
-            if words.fold(word[0]) == key
-        ]
-        chances = [max(tag.person, tag.used_as_name) for tag in tags]
-        if min(chances) >= PLAUSIBLE or sum(chances) >= limit * len(chances):
-            return True
+        own, *rest = sorted(labels, key=lambda label: key not in keys_of(label))[:MOST_READ]
+        plain = [each for each in rest if not all(map(words.is_known_name, keys_of(each)))]
+        shown = sorted([own, *rest])
+        turns = [] if are_verbs else [shown[at:] + shown[:at] for at in range(len(shown))]
+        for texts in (
+            [f"{question} {own} or {other}?" for other in plain or rest],
+            [f"{question} {', '.join(turn[:-1])} or {turn[-1]}." for turn in turns],
+        ):
+            detector.study(texts, 1, lambda _: None)
+            tags = [
+                detector.tags(text).get(word.start(), NO_TAG)
+                for text in texts
+                for word in words.WORD.finditer(text, len(question))
+                if words.fold(word[0]) == key
+            ]
+            if tags and fmean(max(tag.person, tag.used_as_name) for tag in tags) >= PLAUSIBLE:
+                return True
     return False
 
 

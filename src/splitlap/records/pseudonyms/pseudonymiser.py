@@ -44,14 +44,14 @@ class Pseudonymiser:
         recurring = {key: Kind.PERSON for key, vote in votes.items() if vote >= 0}
         self._known = replace(self._known, words=recurring | self._known.words)
 
-    def keep_labels(self, chats: Chats, texts: Iterable[str]) -> set[bytes]:
-        """Spares closed sets of answers. Returns the chats whose labels may be names, and so go."""
+    def keep_labels(self, chats: Chats, texts: Iterable[str]) -> dict[bytes, str]:
+        """Spares closed sets of answers. Returns what to report of a chat, by its digest."""
         # A message that follows a tool's was studied only with that tool's name before it.
         said = (x.content for _, chat in chats() for x in chat.messages if x.role != "tool")
         self._detector.study(said, 1, lambda _: None)
         known = self._known.words.keys() | self._known.seldom
-        self._labels, doubted = find_labels(chats, texts, self.spans, self._detector, known)
-        return doubted
+        self._labels, told = find_labels(chats, texts, self.spans, self._detector, known)
+        return told
 
     def spans(self, texts: list[str]) -> list[list[Span]]:
         tags = [self._detector.tags(text) for text in texts]

@@ -181,6 +181,11 @@ def is_known_name(key: str) -> bool:
     return key in SHORTHAND_OR_NAME or key in names_of(ENGLISH if is_common(key) else None)
 
 
+def is_verb(key: str) -> bool:
+    """Whether it has a regular past tense among the ordinary words."""
+    return is_common(re.sub("e$", "", re.sub("(?<![aeou])y$", "i", key)) + "ed")
+
+
 def singulars(key: str) -> list[str]:
     endings = ("s", "es") if key.endswith(("ses", "xes", "zes", "ches", "shes")) else ("s",)
     return [key.removesuffix(ending) for ending in endings if key.endswith(ending)]
