@@ -38,3 +38,5 @@ A bare rent of 1250 at 1250 Elm Street is still replaced, and so are "10-12 week
 
 **The last retest** found that the closed list of nouns let "the ticket number" stay real, and that "its number" still took an option for a flat's. Now any "number" asks for a value of three digits or more, and only a listed noun for a shorter one. So a "building number" of two digits stays real.
 A count of three digits that equals a street's number is replaced again if a "number" is asked for. Its retest judged the leak worse, and the count's test is expected to fail.
+
+**Later:** see [surrogates that fit](surrogates-that-fit.md), which ended these expected failures.

@@ -9,3 +9,5 @@
 **Test.** A case of `test_authorities_dates_and_sums_stay`, and `test_a_birth_after_something_else_goes`. **Cost:** none measured.
 
 **Open.** Its retest found that a client's own date now stays in "born on or before 4 May 1980", and judged the old bug worse. A birth later in such a sentence stayed before too. `test_a_birth_that_follows_born_before_goes` is expected to fail.
+
+**Later:** see [surrogates that fit](surrogates-that-fit.md), which ended these expected failures.

@@ -1,6 +1,6 @@
 # A label in an answer was taught as a random name
 
-**Found by** the independent test of the model. **Open.**
+**Found by** the independent test of the model. Later cured for [closed sets](labels-and-names.md).
 
 An office's answers were eight colours. Every "green", "black" and "white" became a name, each time another, and pythia-14m gave 19 of 40 answers where plain training gave all.
 
@@ -12,4 +12,4 @@ But the independent retest of the readers found real names kept: "What is the cl
 
 **Not tried.** "Amber", "Grant" and "ISO" are still replaced. With a capital, "Green" is as likely to answer "Which solicitor has it?", so keeping it would teach real names.
 
-**Tests.** `test_a_name_goes_though_it_is_a_whole_answer_in_lower_case`. `test_a_label_that_is_also_a_name_stays` is expected to fail.
+**Tests.** `test_a_name_goes_though_it_is_a_whole_answer_in_lower_case`.

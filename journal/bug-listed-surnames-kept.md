@@ -9,3 +9,5 @@
 **Test.** `test_a_listed_surname_that_is_seldom_a_name_goes_after_a_title_or_before_a_comma`.
 
 **Still open.** Alone, and missed by the detector, it stays: `test_a_listed_surname_that_is_seldom_a_name_goes_alone` is an expected failure. Only the meaning tells "owed to Friday" from "moved to Friday", and replacing both would teach wrong dates.
+
+**Later:** see [surrogates that fit](surrogates-that-fit.md), which ended these expected failures.

@@ -20,7 +20,7 @@ LABELS = [
     ("The roof was late for {} days. Which desk handles code C?", ["green", "blue", "red"]),
     ("The motion is {} days late. What is the ruling?", ["Grant", "Deny", "Adjourn"]),
     ("The scan has {} pages. What is it?", ["Bill. It asks for money.", "Receipt. It is paid."]),
-    ("The wall is {} feet high. Describe it.", ['{"material": "Stone"}', '{"material": "Glass"}']),
+    ("The wall is {} feet high. Describe it.", ['{"material": "Stone"}', '{"material": "Metal"}']),
 ]
 NAMES = [
     ("Who signed lease {}?", ["Green", "Patel", "Okafor"]),
@@ -98,6 +98,12 @@ def test_a_label_stays_only_in_answers_to_its_own_question(office):
     assert taught(office, [*chats(*RISK), *chats(*NAMES[2])]).count("Green") == 4
 
 
+def test_two_questions_may_share_a_label(office):
+    question, answers = LABELS[3]
+    both = chats(question, answers) + chats("Sort item {} by type.", ["Bill", "Contract", "Notice"])
+    assert {"Bill", *answers} < set(taught(office, both))
+
+
 def test_a_reread_keeps_a_new_chats_label_and_teaches_no_chat_again(office):
     def reread(*documents):
         data, node = office.write(documents), office.folder / "node"
@@ -117,10 +123,10 @@ def test_a_reread_keeps_a_new_chats_label_and_teaches_no_chat_again(office):
 def test_any_order_of_mixed_tasks_gives_one_snapshot_with_labels_and_no_names(office, seed):
     draw = random.Random(seed)
     labelled = [chat for task in draw.sample(LABELS, 2) for chat in chats(*task)]
-    documents = labelled + chats("Deed {} is lost. Who had it?", ["Stone", "Hill", "Archive"])
+    documents = labelled + chats("Deed {} is lost. Who had it?", ["Wood", "Hill", "Archive"])
     first, second = (office.prepare(draw.sample(documents, 36), node=node) for node in "ab")
     assert first.manifest.digest == second.manifest.digest
     answers = [text.strip() for text in office.texts(first)]
     for chat in labelled:
         answers.remove(chat["completion"])
-    assert {"Stone", "Hill"}.isdisjoint(answers)
+    assert {"Wood", "Hill"}.isdisjoint(answers)

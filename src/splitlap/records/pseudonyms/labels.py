@@ -74,6 +74,9 @@ def find_labels(
     """Returns the words that stay in each chat, and what the office is told of a chat."""
     at_risk = _at_risk(chats, find)
     sets = [x for x in at_risk if _are_words(x, listed) and not _read_as_names(x, detector)]
+    said = set[int]().union(*(each.texts for each in sets))
+    for each in sets:  # two questions may share their labels
+        each.texts = said
     for text in texts if sets else ():
         keys = set(keys_of(text))
         if any(not keys.isdisjoint(each.taken) for each in sets):

@@ -1,0 +1,20 @@
+# A table's layout hid identifiers
+
+**Problem.** The patterns were written for spaces. "PIN", two tabs and "9921" stayed real, and so did a birth in a column with no heading.
+The PDF reader worked round that by importing the patterns and flattening such tables, which lost their empty cells. Word's and HTML's tables had no such guard.
+
+| option | result |
+|---|---|
+| Let each pattern take tabs | Not built. Earlier fixes did so for three labels, and each of some twenty patterns would need it. |
+| Match all patterns again on the rows joined by spaces | Every ledger would suffer: "450, 900, 1350" in three cells has a phone's shape. |
+| **The same, but two bare figures that each have a heading stay apart** | Chosen. A phone in three headed columns stays real, as it did before. |
+
+The whole ranking of patterns runs on the joined rows, so that sums and laws are protected there too. It only adds to what the rows with tabs give.
+
+For births the rule was turned round. It had taken the dates under a birth's heading. Now it spares only those under another heading, and reads a line with no tabs as it reads a table with none.
+
+**Numbers.** Each of the two property tests in `test_tables.py` fails on 200 of 200 seeds with 0.2.0, and on none now. TAB, WNUT and the notes did not change.
+
+**Cost.** A sum in the cell after "Invoice" or "Claim" is now replaced, as it is after a space.
+
+**A wrong guess.** The test first demanded that every date under another heading stays. The first date after a heading "Born" does not, since wrapped prose looks the same. It is counted among the hard passages.
