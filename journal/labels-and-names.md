@@ -27,4 +27,8 @@ The last was chosen because a leak is the worse fault. 35% is the level at which
 Those two were tests until the rule was tightened, and are now in `labels_tuning.txt`. A large office will often have a Mr Green, which costs it the set.
 The text cannot settle these, so the report names the file either way.
 
+**Two questions with one label** at first vetoed each other, since each took the other's "Green" for a name. The seeded test of mixed tasks found it. A use now counts against a word only if no set explains it.
+
+**A real run.** Two offices each had 150 chats that rate a risk and 24 that ask who signed. After three epochs of pythia-14m with `splitlap run`, the export rated 60 of 60 newly drawn cases rightly, against 22 with 0.2.0. Neither named a signer in 24 tries. Each is one run.
+
 **Rereads.** A chat is known by its original text, so a changed verdict teaches nothing twice. The verdict rests on counts and sorted ties, so the files' order cannot change a snapshot.

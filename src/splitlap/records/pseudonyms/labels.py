@@ -67,6 +67,14 @@ class Answers:
         labels = set(map(keys_of, self.counts))
         return sum(map(near.issuperset, labels)) >= min(3, len(labels))
 
+    def explain(self, text: str, span: Span) -> bool:
+        """Whether the span is one of these, bare, as an answer or among the choices."""
+        is_titled = words.word_before(text, span.start) in words.TITLES
+        if is_titled or not self.keys.issuperset(keys_of(text[span.start : span.end])):
+            return False
+        whole = text, text.partition(": ")[2]  # a tool's name may lead it
+        return not self.texts.isdisjoint(map(hash, whole)) or self.are_offered(text, span)
+
 
 def find_labels(
     chats: Chats, texts: Iterable[str], find: Finder, detector: Detector, listed: Container[str]
@@ -74,14 +82,13 @@ def find_labels(
     """Returns the words that stay in each chat, and what the office is told of a chat."""
     at_risk = _at_risk(chats, find)
     sets = [x for x in at_risk if _are_words(x, listed) and not _read_as_names(x, detector)]
-    said = set[int]().union(*(each.texts for each in sets))
-    for each in sets:  # two questions may share their labels
-        each.texts = said
+    unnamed = {key for each in sets for key in each.taken}
     for text in texts if sets else ():
-        keys = set(keys_of(text))
-        if any(not keys.isdisjoint(each.taken) for each in sets):
-            spans = find([text])[0]
-            sets = [x for x in sets if not any(_names_someone(x, text, span) for span in spans)]
+        if not unnamed.isdisjoint(keys_of(text)):
+            for span in find([text])[0]:
+                if span.kind in NAMES and not any(each.explain(text, span) for each in sets):
+                    unnamed.difference_update(keys_of(text[span.start : span.end]))
+    sets = [each for each in sets if unnamed.issuperset(each.taken)]
     kept = defaultdict[bytes, set[str]](set)
     for each in sets:
         for digest in each.chats:
@@ -194,13 +201,3 @@ def _read_as_names(answers: Answers, detector: Detector) -> bool:
             if tags and fmean(max(tag.person, tag.used_as_name) for tag in tags) >= PLAUSIBLE:
                 return True
     return False
-
-
-def _names_someone(answers: Answers, text: str, span: Span) -> bool:
-    """Whether this is a label's word used as a name: anywhere but as an answer or a choice."""
-    keys = set(keys_of(text[span.start : span.end]))
-    if span.kind not in NAMES or keys.isdisjoint(answers.taken):
-        return False
-    is_bare = keys <= answers.keys and words.word_before(text, span.start) not in words.TITLES
-    is_answer = not answers.texts.isdisjoint(map(hash, [text, text.partition(": ")[2]]))
-    return not (is_bare and (is_answer or answers.are_offered(text, span)))
