@@ -1069,16 +1069,37 @@ def test_a_recovery_that_is_refused_leaves_an_empty_registry_empty(cluster, monk
     assert not cluster.shared.scan("")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="they cannot be asked")
 def test_so_is_one_beside_servers_that_wait_and_do_not_listen_yet(cluster, monkeypatch):
     monkeypatch.setattr("splitlap.server.watch.AHEAD_SECONDS", 600)
-    commit(cluster, write(S0, 4))
+    commit(cluster, first := write(S0, 4))
     back_up(monkeypatch, S0)
-    commit(cluster, write(S0, 27)), look(S0)
-    set_back(cluster, {})
-    monkeypatch.setattr(recovery.peers, "census", AsyncMock(return_value={}))
-    with pytest.raises(UserError, match="no server has all"):
+    commit(cluster, write(S0, 27)), look(S0), look(S1)
+    shutil.rmtree(S0 / (path := f"checkpoints/{copy_name(first.reference)}"))  # pruned
+    lose(cluster)
+
+    def both_wait():
+        for server in S0, S1:
+            with pytest.raises(RegistryUnavailable):
+                look(server)
+
+    both_wait()
+    with pytest.raises(UserError, match=f"no server has all.*copy {path} to"):
         recovered(BACKUP, number=4)
+    assert not cluster.shared.scan("")
+    shutil.copytree(BACKUP / path, S1 / path), both_wait()
+    assert recovered(BACKUP, number=4) == (first,) and not look(S0).commit.awaited
+
+
+def test_what_only_a_server_that_is_down_may_have_is_awaited(cluster, monkeypatch, capsys):
+    commit(cluster, best := write(S0, 2), last := write(S1, 4)), look(S1)
+    back_up(monkeypatch, S0, S1)
+    census = {"s1": {copy_name(last.reference)}}
+    monkeypatch.setattr(recovery.peers, "census", AsyncMock(return_value=census))
+    assert main(["recover", "cluster", "--from", "backup", "--checkpoint", "4"]) == 0
+    assert f"has checkpoints/{copy_name(best.reference)}. Start" in capsys.readouterr().out
+    for number, awaited in (None, (best.reference,)), (4, ()):  # only a number gives it up
+        recovered(S1, number=number)
+        assert look(S1).commit.awaited == awaited
 
 
 def test_an_earlier_job_is_not_taken_back_to_what_no_server_has(cluster, monkeypatch):

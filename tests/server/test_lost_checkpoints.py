@@ -15,7 +15,7 @@ from test_upkeep import CLUSTER, ENDED, JOB, OLD, story  # noqa: F401
 from splitlap.errors import UserError
 from splitlap.job import Train
 from splitlap.lab.simulator.scenario import make_job
-from splitlap.operator.control import kept_checkpoints, load_record
+from splitlap.operator.control import kept_checkpoints, load_record, request_stop
 from splitlap.operator.monitoring.fleet import with_fleet
 from splitlap.operator.recovery import recover
 from splitlap.protocol.evaluation import Candidate, History, Sums
@@ -188,7 +188,7 @@ def test_a_backup_has_the_checkpoints_that_are_held(story, fields):  # noqa: F81
         assert kept_checkpoints(BACKUP) == [1, 2, 3, 5]
 
 
-async def leading(tier):
+async def leading(tier, **fields):
     """Checkpoint 2 is the best, and all three offices find the last one far worse."""
     node, history = tier.nodes["a"], History()
     for number, loss in (0, 9), (2, 3), (5, 4):
@@ -196,7 +196,7 @@ async def leading(tier):
         history = history.with_scores(Candidate(number, scores=scores), 3)
     accounts = dict.fromkeys("xyz", Account("digest", 9, Ranges.below(1), Ranges.below(1)))
     start = Mock(record=Record(number=5, accounts=accounts, history=history))
-    tier.commit()
+    tier.commit(**fields)
     tier.cluster.registry.put(JOB_KEY, msgspec.json.encode(make_job(Train())))
     await tier.look()
     await node.watch.take_commit()
@@ -221,6 +221,71 @@ def test_a_job_does_not_end_on_a_best_that_is_lost(story, damaged):  # noqa: F81
             assert (commit.final, commit.spared, commit.start.number) == (None, {5}, 5)
             assert best not in commit.checkpoints
             assert "No server had a good copy of checkpoint 2" in leader.status().notice
+
+
+async def restored_without(tier, kept):
+    """Only the backup has it, which the recovery cannot know, since one server is down."""
+    assert await tier.run(BACK_UP) == 0
+    tier.stop("c")
+    for name in OLD:
+        shutil.rmtree(store_of(Path(name), "1").path(kept.reference))
+    assert await tier.run("recover cluster --from backup --checkpoint 5") == 0
+    assert await tier.run("resume cluster") == 0
+    tier.stop("a", "b")
+    await tier.start(*OLD)
+    return await tier.nodes["a"].watch.take_commit()
+
+
+@pytest.mark.parametrize("then", ["copy", "stop"])
+def test_a_job_waits_for_a_start_that_only_the_backup_has(story, then):  # noqa: F811
+    @story
+    async def _(tier):
+        start = await with_best(tier, 5)
+        await restored_without(tier, start)
+        watch, copies, notices = tier.nodes["a"].watch, tier.nodes["a"].copies, Mock()
+        sources = {name: watch.roster.servers[name] for name in "bc"}
+        prepare = partial(committer.newest_files, JOB, watch, copies, sources, notices)
+        assert await prepare() is None and watch.own_commit.final is None
+        assert "checkpoints/00000005" in notices.publish.call_args.args[0].notice
+        if then == "copy":
+            put_back(start.reference)
+            assert await prepare()
+        else:
+            await asyncio.to_thread(request_stop, CLUSTER), await tier.look()
+            with pytest.raises(GenerationOver):
+                await prepare()
+            assert watch.own_commit.final.ending == "stopped"
+
+
+def test_a_job_does_not_give_up_a_best_that_only_the_backup_has(story):  # noqa: F811
+    @story
+    async def _(tier):
+        best = await with_best(tier, 2)
+        leader = await leading(tier, **restored_fields(await restored_without(tier, best)))
+        await first_of(leader.finished.wait(), leader.poller.failure())
+        leader.poller.stop()
+        commit = read_commit(tier.cluster.registry)[0]
+        assert (commit.lost, commit.preferred) == ((), best.reference)
+        assert "checkpoints/00000002" in leader.status().notice
+
+
+def test_a_checkpoint_that_has_arrived_is_awaited_no_longer(story, monkeypatch):  # noqa: F811
+    monkeypatch.setattr(History, "diverged", False)
+
+    @story
+    async def _(tier):
+        best = await with_best(tier, 2)
+        leader = await leading(tier, **restored_fields(await restored_without(tier, best)))
+        leader.poller.stop()
+        for awaited in (best.reference,), ():
+            await leader._note_arrivals()
+            assert read_commit(tier.cluster.registry)[0].awaited == awaited
+            put_back(best.reference)
+
+
+def restored_fields(commit):
+    names = "awaited", "recovered_at", "resumed_at", "resume_asked_at"
+    return {name: getattr(commit, name) for name in names}
 
 
 def test_a_silent_registry_is_not_stored_as_an_endings_notice(story, monkeypatch):  # noqa: F811

@@ -11,6 +11,7 @@ from splitlap.operator.control import cluster_folder
 from splitlap.operator.recovery import recover
 from splitlap.storage.commit import APPROVED_KEY, STOP_KEY, read_job
 from splitlap.storage.jobs import JobRegistry
+from splitlap.storage.ownership import awaited_notice
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -55,6 +56,8 @@ def run(arguments: argparse.Namespace) -> int:
     for each in earlier:
         if arguments.checkpoint is not None and each.recovered_at == commit.recovered_at:
             print(f"Job {job_number(each.job)} now ends at checkpoint {each.gone_back_to[-1]}.")
+    if notice := awaited_notice(commits):
+        print(notice)
     for name in held:
         print(f"Job {job_number(name)}'s model is held until `splitlap approve`.")
     if moved_to or not roster.servers:

@@ -41,7 +41,7 @@ from splitlap.storage.jobs import (
     lacking_work,
     other_jobs,
 )
-from splitlap.storage.ownership import backup_strays, store_of
+from splitlap.storage.ownership import backup_strays, copy_paths, store_of
 from splitlap.storage.registry import Registry
 from splitlap.storage.registry_copy import REGISTRY_FILE, RegistryCopy, write_copy
 from splitlap.storage.roster import Roster
@@ -281,9 +281,14 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
         if census and census.keys() == servers.keys():
             based = _unpruned(based, folders, census)
             others = [replace(x, commit=_unpruned(x.commit, folders, census)) for x in others]
+        waiting = {name: x.copies for name, x in keys.read_words(shared).items()}
+        heard = {name: copies for name, copies in waiting.items() if copies is not None} | census
+        awaiting = partial(_awaiting, folders=folders, census=heard, gives_up=number is not None)
+        based, others = awaiting(based), [replace(x, commit=awaiting(x.commit)) for x in others]
+        if servers and heard.keys() >= servers.keys():
             commits = [*(each.commit for each in others), based]
             taken_back = [x for x in commits if x.recovered_at > known.recovered_at]
-            _require_on_a_server(taken_back, folders, census, is_waiting=bool(words or not stored))
+            _require_on_a_server(taken_back, is_waiting=bool(words or not stored))
         start = based.checkpoints[-1] if based.checkpoints else None
         files = (folders.files(start.reference) if start else None) or {}
         job_before = read_job(registry) if registry.get(keys.JOB_KEY) else None
@@ -519,23 +524,21 @@ def _unpruned(commit: Commit, folders: Folders, census: Mapping[str, frozenset[s
     return replace(commit, checkpoints=tuple(x for x in commit.checkpoints if stays(x.reference)))
 
 
-def _require_on_a_server(
-    commits: Sequence[Commit],
-    folders: Folders,
-    census: Mapping[str, frozenset[str]],
-    is_waiting: bool,
-) -> None:
-    """`census` is of all servers. They take checkpoints only from each other."""
-    paths = [
-        str(store_of(Path(), commit.job).path(kept.reference))
-        for commit in commits
-        for kept in commit.checkpoints
-        if not peers.having(census, kept.reference) and folders.files(kept.reference)
-    ]
-    if paths:
+def _awaiting(
+    commit: Commit, folders: Folders, census: Mapping[str, frozenset[str]], gives_up: bool
+) -> Commit:
+    """Marks the checkpoints that only the operator is known to have."""
+    missing = (x.reference for x in commit.checkpoints if not peers.having(census, x.reference))
+    still = () if gives_up else commit.awaited
+    return commit.awaiting([each for each in missing if each in still or folders.files(each)])
+
+
+def _require_on_a_server(commits: Sequence[Commit], is_waiting: bool) -> None:
+    """Refuses to await what all servers lack. They take checkpoints only from each other."""
+    if paths := copy_paths(commits):
         first = "Leave the servers waiting" if is_waiting else "Stop the job"  # or they prune it
         raise UserError(
-            f"no server has all that this goes back to. {first}, copy {' and '.join(paths)} to the "
+            f"no server has all that this goes back to. {first}, copy {paths} to the "
             "same place in a server's folder, and run this again."
         )
 

@@ -70,7 +70,7 @@ async def keep_word(server: ServerIdentity, folder: Path) -> None:
     def if_empty(copy: RegistryCopy) -> None:
         with suppress(RegistryUnavailable):
             if not (registry.get(OWNER_KEY) or registry.get(JOB_KEY)):
-                give_word(server, copy.commit, copy.jobs)
+                give_word(server, folder, copy.commit, copy.jobs)
 
     while copy and copy.cluster == cluster_id(server.credentials.root):
         await asyncio.to_thread(if_empty, copy)

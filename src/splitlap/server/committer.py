@@ -31,6 +31,7 @@ from splitlap.server.worker import require_room
 from splitlap.storage.checkpoints import Reference, seal
 from splitlap.storage.commit import Commit, Kept, Verdict, restore_mark
 from splitlap.storage.contents import Contents
+from splitlap.storage.ownership import awaited_notice
 
 RATE_SECONDS = 20
 MARKS_KEPT = 16
@@ -53,7 +54,8 @@ async def newest_files(
 ) -> Files | None:
     """Of the checkpoint to start from, and never of an older one: that would lose saved steps.
 
-    None if a server that is down or cannot read may have them. If none can, it ends the job.
+    None if a server that is down or cannot read may have them, or the operator does. If nobody
+    can, it ends the job.
     """
     commit = watch.own_commit
     reference = commit.start
@@ -66,7 +68,12 @@ async def newest_files(
     status = waiting_status(job, commit, notice + f"Waiting for {', '.join(absent)}.")
     # With no holders named, a missing folder counts as empty. A stop still ends the wait.
     is_gone = partial(is_lost, watch, copies, Kept(reference, ()), READING_SECONDS)
-    if not (absent or watch.stop_requested or await is_gone()):
+    if reference in commit.awaited:
+        status.notice = f"Waiting for checkpoint {reference.number}. {awaited_notice([commit])}"
+        if watch.stop_requested:
+            await watch.end(job, commit, replace(status, ending="stopped", notice=""))
+            raise GenerationOver("the job was stopped")
+    elif not (absent or watch.stop_requested or await is_gone()):
         status.notice = notice + "Waiting for a server that cannot read its copy."
     elif not absent:
         status.ending = "failed"
@@ -165,7 +172,8 @@ class Committer:
 
     def status(self) -> Status:
         status = self._figures()
-        status.notice = self.watch.obstacle or self.watch.unwritten or status.notice
+        notice = f"{status.notice} {awaited_notice([self.watch.own_commit])}".strip()
+        status.notice = self.watch.obstacle or self.watch.unwritten or notice
         return status
 
     def _figures(self) -> Status:
@@ -183,10 +191,21 @@ class Committer:
     def _fallbacks(self) -> list[Kept]:
         """Those that a verdict may hand over, and that the job can go on without."""
         numbers = self.leader.history.to_keep - {self.leader.measures.record.number}
+        numbers -= {each.number for each in self.watch.own_commit.awaited}
         return [x for x in self.watch.own_commit.checkpoints[:-1] if x.reference.number in numbers]
+
+    async def _note_arrivals(self) -> None:
+        """Stops awaiting each checkpoint of which this server now has, or can get, a good copy."""
+        for each in self.watch.own_commit.awaited:
+            others = {x: at for x, at in self.watch.roster.servers.items() if x != self.copies.name}
+            if await self.copies.secure(each, others):
+                async with self._swapping:
+                    commit = self.watch.own_commit
+                    await self.watch.swap(commit.awaiting({*commit.awaited} - {each}))
 
     async def _watch_for_losses(self) -> None:
         while not self._lost:
+            await self._note_arrivals()
             await asyncio.sleep(LOSS_GAP_SECONDS)
             self._lost = await find_lost(self.watch, self.copies, self._fallbacks())
         self.leader.request("regroup")
@@ -241,9 +260,8 @@ class Committer:
         verdict = Verdict(reference, best, number, number, spared=tuple(sorted(spared)))
         gathers = commit.gathers and not effect.record.merged
         commit = replace(commit, gathers=gathers, renews_grace=False)
-        await self.watch.swap(
-            replace(commit, checkpoints=kept, verdict=verdict, next_checkpoint=number + 1)
-        )
+        commit = replace(commit, checkpoints=kept, verdict=verdict, next_checkpoint=number + 1)
+        await self.watch.swap(commit.awaiting(commit.awaited))
 
     async def _keep_scores(self) -> None:
         async with self._swapping:

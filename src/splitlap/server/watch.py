@@ -36,7 +36,13 @@ from splitlap.storage.commit import (
 )
 from splitlap.storage.files import encode_sealed, write_file
 from splitlap.storage.jobs import JobRegistry, KeptJob, job_folder, lacking_work, other_jobs
-from splitlap.storage.ownership import require_known, require_unused, server_strays, strays_left
+from splitlap.storage.ownership import (
+    copy_names,
+    require_known,
+    require_unused,
+    server_strays,
+    strays_left,
+)
 from splitlap.storage.profiles import is_resolved
 from splitlap.storage.registry import RegistryUnavailable
 from splitlap.storage.registry_copy import (
@@ -119,7 +125,7 @@ class Witness:
             try:
                 return read_job(self.registry)
             except RegistryLost:  # before the first generation, nothing else shows the loss
-                give_word(self._server, self.newest, self._latest.jobs if self._latest else ())
+                self._give_word(self.newest)
                 raise
 
     def read_commit(self) -> tuple[Commit, int]:
@@ -166,7 +172,11 @@ class Witness:
         """Every server then waits, and the operator's commands name this one."""
         if ending := self._server.roster.ending(self._server.credentials.identity):
             raise UserError(ending)  # its later work is given up
-        give_word(self._server, seen, self._latest.jobs if self._latest else (), is_earlier)
+        self._give_word(seen, is_earlier)
+
+    def _give_word(self, seen: Commit, is_earlier: bool = False) -> None:
+        jobs = self._latest.jobs if self._latest else ()
+        give_word(self._server, self._folder, seen, jobs, is_earlier)
 
     def note_commit(self, commit: Commit, revision: int, asked_at: float) -> None:
         """Revisions order only calls that overlapped, since a new registry counts afresh."""
@@ -206,9 +216,13 @@ class Witness:
 
 
 def give_word(
-    server: ServerIdentity, seen: Commit, jobs: Sequence[KeptJob], is_earlier: bool = False
+    server: ServerIdentity,
+    folder: Path,
+    seen: Commit,
+    jobs: Sequence[KeptJob],
+    is_earlier: bool = False,
 ) -> None:
-    """That it has seen this commit. It lasts some seconds, and only the same text renews it."""
+    """Publishes, under a short lease, the newest commit that a server has seen, and its copies."""
     ahead = Ahead(
         seen.position,
         seen.checkpoints[-1:],
@@ -218,12 +232,18 @@ def give_word(
         held=frozenset(x.commit.job for x in jobs if x.job.clients.fetch == "approved"),
         resume_asked_at=seen.resume_asked_at,
         is_stopped=seen.final is not None and seen.final.ending == "stopped",
+        copies=copy_names(folder),
     )
     for each in jobs:
         if each.commit.job == seen.job:
             ahead = replace(ahead, settings=each.job, dismissed=each.dismissed)
     word = msgspec.json.encode(ahead, order="deterministic").decode()
-    server.registry.hold(AHEAD_LEASES + server.name, word, AHEAD_SECONDS)
+    key = AHEAD_LEASES + server.name
+    held = server.registry.hold(key, word, AHEAD_SECONDS)  # only the same text renews it
+    said = msgspec.json.decode(held, type=Ahead)
+    if said.copies != ahead.copies and replace(said, copies=ahead.copies) == ahead:
+        server.registry.release(key, held)
+        server.registry.hold(key, word, AHEAD_SECONDS)
 
 
 @contextmanager

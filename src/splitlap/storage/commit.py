@@ -110,6 +110,8 @@ class Commit(Struct, frozen=True, kw_only=True):
     marks: tuple[int, ...] = ()  # a random one for each of the last generations, saved or not
     lost: tuple[Reference, ...] = ()  # no server had a good copy, so the job went on without them
     restores: tuple[Restore, ...] = ()  # for the audit
+    # A recovery had good copies, and no server has been seen with them. They are never given up.
+    awaited: tuple[Reference, ...] = ()
 
     @property
     def newest(self) -> Reference | None:
@@ -140,6 +142,11 @@ class Commit(Struct, frozen=True, kw_only=True):
     def without(self, lost: Collection[Reference]) -> "Commit":
         left = tuple(each for each in self.checkpoints if each.reference not in lost)
         return replace(self, checkpoints=left, lost=(*self.lost, *lost))
+
+    def awaiting(self, missing: Collection[Reference]) -> "Commit":
+        """Marks as awaited those of `missing` that it keeps, and no others."""
+        kept = (each.reference for each in self.checkpoints)
+        return replace(self, awaited=tuple(each for each in kept if each in missing))
 
     def updated(self, record: Record) -> Record:
         """The record of `start`, with what has been learnt since it was written."""
@@ -275,6 +282,7 @@ class Ahead(Struct, frozen=True):
     held: frozenset[str] = frozenset()  # the jobs whose models need approval
     resume_asked_at: float = 0
     is_stopped: bool = False
+    copies: frozenset[str] | None = None  # in its folder, since it may not listen yet
 
 
 def restore_mark(restores: Sequence[Restore], generation: int) -> int:

@@ -20,12 +20,32 @@ STRAYS = (
     "The registry does not list checkpoints %s in %s, which may be another cluster's, or saved "
     "work that a recovery or an outdated registry left behind. They stay until you remove them."
 )
+AWAITED = (
+    "No server that answers has {}. Start one that has, or copy from the folder that `recover` was "
+    "given to the same place in a server's."
+)
 
 _log = logging.getLogger(__name__)
 
 
 def store_of(folder: Path, job: str) -> CheckpointStore:
     return CheckpointStore(job_folder(folder, job) / CHECKPOINTS_FOLDER)
+
+
+def copy_names(folder: Path) -> frozenset[str]:
+    """Lists the copies of all jobs in a server's folder, without reading any."""
+    return frozenset(name for job in job_folders(folder) for name in store_of(folder, job).names())
+
+
+def copy_paths(commits: Iterable[Commit]) -> str:
+    """Names the awaited checkpoints by their place in a backup or a server's folder."""
+    paths = (store_of(Path(), x.job).path(each) for x in commits for each in x.awaited)
+    return " and ".join(map(str, paths))
+
+
+def awaited_notice(commits: Iterable[Commit]) -> str:
+    """Tells the operator how to bring the awaited checkpoints, if there are any."""
+    return (paths := copy_paths(commits)) and AWAITED.format(paths)
 
 
 def require_unused(folder: Path) -> None:
