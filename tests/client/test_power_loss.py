@@ -8,10 +8,10 @@ import msgspec
 import uvloop
 
 from splitlap.client.node import run_client
-from splitlap.server import watch
 from splitlap.server.lanes import Lanes
 from splitlap.server.node import ServerOptions, run_server
 from splitlap.server.poller import first_of
+from splitlap.storage import changes
 from splitlap.storage.events import LOG_NAME, read_events
 
 NAMES = ("server-0", "server-1")
@@ -21,7 +21,7 @@ def test_what_a_checkpoint_saves_is_in_a_synced_log_before_it_commits(site, monk
     logs = [site.folder / name / LOG_NAME for name in NAMES]
     synced, applied_at_commit = dict.fromkeys(logs, b""), {}
     office_log, office_synced = site.options.job_folder / LOG_NAME, bytearray()
-    real_fsync, real_swap = os.fsync, watch.swap_commit
+    real_fsync, real_swap = os.fsync, changes.swap_commit
 
     def fsync(descriptor):
         for log in logs:
@@ -53,7 +53,7 @@ def test_what_a_checkpoint_saves_is_in_a_synced_log_before_it_commits(site, monk
                 await asyncio.sleep(0.05)
 
     monkeypatch.setattr(os, "fsync", fsync)
-    monkeypatch.setattr(watch, "swap_commit", swap_commit)
+    monkeypatch.setattr(changes, "swap_commit", swap_commit)
     try:
         uvloop.run(
             first_of(until_something_is_saved(), run_client(site.options), *map(serve, NAMES))

@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 from msgspec.structs import replace
+from registries import submit
 
 from splitlap.errors import UserError
 from splitlap.job import Job, Model
@@ -13,7 +14,6 @@ from splitlap.operator.folders import pick
 from splitlap.protocol.status import Status
 from splitlap.storage.checkpoints import seal
 from splitlap.storage.commit import Commit, Kept, Verdict, swap_commit
-from splitlap.storage.jobs import add_job, move_on
 from splitlap.storage.registry import RegistrySettings
 
 KEPT = tuple(Kept(seal(number, 1, {})[0], ()) for number in (2, 5, 6))
@@ -53,9 +53,8 @@ def test_a_backup_keeps_the_best_of_an_earlier_job_that_has_no_verdict(tmp_path,
     registry = RegistrySettings(path=str(tmp_path / "cluster" / "registry.sqlite"))
     cluster = init_cluster(tmp_path / "cluster", Job(Model("m")), registry)
     ended = Commit(checkpoints=KEPT, next_checkpoint=7, final=Status(mode="async", ending="limit"))
-    revision = swap_commit(cluster.registry, 0, ended)
-    added = add_job(cluster.shared, ended, Job(Model("m")))
-    move_on(cluster.shared, ended, revision, Commit(job=added.job))
+    swap_commit(cluster.registry, 0, ended)
+    submit(cluster.shared, Job(Model("m")))
     monkeypatch.setattr(recovery, "fetch_copy", lambda _, wanted: seal(wanted.number, 1, {})[1])
     recovery.back_up(tmp_path / "cluster", tmp_path / "backup")
     assert picks(last_commit(tmp_path / "backup", 1), 2, "last") == [2, 6]

@@ -14,6 +14,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 from ports import reserved_address
+from registries import submit
 
 from splitlap.cli.main import main
 from splitlap.errors import UserError
@@ -23,12 +24,15 @@ from splitlap.operator.cluster import Cluster, init_cluster
 from splitlap.operator.folders import Folders
 from splitlap.operator.recovery import recover
 from splitlap.protocol.ledger import Account, Record
+from splitlap.protocol.lifecycle.commands import End, Open
+from splitlap.protocol.lifecycle.retention import Holding
 from splitlap.protocol.status import Status
 from splitlap.server import enrol
 from splitlap.server.committer import open_generation
 from splitlap.server.enrol import open_server
 from splitlap.server.gathering import Gathering
 from splitlap.server.watch import GenerationOver, JobChanged, Watch
+from splitlap.storage import rebuilding
 from splitlap.storage.checkpoints import CheckpointStore, copy_name, seal
 from splitlap.storage.commit import (
     HEAD_KEY,
@@ -40,7 +44,7 @@ from splitlap.storage.commit import (
     read_job,
 )
 from splitlap.storage.files import encode_sealed, read_sealed
-from splitlap.storage.jobs import JobRegistry, add_job, job_folder, move_on
+from splitlap.storage.jobs import JobRegistry, job_folder
 from splitlap.storage.profiles import is_resolved
 from splitlap.storage.registry import RegistrySettings, RegistryUnavailable
 from splitlap.storage.registry_copy import read_copy
@@ -49,6 +53,7 @@ from splitlap.wire.credentials import Identity
 
 JOB = Job(Model("m"), seed=7)
 HELD = replace(JOB, clients=replace(JOB.clients, fetch="approved"))
+OPEN = Open(("s0",), "", (1, 1), True, 0, 0)
 S0, S1, BACKUP = Path("s0"), Path("s1"), Path("backup")
 
 
@@ -86,10 +91,7 @@ def look(folder):
 
 
 def next_job(cluster, seed):
-    ended, revision = read_commit(cluster.shared)
-    added = add_job(cluster.shared, ended, replace(JOB, seed=seed))
-    move_on(cluster.shared, ended, revision, Commit(job=added.job))
-    return added.job
+    return submit(cluster.shared, replace(JOB, seed=seed))
 
 
 def lose(cluster):
@@ -178,7 +180,7 @@ def test_a_recovery_that_is_not_needed_undoes_no_command(cluster, monkeypatch):
         cluster.registry.put("job", msgspec.json.encode(changed))
         cluster.registry.put("stop", b"stop")
 
-    monkeypatch.setattr(recovery, "_restore_other_jobs", meanwhile)
+    monkeypatch.setattr(rebuilding, "_restore_other_jobs", meanwhile)
     with pytest.raises(UserError, match="needs no recovery"):
         recovered(S0)
     assert read_job(cluster.registry) == changed and cluster.registry.get("stop")
@@ -334,10 +336,10 @@ def test_a_recovery_that_is_cut_short_and_run_again_keeps_the_jobs_settings(clus
 def test_a_leader_of_the_last_job_can_commit_nothing(cluster):
     commit(cluster, write(S0, 1), final=ENDED)
     watch = Watch(open_server(S0.with_suffix(".invite")), S0)
-    old = asyncio.run(watch.take_commit())
+    asyncio.run(watch.take_commit())
     next_job(cluster, 2)
     with pytest.raises(GenerationOver):
-        asyncio.run(watch.swap(replace(old, generation=9)))
+        asyncio.run(watch.apply(OPEN))
     with pytest.raises(JobChanged):
         asyncio.run(watch.take_commit())
 
@@ -887,7 +889,7 @@ def test_a_recovery_that_is_refused_takes_no_earlier_job_back(cluster, monkeypat
     back_up(monkeypatch, S0)
     earlier = save(cluster, S1, 3)
     next_job(cluster, 2)
-    monkeypatch.setattr(recovery, "_restore_dismissals", lambda *_: save(cluster, S1, 1))
+    monkeypatch.setattr(rebuilding, "_restore_dismissals", lambda *_: save(cluster, S1, 1))
     with pytest.raises(UserError, match="needs no recovery"):
         recovered(BACKUP, number=1)
     assert control.list_jobs(Path("cluster"))[0].commit.checkpoints == earlier
@@ -977,7 +979,7 @@ def test_a_recovery_that_is_refused_leaves_the_settings(cluster, monkeypatch):
     cluster.registry.put("job", msgspec.json.encode(HELD))
     save(cluster, S0, 1), look(S0)
     cluster.registry.put("job", msgspec.json.encode(JOB))
-    monkeypatch.setattr(recovery, "_restore_dismissals", lambda *_: save(cluster, S1, 1))
+    monkeypatch.setattr(rebuilding, "_restore_dismissals", lambda *_: save(cluster, S1, 1))
     with pytest.raises(UserError, match="needs no recovery"):
         recovered(S0)
     assert read_job(cluster.registry) == JOB
@@ -987,7 +989,7 @@ def test_a_recovery_that_is_refused_leaves_the_dismissals(cluster, monkeypatch):
     control.dismiss(Path("cluster"), ["office"])
     save(cluster, S0, 1), look(S0)
     recovery.keys.clear_dismissed(cluster.registry)
-    monkeypatch.setattr(recovery, "_restore_other_jobs", lambda *_: save(cluster, S1, 1))
+    monkeypatch.setattr(rebuilding, "_restore_other_jobs", lambda *_: save(cluster, S1, 1))
     with pytest.raises(UserError, match="needs no recovery"):
         recovered(S0)
     assert not read_dismissed(cluster.registry)
@@ -1185,7 +1187,7 @@ def test_an_unreadable_manifest_stops_no_record_and_costs_no_stray(cluster, is_s
         commit(cluster, first, write(S0, 3))
     record = look(S0).record
     assert record == read_copy(S0) and record.commit == read_commit(cluster.shared)[0]
-    store.prune([each.reference for each in record.commit.checkpoints], 9, record.strays)
+    store.prune(Holding(replace(record.commit, generation=9), record.strays))
     assert manifest.parent.exists() == is_stray
     assert control.kept_checkpoints(S0) == ([1] if is_stray else [1, 3])
 
@@ -1256,9 +1258,8 @@ def test_a_restore_does_not_undo_a_stop_that_saved_nothing_new(cluster, monkeypa
     snapshot = {} if is_empty else cluster.shared.scan("")
     control.request_stop(Path("cluster"))
     leader = Watch(open_server(S0.with_suffix(".invite")), S0)
-    asyncio.run(
-        leader.end(JOB, asyncio.run(leader.take_commit()), replace(ENDED, ending="stopped"))
-    )
+    asyncio.run(leader.take_commit())
+    asyncio.run(leader.apply(End(replace(ENDED, ending="stopped"), JOB)))
     leader._disk.shutdown()
     set_back(cluster, snapshot)
     with pytest.raises(UserError, match="has seen the job end or stop"):
@@ -1367,11 +1368,11 @@ def test_a_leader_carries_on_past_a_resume_and_keeps_its_date(cluster):
 
     async def lead():
         watch = Watch(open_server(Path("s0.invite")), S0.resolve())
-        before = await watch.take_commit()
+        await watch.take_commit()
         control.resume(Path("cluster"), JOB)
         asked_at = read_commit(cluster.registry)[0].resume_asked_at
-        for generation in 2, 3:
-            await watch.swap(replace(before, generation=generation))
+        for _ in range(2):
+            await watch.apply(OPEN)
         assert read_commit(cluster.registry)[0] == watch.own_commit
         assert watch.own_commit.generation == 3 and watch.own_commit.resume_asked_at == asked_at > 0
 

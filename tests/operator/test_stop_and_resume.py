@@ -24,6 +24,7 @@ from splitlap.operator.cluster import Cluster, init_cluster
 from splitlap.operator.delivery import keep_start
 from splitlap.profiles import OfficeProfile, Speed
 from splitlap.protocol.ledger import Account, Record
+from splitlap.protocol.lifecycle.commands import End, Open, Save
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.status import Status
 from splitlap.recipe import resolve
@@ -50,12 +51,17 @@ def leader(tmp_path, monkeypatch):
     cluster.invite_client("office", Path("office.invite"))
     Path("s0").mkdir()
     watch = Watch(open_server(Path("s0.invite")), tmp_path / "s0")
-    asyncio.run(watch.swap(replace(asyncio.run(watch.take_commit()), generation=1)))
+    asyncio.run(watch.take_commit())
+    asyncio.run(watch.apply(Open(("s0",), "", (64, 1000), True, 0, 0)))
     return watch
 
 
+def save(leader, reference):
+    asyncio.run(leader.apply(Save(Kept(reference, ()), 1, frozenset(), 0, frozenset(), True)))
+
+
 def end(leader, ending):
-    asyncio.run(leader.end(JOB, leader.own_commit, Status(mode="async", ending=ending)))
+    asyncio.run(leader.apply(End(Status(mode="async", ending=ending), JOB, leader.roster.clients)))
     final = read_commit(leader.registry)[0].final
     return final and final.ending
 
@@ -79,11 +85,11 @@ def test_an_office_that_is_invited_in_the_last_second_is_awaited(leader, ending)
 
 def test_so_do_more_epochs_between_the_leaders_last_look_and_its_swap(leader, monkeypatch):
     def late(*arguments):
-        monkeypatch.setattr("splitlap.server.watch.swap_commit", swap_commit)
+        monkeypatch.setattr("splitlap.storage.changes.swap_commit", swap_commit)
         resume("train.epochs=2")
         return swap_commit(*arguments)
 
-    monkeypatch.setattr("splitlap.server.watch.swap_commit", late)
+    monkeypatch.setattr("splitlap.storage.changes.swap_commit", late)
     assert end(leader, "complete") is None
 
 
@@ -98,11 +104,11 @@ def test_the_last_of_stop_and_resume_wins(leader, last, ending):
 
 def test_a_resume_costs_a_leader_no_commit_and_another_leader_still_fences_it(leader):
     resume("train.epochs=2")
-    asyncio.run(leader.swap(replace(leader.own_commit, next_checkpoint=2)))
+    save(leader, seal(1, 1, {})[0])
     commit, revision = read_commit(leader.registry)
     swap_commit(leader.registry, revision, replace(commit, generation=2))
     with pytest.raises(GenerationOver):
-        asyncio.run(leader.swap(replace(leader.own_commit, next_checkpoint=3)))
+        save(leader, seal(2, 1, {})[0])
 
 
 def test_two_resumes_at_once_both_count(leader):
@@ -146,7 +152,6 @@ def test_an_incomplete_job_that_is_resumed_waits_again(
 
 
 def test_resume_refuses_a_budget_that_holds_no_message(leader, capsys):
-    asyncio.run(leader.swap(replace(leader.own_commit, shape=(64, 1000))))
     assert main(["resume", "cluster", "--set", "server.memory_mib=0.001"]) == 2
     assert "server.memory_mib" in capsys.readouterr().err and read_job(leader.registry) == JOB
     resume("server.memory_mib=64")
@@ -180,8 +185,8 @@ def test_a_job_that_ended_with_no_leader_shows_its_checkpoints_figures(leader, m
     record = msgspec.json.encode(Record(number=5, accounts={"office": saved}))
     reference, files = seal(5, 1, {RECORD_FILE: record})
     final = Status(mode="async", ending="stopped", checkpoint=5)
-    commit = replace(leader.own_commit, checkpoints=(Kept(reference, ()),), final=final)
-    asyncio.run(leader.swap(commit))
+    save(leader, reference), control.request_stop(CLUSTER)
+    asyncio.run(leader.apply(End(final, JOB)))
     assert "out of reach" in control.read_status(CLUSTER).notice
     monkeypatch.setattr(control, "fetch_copy", lambda *_: files)
     status = control.read_status(CLUSTER)

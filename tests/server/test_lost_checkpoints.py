@@ -10,6 +10,7 @@ from unittest.mock import Mock
 import msgspec
 import pytest
 from msgspec.structs import replace
+from registries import submit
 from test_upkeep import CLUSTER, ENDED, JOB, OLD, story  # noqa: F401
 
 from splitlap.errors import UserError
@@ -27,9 +28,8 @@ from splitlap.server.peers import Begin
 from splitlap.server.poller import first_of
 from splitlap.server.upkeep import find_lost
 from splitlap.server.watch import GenerationOver
-from splitlap.storage.commit import ALIVE_LEASES, JOB_KEY, Commit, Verdict, read_commit
+from splitlap.storage.commit import ALIVE_LEASES, JOB_KEY, Verdict, read_commit
 from splitlap.storage.contents import WEIGHTS_FILE
-from splitlap.storage.jobs import add_job, move_on
 from splitlap.storage.ownership import store_of
 from splitlap.storage.registry import RegistryUnavailable
 
@@ -169,8 +169,7 @@ def test_a_recovery_shows_no_figures_of_a_model_that_it_lacks(story, is_lost, is
         assert await tier.run(BACK_UP) == 0
         tier.stop(*OLD)
         if is_earlier:
-            ended, revision = read_commit(shared)
-            move_on(shared, ended, revision, Commit(job=add_job(shared, ended, JOB).job))
+            submit(shared, JOB)
         await asyncio.to_thread(recover, tier.cluster, [BACKUP], 5)
         commit = tier.cluster.commits()[0]
         assert (commit.preferred, commit.final.ending, commit.final.loss_after) == (

@@ -12,14 +12,16 @@ from ports import reserved_address
 
 from splitlap.job import Job, Model
 from splitlap.operator.cluster import init_cluster
+from splitlap.protocol.lifecycle.commands import End, Open
 from splitlap.protocol.status import Status
 from splitlap.server.enrol import open_server
 from splitlap.server.watch import Watch
-from splitlap.storage.commit import HEAD_KEY, JOB_KEY, Commit
+from splitlap.storage.commit import HEAD_KEY, JOB_KEY, Commit, read_commit
 from splitlap.storage.registry import RegistrySettings
 from splitlap.wire.credentials import Identity
 
 JOB, ENDED = Job(Model("m")), Status(mode="async", ending="complete")
+OFFICES = frozenset({"office"})
 
 
 @pytest.fixture
@@ -87,21 +89,27 @@ def test_a_slow_look_does_not_bring_back_the_job_from_before_it_was_resolved(clu
     assert watch.job == resolved
 
 
-@pytest.mark.parametrize("change", [{"generation": 2}, {"final": ENDED}], ids=["begins", "ends"])
-def test_a_slow_look_does_not_undo_the_servers_own_commit(watch, hold, change):
-    commit = replace(asyncio.run(watch.take_commit()), **change)
-    overtake(watch.look(), hold("get", HEAD_KEY), lambda: watch.swap(commit))
-    assert watch.commit == asyncio.run(watch.settled_record()).commit == commit
+@pytest.mark.parametrize(
+    "step",
+    [Open(("s0",), "m", (1, 1), True, 0, 0), End(ENDED, JOB, OFFICES)],
+    ids=["begins", "ends"],
+)
+def test_a_slow_look_does_not_undo_the_servers_own_commit(cluster, watch, hold, step):
+    before = asyncio.run(watch.take_commit())
+    overtake(watch.look(), hold("get", HEAD_KEY), lambda: watch.apply(step))
+    commit = read_commit(cluster.registry)[0]
+    assert watch.commit == asyncio.run(watch.settled_record()).commit == commit != before
 
 
 def test_a_slow_commit_does_not_undo_the_resume_that_followed_it(cluster, watch, hold):
-    ended = replace(asyncio.run(watch.take_commit()), final=ENDED)
+    ended = replace(asyncio.run(watch.take_commit()), final=ENDED, endings=1)
 
     async def resume():
+        assert read_commit(cluster.registry)[0] == ended
         cluster.registry.put(HEAD_KEY, msgspec.json.encode(ended.resumed(1.0)))
         await watch.look()
 
-    overtake(watch.swap(ended), hold("swap", HEAD_KEY), resume)
+    overtake(watch.apply(End(ENDED, JOB, OFFICES)), hold("swap", HEAD_KEY), resume)
     assert watch.commit == asyncio.run(watch.settled_record()).commit == ended.resumed(1.0)
 
 

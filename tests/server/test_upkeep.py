@@ -12,6 +12,7 @@ import pytest
 import uvloop
 from msgspec.structs import replace
 from ports import reserved_address
+from registries import submit
 
 from splitlap.cli.main import main
 from splitlap.client import requests
@@ -27,6 +28,7 @@ from splitlap.operator.recovery import recover
 from splitlap.protocol import messages as m
 from splitlap.protocol.generation import REGISTRY_SILENCE_SECONDS
 from splitlap.protocol.ledger import Record
+from splitlap.protocol.lifecycle.commands import Open, Save
 from splitlap.protocol.shard.effects import ToClient
 from splitlap.protocol.status import Status
 from splitlap.server import node as node_module
@@ -41,7 +43,6 @@ from splitlap.storage.commit import ALIVE_LEASES, HEAD_KEY, WANTS_LEASES, Commit
 from splitlap.storage.contents import WEIGHTS_FILE
 from splitlap.storage.events import BackgroundLog
 from splitlap.storage.files import locked
-from splitlap.storage.jobs import add_job, move_on
 from splitlap.storage.ownership import store_of
 from splitlap.storage.registry import RegistrySettings, RegistryUnavailable, open_registry
 from splitlap.storage.registry_copy import read_copy, write_copy
@@ -53,6 +54,14 @@ from splitlap.wire.sockets import split_address
 JOB, CLUSTER = Job(Model("m")), Path("cluster")
 ENDED = Status(mode="async", ending="complete")
 OLD, NEW = ("a", "b", "c"), ("x", "y", "z")
+
+
+def opening(leader):
+    return Open((leader,), "m", (1, 1), True, 0, 0)
+
+
+def saving(kept):
+    return Save(kept, 1, frozenset(), kept.number, frozenset(), has_work=True)
 
 
 class Tier:
@@ -297,8 +306,7 @@ def test_an_earlier_jobs_checkpoints_are_looked_after_too(story):
         await tier.start("a")
         tier.save(2, ["a"], final=ENDED)
         tier.stop("a")
-        ended, revision = read_commit(shared := tier.cluster.shared)
-        move_on(shared, ended, revision, Commit(job=add_job(shared, ended, JOB).job, model="m"))
+        submit(tier.cluster.shared, JOB, model="m")
         await tier.start("a", "x")
         await tier.round()
         assert tier.copies() == [{"a", "x"}] * 2
@@ -346,10 +354,11 @@ def test_a_revoked_servers_copy_does_not_count_towards_a_commit(story):
     async def _(tier):
         await tier.start(*OLD)
         leader = tier.nodes["a"].watch
-        commit = replace(await leader.take_commit(), checkpoints=(tier.write(1, OLD),))
+        await leader.take_commit()
+        kept = tier.write(1, OLD)
         tier.cluster.revoke("c")
         with pytest.raises(watch.GenerationOver, match="revoked"):
-            await leader.swap(commit)
+            await leader.apply(saving(kept))
 
 
 def test_a_commit_that_the_registry_refuses_says_why(story, monkeypatch):
@@ -365,7 +374,8 @@ def test_a_commit_that_the_registry_refuses_says_why(story, monkeypatch):
             return 1
 
         monkeypatch.setattr(leader.server.registry, "swap", swap)
-        await leader.swap(await leader.take_commit())
+        await leader.take_commit()
+        await leader.apply(opening("a"))
         assert "Nothing is being saved" in notices[1] and "space exceeded" in notices[1]
         assert not leader.unwritten
 
@@ -528,16 +538,15 @@ def test_a_server_that_is_cut_off_says_nothing_of_the_end_or_the_roster(story, m
 async def lead(tier, name, count, holders):
     """One generation, which saves `count` checkpoints and keeps only the newest."""
     leader = tier.nodes[name].watch
-    commit = await leader.take_commit()
-    await leader.swap(replace(commit, generation=commit.generation + 1, model="m"))
+    await leader.take_commit()
+    await leader.apply(opening(name))
     for _ in range(count):
         commit = leader.own_commit
         number = commit.next_checkpoint
         reference, files = seal(number, commit.generation, {WEIGHTS_FILE: name.encode()})
         for holder in holders:
             store_of(Path(holder), "1").write(reference, files)
-        kept = (Kept(reference, holders),)
-        await leader.swap(replace(commit, checkpoints=kept, next_checkpoint=number + 1))
+        await leader.apply(saving(Kept(reference, holders)))
     await tier.look()
     return reference
 

@@ -11,6 +11,8 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from splitlap.errors import UserError
+from splitlap.protocol.lifecycle.retention import Holding
+from splitlap.protocol.lifecycle.state import Commit, Kept
 from splitlap.storage.checkpoints import MANIFEST, BadCopy, CheckpointStore, Reference, seal, verify
 from splitlap.storage.files import write_file
 
@@ -172,8 +174,8 @@ def test_pruning_spares_the_kept_and_what_may_yet_commit(store):
     copies = {key: seal(*key, CONTENT) for key in [(1, 1), (2, 1), (3, 1), (3, 2), (3, 3), (4, 2)]}
     for copy in copies.values():
         store.write(*copy)
-    store.prune([])
-    store.prune([copies[2, 1][0], copies[3, 2][0]])
+    store.prune(Holding(Commit()))
+    store.prune(Holding(Commit(checkpoints=(Kept(copies[2, 1][0], ()), Kept(copies[3, 2][0], ())))))
     left = {key for key, (reference, _) in copies.items() if store.has(reference)}
     assert left == {(2, 1), (3, 2), (3, 3), (4, 2)}
 

@@ -27,22 +27,31 @@ from splitlap.operator.folders import Choice, Folders, is_server_folder, listed,
 from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.leader.overview import overview
 from splitlap.protocol.ledger import Record
+from splitlap.protocol.lifecycle.commands import (
+    JOB_CHANGED,
+    Approve,
+    Command,
+    Dismiss,
+    MoveOn,
+    Resume,
+    Stop,
+    ended,
+)
 from splitlap.protocol.messages import Message
 from splitlap.protocol.status import ClientLoad, ClientStatus, Status
 from splitlap.recipe import trip_tokens
 from splitlap.server import peers
 from splitlap.server.model_check import check_job, mark_checked
+from splitlap.storage import changes, profiles
 from splitlap.storage import commit as keys
-from splitlap.storage import profiles
 from splitlap.storage.checkpoints import RECORD_FILE, BadCopy, CheckpointStore, Reference, verify
-from splitlap.storage.commit import Commit, read_ahead, read_commit, read_job, swap_commit
+from splitlap.storage.commit import Commit, read_ahead, read_commit, read_job
 from splitlap.storage.files import read_sealed
 from splitlap.storage.jobs import (
     JobRegistry,
     KeptJob,
     add_job,
     job_folders,
-    move_on,
     numbered,
     other_jobs,
 )
@@ -149,19 +158,18 @@ async def _has_wrong_clock(cluster: Cluster, address: str) -> bool:
 
 def request_stop(folder: Path, job: int | None = None) -> None:
     with open_cluster(folder, job) as cluster:
-        read_job(cluster.registry)  # no server obeys an empty registry
-        keys.ask_to_stop(cluster.registry)
+        _order(cluster, Stop(time.time()))
+
+
+def _order(cluster: Cluster, command: Command, registry: JobRegistry | None = None) -> Commit:
+    return changes.change(registry or cluster.registry, cluster.roster.read, command)[0]
 
 
 def dismiss(folder: Path, names: Sequence[str]) -> None:
     with open_cluster(folder) as cluster:
         require_current(cluster)
-        offices = cluster.refresh().clients
-        if unknown := [name for name in names if name not in offices]:
-            raise UserError(
-                f"this job has no office named {unknown[0]!r}. `splitlap status --all` lists them."
-            )
-        keys.add_dismissed(cluster.registry, names)
+        cluster.refresh()
+        _order(cluster, Dismiss(tuple(names)))
 
 
 def approve(folder: Path, job: int | None = None) -> int:
@@ -172,7 +180,7 @@ def approve(folder: Path, job: int | None = None) -> int:
         if commit.final is None or not commit.checkpoints:
             raise UserError("the job has no finished model yet. Approve it when it has ended.")
         reference = pick(commit, None, folder)
-        cluster.registry.put(keys.APPROVED_KEY, msgspec.json.encode(reference))
+        _order(cluster, Approve(reference))
         return reference.number
 
 
@@ -217,31 +225,21 @@ def submit(folder: Path, job: Job, base: Path, given: bool = False) -> int:
             deliver(cluster, start, cluster.folder / FILES_FOLDER / start)
         if given or Path(job.model.name).is_absolute():
             deliver(cluster, model, base, job.model.name)
-        ended, revision = _ended(cluster)
-        registry = add_job(cluster.shared, ended, job)
+        last = _ended(cluster)
+        registry = add_job(cluster.shared, read_commit(last)[0], job)
         mark_checked(registry, model, job)
-        move_on(cluster.shared, ended, revision, Commit(job=registry.job, model=model))
+        _order(cluster, MoveOn(Commit(job=registry.job, model=model), time.time()), last)
         return job_number(registry.job)
 
 
-def _ended(cluster: Cluster) -> tuple[Commit, int]:
-    """The current job's last commit, and its revision."""
+def _ended(cluster: Cluster) -> JobRegistry:
+    """Returns the current job's registry, if the cluster can move on from that job."""
     require_current(cluster)
     cluster.refresh()  # the registry may have been restored from before a revocation
-    commit = read_commit(cluster.shared)[0]
-    registry = JobRegistry(cluster.shared, commit.job)
+    registry = JobRegistry(cluster.shared, read_commit(cluster.shared)[0].job)
     _await_stop(registry)
-    commit, revision = read_commit(registry)
-    if commit.final is None and commit.job == registry.job and registry.get(keys.STOP_KEY):
-        # No server leads it, as when none could load its model. The swap keeps any from starting.
-        number = commit.start.number if commit.start else 0
-        final = Status(mode=read_job(registry).train.mode, ending="stopped", checkpoint=number)
-        commit = replace(commit, final=final)
-    if commit.final is None:
-        raise UserError(
-            f"job {job_number(commit.job)} has not ended. Wait for it, or use `splitlap stop`."
-        )
-    return commit, revision
+    ended(changes.read_state(registry, cluster.roster.read)[0])
+    return registry
 
 
 def note_checked(folder: Path, fingerprint: str) -> None:
@@ -264,21 +262,11 @@ def resume(
         require_current(cluster)
         cluster.refresh()  # the registry may have been restored from before a revocation
         registry = cluster.registry
-        ended = None if registry.current else _ended(cluster)
-        before, after = _change_job(registry, job, cluster.folder)
-        if keys.stop_asked_at(registry) < asked_at:
-            registry.delete(keys.STOP_KEY)
-        # A job that still runs is rewritten too, or its leader could end it by what it saw before.
-        while True:
-            commit, revision = _own_commit(registry)
-            if commit.is_incomplete and after.train.epochs <= before.train.epochs:
-                keys.clear_dismissed(registry)  # only they have anything left to do
-            now = time.time()
-            commit = commit.resumed(now).asked_to_resume(min(now, asked_at))
-            if ended:
-                move_on(cluster.shared, *ended, commit)
-            if ended or swap_commit(registry, revision, commit):
-                break
+        last = None if registry.current else _ended(cluster)
+        before = _change_job(registry, job, cluster.folder)
+        commit = _order(cluster, Resume(before, time.time(), asked_at))
+        if last:
+            _order(cluster, MoveOn(commit, time.time()), last)
     for path in folder.glob(f"nodes/*/{keys.STATUS_FILE}"):
         path.unlink()
 
@@ -286,14 +274,12 @@ def resume(
 def _own_commit(registry: JobRegistry) -> tuple[Commit, int]:
     commit, revision = read_commit(registry)
     if commit.job != registry.job:
-        raise UserError("another command has just changed the job. See `splitlap status`.")
+        raise UserError(JOB_CHANGED)
     return commit, revision
 
 
-def _change_job(
-    registry: JobRegistry, change: Job | Callable[[Job], Job], cluster: Path
-) -> tuple[Job, Job]:
-    """Returns it as it was, and as it is."""
+def _change_job(registry: JobRegistry, change: Job | Callable[[Job], Job], cluster: Path) -> Job:
+    """Checks and stores the new settings. Returns them as they were."""
     while True:
         saved, revision = keys.read_job_entry(registry)
         job, commit = change(saved) if callable(change) else change, _own_commit(registry)[0]
@@ -311,7 +297,7 @@ def _change_job(
 
             require_room(job, *commit.shape)
         if registry.swap(keys.JOB_KEY, revision, msgspec.json.encode(job)):
-            return saved, job
+            return saved
 
 
 def _require_usable(saved: Job, new: Job, model: str, is_resolved: bool, cluster: Path) -> None:

@@ -18,6 +18,8 @@ from splitlap.protocol.effects import Log
 from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.leader.effects import Finish, KeepScores, Persist, ToShard
 from splitlap.protocol.leader.overview import overview
+from splitlap.protocol.lifecycle.commands import Arrive, Close, End, Open, Save, Score
+from splitlap.protocol.lifecycle.retention import may_give_up
 from splitlap.protocol.messages import Message
 from splitlap.protocol.status import Status
 from splitlap.server.copies import Copies, Files, without_tensors
@@ -29,12 +31,11 @@ from splitlap.server.upkeep import find_lost, is_lost, prune_everywhere
 from splitlap.server.watch import GenerationOver, Notices, Watch
 from splitlap.server.worker import require_room
 from splitlap.storage.checkpoints import Reference, seal
-from splitlap.storage.commit import Commit, Kept, Verdict, restore_mark
+from splitlap.storage.commit import Commit, Kept, restore_mark
 from splitlap.storage.contents import Contents
 from splitlap.storage.ownership import awaited_notice
 
 RATE_SECONDS = 20
-MARKS_KEPT = 16
 LOSS_GAP_SECONDS = 10
 
 
@@ -71,14 +72,14 @@ async def newest_files(
     if reference in commit.awaited:
         status.notice = f"Waiting for checkpoint {reference.number}. {awaited_notice([commit])}"
         if watch.stop_requested:
-            await watch.end(job, commit, replace(status, ending="stopped", notice=""))
+            await watch.apply(End(replace(status, ending="stopped", notice=""), job))
             raise GenerationOver("the job was stopped")
     elif not (absent or watch.stop_requested or await is_gone()):
         status.notice = notice + "Waiting for a server that cannot read its copy."
     elif not absent:
         status.ending = "failed"
         status.notice = notice + "Restore a server's folder and resume, or export an older one."
-        await watch.swap(replace(commit, final=status))
+        await watch.apply(End(status, job))
         raise GenerationOver(status.notice)
     notices.publish(status)
     return None
@@ -90,7 +91,7 @@ async def require_workable(job: Job, watch: Watch, engine: Engine) -> None:
         await asyncio.to_thread(require_room, job, engine.shape.width, engine.shape.client.size)
     except UserError as error:
         status = waiting_status(job, watch.own_commit, f"It cannot go on, since {error}")
-        await watch.end(job, watch.own_commit, replace(status, ending="failed"))
+        await watch.apply(End(replace(status, ending="failed"), job))
         raise GenerationOver(status.notice) from error
 
 
@@ -98,29 +99,14 @@ async def open_generation(
     job: Job, start: Contents, members: list[str], watch: Watch, engine: Engine
 ) -> Begin:
     """From here on, no earlier leader can commit."""
-    commit, servers = watch.own_commit, watch.roster.servers
+    servers, shape = watch.roster.servers, (engine.shape.width, engine.shape.client.size)
     if not servers.keys() >= set(members):
         raise GenerationOver("a server has been revoked")
-    unbroken = not commit.running and job == start.job
-    marks = (*commit.marks, secrets.randbits(48))[-MARKS_KEPT:]
-    await watch.swap(
-        replace(
-            commit,
-            generation=commit.generation + 1,
-            marks=marks,
-            leader=members[0],
-            model=engine.fingerprint,
-            shape=(engine.shape.width, engine.shape.client.size),
-            rollbacks=commit.rollbacks + commit.running,
-            running=True,
-            began_at=commit.began_at if commit.has_begun else time.time(),
-            score_in_seconds=commit.score_in_seconds if unbroken else 0,
-        )
-    )
-    addresses = {name: servers[name] for name in members}
-    generation = commit.generation + 1
-    restore = restore_mark(commit.restores, generation)
-    return Begin(generation, job, addresses, commit.start, commit.running, marks, restore)
+    mark, is_same, rollback = secrets.randbits(48), job == start.job, watch.own_commit.running
+    await watch.apply(Open(tuple(members), engine.fingerprint, shape, is_same, mark, time.time()))
+    commit, addresses = watch.own_commit, {name: servers[name] for name in members}
+    restore = restore_mark(commit.restores, commit.generation)
+    return Begin(commit.generation, job, addresses, commit.start, rollback, commit.marks, restore)
 
 
 class Committer:
@@ -191,8 +177,7 @@ class Committer:
     def _fallbacks(self) -> list[Kept]:
         """Those that a verdict may hand over, and that the job can go on without."""
         numbers = self.leader.history.to_keep - {self.leader.measures.record.number}
-        numbers -= {each.number for each in self.watch.own_commit.awaited}
-        return [x for x in self.watch.own_commit.checkpoints[:-1] if x.reference.number in numbers]
+        return may_give_up(self.watch.own_commit, numbers)
 
     async def _note_arrivals(self) -> None:
         """Stops awaiting each checkpoint of which this server now has, or can get, a good copy."""
@@ -200,8 +185,7 @@ class Committer:
             others = {x: at for x, at in self.watch.roster.servers.items() if x != self.copies.name}
             if await self.copies.secure(each, others):
                 async with self._swapping:
-                    commit = self.watch.own_commit
-                    await self.watch.swap(commit.awaiting({*commit.awaited} - {each}))
+                    await self.watch.apply(Arrive(each))
 
     async def _watch_for_losses(self) -> None:
         while not self._lost:
@@ -251,40 +235,31 @@ class Committer:
     async def _commit(
         self, reference: Reference, holders: tuple[str, ...], effect: Persist
     ) -> None:
-        commit = self.watch.own_commit
-        kept = (*commit.checkpoints, Kept(reference, holders))
-        older, newer = kept[: -self.job.checkpoint.keep], kept[-self.job.checkpoint.keep :]
-        kept = (*(each for each in older if each.reference.number in effect.keep), *newer)
-        number, best = reference.number, self.leader.history.best_checkpoint
-        spared = effect.record.history.to_keep | self.leader.history.to_keep
-        verdict = Verdict(reference, best, number, number, spared=tuple(sorted(spared)))
-        gathers = commit.gathers and not effect.record.merged
-        commit = replace(commit, gathers=gathers, renews_grace=False)
-        commit = replace(commit, checkpoints=kept, verdict=verdict, next_checkpoint=number + 1)
-        await self.watch.swap(commit.awaiting(commit.awaited))
+        history, record = self.leader.history, effect.record
+        save = Save(
+            Kept(reference, holders),
+            self.job.checkpoint.keep,
+            frozenset(effect.keep),
+            history.best_checkpoint,
+            frozenset(record.history.to_keep | history.to_keep),
+            has_work=bool(record.merged),
+        )
+        await self.watch.apply(save)
 
     async def _keep_scores(self) -> None:
         async with self._swapping:
-            commit, history = self.watch.own_commit, self.leader.history
-            number = self.leader.measures.record.number
-            verdict = Verdict(commit.newest, history.best_checkpoint, number, number, history)
-            await self.watch.swap(replace(commit, verdict=verdict))
+            await self.watch.apply(Score(self.leader.history, self.leader.measures.record.number))
 
     async def _finish(self, effect: Finish, offices: frozenset[str]) -> None:
         await self._swapping.acquire()  # for good
-        commit = self.watch.own_commit
         if lost := [x.reference for x in self._fallbacks() if await self._is_lost(x, effect)]:
             # The next generation judges what is left, and ends the job if that is still due.
-            commit, last = commit.without(lost), self.leader.measures.record
-            left = (each.reference.number for each in commit.checkpoints)
+            left = (each.number for each in self.watch.own_commit.without(lost).checkpoints)
+            last = self.leader.measures.record
             history = self.leader.history.among(left, last.candidate)
             effect = Finish("regroup", history, last.number, last.number)
-        history = effect.history
-        verdict = Verdict(
-            commit.newest, history.best_checkpoint, effect.start, effect.preferred, history
-        )
-        commit = replace(
-            commit, verdict=verdict, running=False, score_in_seconds=effect.score_in_seconds
+        close = Close(
+            effect.history, effect.start, effect.preferred, effect.score_in_seconds, tuple(lost)
         )
         if effect.ending != "regroup":
             await prune_everywhere(self.watch, self.copies)
@@ -297,9 +272,8 @@ class Committer:
                 final.progress = 1
             if effect.ending != "diverged":
                 await self._say_if_untrained(final)
-            await self.watch.end(self.job, commit, final, offices)
-        if self.watch.own_commit.final is None:
-            await self.watch.swap(commit)
+            close = replace(close, end=End(final, self.job, offices))
+        await self.watch.apply(close)
         self.finished.set()
 
     async def _say_if_untrained(self, final: Status) -> None:

@@ -12,7 +12,7 @@ import asyncio
 import hashlib
 import time
 from collections import deque
-from collections.abc import Callable, Coroutine, Iterable, Mapping
+from collections.abc import Callable, Collection, Coroutine, Mapping
 from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -23,6 +23,7 @@ from weakref import WeakValueDictionary
 import msgspec
 
 from splitlap.errors import UserError
+from splitlap.protocol.lifecycle.retention import Holding
 from splitlap.server import peers
 from splitlap.storage.checkpoints import (
     MANIFEST,
@@ -190,29 +191,23 @@ class Copies:
         return await asyncio.wrap_future(self._writer.submit(self.store.has, reference))
 
     async def prune(self, record: RegistryCopy | None) -> None:
-        """Nothing goes while the job is stopped or has ended, so that the folder can be copied."""
+        """Removes, from memory and disk, the copies that the record lets go."""
         if record is None:
             return
-        commit = record.commit
-        kept = [each.reference for each in commit.checkpoints]
-        newest = kept[-1].number if kept else 0
-        self._remembered = {k: v for k, v in self._remembered.items() if k.number >= newest}
+        newest = record.commit.newest
+        least = newest.number if newest else 0
+        self._remembered = {k: v for k, v in self._remembered.items() if k.number >= least}
 
         def remove(has_newer: bool) -> None:
-            spared = list(record.strays)
-            if not (has_newer or (kept and copy_name(kept[-1]) in self.store.names())):
-                # Back with an old folder, it may have the last copies that are left anywhere.
-                spared += [each for each in self.store.references() if each.number <= newest]
-            self.store.prune(kept, commit.generation, spared)
+            has_newest = has_newer or bool(newest and copy_name(newest) in self.store.names())
+            self.store.prune(Holding(record.commit, record.strays, has_newest))
 
-        if commit.final is None:
-            await asyncio.wrap_future(self._writer.submit(remove, bool(self._remembered)))
+        await asyncio.wrap_future(self._writer.submit(remove, bool(self._remembered)))
 
-    async def make_room(self, commit: Commit, strays: Iterable[Reference]) -> None:
+    async def make_room(self, commit: Commit, strays: Collection[Reference]) -> None:
         """Prunes even after an ending. The newest checkpoint must be safe elsewhere."""
-        kept = [each.reference for each in commit.checkpoints]
-        pruning = self._writer.submit(self.store.prune, kept, commit.generation, strays)
-        await asyncio.wrap_future(pruning)
+        holding = Holding(commit, strays, needs_room=True)
+        await asyncio.wrap_future(self._writer.submit(self.store.prune, holding))
 
     def _remember(self, reference: Reference, build: Callable[[], Mapping[str, bytes]]) -> None:
         older = [each for each in self._remembered.items() if each[0].number < reference.number]

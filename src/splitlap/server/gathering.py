@@ -20,6 +20,7 @@ from splitlap.learning.threads import executor
 from splitlap.learning.tokenizer import is_assistant
 from splitlap.profiles import Facts, OfficeProfile, Speed
 from splitlap.protocol.leader.measures import COST_WITHOUT_GRAPHS
+from splitlap.protocol.lifecycle.commands import End
 from splitlap.protocol.status import Status
 from splitlap.recipe import resolve, trip_tokens
 from splitlap.server.lanes import NARROW_VALUES, count_lanes
@@ -87,7 +88,7 @@ class Gathering:
         commit = await self.watch.take_commit()
         if not (commit.final or commit.has_begun):
             final = Status(mode=self.watch.job.train.mode, ending="stopped")
-            await self.watch.end(self.watch.job, commit, final)
+            await self.watch.apply(End(final, self.watch.job))
         if ended := self.watch.own_commit.final:
             self.watch.publish(STATUS_FILE, ended)
 

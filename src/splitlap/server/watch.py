@@ -6,7 +6,7 @@ import math
 import socket
 import threading
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from concurrent.futures import Executor, Future, ThreadPoolExecutor, wait
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -17,10 +17,13 @@ from msgspec.structs import replace
 from splitlap.errors import RunError, UserError
 from splitlap.job import Job
 from splitlap.protocol.generation import LEASE_SECONDS
+from splitlap.protocol.lifecycle.commands import Lead, Step, Superseded
+from splitlap.protocol.lifecycle.witness import word
 from splitlap.protocol.status import Sighting, Status
 from splitlap.server.enrol import ServerIdentity
 from splitlap.server.peers import TellKnown
 from splitlap.storage import commit as keys
+from splitlap.storage.changes import change
 from splitlap.storage.checkpoints import Reference
 from splitlap.storage.commit import (
     AHEAD_LEASES,
@@ -30,12 +33,17 @@ from splitlap.storage.commit import (
     Ahead,
     Commit,
     RegistryLost,
-    read_commit,
     read_job,
-    swap_commit,
 )
 from splitlap.storage.files import encode_sealed, write_file
-from splitlap.storage.jobs import JobRegistry, KeptJob, job_folder, lacking_work, other_jobs
+from splitlap.storage.jobs import (
+    JobRegistry,
+    KeptJob,
+    Outdated,
+    job_folder,
+    other_jobs,
+    read_followed,
+)
 from splitlap.storage.ownership import (
     copy_names,
     require_known,
@@ -154,25 +162,14 @@ class Witness:
         registry = self._server.registry
         if (owner := registry.get(keys.OWNER_KEY)) and owner.value.decode() != self._cluster:
             raise RegistryUnavailable("it now belongs to another cluster")
-        seen = self.newest  # before the read, so that a commit made meanwhile is no alarm
-        commit, revision = read_commit(registry)
-        if commit.is_behind(seen):
-            self._warn(seen)
-            raise RegistryUnavailable(f"it is older than this server's copy of it. {RECOVER}")
-        with _unless_lost():
-            others = other_jobs(registry, commit.job) if jobs else ()
-        for each in lacking_work(others, jobs):
-            self._warn(each.commit, is_earlier=True)
-            raise RegistryUnavailable(f"it lacks the last work of an earlier job. {RECOVER}")
-        for name in keys.read_ahead(registry, commit):  # this one's folder may be just as old
-            raise RegistryUnavailable(f"it is older than what {name!r} has seen of it. {RECOVER}")
-        return commit, revision
-
-    def _warn(self, seen: Commit, is_earlier: bool = False) -> None:
-        """Every server then waits, and the operator's commands name this one."""
-        if ending := self._server.roster.ending(self._server.credentials.identity):
-            raise UserError(ending)  # its later work is given up
-        self._give_word(seen, is_earlier)
+        try:
+            with _unless_lost():
+                return read_followed(registry, self.newest, jobs)
+        except Outdated as outdated:
+            if ending := self._server.roster.ending(self._server.credentials.identity):
+                raise UserError(ending) from None  # its later work is given up
+            self._give_word(outdated.seen, outdated.is_earlier)
+            raise
 
     def _give_word(self, seen: Commit, is_earlier: bool = False) -> None:
         jobs = self._latest.jobs if self._latest else ()
@@ -223,27 +220,14 @@ def give_word(
     is_earlier: bool = False,
 ) -> None:
     """Publishes, under a short lease, the newest commit that a server has seen, and its copies."""
-    ahead = Ahead(
-        seen.position,
-        seen.checkpoints[-1:],
-        seen.job,
-        is_earlier=is_earlier,
-        positions={each.commit.job: each.commit.position for each in jobs},
-        held=frozenset(x.commit.job for x in jobs if x.job.clients.fetch == "approved"),
-        resume_asked_at=seen.resume_asked_at,
-        is_stopped=seen.final is not None and seen.final.ending == "stopped",
-        copies=copy_names(folder),
-    )
-    for each in jobs:
-        if each.commit.job == seen.job:
-            ahead = replace(ahead, settings=each.job, dismissed=each.dismissed)
-    word = msgspec.json.encode(ahead, order="deterministic").decode()
+    ahead = word(seen, jobs, copy_names(folder), is_earlier)
+    text = msgspec.json.encode(ahead, order="deterministic").decode()
     key = AHEAD_LEASES + server.name
-    held = server.registry.hold(key, word, AHEAD_SECONDS)  # only the same text renews it
+    held = server.registry.hold(key, text, AHEAD_SECONDS)  # only the same text renews it
     said = msgspec.json.decode(held, type=Ahead)
     if said.copies != ahead.copies and replace(said, copies=ahead.copies) == ahead:
         server.registry.release(key, held)
-        server.registry.hold(key, word, AHEAD_SECONDS)
+        server.registry.hold(key, text, AHEAD_SECONDS)
 
 
 @contextmanager
@@ -284,10 +268,7 @@ class Watch:
         self.obstacle = ""
         self.unwritten = ""  # why a commit waits, though the registry may still be read
         self.unwritten_since: float | None = None
-        self.own_commit, self._own_revision = (
-            Commit(),
-            0,
-        )  # as this server last read it to change it
+        self.own_commit = Commit()  # as this server last read it to change it
         self._threads = ThreadPoolExecutor(3, "registry")
         self._looks = ThreadPoolExecutor(1, "registry-look")  # so that none undoes a later one
         self._looked_from = -math.inf  # when the last one that succeeded began
@@ -388,20 +369,21 @@ class Watch:
         return {key.removeprefix(prefix) for key in leases}
 
     async def take_commit(self) -> Commit:
-        """Reads the record afresh, as the base of the next `swap`."""
-        self.own_commit, self._own_revision = await asyncio.to_thread(self._witness.read_commit)
+        """Reads the record afresh, as the base of the next `apply`."""
+        self.own_commit, _ = await asyncio.to_thread(self._witness.read_commit)
         return self.own_commit
 
-    async def swap(self, commit: Commit, unless: Callable[[], bool] = lambda: False) -> None:
-        """The commit. It fails if anyone else has changed the record since this server last did."""
-        commit, asked_at = commit.after(self.own_commit), time.monotonic()
+    async def apply(self, step: Step) -> None:
+        """Commits a leader's step, however long the registry takes to answer.
+
+        Raises `GenerationOver` if another server has changed the record since this one last did.
+        """
+        command, asked_at = Lead(self.own_commit, step), time.monotonic()
         try:
             while True:
                 try:
-                    swapping = self._threads.submit(
-                        self._swap, commit, self.own_commit, self._own_revision, unless
-                    )
-                    swapped = await asyncio.wrap_future(swapping)
+                    changing = self._threads.submit(self._change, command)
+                    commit, revision = await asyncio.wrap_future(changing)
                     break
                 except RegistryUnavailable as error:
                     self.unwritten = UNWRITABLE.format(error)
@@ -409,49 +391,17 @@ class Watch:
                     await asyncio.sleep(RETRY_SECONDS)
         finally:
             self.unwritten, self.unwritten_since = "", None
-        if swapped is None:
-            return
-        self.own_commit, self._own_revision = commit, revision = swapped
+        self.own_commit = commit
         self._witness.note_commit(commit, revision, asked_at)
         self._show_commit()
         self.publish(keys.HEAD_FILE, commit)
 
-    async def end(
-        self, job: Job, commit: Commit, final: Status, offices: frozenset[str] | None = None
-    ) -> None:
-        """Commits that ending, unless a `resume`, or an invite beyond `offices`, has overruled it.
-
-        `resume` stores its request and then rewrites the record. So either it finds the ending and
-        clears it, or the swap fails and the request is seen here.
-        """
-        roster, known = self.server.roster, self.roster.clients if offices is None else offices
-
-        def is_overruled() -> bool:
-            assert final.ending
-            if final.ending in ("complete", "incomplete") and roster.read().clients - known:
-                return True
-            return keys.is_overruled(self.registry, job, final.ending)
-
-        endings = commit.endings + (final.ending != "failed")  # which a recovery clears anyway
-        await self.swap(replace(commit, final=final, endings=endings), is_overruled)
-
-    def _swap(
-        self, commit: Commit, base: Commit, revision: int, unless: Callable[[], bool]
-    ) -> tuple[Commit, int] | None:
-        # `revoke` moves only what was committed before it, so a revoked server's copy never counts.
-        new = [each for each in commit.checkpoints[-1:] if each not in base.checkpoints]
-        if any(not self.server.roster.read().servers.keys() >= set(x.holders) for x in new):
-            raise GenerationOver("a server has been revoked")
-        with _unless_lost():
-            while not unless():
-                commit = replace(commit, resume_asked_at=base.resume_asked_at)
-                if swapped := swap_commit(self.registry, revision, commit):
-                    return commit, swapped
-                current, revision = read_commit(self.registry)
-                base = replace(base, resume_asked_at=current.resume_asked_at)
-                if current != base:
-                    raise GenerationOver("another server has become the leader")
-        return None
+    def _change(self, command: Lead) -> tuple[Commit, int]:
+        try:
+            with _unless_lost():
+                return change(self._witness.registry, self.server.roster.read, command)
+        except Superseded as error:
+            raise GenerationOver(str(error)) from error
 
     def publish(self, name: str, value: msgspec.Struct) -> None:
         """Returns at once. Of values that are still waiting for the disk, the last one wins."""

@@ -10,7 +10,7 @@ import re
 import shutil
 import tempfile
 import threading
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 from contextlib import suppress
 from pathlib import Path
 from typing import Annotated
@@ -19,29 +19,25 @@ import msgspec
 from msgspec import Meta, Struct
 
 from splitlap.errors import UserError
+from splitlap.protocol.lifecycle.retention import Holding, may_delete
+from splitlap.protocol.lifecycle.state import JOB_FILE as JOB_FILE
+from splitlap.protocol.lifecycle.state import Digest, Number
+from splitlap.protocol.lifecycle.state import Reference as Reference
+from splitlap.protocol.lifecycle.state import copy_name as copy_name
 from splitlap.storage.files import make_folder, sync_folder, write_file
 
 FORMAT = 2  # the one that is written; every earlier one is read
 MANIFEST = "manifest.json"
 RECORD_FILE = "record.json"  # the audit reads it without torch
-JOB_FILE = "job.json"
 MANIFEST_LIMIT = 1 << 20
 COPY_NAME = re.compile(r"(\d+)-(\d+)-([0-9a-f]{16})")
 PARTIAL = ".draft-"
 
-Number = Annotated[int, Meta(ge=0, le=2**63 - 1)]
-Digest = Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]
 FileName = Annotated[str, Meta(pattern=r"\A[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}\Z")]
 
 
 class BadCopy(Exception):
     """This copy is missing or damaged. Another server's may be good."""
-
-
-class Reference(Struct, frozen=True):
-    number: Number
-    generation: Number
-    digest: Digest  # SHA-256 of the manifest
 
 
 class Format(Struct):
@@ -79,10 +75,6 @@ def verify(reference: Reference, files: Mapping[str, bytes]) -> None:
     for name, listing in listings.items():
         if _listing(files[name]) != listing:
             raise BadCopy(f"{name} of checkpoint {reference.number} fails its checksum")
-
-
-def copy_name(reference: Reference) -> str:
-    return f"{reference.number:08}-{reference.generation}-{reference.digest[:16]}"
 
 
 class CheckpointStore:
@@ -164,16 +156,12 @@ class CheckpointStore:
             return False
         return True
 
-    def prune(
-        self, keep: Iterable[Reference], generation: int = 0, strays: Iterable[Reference] = ()
-    ) -> None:
-        """Spares `keep`, `strays`, and newer copies that `generation` or a later one may commit."""
-        kept = {copy_name(each): (each.number, each.generation) for each in keep}
-        newest = max(kept.values(), default=(-1, -1))
+    def prune(self, holding: Holding) -> None:
+        """Removes each copy that `may_delete` lets go."""
         with self._changing:
-            for name in self.names() - {*kept, *map(copy_name, strays)}:
-                number, made_in = map(int, name.split("-")[:2])
-                if (number, made_in) <= newest or made_in < generation:
+            for name in self.names():
+                number, generation, digest = name.split("-")
+                if may_delete(holding, Reference(int(number), int(generation), digest)):
                     shutil.rmtree(self.folder / name, ignore_errors=True)
 
     def _publish(self, copy: Path, files: Mapping[str, bytes]) -> None:

@@ -6,70 +6,78 @@ job's own or a copy, so a crash on the way changes nothing.
 """
 
 import secrets
-import time
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 import msgspec
-from msgspec import Struct
-from msgspec.structs import replace
 
 from splitlap.errors import UserError
 from splitlap.job import FIRST_JOB, Job, job_number
+from splitlap.protocol.lifecycle.state import KeptJob as KeptJob
+from splitlap.protocol.lifecycle.witness import is_behind, lacking_work
 from splitlap.storage.commit import (
     ENDED_KEYS,
     HEAD_KEY,
     JOB_KEY,
+    RECOVER,
     Commit,
+    read_ahead,
+    read_commit,
     read_dismissed,
+    read_ended,
     read_job,
-    swap_commit,
 )
-from splitlap.storage.registry import Entry, Registry
+from splitlap.storage.registry import Entry, Registry, RegistryUnavailable
 
 JOBS = "jobs"  # in the registry, and in a node's folder
 
 
-class KeptJob(Struct, frozen=True):
-    commit: Commit
-    job: Job
-    dismissed: frozenset[str] = frozenset()
+class Outdated(RegistryUnavailable):
+    """The registry lacks what this server has seen of a job, so the server must give its word."""
+
+    def __init__(self, seen: Commit, is_earlier: bool) -> None:
+        older, lacks = (
+            "is older than this server's copy of it",
+            "lacks the last work of an earlier job",
+        )
+        super().__init__(f"it {lacks if is_earlier else older}. {RECOVER}")
+        self.seen, self.is_earlier = seen, is_earlier
 
 
 class JobRegistry:
     """The registry as one job sees it. The commit record and the leases are the cluster's."""
 
     def __init__(self, shared: Registry, job: str, current: bool = True) -> None:
-        self._shared, self.job, self.current = shared, job, current
+        self.shared, self.job, self.current = shared, job, current
         self._prefix = "" if job == FIRST_JOB else f"{JOBS}/{job}/"
 
     def get(self, key: str) -> Entry | None:
-        return self._shared.get(self._key(key))
+        return self.shared.get(self._key(key))
 
     def scan(self, prefix: str) -> dict[str, Entry]:
-        found = self._shared.scan(self._prefix + prefix)
+        found = self.shared.scan(self._prefix + prefix)
         return {key.removeprefix(self._prefix): entry for key, entry in found.items()}
 
     def put(self, key: str, value: bytes) -> None:
-        self._shared.put(self._key(key), value)
+        self.shared.put(self._key(key), value)
 
     def delete(self, key: str) -> None:
-        self._shared.delete(self._key(key))
+        self.shared.delete(self._key(key))
 
     def swap(self, key: str, revision: int, value: bytes) -> int | None:
-        return self._shared.swap(self._key(key), revision, value)
+        return self.shared.swap(self._key(key), revision, value)
 
     def hold(self, key: str, holder: str, ttl: float) -> str:
-        return self._shared.hold(key, holder, ttl)
+        return self.shared.hold(key, holder, ttl)
 
     def holders(self, prefix: str) -> dict[str, str]:
-        return self._shared.holders(prefix)
+        return self.shared.holders(prefix)
 
     def release(self, key: str, holder: str) -> None:
-        self._shared.release(key, holder)
+        self.shared.release(key, holder)
 
     def learn_endpoints(self, known: Sequence[str] = ()) -> tuple[str, ...]:
-        return self._shared.learn_endpoints(known)
+        return self.shared.learn_endpoints(known)
 
     def _key(self, key: str) -> str:
         if key == HEAD_KEY:
@@ -93,7 +101,7 @@ def job_folders(node: Path) -> dict[str, Path]:
 
 def other_jobs(shared: Registry, current: str) -> tuple[KeptJob, ...]:
     """In the order of their numbers."""
-    commits = [msgspec.json.decode(x.value, type=Commit) for x in shared.scan(ENDED_KEYS).values()]
+    commits = read_ended(shared).values()
     return tuple(
         KeptJob(commit, read_job(own := JobRegistry(shared, commit.job)), read_dismissed(own))
         for commit in sorted(commits, key=lambda commit: job_number(commit.job))
@@ -101,10 +109,19 @@ def other_jobs(shared: Registry, current: str) -> tuple[KeptJob, ...]:
     )
 
 
-def lacking_work(others: Iterable[KeptJob], seen: Iterable[KeptJob]) -> list[KeptJob]:
-    """Those of `seen`. A `submit` to an outdated registry moves on from less than was saved."""
-    ended = {each.commit.job: each.commit.position for each in others}
-    return [x for x in seen if x.commit.position > ended.get(x.commit.job, x.commit.position)]
+def read_followed(shared: Registry, seen: Commit, jobs: Sequence[KeptJob]) -> tuple[Commit, int]:
+    """Reads the commit record for a server that has seen this commit, and these jobs.
+
+    Raises `RegistryUnavailable` if that server or another has seen more than the registry has.
+    """
+    commit, revision = read_commit(shared)
+    if is_behind(commit, seen):
+        raise Outdated(seen, is_earlier=False)
+    for each in lacking_work(other_jobs(shared, commit.job) if jobs else (), jobs):
+        raise Outdated(each.commit, is_earlier=True)
+    for name in read_ahead(shared, commit):  # this one's folder may be just as old
+        raise RegistryUnavailable(f"it is older than what {name!r} has seen of it. {RECOVER}")
+    return commit, revision
 
 
 def numbered(commits: Iterable[Commit], number: int) -> Commit:
@@ -116,13 +133,14 @@ def numbered(commits: Iterable[Commit], number: int) -> Commit:
     return by_number[number]
 
 
-def add_job(shared: Registry, current: Commit, job: Job) -> JobRegistry:
-    """Nothing reads it until `move_on` names it.
+def add_job(shared: Registry, current: Commit, job: Job, token: str = "") -> JobRegistry:
+    """Nothing reads it until `MoveOn` names it.
 
     Its id is never used again, even where a restored backup has made its number free.
     """
     ids = [current.job, *(each.commit.job for each in other_jobs(shared, current.job))]
-    registry = JobRegistry(shared, f"{max(map(job_number, ids)) + 1}-{secrets.token_hex(3)}")
+    number = max(map(job_number, ids)) + 1
+    registry = JobRegistry(shared, f"{number}-{token or secrets.token_hex(3)}")
     registry.put(JOB_KEY, msgspec.json.encode(job))
     return registry
 
@@ -136,12 +154,3 @@ def keep_ended(shared: Registry, commit: Commit) -> None:
             return
         if shared.swap(key, entry.revision if entry else 0, value):
             return
-
-
-def move_on(shared: Registry, ended: Commit, revision: int, to: Commit) -> None:
-    """Makes `to` the current job, if the commit record is still at `revision`."""
-    keep_ended(shared, ended)
-    turn, recovered_at = ended.turn + 1, ended.recovered_at
-    to = replace(to, turn=turn, recovered_at=recovered_at, final=None, resumed_at=time.time())
-    if swap_commit(shared, revision, to) is None:
-        raise UserError("another command has just changed the job. See `splitlap status`.")

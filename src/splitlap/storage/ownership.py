@@ -5,14 +5,20 @@ such a folder is adopted: what the registry does not list stays there, as strays
 """
 
 import logging
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 
-from msgspec.structs import replace
-
 from splitlap.errors import UserError
-from splitlap.storage.checkpoints import CheckpointStore, Reference, copy_name
-from splitlap.storage.commit import CHECKPOINTS_FOLDER, Commit, Kept
+from splitlap.protocol.lifecycle.retention import (
+    among,
+    is_newer,
+    left_in_backup,
+    left_on_server,
+    strays_after,
+    without,
+)
+from splitlap.storage.checkpoints import CheckpointStore, Reference
+from splitlap.storage.commit import CHECKPOINTS_FOLDER, Commit
 from splitlap.storage.jobs import job_folder, job_folders
 from splitlap.storage.registry_copy import RegistryCopy
 
@@ -60,7 +66,7 @@ def require_unused(folder: Path) -> None:
 def require_known(folder: Path, commit: Commit) -> None:
     """For a folder that names no cluster. Going on could undo saved steps in silence."""
     for each in store_of(folder, commit.job).references():
-        if each.number > commit.next_checkpoint or each.generation > commit.generation:
+        if is_newer(each, commit):
             raise UserError(
                 f"{folder} holds checkpoint {each.number}, which is newer than the registry. If "
                 f"that was lost or restored, run `splitlap recover CLUSTER --from {folder}`. If "
@@ -68,85 +74,50 @@ def require_known(folder: Path, commit: Commit) -> None:
             )
 
 
+class _Found(Mapping[str, list[Reference]]):
+    """The copies in a folder, by job. It reads only when asked, which most records never do."""
+
+    def __init__(self, folder: Path) -> None:
+        self._folder = folder
+
+    def __getitem__(self, job: str) -> list[Reference]:
+        return store_of(self._folder, job).references()
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(job_folders(self._folder))
+
+    def __len__(self) -> int:
+        return len(job_folders(self._folder))
+
+
 def server_strays(
     folder: Path, old: RegistryCopy | None, new: RegistryCopy, has_restarted: bool
 ) -> tuple[Reference, ...]:
-    """Those of `new`, which takes the place of `old` in this folder."""
-    if old is None or old.commit.recovered_at != new.commit.recovered_at:
-        return _strays(folder, old, new, {*_found(folder)})
-    dropped = set()
-    for seen, commit in _then_and_now(old, new):
-        store, descends = store_of(folder, seen.job), commit.descends_from(seen)
-        # Only a new checkpoint pushes out an old one. A recovery from a backup lists fewer without.
-        if commit.next_checkpoint == seen.next_checkpoint or not descends:
-            dropped |= {kept.reference for kept in seen.checkpoints}
-        if not descends:  # servers that knew no better have saved past it, on an outdated registry
-            dropped |= {x for x in store.references() if x.number <= seen.next_checkpoint}
-        if has_restarted:
-            dropped |= {x for x in store.references() if _may_be_lost(x, seen, commit)}
-    return _strays(folder, old, new, dropped)
+    """Finds the strays of `new`, which takes the place of `old` in this folder."""
+    left = left_on_server(_Found(folder), old.jobs if old else (), new.jobs, has_restarted)
+    return _strays(folder, old, new, left)
 
 
 def backup_strays(
     folder: Path, old: RegistryCopy | None, new: RegistryCopy
 ) -> tuple[Reference, ...]:
-    """A backup gives up a checkpoint only for one that came by way of it."""
-    if old is None:
-        return _strays(folder, old, new, {*_found(folder)})
-    dropped = {
-        kept.reference
-        for seen, commit in _then_and_now(old, new)
-        for kept in seen.checkpoints
-        if not commit.descends_from(seen, kept.reference)
-    }
-    return _strays(folder, old, new, dropped)
-
-
-def _may_be_lost(copy: Reference, seen: Commit, commit: Commit) -> bool:
-    """A server may have died just after a commit, which a restored registry then forgot.
-
-    Nothing tells that from a copy that was never committed.
-    """
-    if copy.number < seen.next_checkpoint or copy.generation < seen.generation:
-        return False
-    return not commit.descends_from(replace(seen, checkpoints=(Kept(copy, ()),)).after(seen))
-
-
-def _then_and_now(old: RegistryCopy, new: RegistryCopy) -> list[tuple[Commit, Commit]]:
-    now = {job.commit.job: job.commit for job in new.jobs}
-    return [(job.commit, now.get(job.commit.job, Commit())) for job in old.jobs]
+    left = left_in_backup(_Found(folder), old.jobs if old else (), new.jobs)
+    return _strays(folder, old, new, left)
 
 
 def _strays(
-    folder: Path, old: RegistryCopy | None, new: RegistryCopy, dropped: set[Reference]
+    folder: Path, old: RegistryCopy | None, new: RegistryCopy, left: set[Reference]
 ) -> tuple[Reference, ...]:
-    listed = [kept.reference for job in new.jobs for kept in job.commit.checkpoints]
-    strays = tuple(_without(old.strays if old else (), listed))
-    # Part of a damaged copy may be of use, and a backup or a returning disk may have a whole one.
-    for seen, commit in _then_and_now(old, new) if old else ():
-        dropped = dropped | {*commit.lost} - {*seen.lost}
-    if not (more := _without(dropped, [*listed, *strays])):
-        return strays
-    found = _found(folder)
-    if numbers := sorted(each.number for each in among(found, more)):
+    before = old.strays if old else ()
+    strays = strays_after(_Found(folder), before, left, new.jobs)
+    if numbers := sorted(each.number for each in without(strays, before)):
         _log.warning(STRAYS, numbers, folder)
-    return tuple(among(found, [*more, *strays]))
+    return strays
 
 
 def strays_left(folder: Path, copy: RegistryCopy | None) -> list[Reference]:
     """Those that the operator has not removed."""
     return among(_found(folder), copy.strays) if copy and copy.strays else []
-
-
-def among(copies: Iterable[Reference], others: Iterable[Reference]) -> list[Reference]:
-    """By name, which is all that is known of a copy that cannot be read."""
-    names = set(map(copy_name, others))
-    return [each for each in copies if copy_name(each) in names]
-
-
-def _without(copies: Collection[Reference], others: Iterable[Reference]) -> list[Reference]:
-    same = among(copies, others)
-    return [each for each in copies if each not in same]
 
 
 def _found(folder: Path) -> list[Reference]:

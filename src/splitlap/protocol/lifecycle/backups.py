@@ -1,0 +1,49 @@
+"""Which checkpoints a backup holds and lists."""
+
+from collections.abc import Collection, Sequence
+
+from msgspec.structs import replace
+
+from splitlap.protocol.lifecycle.retention import Holding
+from splitlap.protocol.lifecycle.state import Commit, KeptJob, Reference
+from splitlap.protocol.lifecycle.witness import lacking_work
+
+
+def needed(commit: Commit) -> list[Reference]:
+    """Lists the checkpoints without which the job can neither go on nor be exported."""
+    return [each for each in (commit.start, commit.preferred, commit.newest) if each]
+
+
+def wanted(commit: Commit) -> list[Reference]:
+    """Adds those that a verdict may hand over. In a job of release 0.1.0, the oldest may be one."""
+    kept = [each.reference for each in commit.checkpoints]
+    return [*kept[:1], *(each for each in kept if each.number in commit.spared), *needed(commit)]
+
+
+def is_newer(backup: Sequence[KeptJob], commit: Commit, others: Sequence[KeptJob]) -> bool:
+    """Whether writing the registry's jobs over this backup would lose work."""
+    return commit.position < backup[-1].commit.position or bool(lacking_work(others, backup))
+
+
+def holding(commit: Commit, strays: Collection[Reference]) -> Holding:
+    """A backup prunes even after an ending, and keeps every copy that is newer than it lists."""
+    return Holding(replace(commit, generation=0), strays, needs_room=True)
+
+
+def listing(commit: Commit, fetched: Collection[Reference], earlier: Sequence[KeptJob]) -> Commit:
+    """Returns the commit as a backup lists it.
+
+    The needed ones stay listed even if they could not be had. If any wanted one could not, so does
+    all that the `earlier` backup listed.
+    """
+    own = [each for each in commit.checkpoints if each.reference in needed(commit)]
+    kept = [each for each in commit.checkpoints if each.reference in fetched]
+    if own and len(kept) < len({*wanted(commit)}):
+        kept += [
+            each
+            for old in (x.commit for x in earlier if x.commit.job == commit.job)
+            for each in old.checkpoints
+            if each.number < own[-1].number and commit.descends_from(old, each.reference)
+        ]
+    by_number = {each.number: each for each in (*kept, *own)}
+    return replace(commit, checkpoints=tuple(by_number[number] for number in sorted(by_number)))

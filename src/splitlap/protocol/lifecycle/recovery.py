@@ -1,0 +1,229 @@
+"""`plan_recovery`: what a rebuilt registry holds, from all that is left of the old one.
+
+Only a checkpoint's number, given by the operator, gives anything up: what came after it, and in
+every job what is known neither to the folders nor to a running server. Without one, a server that
+was down and knows of later work still refuses to follow the registry.
+"""
+
+import itertools
+from collections.abc import Collection, Mapping, Sequence
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from splitlap.errors import UserError
+from splitlap.job import Job, job_number
+from splitlap.protocol.lifecycle.progress import Census, Progress, final_after
+from splitlap.protocol.lifecycle.sources import Sources
+from splitlap.protocol.lifecycle.state import Commit, Kept, KeptJob, is_held
+from splitlap.protocol.lifecycle.witness import Ahead, still_ahead
+
+
+class Evidence(Struct, frozen=True, kw_only=True):
+    sources: Sources  # servers' folders and backups
+    number: int | None  # the checkpoint to go back to
+    current: Commit  # the registry's record, which is blank if it is lost
+    stored: Sequence[KeptJob]  # the registry's jobs, the current one last
+    ended: Mapping[str, Commit]  # its last commit of each job that it has moved on from
+    pending: Job | None  # the settings that a recovery which was cut short was about to store
+    words: Mapping[str, Ahead]  # of servers that wait
+    servers: Collection[str] = ()  # all in the roster
+    census: Census = {}  # of those that answer
+    now: float = 0
+    mark: int = 1  # random, and above 0
+
+
+class Plan(Struct, frozen=True):
+    current: KeptJob
+    others: Sequence[KeptJob]
+    rivals: Sequence[Commit]  # jobs that lose their numbers to those
+    taken_back: Sequence[Commit]  # jobs that lose work
+    given_up: Sequence[str]  # jobs of which only a running server knew
+    latest: Ahead | None
+
+
+class NoServerHas(Exception):
+    """Every server has answered, and none has what these commits would await."""
+
+    def __init__(self, commits: Sequence[Commit], is_waiting: bool) -> None:
+        self.commits, self.is_waiting = commits, is_waiting
+
+
+def plan_recovery(evidence: Evidence) -> Plan:
+    """Raises `UserError` or `NoServerHas` if the operator must bring more, or give something up."""
+    sources, number = evidence.sources, evidence.number
+    known = sources.newest_commit(evidence.current)
+    # Every source but a server's own word may be as old as the registry.
+    said = still_ahead(evidence.words, known, evidence.ended).values()
+    words = sorted(said, key=lambda x: (x.position, x.resume_asked_at))
+    ahead = [each for each in words if not each.is_earlier and each.job == known.job]
+    others, rivals = _other_jobs(evidence.stored, sources, known)
+    told = [kept for each in ahead for kept in each.newest]
+    safe = sources.safe(known, told)
+    reached = [each for x in words for each in [(x.job, x.position), *x.positions.items()]]
+    based = replace(known, checkpoints=(*safe,)).after(known)
+    progress = Progress(sources, evidence.census, based, others, reached)
+    if number is None:
+        _require_all_work(progress, known, words, rivals)
+    else:
+        progress.go_back(number, evidence.now)
+    taken_back = _check_copies(evidence, progress, known, is_waiting=bool(words))
+
+    latest = ahead[-1] if ahead and ahead[-1].settings else None
+    job = (latest and latest.settings) or _settings(evidence, known, progress.commit)
+    job = _with_any_hold(evidence, job, known.job)
+    commit = _reopened(evidence, known, progress.commit, job, ahead, [*safe, *told])
+    others = [
+        KeptJob(x.commit.restored(evidence.mark), _with_any_hold(evidence, x.job, x.commit.job))
+        for x in progress.others
+    ]
+    given_up = {name for name, _ in reached} - {known.job, *(x.commit.job for x in others)}
+    return Plan(
+        KeptJob(commit, job), others, rivals, taken_back, sorted(given_up, key=job_number), latest
+    )
+
+
+def _require_all_work(
+    progress: Progress, known: Commit, words: Sequence[Ahead], rivals: Sequence[Commit]
+) -> None:
+    """Refuses a recovery that would give up anything unasked."""
+    ahead = [each for each in words if not each.is_earlier]
+    for each in ahead:
+        if (each.job, each.position[:2]) != (known.job, known.position[:2]):
+            raise UserError(
+                f"a server has gone on to job {job_number(each.job)} as it is now, and these "
+                "folders have not. Add a new copy of a server's folder, or give that work up "
+                "with --checkpoint N."
+            )
+    for rival in (each for each in rivals if each.checkpoints):
+        raise UserError(
+            f"the folders and the registry have two jobs numbered {job_number(rival.job)}, "
+            "and only one can stay. `--checkpoint N` goes on with whichever is furthest on. To "
+            "keep the other, leave out that one's folders, and move them away from their "
+            "servers. Both can be exported."
+        )
+    progress.require_newest()
+    if any(x.position > known.position and x.position.endings > known.endings for x in ahead):
+        raise UserError(
+            "a server has seen the job end or stop, and these folders have not. Add a new "
+            "copy of a server's folder, or go on without that with --checkpoint N. Here: "
+            f"{progress.here}."
+        )
+
+
+def _check_copies(
+    evidence: Evidence, progress: Progress, known: Commit, is_waiting: bool
+) -> list[Commit]:
+    """Sets the lists against the servers' disks. Returns the jobs that are taken back."""
+    servers, census = {*evidence.servers}, evidence.census
+    if servers and census.keys() == servers:
+        progress.leave_out_pruned()
+    heard = {name: x.copies for name, x in evidence.words.items() if x.copies is not None}
+    heard.update(census)
+    progress.mark_awaited(heard, gives_up=evidence.number is not None)
+    taken_back = [each for each in progress.commits if each.recovered_at > known.recovered_at]
+    # Servers take checkpoints only from each other.
+    if servers and heard.keys() >= servers and any(each.awaited for each in taken_back):
+        raise NoServerHas(taken_back, is_waiting or not evidence.stored)
+    return taken_back
+
+
+def _reopened(
+    evidence: Evidence,
+    known: Commit,
+    based: Commit,
+    job: Job,
+    ahead: Sequence[Ahead],
+    seen: Sequence[Kept],
+) -> Commit:
+    """Decides whether the job runs, has ended or is stopped, and moves its counters past all."""
+    now, current, positions = evidence.now, evidence.current, [each.position for each in ahead]
+    # What has been used of both counters, whoever used it.
+    used = [(x.next_checkpoint, x.generation) for x in (based.position, *positions)]
+    used += [(each.number + 1, each.reference.generation) for each in seen]
+    used += [(current.next_checkpoint, current.generation)] * (current.job == known.job)
+    endings = max(each.endings for each in (known.position, *positions))
+    has_ended_since = endings > known.endings
+    resume_asked_at = max([known.resume_asked_at, *(x.resume_asked_at for x in ahead)])
+    is_resumed = not has_ended_since and (
+        resume_asked_at > known.resume_asked_at
+        or any(x[1:] > known.position[1:] for x in positions)
+    )
+    if is_resumed:
+        based = based.resumed(now)  # nothing else takes a job past its ending
+    ended = based.final and based.final.ending != "failed" and based.newest == known.newest
+    is_last_word = has_ended_since or all(x.number < known.next_checkpoint for x in seen)
+    is_stopped = (based.is_stopped and is_last_word) or (has_ended_since and ahead[-1].is_stopped)
+    commit = replace(
+        based,
+        next_checkpoint=max(number for number, _ in used),
+        generation=max(generation for _, generation in used),
+        running=not ended,
+        final=final_after(known, based) if ended else None,
+        endings=endings,
+        resumed_at=now,
+        resume_asked_at=resume_asked_at,
+    ).restored(evidence.mark)
+    if ended and has_ended_since:  # that ending was resumed, perhaps with more to do
+        return commit.resumed(now).stopped(job)
+    if not ended and is_stopped:  # a step back undoes work, and a stop is no result of that
+        return commit.stopped(job)
+    return commit.asked_to_resume(now) if known.final and not ended else commit
+
+
+def _settings(evidence: Evidence, known: Commit, based: Commit) -> Job:
+    """Finds the job's settings as they were last set, which may be after the checkpoint."""
+    start = based.newest
+    if start is None or (known.newest and start.number <= known.newest.number):
+        stored = evidence.stored[-1:]
+        job = next((x.job for x in stored if x.commit.job == known.job), evidence.pending)
+        if job and evidence.current.recency == known.recency:
+            return job
+        for jobs in evidence.sources.records:
+            if jobs[-1].commit == known:
+                return jobs[-1].job
+    if job := evidence.sources.settings_in(start) if start else None:
+        return job
+    raise UserError("these folders hold neither a checkpoint nor a job. Give other servers'.")
+
+
+def _with_any_hold(evidence: Evidence, job: Job, name: str) -> Job:
+    """Holds the model if any source says so: one that has been fetched cannot be called back."""
+    kept = itertools.chain(evidence.stored, *evidence.sources.records)
+    said = [each.job for each in kept if each.commit.job == name]
+    said += [x.settings for x in evidence.words.values() if x.settings and x.job == name]
+    is_blind = evidence.sources.has_damaged_record and not said
+    # Even a server that has no later work may know of a later hold.
+    if is_blind or any(map(is_held, said)) or any(name in x.held for x in evidence.words.values()):
+        return replace(job, clients=replace(job.clients, fetch="approved"))
+    return job
+
+
+def _other_jobs(
+    stored: Sequence[KeptJob], sources: Sources, known: Commit
+) -> tuple[list[KeptJob], list[Commit]]:
+    """The newest of each job but `known`, and the rivals that lose their numbers to them.
+
+    A job that a recovery left out may have lost its number to another. The history that is
+    furthest on then counts. The current job comes last in each.
+    """
+    recorded = list(sources.jobs().values())
+    histories = filter(None, [stored, *sources.records])
+    by_recency = sorted(histories, key=lambda jobs: jobs[-1].commit.recency, reverse=True)
+    ids = {job_number(known.job): known.job}
+    for each in itertools.chain(*by_recency, recorded):
+        ids.setdefault(job_number(each.commit.job), each.commit.job)
+    others = []
+    for job in (ids[number] for number in sorted(ids) if ids[number] != known.job):
+        its = (each for each in (*stored, *recorded) if each.commit.job == job)
+        kept = max(its, key=lambda each: each.commit.recency)
+        if kept.commit.final is None:  # it was current, in a history that ends here
+            kept = replace(kept, commit=kept.commit.stopped(kept.job))
+        others.append(kept)
+    not_given_up = (
+        each
+        for jobs in by_recency
+        if jobs is stored or jobs[-1].commit.recovered_at == known.recovered_at
+        for each in jobs
+    )
+    return others, [x.commit for x in not_given_up if x.commit.job not in ids.values()]

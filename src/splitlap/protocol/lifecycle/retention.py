@@ -1,0 +1,120 @@
+"""Which copies of checkpoints may be deleted. Every removal of one asks `may_delete`.
+
+A stray is a copy that the registry does not list, and that may hold saved work all the same. It
+stays until the operator removes it.
+"""
+
+from collections.abc import Collection, Iterable, Mapping, Sequence
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from splitlap.protocol.lifecycle.state import Commit, Kept, KeptJob, Reference, copy_name
+
+Found = Mapping[str, Collection[Reference]]  # the copies in a folder, by job
+
+
+class Holding(Struct, frozen=True):
+    """What the holder of a folder knows of one job."""
+
+    commit: Commit
+    strays: Collection[Reference] = ()
+    has_newest: bool = True  # or knows who has
+    needs_room: bool = False
+
+
+def may_delete(state: Holding, copy: Reference) -> bool:
+    """Decides by the copy's name alone, which is all that is known of one that cannot be read."""
+    commit, newest = state.commit, state.commit.newest
+    if among([copy], [*(each.reference for each in commit.checkpoints), *state.strays]):
+        return False
+    if commit.final is not None and not state.needs_room:
+        return False  # so that the folder can be copied
+    if newest and copy.number <= newest.number and not state.has_newest:
+        return False  # back with an old folder, it may have the last copies that are left
+    is_passed = newest and (copy.number, copy.generation) <= (newest.number, newest.generation)
+    return bool(is_passed) or copy.generation < commit.generation  # else it may yet be committed
+
+
+def may_give_up(commit: Commit, pinned: Collection[int]) -> list[Kept]:
+    """Lists the pinned checkpoints that the job can go on without, if no server has them."""
+    older = (each for each in commit.checkpoints[:-1] if each.reference not in commit.awaited)
+    return [each for each in older if each.reference.number in pinned]
+
+
+def is_newer(copy: Reference, commit: Commit) -> bool:
+    """Whether no generation that this record knows of can have written the copy."""
+    return copy.number > commit.next_checkpoint or copy.generation > commit.generation
+
+
+def left_on_server(
+    found: Found, old: Sequence[KeptJob], new: Sequence[KeptJob], has_restarted: bool
+) -> set[Reference]:
+    """Finds what a server's new record may have left behind. The current job comes last in each."""
+    if not old or old[-1].commit.recovered_at != new[-1].commit.recovered_at:
+        return set().union(*found.values())
+    left = _newly_lost(old, new)
+    for seen, commit in _then_and_now(old, new):
+        descends = commit.descends_from(seen)
+        # Only a new checkpoint pushes out an old one. A recovery from a backup lists fewer without.
+        if commit.next_checkpoint == seen.next_checkpoint or not descends:
+            left |= {kept.reference for kept in seen.checkpoints}
+        if not descends:  # servers that knew no better have saved past it, on an outdated registry
+            left |= {x for x in found.get(seen.job, ()) if x.number <= seen.next_checkpoint}
+        if has_restarted:
+            left |= {x for x in found.get(seen.job, ()) if _may_be_lost(x, seen, commit)}
+    return left
+
+
+def left_in_backup(found: Found, old: Sequence[KeptJob], new: Sequence[KeptJob]) -> set[Reference]:
+    """The same for a backup, which gives up a checkpoint only for one that came by way of it."""
+    if not old:
+        return set().union(*found.values())
+    return _newly_lost(old, new) | {
+        kept.reference
+        for seen, commit in _then_and_now(old, new)
+        for kept in seen.checkpoints
+        if not commit.descends_from(seen, kept.reference)
+    }
+
+
+def strays_after(
+    found: Found, before: Collection[Reference], left: Collection[Reference], new: Sequence[KeptJob]
+) -> tuple[Reference, ...]:
+    """Adds what was left behind to a folder's strays, and takes out what is listed again."""
+    listed = [kept.reference for job in new for kept in job.commit.checkpoints]
+    strays = without(before, listed)
+    if not (more := without(left, [*listed, *strays])):
+        return tuple(strays)
+    return tuple(among((x for copies in found.values() for x in copies), [*more, *strays]))
+
+
+def among(copies: Iterable[Reference], others: Iterable[Reference]) -> list[Reference]:
+    """Keeps the copies that have the name of one of `others`."""
+    names = set(map(copy_name, others))
+    return [each for each in copies if copy_name(each) in names]
+
+
+def without(copies: Collection[Reference], others: Iterable[Reference]) -> list[Reference]:
+    same = among(copies, others)
+    return [each for each in copies if each not in same]
+
+
+def _newly_lost(old: Sequence[KeptJob], new: Sequence[KeptJob]) -> set[Reference]:
+    """Part of a damaged copy may be of use, and a backup or a returning disk may have it whole."""
+    return {x for seen, commit in _then_and_now(old, new) for x in {*commit.lost} - {*seen.lost}}
+
+
+def _may_be_lost(copy: Reference, seen: Commit, commit: Commit) -> bool:
+    """A server may have died just after a commit, which a restored registry then forgot.
+
+    Nothing tells that from a copy that was never committed.
+    """
+    if copy.number < seen.next_checkpoint or copy.generation < seen.generation:
+        return False
+    return not commit.descends_from(replace(seen, checkpoints=(Kept(copy, ()),)).after(seen))
+
+
+def _then_and_now(old: Sequence[KeptJob], new: Sequence[KeptJob]) -> list[tuple[Commit, Commit]]:
+    now = {job.commit.job: job.commit for job in new}
+    return [(job.commit, now.get(job.commit.job, Commit())) for job in old]

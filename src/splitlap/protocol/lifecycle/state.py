@@ -1,0 +1,283 @@
+"""The commit record, and what servers and backups keep with it."""
+
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from typing import Annotated, NamedTuple
+
+from msgspec import Meta, Struct
+from msgspec.structs import replace
+
+from splitlap.job import FIRST_JOB, Job, JobId
+from splitlap.protocol.evaluation import History
+from splitlap.protocol.ledger import Record
+from splitlap.protocol.status import Status
+
+Number = Annotated[int, Meta(ge=0, le=2**63 - 1)]
+Digest = Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]
+
+JOB_FILE = "job.json"  # in a checkpoint
+LINEAGE_KEPT = 200
+
+
+class Reference(Struct, frozen=True):
+    number: Number
+    generation: Number
+    digest: Digest  # SHA-256 of the manifest
+
+
+class Position(NamedTuple):
+    """In the order of weight. Saved work and endings count before mere tries."""
+
+    recovered_at: float
+    turn: int
+    next_checkpoint: int
+    endings: int
+    generation: int
+
+
+class Kept(Struct, frozen=True):
+    reference: Reference
+    holders: tuple[str, ...]
+
+    @property
+    def number(self) -> int:
+        return self.reference.number
+
+
+class Verdict(Struct, frozen=True):
+    """What the scores say of the kept checkpoints, by number. 0 is the base model."""
+
+    newest: Reference | None  # it holds for as long as this is
+    best: int
+    start: int
+    preferred: int
+    history: History | None = None  # if that of `start` is outdated
+    spared: tuple[int, ...] = ()  # from pruning, since a later verdict may hand them over
+
+
+class Restore(Struct, frozen=True):
+    """Where a recovery put the job. Any later work that it did not know of has the same numbers."""
+
+    generation: int
+    next_checkpoint: int
+    mark: int  # random, and logged by the generations that follow
+
+
+class Commit(Struct, frozen=True, kw_only=True):
+    """Every change is a compare-and-swap, so a leader that was replaced can commit nothing."""
+
+    job: JobId = FIRST_JOB
+    turn: int = 0  # how often the cluster has moved to another job
+    generation: int = 0
+    leader: str = ""
+    model: str = ""  # the base model's fingerprint
+    shape: tuple[int, int] | None = None  # its width, and the size of the client block
+    checkpoints: tuple[Kept, ...] = ()  # oldest first
+    verdict: Verdict | None = None
+    next_checkpoint: int = 1
+    rollbacks: int = 0
+    running: bool = False  # the generation may have unsaved work
+    score_in_seconds: float = 0  # from a regrouping until the next evaluation is due
+    began_at: float | None = None  # Unix time of the first generation
+    final: Status | None = None
+    endings: int = 0  # so far, since one may come with no new checkpoint or generation
+    # A restored backup uses generation and checkpoint numbers again, so offices go by this too.
+    resumed_at: float = 0
+    resume_asked_at: float = 0  # also of a job that runs, whose leader carries on
+    recovered_at: float = 0  # when the operator last went back to a checkpoint
+    gathers: bool = False  # nothing has been saved since a resume
+    renews_grace: bool = False  # the absences in `start` count no more
+    gone_back_to: tuple[int, ...] = ()  # each such checkpoint of this job
+    # The number and digest of each generation's first checkpoint, since numbers alone can repeat.
+    lineage: tuple[tuple[int, str], ...] = ()
+    marks: tuple[int, ...] = ()  # a random one for each of the last generations, saved or not
+    lost: tuple[Reference, ...] = ()  # no server had a good copy, so the job went on without them
+    restores: tuple[Restore, ...] = ()  # for the audit
+    # A recovery had good copies, and no server has been seen with them. They are never given up.
+    awaited: tuple[Reference, ...] = ()
+
+    @property
+    def newest(self) -> Reference | None:
+        return self.checkpoints[-1].reference if self.checkpoints else None
+
+    @property
+    def start(self) -> Reference | None:
+        """Where a generation starts: the newest checkpoint, or after a divergence the best."""
+        return self._numbered(verdict.start) if (verdict := self._verdict) else self.newest
+
+    @property
+    def preferred(self) -> Reference | None:
+        """The job's model: the newest checkpoint, unless a scored one is clearly better."""
+        return self._numbered(verdict.preferred) if (verdict := self._verdict) else self.newest
+
+    @property
+    def best(self) -> int | None:
+        """None if it is not known."""
+        return verdict.best if (verdict := self._verdict) else None
+
+    @property
+    def spared(self) -> set[int]:
+        """The best, and any others that a verdict may yet hand over."""
+        if not (verdict := self._verdict):
+            return set()
+        return {verdict.best, *verdict.spared, *(verdict.history or History()).to_keep}
+
+    def without(self, lost: Collection[Reference]) -> "Commit":
+        left = tuple(each for each in self.checkpoints if each.reference not in lost)
+        return replace(self, checkpoints=left, lost=(*self.lost, *lost))
+
+    def awaiting(self, missing: Collection[Reference]) -> "Commit":
+        """Marks as awaited those of `missing` that it keeps, and no others."""
+        kept = (each.reference for each in self.checkpoints)
+        return replace(self, awaited=tuple(each for each in kept if each in missing))
+
+    def updated(self, record: Record) -> Record:
+        """The record of `start`, with what has been learnt since it was written."""
+        verdict = self._verdict
+        if verdict and verdict.history and verdict.start == record.number:
+            record = replace(record, history=verdict.history)
+        return replace(record, absent_seconds={}) if self.renews_grace else record
+
+    @property
+    def has_begun(self) -> bool:
+        """A step back to before its start keeps only the count of a job's generations."""
+        return bool(self.leader or self.checkpoints or (self.generation and not self.gone_back_to))
+
+    @property
+    def is_incomplete(self) -> bool:
+        return self.final is not None and self.final.ending == "incomplete"
+
+    @property
+    def is_stopped(self) -> bool:
+        return self.final is not None and self.final.ending == "stopped"
+
+    def stopped(self, job: Job) -> "Commit":
+        """Ends it where it is, with no leader to give figures."""
+        last = self.start.number if self.start else 0
+        return replace(self, final=Status(mode=job.train.mode, ending="stopped", checkpoint=last))
+
+    def resumed(self, now: float) -> "Commit":
+        if self.final is None:
+            return self
+        renews = self.renews_grace or self.is_incomplete
+        return replace(self, final=None, resumed_at=now, gathers=True, renews_grace=renews)
+
+    def restored(self, mark: int) -> "Commit":
+        earlier = (each for each in self.restores if each.generation < self.generation)
+        this = Restore(self.generation, self.next_checkpoint, mark)
+        return replace(self, restores=(*earlier, this))
+
+    def after(self, base: "Commit") -> "Commit":
+        """With the lineage of the checkpoints that it adds to `base`."""
+        lineage, last = base.lineage, base.newest
+        for each in (kept.reference for kept in self.checkpoints):
+            if each.number >= base.next_checkpoint:
+                if not (last and last.generation == each.generation):
+                    lineage = (*lineage, (each.number, each.digest[:16]))
+                last = each
+        return replace(self, lineage=lineage[-LINEAGE_KEPT:])
+
+    def gone_back(self, kept: Sequence[Kept], at: float) -> "Commit":
+        """To the last of `kept`. No checkpoint of a later number is an ancestor any more."""
+        number = kept[-1].reference.number if kept else 0
+        lineage = *(x for x in self.lineage if x[0] <= number), (number + 1, f"back at {at:.0f}")
+        verdict, left = self.verdict, {0, *(each.reference.number for each in kept)}
+        if verdict and verdict.preferred not in left:  # the newest, which is worse, is no stand-in
+            verdict = replace(verdict, best=0, preferred=0)
+        return replace(
+            self,
+            checkpoints=(*kept,),
+            lost=tuple(x for x in self.lost if all(x != each.reference for each in kept)),
+            verdict=verdict,
+            next_checkpoint=max(self.next_checkpoint, number + 1),  # it may be another history's
+            generation=max(self.generation, kept[-1].reference.generation if kept else 0),
+            lineage=lineage,
+            recovered_at=at,
+            gone_back_to=(*self.gone_back_to, number),
+        )
+
+    def judged_by(self, records: Iterable["Commit"]) -> "Commit":
+        """After `gone_back`: with what earlier records, the latest first, say of what is left."""
+        judged = [(each, each._verdict) for each in records if each._verdict]
+        left = {each.reference for each in self.checkpoints}
+
+        def is_left(record: Commit, number: int) -> bool:
+            theirs = {each.reference for each in record.checkpoints}
+            return not number or any(each.number == number for each in theirs & left)
+
+        best = next((v.best for record, v in judged if is_left(record, v.best)), None)
+        if best is None or self.newest is None:
+            return self
+        last = self.newest.number
+        spared = tuple(sorted({number for record, _ in judged for number in record.spared}))
+        for record, verdict in judged:
+            # It has seen the last one, and prefers none that came later.
+            if verdict.preferred <= last < record.next_checkpoint:
+                preferred = verdict.preferred if is_left(record, verdict.preferred) else best
+                if verdict.start == preferred or verdict.start == last:
+                    start, history = verdict.start, verdict.history
+                else:  # after a divergence, both are the best
+                    start, history = preferred if verdict.start < last else last, None
+                verdict = Verdict(self.newest, best, start, preferred, history, spared)
+                return replace(self, verdict=verdict)
+        return replace(self, verdict=Verdict(self.newest, best, last, last, spared=spared))
+
+    def descends_from(self, earlier: "Commit", checkpoint: Reference | None = None) -> bool:
+        """Whether it is known to have come by way of that one of `earlier`, or of its newest."""
+        checkpoint = checkpoint or earlier.newest
+        number = checkpoint.number if checkpoint else 0
+        ours, theirs = ([x for x in each.lineage if x[0] <= number] for each in (self, earlier))
+        return number < self.next_checkpoint and ours[-1:] == theirs[-1:]
+
+    @property
+    def _verdict(self) -> Verdict | None:
+        return self.verdict if self.verdict and self.verdict.newest == self.newest else None
+
+    def _numbered(self, number: int) -> Reference | None:
+        """The newest stands in for one that a backup lacks, lest the job start afresh."""
+        found = (each.reference for each in self.checkpoints if each.reference.number == number)
+        return next(found, self.newest) if number else None
+
+    @property
+    def position(self) -> Position:
+        """Never goes down, unless the registry has lost data."""
+        return Position(
+            self.recovered_at, self.turn, self.next_checkpoint, self.endings, self.generation
+        )
+
+    def asked_to_resume(self, at: float) -> "Commit":
+        """The date goes up whatever the clock says, or the servers would wait for a recovery."""
+        return replace(self, resume_asked_at=max(at, self.resume_asked_at + 0.001))
+
+    @property
+    def recency(self) -> tuple[Position, float, float, bool]:
+        """It agrees with `is_behind`, or a recovery could choose what a server will not follow."""
+        return self.position, self.resume_asked_at, self.resumed_at, self.final is not None
+
+
+class KeptJob(Struct, frozen=True):
+    commit: Commit
+    job: Job
+    dismissed: frozenset[str] = frozenset()
+
+
+def copy_name(reference: Reference) -> str:
+    return f"{reference.number:08}-{reference.generation}-{reference.digest[:16]}"
+
+
+def having(census: Mapping[str, frozenset[str]], reference: Reference) -> list[str]:
+    """Names the servers that have a copy."""
+    return sorted(server for server, names in census.items() if copy_name(reference) in names)
+
+
+def listed(numbers: Iterable[int]) -> str:
+    return ", ".join([str(number) for number in numbers][-20:]) or "none"
+
+
+def is_held(job: Job) -> bool:
+    """Whether offices may fetch its model only once the operator has approved it."""
+    return job.clients.fetch == "approved"
+
+
+def restore_mark(restores: Sequence[Restore], generation: int) -> int:
+    """Of the last one before that generation, or 0."""
+    return next((x.mark for x in reversed(restores) if x.generation < generation), 0)
