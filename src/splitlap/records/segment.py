@@ -173,6 +173,9 @@ class Segment:
             names = Pseudonymiser(detector, known_names(listed_names(privacy)), key)
             with _progress_bar(sum(map(len, self._texts()))) as bar:
                 names.study(self._texts, cores, lambda done: (bar.update(done), on_progress()))
+            told = names.keep_labels(self._chats, self._texts())
+            for entry in (each for each in self._entries if each.digest in told):
+                self._report.skip(entry.file, told[entry.digest], entry.place)
             for entry, document in self._read(self._entries):
                 texts, own = _in_context(document)
                 shown = own if entry.is_chat else [entry.new]
@@ -244,6 +247,10 @@ class Segment:
     def _texts(self) -> Iterator[str]:
         for _, document in self._read(self._searched):
             yield from _in_context(document)[0]
+
+    def _chats(self) -> Iterator[tuple[bytes, Chat]]:
+        chats = self._read([entry for entry in self._searched if entry.is_chat])
+        return ((entry.digest, each) for entry, each in chats if isinstance(each, Chat))
 
     def _read(self, entries: list[Entry]) -> Iterator[tuple[Entry, Document]]:
         self._scratch.flush()

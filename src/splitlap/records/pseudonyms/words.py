@@ -10,6 +10,7 @@ from importlib.resources import files
 from faker.providers import person
 
 WORD = re.compile(r"(?:[^\W\d_][\u0300-\u036f\xad]*)+")
+LAST_WORD = re.compile(r"(\w+)\.?\s$")
 
 
 def word_set(words: str) -> frozenset[str]:
@@ -161,6 +162,15 @@ def fold(word: str) -> str:
     return plain.translate(str.maketrans("\u0131łøđ", "ilod"))
 
 
+def keys_of(text: str) -> tuple[str, ...]:
+    return tuple(map(fold, WORD.findall(text)))
+
+
+def word_before(text: str, at: int) -> str:
+    match = LAST_WORD.search(text, max(0, at - 12), at)
+    return fold(match[1]) if match else ""
+
+
 def is_common(key: str) -> bool:
     """Whether a folded word is ordinary English. It may be a name too, as Hill is."""
     return len(key) == 1 or key in _common()
@@ -169,6 +179,11 @@ def is_common(key: str) -> bool:
 def is_known_name(key: str) -> bool:
     """An ordinary word must be a name in English: nearly any is one in some language."""
     return key in SHORTHAND_OR_NAME or key in names_of(ENGLISH if is_common(key) else None)
+
+
+def is_verb(key: str) -> bool:
+    """Whether it has a regular past tense among the ordinary words."""
+    return is_common(re.sub("e$", "", re.sub("(?<![aeou])y$", "i", key)) + "ed")
 
 
 def singulars(key: str) -> list[str]:
