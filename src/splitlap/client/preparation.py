@@ -23,7 +23,6 @@ from splitlap.learning.blocks import ClientBlock
 from splitlap.learning.model_files import has_digest, require_unchanged, resolve_model
 from splitlap.protocol.ledger import Account
 from splitlap.protocol.messages import Settings
-from splitlap.records.earlier_jobs import leave_taught_unscored
 from splitlap.records.early import EarlyReading
 from splitlap.records.folder import read_documents
 from splitlap.records.pseudonyms.detector import (
@@ -180,7 +179,7 @@ def prepare(options: OfficeOptions, settings: Settings, other: Account | None = 
     folder, job = base_model(options, settings), settings.job
     snapshot = office_snapshot(options, folder, job, other=other)
     if job.model.start_digest:
-        leave_taught_unscored(snapshot, options.folder, options.job_folder)
+        snapshot.leave_taught_unscored(options.folder, options.job_folder)
     block = ClientBlock(folder, job)
     learner = Learner(job, block, snapshot)
     with blaming("model"):

@@ -28,9 +28,8 @@ from splitlap.records.layouts import (
     NO_PROSE,
     ODD_WEIGHT,
 )
-from splitlap.records.repeats import Piece
+from splitlap.records.lines import KEY_BYTES, Piece, settings
 from splitlap.records.report import PLACES_NAMED, Report
-from splitlap.records.versions import Version
 from splitlap.text import counted
 
 UNMOUNTED = "is empty, where a disk or share was mounted; mount it again, or remove the folder"
@@ -61,6 +60,21 @@ class Source(msgspec.Struct, array_like=True):
     is_chat: bool
     pieces: list[Piece]  # those that are not withdrawn
     answers: tuple[Answer, ...] = ()  # all that it taught, if it is a chat
+    sentences: bytes = b""  # their digests, end to end; release 0.2.0 kept those of lines
+
+    @property
+    def marks(self) -> set[bytes]:
+        own = self.sentences
+        return {own[at : at + KEY_BYTES] for at in range(0, len(own), KEY_BYTES)}
+
+
+class Version(msgspec.Struct, array_like=True):
+    """A document of prose as release 0.2.0 stored it, with a serial digest for each short line."""
+
+    digest: bytes
+    lines: list[tuple[bytes, bool]]  # the first of each is its key
+    files: set[str]
+    serials: list[bytes]
 
 
 class Contents(msgspec.Struct):
@@ -70,22 +84,46 @@ class Contents(msgspec.Struct):
     held: dict[str, set[bytes]] = field(default_factory=dict)  # each file's documents and pieces
     mounts: set[str] = field(default_factory=set)  # folders of those files
     columns: tuple[str, ...] = ()
-    versions: list[Version] = field(default_factory=list)
-    first_names: dict[str, str] = field(default_factory=dict)  # from before there were versions
+    versions: list[Version] = field(default_factory=list)  # until `upgrade`
     faults: dict[str, int] | None = None  # each file's, when its text last followed it
 
-    def first_name(self, file: str) -> str:
-        """A manifest without versions knows short lines by it."""
-        return self.first_names.get(file, file)
+    @property
+    def present(self) -> set[bytes]:
+        """All that the files hold. A reread erases the rest."""
+        return set().union(*self.held.values())
+
+    def upgrade(self) -> None:
+        """Gives the short lines that release 0.2.0 taught the digests that they have today."""
+        present = self.present if self.versions else set()
+        renamed: dict[bytes, tuple[bytes, list[bytes]]] = {}  # each with the lines above it
+        keys = {each.digest: [key for key, _ in each.lines] for each in self.versions}
+        for each in (x for x in self.versions if x.digest in present):
+            own, shorts = keys[each.digest], [serial in present for serial in each.serials]
+            names = [x if x in present else key for x, key in zip(each.serials, own, strict=True)]
+            for at, (digest, near, _) in enumerate(settings(own, shorts)):
+                if shorts[at]:
+                    renamed[names[at]] = digest, names[near:at]
+                    for file in each.files & self.held.keys():
+                        self.held[file].add(digest)
+        for source in (x for x in self.sources if self.versions and not x.is_chat):
+            had, source.pieces = source.pieces, []
+            source.sentences = b"".join(keys.get(source.digest, ()))
+            for at, piece in enumerate(had):
+                (digest, above), lead = renamed.get(piece.digest, (piece.digest, [])), 0
+                while lead < min(at, len(above)) and had[at + ~lead].digest.startswith(above[~lead]):
+                    lead += 1
+                source.pieces.append(piece._replace(digest=digest, setting=b"", lead=lead))
+        self.versions = []
 
     def take_reading(
         self,
         files: dict[str, Stamp],
         held: dict[str, set[bytes]],
+        in_skipped_rows: dict[str, set[bytes]],
         columns: Sequence[str],
         report: Report,
-    ) -> set[bytes]:
-        """Returns all that the folder holds. Failing to read a text is no proof that it is gone."""
+    ) -> None:
+        """Notes what each file holds. Failing to read a text is no proof that it is gone."""
         away = self.mounts.intersection(report.bare_folders)
         for name in sorted(away):
             report.skip(name, UNMOUNTED)
@@ -106,12 +144,13 @@ class Contents(msgspec.Struct):
                 held[name], faults[name] = held.get(name, set()) | old, before.get(name, 0)
                 files.setdefault(name, self.files[name])  # a read error leaves it without a stamp
                 report.skip(name, IN_PART)
+            elif name in in_skipped_rows and tuple(columns) == self.columns:
+                held[name] = held.get(name, set()) | in_skipped_rows[name]
         self.faults = {name: count for name, count in faults.items() if count}
         self.held = {name: held[name] for name in held if name in files}
         self.files, self.columns = files, tuple(columns)
         folders = {folder for name in held for folder in _folders(name)}
         self.mounts = away | folders.intersection(report.mounts)
-        return set().union(*held.values())
 
 
 def _is_taken_out(reasons: Iterable[str]) -> bool:

@@ -17,12 +17,11 @@ from typing import IO
 import msgspec
 
 from splitlap.records.contents import Stamp, differences, stamps
-from splitlap.records.documents import Document
-from splitlap.records.folder import read_with_places
+from splitlap.records.folder import Placed, read_with_places
 from splitlap.records.report import Report
 
 STAMPS = "reading.msgpack"  # of the files that a waiting client has read, for `check`
-Reading = tuple[dict[str, Stamp], Report, Iterator[tuple[str, str | None, Document]]]
+Reading = tuple[dict[str, Stamp], Report, Iterator[Placed]]
 
 
 def read_now(

@@ -14,9 +14,9 @@ import msgspec
 from msgspec.structs import replace
 
 from splitlap.records.documents import Chat
+from splitlap.records.lines import DIGEST_BYTES, digest
 
 SHORTEST_CLUE = 40  # characters
-DIGEST_BYTES = 12
 
 
 class Answer(NamedTuple):
@@ -44,10 +44,10 @@ def _answers(chat: Chat) -> Iterator[tuple[int, Answer]]:
         if message.role != "assistant":
             asked += said * (message.role != "system")
             continue
-        alone = _digest(said)
-        clues = _digest(asked + said), *[alone] * (len(message.content) >= SHORTEST_CLUE)
+        alone = digest(said)
+        clues = digest(asked + said), *[alone] * (len(message.content) >= SHORTEST_CLUE)
         if message.learnt:
-            yield at, Answer(so_far.digest()[:DIGEST_BYTES], alone, clues, _digest(asked))
+            yield at, Answer(so_far.digest()[:DIGEST_BYTES], alone, clues, digest(asked))
         asked = b""
 
 
@@ -84,7 +84,3 @@ class EditedChats:
                 exchanges[exchange] -= 1
                 found.add(answer)
         return found
-
-
-def _digest(content: bytes) -> bytes:
-    return hashlib.sha256(content).digest()[:DIGEST_BYTES]

@@ -18,6 +18,7 @@ from splitlap.records.workers import Workers
 from splitlap.text import printable
 
 T = TypeVar("T")
+Placed = tuple[str, str | None, Document | Unusable]
 
 DEEPEST_FOLDER = 64
 NO_TEXT, ONLY_QUOTES = "has no text", "only quotes other mail"
@@ -62,9 +63,13 @@ def read_with_places(
     ignore: Path | None = None,
     columns: Sequence[str] = (),
     cores: int | None = None,
-) -> Iterator[tuple[str, str | None, Document]]:
-    """Like `read_documents`, but yields each document after its file's name and its place there."""
-    return _read(data, report, lambda *placed: placed, ignore, columns, cores)
+) -> Iterator[Placed]:
+    """Yields each document, and each skipped row, after its file's name and its place there."""
+
+    def placed(name: str, place: str | None, found: Document | Unusable) -> Placed:
+        return name, place, found
+
+    return _read(data, report, placed, ignore, columns, cores, placed)
 
 
 def _read(
@@ -74,6 +79,7 @@ def _read(
     ignore: Path | None,
     columns: Sequence[str],
     cores: int | None,
+    skipped: Callable[[str, str | None, Unusable], T] | None = None,
 ) -> Iterator[T]:
     threads = Threads()
     names: dict[str, None] = {}
@@ -87,6 +93,8 @@ def _read(
                 yield prepared
         except Unusable as problem:
             report.skip(name, str(problem), place)
+            if skipped and problem.cells:
+                yield skipped(name, place, problem)
 
     with closing(Workers(columns, cores).read(list_files(data, report, ignore))) as files:
         for name, results in files:

@@ -1,4 +1,4 @@
-"""Chooses the held-out documents, and packs documents into sequences.
+"""Packs documents into sequences.
 
 - A sequence has `length` + 1 tokens: its inputs are [:-1] and its labels are [1:].
 - Prose runs on from one sequence to the next, and every token of it is predicted exactly once.
@@ -62,31 +62,7 @@ class Spool:
                 yield tokens.astype(np.uint64) | np.uint64(self._first_owner + document) << OWNER
 
 
-def split_held_out(
-    hashes: NDArray[np.uint64], lengths: Indices, earlier: int = 0
-) -> tuple[Indices, Indices]:
-    """The documents to train on and those to hold out. Copies of a document stay together.
-
-    Text that is added to `earlier` tokens gives only its share, so a few new notes are all learnt.
-    """
-    _, group = np.unique(hashes, return_inverse=True)
-    sizes = np.bincount(group, weights=lengths)
-    share = HELD_OUT_SHARE * sizes.sum()
-    room, shortest = _held_out_room(sizes.sum(), earlier), sizes.min()
-    held = np.zeros(len(sizes), bool)
-    for candidate, size in enumerate(sizes):
-        if room < shortest:
-            break
-        if size <= room:
-            held[candidate] = True
-            room -= size
-    if len(sizes) > 1 and not (earlier or held.any()) and shortest <= max(share, HELD_OUT_CAP):
-        held[sizes.argmin()] = True
-    order = np.argsort(group, kind="stable")
-    return order[~held[group[order]]], order[held[group[order]]]
-
-
-def _held_out_room(tokens: float, earlier: int) -> float:
+def held_out_room(tokens: float, earlier: int) -> float:
     cap = HELD_OUT_CAP * (tokens / (tokens + earlier) if earlier else 1)
     return min(HELD_OUT_SHARE * tokens, cap)
 
@@ -109,7 +85,7 @@ def pack_both(
     if not earlier:
         return rows, held
     learnt, unseen = map(spool.tokens, split)
-    lacking = max(0, _held_out_room(learnt + unseen, earlier) - unseen)
+    lacking = max(0, held_out_room(learnt + unseen, earlier) - unseen)
     return rows, chain(held, islice(rows, int(lacking // length)))
 
 

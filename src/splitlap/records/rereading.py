@@ -1,9 +1,9 @@
 """Brings a snapshot up to date with its folder, without changing what any number means.
 
-1. A passage that is no longer anywhere in the folder is erased from the sequences that hold it. A
+1. A line that is no longer anywhere in the folder is erased from the sequences that hold it. A
    chat goes whole. A micro-batch with nothing left is withdrawn. A file that cannot be read today
    counts as holding what it held.
-2. A passage or an answer that the job has never had goes into a new segment, at the end, or
+2. A line or an answer that the job has never had goes into a new segment, at the end, or
    is held out.
 3. All else stays in its place, learnt or not. So nothing here depends on the ledger, and a rollback
    cannot make anything be learnt twice.
@@ -16,18 +16,17 @@ been learnt, even one that is not in the folder today, so it adds nothing for th
 from collections import Counter, defaultdict
 from collections.abc import Container, Iterable, Iterator
 from dataclasses import dataclass
-from functools import cache
-from itertools import chain, compress
+from itertools import chain
 
 import numpy as np
 from msgspec.structs import replace
-from numpy.typing import NDArray
 
 from splitlap.errors import UserError
 from splitlap.protocol.ledger import MOST_REREADS, Account, all_numbers, place
 from splitlap.protocol.ranges import Ranges
 from splitlap.records.contents import Contents, Source
-from splitlap.records.packing import OWNER, Indices, Owned
+from splitlap.records.packing import OWNER, Owned
+from splitlap.records.prose_tokens import ERASED, LEAD, ProseTokens
 from splitlap.records.report import Report
 from splitlap.records.snapshot_file import NAMES_KEPT, Manifest, Part, Recipe, Writer
 from splitlap.records.tokenising import NO_LOSS, Tokeniser, Tokens
@@ -51,15 +50,17 @@ class Earlier:
         if self.sequences is None:
             return old
         flat, width = self.sequences.reshape(-1), self.sequences.shape[1]
-        spans, erased = old.owners(), defaultdict(list)
+        spans, prose = old.owners(), ProseTokens(tokeniser)
+        changed: dict[int, dict[int, int]] = defaultdict(dict)  # tokens, by row and column
         by_owner = spans[np.argsort(spans[:, 0], kind="stable")]
         for owner, source in enumerate(self.contents.sources, 1):
             if source.digest not in present:
                 own = by_owner[slice(*np.searchsorted(by_owner[:, 0], [owner, owner + 1]))]
                 places = np.concatenate([np.arange(*span[1:]) for span in [*own, (0, 0, 0)]])
-                gone = places[self._withdraw(source, flat[places], present, tokeniser)]
-                for row, column in zip(*np.divmod(gone, width), strict=True):
-                    erased[row].append(column)
+                now = self._withdraw(source, flat[places], present, prose)
+                for at in np.flatnonzero(now != flat[places]).tolist():
+                    row, column = divmod(int(places[at]), width)
+                    changed[row][column] = int(now[at])
 
         def rows(part: Part) -> Iterator[Owned]:
             for row in range(part.start, part.start + part.sequences):
@@ -67,7 +68,7 @@ class Earlier:
                 owned = flat[start:end].astype(np.uint64)
                 for owner, first, last in spans[slice(*np.searchsorted(spans[:, 1], [start, end]))]:
                     owned[first - start : last - start] |= np.uint64(owner) << OWNER
-                yield _without(owned, erased[row], tokeniser) if row in erased else owned
+                yield _without(owned, changed[row], tokeniser) if row in changed else owned
 
         training, held_out, *later = (
             replace(
@@ -99,39 +100,25 @@ class Earlier:
         )
 
     def _withdraw(
-        self, source: Source, tokens: Tokens, present: Container[bytes], tokeniser: Tokeniser
-    ) -> NDArray[np.bool_]:
-        """Which of its tokens go."""
-        stays = np.array(
-            [any(each in present for each in piece.digests) for piece in source.pieces], bool
-        )
-        if stays.all():
-            return np.zeros(len(tokens), bool)
-        gone, is_partial = np.ones(len(tokens), bool), stays.any() and not source.is_chat
-        if is_partial and (piece := _pieces_of_prose(source, tokens, tokeniser)) is not None:
-            gone = ~stays[piece] & (tokens != tokeniser.end_of_text)
-        stays &= not gone.all()
-        self.contents.withdrawn.update(*(each.digests for each in compress(source.pieces, ~stays)))
-        source.pieces = list(compress(source.pieces, stays))
-        return gone
+        self, source: Source, tokens: Tokens, present: Container[bytes], prose: ProseTokens
+    ) -> Tokens:
+        """Returns what becomes of each of its tokens, and brings its pieces up to date."""
+        had = source.pieces
+        if had and not source.is_chat:
+            tokens, source.pieces = prose.withdraw(tokens, had, present)
+        elif not all(piece.digest in present for piece in had):
+            tokens, source.pieces = np.full_like(tokens, ERASED), []
+        kept = {piece.digest for piece in source.pieces}
+        self.contents.withdrawn.update(*(x.digests for x in had if x.digest not in kept))
+        return tokens
 
 
-def _pieces_of_prose(source: Source, tokens: Tokens, tokeniser: Tokeniser) -> Indices | None:
-    """Each token's, if that can be told. They are found by line breaks, which pseudonyms keep."""
-    ends = np.cumsum([piece.lines for piece in source.pieces])
-    count = cache(lambda token: tokeniser.decode([token]).count("\n"))
-    breaks = np.array([count(t) if t < NO_LOSS else 0 for t in tokens.tolist()], int)
-    if breaks.sum() != ends[-1]:
-        return None
-    found: Indices = np.searchsorted(ends[:-1], np.cumsum(breaks) - breaks, "right")
-    return found
-
-
-def _without(row: Owned, columns: list[int], tokeniser: Tokeniser) -> Owned:
-    filler = np.array([tokeniser.end_of_text | NO_LOSS], np.uint64)
-    kept = np.delete(row, columns)
+def _without(row: Owned, changes: dict[int, int], tokeniser: Tokeniser) -> Owned:
+    filler, columns = np.array([tokeniser.end_of_text | NO_LOSS], np.uint64), list(changes)
+    row[columns] = row[columns] >> OWNER << OWNER | np.array([*changes.values()], np.uint64)
+    kept = row[row.astype(np.uint32) != ERASED]
     has_loss = kept.astype(np.uint32) < NO_LOSS
-    if not has_loss.any():
+    if not (has_loss.any() or (kept & LEAD).any()):  # a lead's line breaks are counted
         kept = kept[:0]
     elif has_loss[0]:  # the first token of a sequence is never predicted
         kept = np.concatenate([filler, kept])

@@ -4,7 +4,7 @@
   an office that has lost its disk can make the same snapshot again, and a segment that is added
   later changes nothing in this one.
 - A document is known by the digest of its original text, which seeds its surrogates together with
-  the key. Its lot orders it, and decides whether it is held out.
+  the key. Its family's lot orders it.
 - The key is made from all of the original text, and is never stored or sent. Whoever lacks any
   one name in it cannot repeat a draw.
 """
@@ -25,21 +25,14 @@ from tqdm import tqdm
 from splitlap.records.contents import Contents
 from splitlap.records.documents import Chat, Document, Text, Unusable, strings, with_strings
 from splitlap.records.edited_chats import Answer, EditedChats, answers
-from splitlap.records.lots import Lots, digest_of
+from splitlap.records.families import Families, digest_of
+from splitlap.records.folder import Placed
+from splitlap.records.lines import Line, digests_of, lines_of, split_lines
 from splitlap.records.packing import FEWEST_MICRO_BATCHES
 from splitlap.records.pseudonyms.options import Privacy, listed_names
-from splitlap.records.repeats import (
-    Part,
-    Piece,
-    Repeats,
-    identified,
-    lines_of,
-    new_stretches,
-    parts_of,
-)
+from splitlap.records.repeats import Repeats, Stretch
 from splitlap.records.report import Report
-from splitlap.records.unversioned import Unversioned
-from splitlap.records.versions import Version, follow
+from splitlap.records.skipped_rows import SkippedRows
 
 NOT_ENGLISH = (
     "has text that is not English, in which names cannot be found; translate it, or teach real "
@@ -55,12 +48,14 @@ class Entry(NamedTuple):
     place: str | None
     is_chat: bool
     stored: tuple[int, int] = (0, 0)  # its offset and bytes in the scratch file
-    size: int = 0  # bytes that are to be learnt
-    pieces: Sequence[Piece] = ()
-    new: Sequence[tuple[int, int]] = ()  # the stretches of prose that are to be learnt
+    size: int = 0  # bytes that are to be read
+    learnt: int = 0  # those of them that have a loss
+    stretches: Sequence[Stretch] = ()
     answers: tuple[Answer, ...] = ()
-    answered: int = 0  # characters in a chat's learnt answers
-    lot: bytes = b""
+
+    @property
+    def new(self) -> Sequence[tuple[int, int]]:
+        return [(each.start, each.end) for each in self.stretches]
 
 
 class Segment:
@@ -73,7 +68,7 @@ class Segment:
     def __init__(
         self,
         scratch: IO[bytes],
-        found: Iterable[tuple[str, str | None, Document]],
+        found: Iterable[Placed],
         report: Report,
         earlier: Contents,
         privacy: Privacy,
@@ -84,10 +79,13 @@ class Segment:
         self.replaced: Counter[tuple[str, str]] = Counter()  # by kind and original
         self.held: dict[str, set[bytes]] = {}  # by file: the digests of its documents and pieces
         digests, usable = set(), []
-        self._versions: dict[bytes, Version] = {}
-        parts: dict[bytes, list[Part]] = {}
-        unversioned, lots = Unversioned(earlier), Lots()
+        known = earlier.present.intersection(source.digest for source in earlier.sources)
+        lines: dict[bytes, list[Line]] = {}  # of the documents that are not known
+        self.families, skipped = Families(), SkippedRows(earlier)
         for file, place, document in found:
+            if isinstance(document, Unusable):
+                skipped.add(file, document)
+                continue
             digest = digest_of(document)
             entry = Entry(digest, file, place, isinstance(document, Chat))
             try:
@@ -97,46 +95,31 @@ class Segment:
             else:
                 report.repeats += digest in digests
                 usable += [self._write(entry, document)] if digest not in digests else []
-            digests.add(digest)
-            self.held.setdefault(file, set()).add(digest)
+            own = [] if isinstance(document, Chat) else lines_of(document.text)
+            self.held.setdefault(file, set()).update([digest], digests_of(own))
             if isinstance(document, Chat):
-                pieces = [answer.piece for _, answer in answers(document)]
-                self.held[file].update(pieces)
-                lots.enter_chat(digest, pieces)
-                continue
-            if digest not in parts:
-                parts[digest] = parts_of(document.text)
-                self._versions[digest] = Version(digest, [x.line for x in parts[digest]], set())
-                lots.enter_prose(digest, self._versions[digest].lines)
-            self._versions[digest].files.add(file)
-            unversioned.note(digest, file, document.text)
-        earlier.versions, origins = follow(earlier.versions, self._versions)
-        unversioned.adopt(self._versions)
-        self._taught = self._hold(parts, origins, earlier)
+                self.held[file].update(answer.piece for _, answer in answers(document))
+            if digest not in digests:
+                self.families.enter(digest, document, own, digest in known)
+                lines[digest] = [] if digest in known else own
+            digests.add(digest)
+        self.unread = skipped.still_held()  # like `held`
         self._whole = hashlib.sha256(b"".join(sorted(digests))).digest()
-        known = {source.digest for source in earlier.sources}
-        # What may recur is a repeat only in a new version of its own document.
-        seen = {
-            digest
-            for source in earlier.sources
-            for piece in source.pieces
-            for digest in piece.digests
-            if not piece.may_recur or source.digest not in digests or digest == piece.passage
-        }
+        seen = {x for source in earlier.sources for piece in source.pieces for x in piece.digests}
         left = {x for file, held in self.held.items() for x in earlier.held.get(file, set()) - held}
         chats = (
             (x.answers, x.digest not in digests or x.digest in left or not x.pieces)
             for x in earlier.sources
         )
-        repeats = Repeats(seen | earlier.withdrawn, EditedChats(chats))
+        repeats = Repeats(seen, EditedChats(chats), earlier.withdrawn)
         self._searched: list[Entry] = []  # for names that recur
         self._entries: list[Entry] = []
-        usable = [x._replace(lot=lots.draw(x.digest, each)) for x, each in self._read(usable)]
         # The lowest lots are held out. They come last, so that a repeat is trained on once.
-        usable.sort(key=lambda entry: (entry.lot, entry.digest), reverse=True)
+        usable.sort(key=lambda entry: self.families.rank(entry.digest), reverse=True)
         for entry, document in self._read(usable):
             try:
-                entry = self._prepared(entry, document, None if entry.digest in known else repeats)
+                new = None if entry.digest in known else repeats
+                entry = self._prepared(entry, document, lines.pop(entry.digest), new)
             except Unusable as problem:
                 self.skip(entry, str(problem))
             else:
@@ -150,7 +133,7 @@ class Segment:
         prose = sum(entry.size for entry in self._entries if not entry.is_chat) / BYTES_A_TOKEN
         tight = sum(entry.size for entry in chats) / BYTES_A_TOKEN / length
         sequences = prose / length + max(tight, min(len(chats), FEWEST_MICRO_BATCHES * micro_batch))
-        learnt = prose + sum(entry.answered / BYTES_A_TOKEN + len(entry.answers) for entry in chats)
+        learnt = sum(entry.learnt / BYTES_A_TOKEN + len(entry.answers) for entry in self._entries)
         return ceil(sequences / micro_batch), ceil(learnt)
 
     def documents(
@@ -181,50 +164,29 @@ class Segment:
         kinds = Counter(kind for kind, _ in names.replaced.elements())
         self._report.replaced = dict(kinds.most_common())
 
-    def _hold(
-        self, parts: dict[bytes, list[Part]], origins: dict[bytes, Version], earlier: Contents
-    ) -> dict[bytes, set[int]]:
-        """Fills `held`. Returns the places of each document's lines that it has taught before."""
-        taught = {piece.digest for source in earlier.sources for piece in source.pieces}
-        places = {}
-        for digest, version in self._versions.items():
-            own = parts.pop(digest)
-            pieces = identified(own, version.identities)
-            for file in version.files:
-                self.held[file].update(*(piece.digests for piece in pieces))
-            had = origins[digest].keys if digest in origins else set()
-            places[digest] = {
-                at
-                for at, (part, piece) in enumerate(zip(own, pieces, strict=True))
-                if piece.digest in taught and (part.is_short or part.line.key in had)
-            }
-        return places
-
-    def _prepared(self, entry: Entry, document: Document, repeats: Repeats | None) -> Entry:
-        """Without `repeats` nothing of it is new."""
-        pieces: list[Piece] = []
+    def _prepared(
+        self, entry: Entry, document: Document, lines: list[Line], repeats: Repeats | None
+    ) -> Entry:
+        """Finds what is to be learnt of it. Without `repeats` that is nothing."""
         if isinstance(document, Chat):
             if any(self._in_english([text]) != [text] for _, text in strings(document)):
                 raise Unusable(NOT_ENGLISH)
             part, fresh = repeats.new_answers(document) if repeats else (Chat(()), [])
-            pieces = [Piece(answer.piece, lines=0, may_recur=True) for answer in fresh]
             said = strings(Chat(tuple(message for message in part.messages if message.learnt)))
-            entry = entry._replace(answers=tuple(fresh), answered=sum(len(x) for _, x in said))
+            entry = entry._replace(answers=tuple(fresh), learnt=sum(len(x) for _, x in said))
             whole: Document = part if part.messages else document
             size = len(msgspec.json.encode(part)) if strings(part) else 0
         else:
-            lines = self._in_english(lines_of(document.text))
-            if (whole := Text("".join(lines))) != document:
+            texts = self._in_english(split_lines(document.text))
+            if (whole := Text("".join(texts))) != document:
                 if len(whole.text) <= (1 - MOST_FOREIGN) * len(document.text):
                     raise Unusable(NOT_ENGLISH)
                 self._report.skip(entry.file, NOT_ENGLISH, f"sentences of {entry.place or 'it'}")
-            if repeats:
-                identities = self._versions[entry.digest].identities
-                found = repeats.new_lines(document.text, identities, self._taught[entry.digest])
-                new, pieces = new_stretches(lines, list(found))
-                entry = entry._replace(new=new)
-            size = len(msgspec.json.encode(_new_part(entry, whole))) if pieces else 0
-        entry = entry._replace(size=size, pieces=pieces)
+            entry = entry._replace(stretches=repeats.new_stretches(lines, texts) if repeats else ())
+            size = len(msgspec.json.encode(_new_part(entry, whole))) if entry.stretches else 0
+            leads = sum(max(0, each.end - each.start - each.learnt) for each in entry.stretches)
+            entry = entry._replace(learnt=size - leads)
+        entry = entry._replace(size=size)
         return entry if whole == document else self._write(entry, whole)
 
     def _in_english(self, lines: list[str]) -> list[str]:

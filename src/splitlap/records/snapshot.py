@@ -24,14 +24,19 @@ from splitlap.protocol.ranges import Ranges
 from splitlap.records import packing
 from splitlap.records.contents import Contents, Source, Stamp, differences, stamps
 from splitlap.records.documents import Document, Unusable
+from splitlap.records.earlier_jobs import History, history_of
 from splitlap.records.early import EarlyReading, read_now
 from splitlap.records.folder import read_with_places
 from splitlap.records.formats.readers import reader
+from splitlap.records.held_out import choice_in, split, with_choice
+from splitlap.records.lines import Piece
+from splitlap.records.prose_tokens import LEAD, ProseTokens
 from splitlap.records.pseudonyms.options import PSEUDONYMS, Privacy, listed_names
 from splitlap.records.report import NoUsableText, Report
 from splitlap.records.rereading import Earlier, lost
 from splitlap.records.segment import BYTES_A_TOKEN, Entry, Segment
 from splitlap.records.snapshot_file import (
+    ACCEPTED,
     FORMAT,
     NAMES_KEPT,
     Damaged,
@@ -40,9 +45,10 @@ from splitlap.records.snapshot_file import (
     Writer,
     insisting,
     open_verified,
+    read_accepted,
     shuffled,
 )
-from splitlap.records.tokenising import NO_LOSS, Passage, Tokeniser, Tokens
+from splitlap.records.tokenising import NO_LOSS, Encoded, Passage, Tokeniser, Tokens
 from splitlap.storage.files import (
     encode_sealed,
     locked,
@@ -57,10 +63,9 @@ Reread = Literal["", "changes", "all"]  # "all": none of the folder was learnt u
 Batch = tuple[NDArray[np.int64], NDArray[np.int64]]
 
 IGNORED_LABEL = -100
-ID_BITS = ~(NO_LOSS | packing.OPENS)
+ID_BITS = ~(NO_LOSS | packing.OPENS | LEAD)
 SNAPSHOT = Path("snapshot/tokens.bin")
 TAGS = SNAPSHOT.with_name("tags.sqlite")
-ACCEPTED = "accepted.json"
 MOST_GAPS = 1500  # in the ledger, which each gap slows. Further empty micro-batches are sent.
 SAMPLE_TOKENS = 160
 TOKENIZER_FILES = ("tokenizer.json", "vocab.json", "merges.txt", "tokenizer.model")
@@ -106,8 +111,9 @@ class Snapshot:
                 f"{node_dir} has no whole snapshot of its text. Start that client to make one."
             ) from error
 
-    def leave_unscored(self, documents: Sequence[int]) -> None:
-        """These held-out documents lose their loss. The file stays as it is."""
+    def leave_taught_unscored(self, node_dir: Path, job_dir: Path) -> None:
+        """Takes the loss off held-out text that earlier jobs may have taught. The file stays."""
+        documents = history_of(node_dir, job_dir).taught_among_held_out(self.manifest)
         part, spans = self.manifest.held_out, self.manifest.owners()
         held = self.rows[part.start : part.start + part.sequences].copy()
         for first, end in spans[np.isin(spans[:, 0], documents), 1:] - part.start * held.shape[1]:
@@ -124,7 +130,7 @@ class Snapshot:
         manifest, per_epoch, size = self.manifest, self.per_epoch, self.recipe.micro_batch
         gone, emptied, first = Ranges(), [], 0
         for part in self._parts:
-            for epoch in range(epochs if part.lost or manifest.empty else 0):
+            for epoch in range(epochs if part.lost or (manifest.empty and manifest.rereads) else 0):
                 start = number(per_epoch, epoch, first)
                 if part.lost:
                     gone |= Ranges((start, start + part.lost))
@@ -283,8 +289,12 @@ def open_snapshot(
     recipe = Recipe(FORMAT, tokenizer, train.sequence_length, train.micro_batch, job.seed)
     with _writing_in(node_dir):
         make_folder(path.parent)
-        earlier = None
-        if kept := _kept(path, recipe):
+        earlier, choice, kept = None, None, _kept(path, recipe)
+        if other and choice_in(other.digest) not in (None, kept and choice_in(kept.digest)):
+            kept, choice, other = None, choice_in(other.digest), None  # that may be all that differs
+        elif not reread:
+            other = None
+        if kept:
             _require_privacy(kept, privacy, path)
             if kept.manifest.is_blind and reread == "all":
                 other = other or kept.account(train.epochs)
@@ -296,7 +306,12 @@ def open_snapshot(
             earlier = lost(other, train.epochs, read_accepted(job_dir), recipe, reread == "all")
         cores, partial = cores or len(os.sched_getaffinity(0)), path.with_suffix(".partial")
         tokeniser = tokeniser or Tokeniser(model_folder)
-        reading = _Reading(data, node_dir, recipe, tokeniser, cores, privacy, columns, early)
+        goes_on = job.model.start_from or job.model.start_digest
+        history = history_of(node_dir, job_dir) if goes_on else History()
+        history.is_lacking &= choice is None
+        reading = _Reading(
+            data, node_dir, recipe, tokeniser, cores, privacy, columns, early, history, choice
+        )
         try:
             with _private_file(partial) as file:
                 replaced = reading.write(
@@ -338,6 +353,8 @@ class _Reading:
     privacy: Privacy
     columns: Sequence[str]
     early: EarlyReading | None
+    history: History
+    choice: str | None  # of held-out text, by a lost snapshot that this one is to equal
     entries: list[Entry] = field(default_factory=list)  # the documents that the model can learn
 
     def write(
@@ -353,40 +370,46 @@ class _Reading:
         files, report, found = (self.early and self.early.take()) or read_now(
             self.data, self.node_dir, self.columns, self.cores, contents.files
         )
+        if earlier:
+            self.history.add(earlier.manifest, contents)
         if earlier and earlier.manifest.is_blind:
             found = iter(())
         with TemporaryFile(dir=scratch) as texts, TemporaryFile(dir=scratch) as tokens:
             # Before pseudonyms, which would take the word inside a control token for a name.
             screen = self.tokeniser.without_controls
             segment = Segment(texts, found, report, contents, self.privacy, screen)
-            present = contents.take_reading(files, segment.held, self.columns, report)
+            contents.take_reading(files, segment.held, segment.unread, self.columns, report)
             size = segment.estimate(recipe.sequence_length, recipe.micro_batch)
             if on_estimate and size[0] and not self.privacy.keep_names:
                 on_estimate(size)
             tags = self.node_dir / TAGS
             with closing(segment.documents(tags, self.cores, on_progress)) as documents:
                 encoded = self.tokeniser.encode_all(self._laid_out(segment, documents), self.cores)
-                spool = packing.Spool(tokens, encoded, len(contents.sources) + 1)
+                first = len(contents.sources) + 1
+                spool = packing.Spool(tokens, self._listed(encoded, segment, contents), first)
             if not (self.entries or earlier):
                 raise NoUsableText(self.data, report)
             kept = earlier.sequences if earlier else None
             had = 0 if kept is None else max(1, kept.size)
+            sizes = {entry.digest: entry.size // BYTES_A_TOKEN for entry in self.entries}
+            sides, choice = split(segment.families, sizes, had, self.history, self.choice)
             rows, held = packing.pack_both(
-                spool,
-                self._split(had),
-                had,
-                recipe.sequence_length,
-                recipe.micro_batch,
-                self.tokeniser,
+                spool, sides, had, recipe.sequence_length, recipe.micro_batch, self.tokeniser
             )
             # If the earlier sequences are copied, they take all of `held` with them.
-            before = earlier and earlier.copy(present, writer, self.tokeniser, held)
+            before = earlier and earlier.copy(contents.present, writer, self.tokeniser, held)
             training, held_out = writer.add_part(rows), writer.add_part(held)
-        contents.sources += [
-            Source(e.digest, e.is_chat, list(e.pieces), e.answers) for e in self.entries
-        ]
-        digest, mark = writer.digest(recipe, training), _privacy_mark(self.privacy)
-        made = Manifest(recipe, digest, training, held_out, report, mark, self.tokeniser.stops)
+        digest = with_choice(writer.digest(recipe, training), choice)
+        made = Manifest(
+            recipe,
+            digest,
+            training,
+            held_out,
+            report,
+            _privacy_mark(self.privacy),
+            self.tokeniser.stops,
+            lacks_history=self.history.is_lacking,
+        )
         writer.finish(earlier.joined(before, made) if earlier and before else made, contents)
         return segment.replaced
 
@@ -402,13 +425,20 @@ class _Reading:
                 self.entries.append(entry)
                 yield passage
 
-    def _split(self, earlier_tokens: int) -> tuple[packing.Indices, packing.Indices]:
-        """By the original text alone, so that pseudonyms do not change what is held out."""
-        if not self.entries:
-            return np.arange(0), np.arange(0)
-        hashes = np.array([int.from_bytes(entry.lot[:8]) for entry in self.entries], np.uint64)
-        sizes = np.array([entry.size // BYTES_A_TOKEN for entry in self.entries])
-        return packing.split_held_out(hashes, sizes, earlier_tokens)
+    def _listed(
+        self, encoded: Iterable[Encoded], segment: Segment, contents: Contents
+    ) -> Iterator[Encoded]:
+        """Adds each document to `contents`, and marks the leads and gaps in its tokens."""
+        prose = ProseTokens(self.tokeniser)
+        for at, tokens in enumerate(encoded):
+            entry = self.entries[at]
+            pieces = [Piece(answer.piece, 0, True) for answer in entry.answers]
+            if not isinstance(tokens, list):
+                tokens, pieces = prose.mark(tokens, entry.stretches)
+            marks = b"".join(sorted(segment.families.sentences[entry.digest]))
+            source = Source(entry.digest, entry.is_chat, pieces, entry.answers, marks)
+            contents.sources.append(source)
+            yield tokens
 
 
 @contextmanager
@@ -433,13 +463,6 @@ def _kept(path: Path, recipe: Recipe) -> Snapshot | None:
     except Damaged:
         log.warning("%s is damaged. Making it again from the files.", path)
     return None
-
-
-def read_accepted(job_dir: Path) -> Manifest | None:
-    try:
-        return insisting(lambda: read_sealed(job_dir / ACCEPTED, Manifest))
-    except (FileNotFoundError, ValueError, Damaged):
-        return None
 
 
 def _privacy_mark(privacy: Privacy) -> str:

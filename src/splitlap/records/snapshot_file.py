@@ -25,8 +25,10 @@ from splitlap.records.contents import Contents
 from splitlap.records.packing import OWNER, Indices, Owned
 from splitlap.records.report import Report
 from splitlap.records.tokenising import NO_LOSS
+from splitlap.storage.files import read_sealed
 
 FORMAT = 1
+ACCEPTED = "accepted.json"
 NAMES_KEPT = "kept"
 LENGTH = struct.Struct("<Q")
 CHECKSUM_BYTES = hashlib.sha256().digest_size
@@ -74,6 +76,7 @@ class Manifest(msgspec.Struct, frozen=True):
     contents: bytes = b""  # release 0.1.0 kept none
     is_blind: bool = False  # it stands in for a lost one, and cannot tell what that one taught
     unlearnt: Ranges = Ranges()  # numbers of a lost one, whose text this one may hold again
+    lacks_history: bool = False  # it cannot tell what the office taught the starting model
 
     @property
     def rows(self) -> int:
@@ -102,8 +105,17 @@ class Manifest(msgspec.Struct, frozen=True):
         """A row for each stretch of tokens: its document, and its start and end in the file."""
         return np.frombuffer(self.spans, "<i8").reshape(-1, 3)
 
+    def documents(self, *parts: Part) -> set[int]:
+        """Numbers the documents that have tokens in these parts."""
+        spans = self.owners()
+        rows = spans[:, 1] // (self.recipe.sequence_length + 1)
+        found = (spans[(rows >= x.start) & (rows < x.start + x.sequences), 0] for x in parts)
+        return {owner for owners in found for owner in owners.tolist()}
+
     def read_contents(self) -> Contents:
-        return msgspec.msgpack.decode(self.contents, type=Contents)
+        contents = msgspec.msgpack.decode(self.contents, type=Contents)
+        contents.upgrade()
+        return contents
 
 
 @lru_cache(maxsize=8)
@@ -163,6 +175,13 @@ def insisting(read: Callable[[], T]) -> T:
             if error.errno not in DISK_FAULTS:
                 raise
     raise Damaged
+
+
+def read_accepted(job_dir: Path) -> Manifest | None:
+    try:
+        return insisting(lambda: read_sealed(job_dir / ACCEPTED, Manifest))
+    except (FileNotFoundError, ValueError, Damaged):
+        return None
 
 
 def open_verified(path: Path) -> tuple[Manifest, mmap.mmap]:

@@ -1,0 +1,150 @@
+"""Groups documents into families, which are held out or trained on whole.
+
+Repeats are learnt once. So documents are one family if what they share, counted once, is an eighth
+of what they have to themselves: without it, the rest would be no sample of them. A letterhead is
+not. The records of a log that has one for each turn of a chat are a family too.
+
+A family's lot orders it. It comes from the longest line of its longest paragraph, or from a chat's
+opening, and so outlasts most edits.
+"""
+
+import hashlib
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, field
+from functools import cached_property
+
+import msgspec
+
+from splitlap.records.documents import Chat, Document, Text
+from splitlap.records.edited_chats import SHORTEST_CLUE, answers
+from splitlap.records.lines import KEY_BYTES, LINE, PASSAGE, Line, digest, sentences
+
+OWN_A_SHARED = 8  # characters
+
+Ticket = tuple[int, int, bytes]  # a rank, and the lot that the highest gives its family
+
+
+def digest_of(document: Document) -> bytes:
+    return hashlib.sha256(msgspec.json.encode(document)).digest()
+
+
+@dataclass(eq=False, slots=True)
+class Family:
+    documents: list[bytes]
+    size: int = 0  # of the parts that no other family has
+    keys: list[bytes] = field(default_factory=list)  # of those parts
+    ticket: Ticket = (-(2**32), 0, b"")
+
+    @property
+    def lot(self) -> bytes:
+        return self.ticket[-1] or min(self.documents)
+
+
+@dataclass(slots=True)
+class _Part:
+    """A line, or an exchange."""
+
+    is_telling: bool  # otherwise many unrelated documents may have it
+    size: int = 0
+    ticket: Ticket = (-(2**32), 0, b"")
+    holders: list[bytes] = field(default_factory=list)
+
+
+class Families:
+    """Each document is entered once, and all before any question is asked."""
+
+    def __init__(self) -> None:
+        self.sentences: dict[bytes, tuple[bytes, ...]] = {}  # by document
+        self.topics: dict[bytes, tuple[bytes, ...]] = {}  # a chat's possible task and label
+        self._parts: dict[bytes, _Part] = {}
+        self._prompts: set[bytes] = set()  # the parts that are lines of system prompts
+        self._openings: dict[bytes, list[tuple[bytes, int]]] = defaultdict(list)
+
+    def enter(
+        self, name: bytes, document: Document, lines: Sequence[Line], is_known: bool = False
+    ) -> None:
+        """Takes a document after its digest. The sentences of one that `is_known` are not needed."""
+        if isinstance(document, Chat):
+            texts = [message.content for message in document.messages]
+            self._enter_chat(name, document)
+        else:
+            texts, rest = [document.text], iter(lines)
+            for passage in PASSAGE.findall(document.text):
+                rank = len(passage.strip())
+                for text, line in zip(map(str.strip, LINE.findall(passage)), rest, strict=False):
+                    ticket = rank, len(text), digest_of(Text(text))
+                    self._add(name, line.key, len(text), not line.is_short, ticket)
+        self.sentences[name] = () if is_known else tuple(set().union(*map(sentences, texts)))
+
+    def rank(self, name: bytes) -> tuple[bytes, bytes]:
+        return self.of[name].lot, name
+
+    @property
+    def is_mostly_one(self) -> bool:
+        """Whether one family has most documents and most text. No other can then speak for them."""
+        families = set(self.of.values())
+        most, size = max(2, len(self.of) / 2), sum(each.size for each in families) / 2
+        return any(len(each.documents) > most and each.size > size for each in families)
+
+    @cached_property
+    def of(self) -> dict[bytes, Family]:
+        """Each document's family."""
+        of = {name: Family([name]) for name in self.sentences}
+        shared = Counter[tuple[bytes, ...]]()
+        for key, part in self._parts.items():
+            if len(part.holders) == 1:
+                # Like answers to cases that are given in the system prompt are no versions.
+                of[part.holders[0]].size += part.size * (OWN_A_SHARED if key in self._prompts else 1)
+            elif part.is_telling or (part.holders[0] not in self.topics and self._is_rare(part)):
+                shared[tuple(sorted(part.holders))] += part.size
+        for records in self._openings.values():
+            if 2 * len({turns for _, turns in records}) > len(records) > 1:
+                _join({of[name] for name, _ in records}, of)
+        for holders, size in sorted(shared.items(), key=lambda each: (-each[1], each[0])):
+            families = {of[name] for name in holders}
+            if len(families) == 1 or OWN_A_SHARED * size >= sum(each.size for each in families):
+                _join(families, of).size += size
+        for key, part in self._parts.items():
+            family = of[part.holders[0]]
+            if key not in self._prompts and all(of[name] is family for name in part.holders):
+                family.keys.append(key)
+                family.ticket = max(family.ticket, part.ticket)
+        return of
+
+    def _is_rare(self, part: _Part) -> bool:
+        """A form's labels are in most documents, and are taught in each."""
+        return 2 * len(part.holders) <= len(self.sentences)
+
+    def _enter_chat(self, name: bytes, chat: Chat) -> None:
+        so_far = hashlib.sha256()
+        for message in chat.messages:
+            if message.role != "system":
+                so_far.update(msgspec.json.encode([message.content, message.tool_calls]))
+            if message.role == "assistant":
+                self._openings[so_far.digest()].append((name, len(chat.messages)))
+            for line in message.content.splitlines() if message.role == "system" else ():
+                self._prompts.add(key := digest(line.encode()))
+                self._add(name, key, len(line), False, (0, 0, key))
+        for at, answer in answers(chat):
+            message = chat.messages[at]
+            size = len(message.content) + len(message.reasoning_content)
+            ticket = -at, 0, answer.piece
+            self._add(name, answer.clues[0][:KEY_BYTES], size, size >= SHORTEST_CLUE, ticket)
+        ends = chat.messages[0], chat.messages[-1]
+        self.topics[name] = tuple(digest(msgspec.json.encode(each)) for each in ends)
+
+    def _add(self, name: bytes, key: bytes, size: int, is_telling: bool, ticket: Ticket) -> None:
+        part = self._parts.get(key) or self._parts.setdefault(key, _Part(is_telling))
+        part.size, part.ticket = max(part.size, size), max(part.ticket, ticket)
+        if part.holders[-1:] != [name]:
+            part.holders.append(name)
+
+
+def _join(families: Iterable[Family], of: dict[bytes, Family]) -> Family:
+    *others, largest = sorted(families, key=lambda each: len(each.documents))
+    for each in others:
+        largest.documents += each.documents
+        largest.size += each.size
+        of.update(dict.fromkeys(each.documents, largest))
+    return largest

@@ -1,0 +1,103 @@
+"""Marks and erases lines among the tokens of one document of prose.
+
+A line's tokens are found by counting line breaks, which pseudonyms keep. Lines that are not
+neighbours in the folder are parted by a gap: an end-of-text token with no loss. It counts as one
+more break of the line above it.
+"""
+
+from collections.abc import Container, Sequence
+from functools import cache
+from itertools import accumulate, pairwise
+
+import numpy as np
+
+from splitlap.records.lines import Piece
+from splitlap.records.packing import Indices
+from splitlap.records.repeats import Stretch
+from splitlap.records.tokenising import NO_LOSS, Tokeniser, Tokens
+
+# Set in gaps, and in lines that are only read. Tokens that packing adds have no loss and lack it.
+LEAD = np.uint32(1 << 29)
+ERASED = np.uint32(2**32 - 1)
+
+
+class ProseTokens:
+    def __init__(self, tokeniser: Tokeniser) -> None:
+        self._ends = np.append(tokeniser.start, tokeniser.end_of_text)
+        self._gap = tokeniser.end_of_text | LEAD | NO_LOSS
+
+        @cache
+        def breaks(token: int) -> int:
+            if token == ERASED or (token & NO_LOSS and not token & LEAD):
+                return 0
+            return 1 if token == self._gap else tokeniser.decode([token % int(LEAD)]).count("\n")
+
+        self._breaks = breaks
+
+    def mark(self, tokens: Tokens, stretches: Sequence[Stretch]) -> tuple[Tokens, list[Piece]]:
+        """Takes the loss off the lines that are only read, and puts gaps between the stretches."""
+        pieces = [piece for each in stretches for piece in each.pieces]
+        is_learnt = np.array([bool(piece.digest) for piece in pieces])
+        if (len(stretches) == 1 and is_learnt.all()) or (of := self._find(tokens, pieces)) is None:
+            return tokens, pieces
+        firsts = list(accumulate(len(each.pieces) for each in stretches[:-1]))
+        for at in firsts:
+            pieces[at - 1] = pieces[at - 1]._replace(lines=pieces[at - 1].lines + 1)
+        tokens = np.where(is_learnt[of], tokens, _only_read(tokens))
+        return np.insert(tokens, np.searchsorted(of, firsts), self._gap), pieces
+
+    def withdraw(
+        self, tokens: Tokens, pieces: list[Piece], present: Container[bytes]
+    ) -> tuple[Tokens, list[Piece]]:
+        """Returns what becomes of each token if only `present` may stay, and the pieces left."""
+        left, is_joined = _survivors(pieces, present)
+        if list(left.values()) == pieces and all(is_joined[1:]):
+            return tokens, pieces
+        if not left or (of := self._find(tokens, pieces)) is None:
+            is_whole = [x.digest for x in left.values()] == [x.digest for x in pieces]
+            return (tokens, pieces) if is_whole else (np.full_like(tokens, ERASED), [])
+        is_learnt = np.isin(of, [at for at, piece in left.items() if piece.digest])
+        now = np.where(np.isin(of, list(left)), _only_read(tokens), ERASED)
+        now = np.where(is_learnt | np.isin(tokens, self._ends), tokens, now)
+        ends = np.searchsorted(of, range(len(pieces)), "right")
+        for above, below in pairwise(left):
+            is_next, end = below == above + 1, ends[above]
+            if not (is_next and is_joined[below]) and now[end - 1] != self._gap:
+                # A sequence has no room to spare. An erased token makes way, or else a line break.
+                now[end - is_next], of[end - is_next] = self._gap, above
+        lines = np.bincount(of, self._count(now), len(pieces))
+        return now, [piece._replace(lines=int(lines[at])) for at, piece in left.items()]
+
+    def _count(self, tokens: Tokens) -> Indices:
+        return np.fromiter(map(self._breaks, tokens.tolist()), np.int64, len(tokens))
+
+    def _find(self, tokens: Tokens, pieces: list[Piece]) -> Indices | None:
+        """Finds each token's piece, unless the tokenizer has lost line breaks."""
+        ends, breaks = np.cumsum([piece.lines for piece in pieces]), self._count(tokens)
+        found: Indices = np.searchsorted(ends[:-1], np.cumsum(breaks) - breaks, "right")
+        return found if breaks.sum() == ends[-1] else None
+
+
+def _survivors(
+    pieces: list[Piece], present: Container[bytes]
+) -> tuple[dict[int, Piece], list[bool]]:
+    """Finds the pieces that stay, by place, and whether each still stands below the one before."""
+    # These paragraphs are still there, but wrapped otherwise or under other lines.
+    moved = {x.passage for x in pieces if x.digest not in present and x.passage in present}
+    left, is_joined, first = {}, [False] * len(pieces), len(pieces)
+    for at, piece in reversed(list(enumerate(pieces))):
+        if piece.passage in moved:
+            left[at] = piece._replace(lead=0)
+            is_joined[at] = pieces[at - 1].passage == piece.passage
+        elif piece.digest in present:
+            is_joined[at] = not piece.setting or piece.setting in present
+            passage, lead = piece.passage * (piece.passage in present), piece.lead * is_joined[at]
+            left[at], first = piece._replace(passage=passage, lead=lead), min(first, at - lead)
+        elif first <= at:
+            left[at] = Piece(b"", piece.lines, False)
+        is_joined[at] |= first < at
+    return dict(reversed(left.items())), is_joined
+
+
+def _only_read(tokens: Tokens) -> Tokens:
+    return np.where(tokens < NO_LOSS, tokens | LEAD | NO_LOSS, tokens)
