@@ -9,7 +9,7 @@ import pytest
 from test_snapshot import TOKENIZER, held_out, model  # noqa: F401
 
 from splitlap.job import Job, Model, Train
-from splitlap.records.earlier_jobs import inherit, leave_taught_unscored
+from splitlap.records.earlier_jobs import inherit
 from splitlap.records.pseudonyms.options import KEEP_NAMES
 from splitlap.records.snapshot import open_snapshot
 from splitlap.storage.jobs import job_folder
@@ -56,7 +56,7 @@ def test_only_what_it_did_not_teach_is_scored(take, tmp_path, first, second, nod
         inherit(tmp_path / "node", tmp_path / node)
     snapshot, folders = take(second, node, "2-abcdef")
     before, rows = scored(snapshot), snapshot.rows.copy()
-    leave_taught_unscored(snapshot, *folders)
+    snapshot.leave_taught_unscored(*folders)
     assert before != scored(snapshot) == before & unseen != set()
     assert (snapshot.rows == rows).all()
 
@@ -66,7 +66,7 @@ def later(take, first, second):
     unseen = scored(take(first)[0])
     snapshot, folders = take(second, job="2-abcdef")
     held = scored(snapshot)
-    leave_taught_unscored(snapshot, *folders)
+    snapshot.leave_taught_unscored(*folders)
     return unseen, held, scored(snapshot)
 
 
@@ -136,7 +136,7 @@ def test_unchanged_text_is_scored_as_before(take):
     take(OLD)
     snapshot, folders = take(OLD, job="2-abcdef")
     digest = snapshot.held_out_digest
-    leave_taught_unscored(snapshot, *folders)
+    snapshot.leave_taught_unscored(*folders)
     assert snapshot.held_out_digest == digest
 
 
@@ -144,7 +144,7 @@ def test_unchanged_text_is_scored_as_before(take):
 def test_an_office_with_a_new_state_folder_scores_nothing_that_it_taught(take):
     unseen = scored(take(OLD)[0])
     snapshot, folders = take(GROWN, "new", "2-abcdef")
-    leave_taught_unscored(snapshot, *folders)
+    snapshot.leave_taught_unscored(*folders)
     assert scored(snapshot) <= unseen
 
 

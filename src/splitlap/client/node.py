@@ -211,7 +211,10 @@ async def _train(dialler: Dialler, compute: Executor, log: EventLog) -> Ending:
             incarnation = office.core.incarnation
             on_trial = on_trial and not office.core.generation  # a later `Office` starts at 0
         if office is not None and (other := office.other_text):
-            _log.warning(OTHER_TEXT if options.reread == "changes" else "Adding the whole folder.")
+            if options.reread:
+                _log.warning(
+                    OTHER_TEXT if options.reread == "changes" else "Adding the whole folder."
+                )
             office = None
             with suppress(OutOfHours):  # the servers will say so again
                 office = await _set_up(dialler, settings, compute, log, other)
@@ -260,6 +263,7 @@ async def _set_up(
     is_blind = learner.snapshot.manifest.is_blind
     _log.log(logging.WARNING if is_blind else logging.INFO, "%s", learner.snapshot.describe())
     office = Office(dialler, settings, learner, compute, log)
+    office.wants_account = learner.snapshot.manifest.lacks_history and other is None
     if (rereads := office.core.account.rereads).digests:
         added, withdrawn = rereads.added * settings.job.train.epochs, len(rereads.withdrawn)
         steps = counted(added, "step")
@@ -272,6 +276,7 @@ class Office:
     _evaluation: m.Evaluate  # the last that the compute thread began
     _mark: tuple[int, ...] = ()  # of the last generation that it trained in
     is_astray = False  # the servers know nothing of that one, so its blocks' ids may name others
+    wants_account = False  # of other text: its digest may tell what a lost snapshot held out
 
     def __init__(
         self,
@@ -332,7 +337,7 @@ class Office:
             replace(
                 self.core.hello(),
                 home=self.dialler.home,
-                may_reread=bool(self.dialler.options.reread),
+                may_reread=bool(self.dialler.options.reread or self.wants_account),
                 known_answer=self.learner.block.known_answer,
                 stops=self.learner.snapshot.manifest.stops,
                 held_out_digest=self.learner.snapshot.held_out_digest,
@@ -410,7 +415,7 @@ class Office:
                 case m.Paused(reason):
                     self._paused_for = reason
                     return None
-                case m.OtherText(account) if self.dialler.options.reread:
+                case m.OtherText(account) if self.dialler.options.reread or self.wants_account:
                     self.other_text = account
                     return None
                 case m.Refused(reason):

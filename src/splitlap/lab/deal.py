@@ -6,7 +6,6 @@ import logging
 import os
 import tempfile
 from array import array
-from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
 from itertools import islice
@@ -21,16 +20,15 @@ from splitlap.errors import UserError
 from splitlap.job import Job
 from splitlap.lab.outputs import is_for_runs, require_apart
 from splitlap.records.contents import Stamp, differences, stamps
-from splitlap.records.documents import Document, Text
-from splitlap.records.edited_chats import answers
+from splitlap.records.documents import Text
+from splitlap.records.families import Families
 from splitlap.records.folder import is_clutter, read_documents
-from splitlap.records.repeats import Repeats
+from splitlap.records.lines import lines_of
 from splitlap.records.report import Report
 from splitlap.storage.files import write_file
 from splitlap.text import counted, printable
 
 DEFAULT_CLIENTS = 8
-MOST_VERSIONS = 16  # more are a form letter, which would all go to one client
 SHARE, FILES = "documents.jsonl", "files.json"
 
 log = logging.getLogger(__name__)
@@ -174,67 +172,43 @@ def _dealt_folders(deal: Deal, out: Path, ignore: Path) -> dict[str, Path]:
     return {name: dealt / name for name in names}
 
 
-class _Versions:
-    """Groups a document's versions, so that no client learns what another holds out.
+def _groups(families: Families, names: list[bytes]) -> NDArray[np.int64]:
+    """Numbers each document's family, so that no client learns what another holds out.
 
-    Each client drops the repeats in its own share, once it knows which documents it must skip.
+    A family that has most of the documents, such as a form letter's, is dealt apart.
     """
-
-    def __init__(self) -> None:
-        self.groups = array("q")  # of each document
-        self._first_sizes: list[int] = []  # of each group, in passages
-        self._members: Counter[int] = Counter()
-        self._holders: dict[bytes, int] = {}
-
-    def add(self, document: Document) -> None:
-        if isinstance(document, Text):  # headings and the like make no two documents alike
-            lines = filter(None, Repeats().new_lines(document.text))
-            own = {x.passage or x.digest for x in lines if x.passage or not x.may_recur}
-        else:
-            own = {answer.piece for _, answer in answers(document)}
-        shared = Counter(self._holders[each] for each in own if each in self._holders)
-        alike = (
-            group
-            for group, count in sorted(shared.items(), key=lambda each: (-each[1], each[0]))
-            if 2 * count >= min(len(own), self._first_sizes[group])
-            and self._members[group] < MOST_VERSIONS
-        )
-        if (group := next(alike, None)) is None:
-            group = len(self._first_sizes)
-            self._first_sizes.append(len(own))
-        self.groups.append(group)
-        self._members[group] += 1
-        for digest in own:
-            self._holders.setdefault(digest, group)
-
-    def owners(self, sizes: NDArray[np.int64], clients: int, skew: float) -> NDArray[np.int64]:
-        if len(self._first_sizes) < clients:
-            return assign(sizes, clients, skew)
-        groups = np.frombuffer(self.groups, np.int64)
-        return assign(np.bincount(groups, sizes).astype(np.int64), clients, skew)[groups]
+    of = families.of
+    lots = [x if 2 * len(of[x].documents) > len(names) else of[x].documents[0] for x in names]
+    numbers = {lot: number for number, lot in enumerate(dict.fromkeys(lots))}
+    return np.array([numbers[lot] for lot in lots])
 
 
 def _deal(deal: Deal, dealt: Path, ignore: Path) -> None:
-    report, lengths, versions, seen = Report(), array("q"), _Versions(), set()
+    report, lengths, families = Report(), array("q"), Families()
+    seen: dict[bytes, None] = {}
     dealt.parent.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryFile(dir=dealt.parent) as scratch:
         for document in read_documents(Path(deal.data), report, lambda each: each, ignore):
             line = msgspec.json.encode(document)
             if (digest := hashlib.sha256(line).digest()) not in seen:
-                seen.add(digest)
-                versions.add(document)
+                seen[digest] = None
+                lines = lines_of(document.text) if isinstance(document, Text) else []
+                families.enter(digest, document, lines, is_known=True)
                 lengths.append(scratch.write(line + b"\n"))
         scratch.flush()
         if report.skipped:
             log.warning("%s: %s", deal.data, report)
-        clients = deal.clients or min(DEFAULT_CLIENTS, len(lengths))
+        groups = _groups(families, list(seen))
+        clients = deal.clients or min(DEFAULT_CLIENTS, groups.max() + 1)
         if clients > len(lengths):
             raise UserError(
                 f"without copies, {deal.data} has {counted(len(lengths), 'document')}, too few "
                 f"for {clients} clients. Lower local.clients, or add documents."
             )
         sizes = np.frombuffer(lengths, np.int64)
-        starts, owners = np.cumsum(sizes) - sizes, versions.owners(sizes, clients, deal.skew)
+        groups = groups if groups.max() + 1 >= clients else np.arange(len(sizes))
+        starts = np.cumsum(sizes) - sizes
+        owners = assign(np.bincount(groups, sizes).astype(np.int64), clients, deal.skew)[groups]
         for earlier in dealt.glob(f"client-*/{SHARE}"):
             earlier.unlink()
         dealt.mkdir(mode=0o700, exist_ok=True)

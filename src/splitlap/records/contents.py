@@ -110,7 +110,9 @@ class Contents(msgspec.Struct):
             source.sentences = b"".join(keys.get(source.digest, ()))
             for at, piece in enumerate(had):
                 (digest, above), lead = renamed.get(piece.digest, (piece.digest, [])), 0
-                while lead < min(at, len(above)) and had[at + ~lead].digest.startswith(above[~lead]):
+                while lead < min(at, len(above)) and had[at + ~lead].digest.startswith(
+                    above[~lead]
+                ):
                     lead += 1
                 source.pieces.append(piece._replace(digest=digest, setting=b"", lead=lead))
         self.versions = []

@@ -17,7 +17,7 @@ from typing import IO
 import msgspec
 
 from splitlap.records.contents import Stamp, differences, stamps
-from splitlap.records.folder import Placed, read_with_places
+from splitlap.records.folder import Placed, read_with_skipped_rows
 from splitlap.records.report import Report
 
 STAMPS = "reading.msgpack"  # of the files that a waiting client has read, for `check`
@@ -30,7 +30,7 @@ def read_now(
     """The report fills as the documents are taken."""
     # First, so that a file that changes while it is read is seen to have changed.
     files, report = stamps(data, node_dir, known), Report()
-    return files, report, read_with_places(data, report, node_dir, columns, cores)
+    return files, report, read_with_skipped_rows(data, report, node_dir, columns, cores)
 
 
 def changes_since_reading(data: Path, node_dir: Path) -> str:

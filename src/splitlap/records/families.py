@@ -64,7 +64,7 @@ class Families:
     def enter(
         self, name: bytes, document: Document, lines: Sequence[Line], is_known: bool = False
     ) -> None:
-        """Takes a document after its digest. The sentences of one that `is_known` are not needed."""
+        """Takes a document after its digest. One that `is_known` needs no sentences."""
         if isinstance(document, Chat):
             texts = [message.content for message in document.messages]
             self._enter_chat(name, document)
@@ -95,7 +95,9 @@ class Families:
         for key, part in self._parts.items():
             if len(part.holders) == 1:
                 # Like answers to cases that are given in the system prompt are no versions.
-                of[part.holders[0]].size += part.size * (OWN_A_SHARED if key in self._prompts else 1)
+                of[part.holders[0]].size += part.size * (
+                    OWN_A_SHARED if key in self._prompts else 1
+                )
             elif part.is_telling or (part.holders[0] not in self.topics and self._is_rare(part)):
                 shared[tuple(sorted(part.holders))] += part.size
         for records in self._openings.values():

@@ -63,8 +63,15 @@ def read_with_places(
     ignore: Path | None = None,
     columns: Sequence[str] = (),
     cores: int | None = None,
+) -> Iterator[tuple[str, str | None, Document]]:
+    """Like `read_documents`, but yields each document after its file's name and its place there."""
+    return _read(data, report, lambda *placed: placed, ignore, columns, cores)
+
+
+def read_with_skipped_rows(
+    data: Path, report: Report, ignore: Path, columns: Sequence[str], cores: int
 ) -> Iterator[Placed]:
-    """Yields each document, and each skipped row, after its file's name and its place there."""
+    """Like `read_with_places`, but also yields why rows were skipped, with their cells."""
 
     def placed(name: str, place: str | None, found: Document | Unusable) -> Placed:
         return name, place, found

@@ -1,6 +1,6 @@
 """Finds the taught text that a file still has in rows that are skipped, as for a renamed field.
 
-A reread erases text only on proof that it is gone, or that its author has marked it not to be learnt.
+A reread erases text only on proof that it is gone, or is marked not to be learnt.
 """
 
 from collections import defaultdict

@@ -26,7 +26,7 @@ from splitlap.records.contents import Contents, Source, Stamp, differences, stam
 from splitlap.records.documents import Document, Unusable
 from splitlap.records.earlier_jobs import History, history_of
 from splitlap.records.early import EarlyReading, read_now
-from splitlap.records.folder import read_with_places
+from splitlap.records.folder import read_with_skipped_rows
 from splitlap.records.formats.readers import reader
 from splitlap.records.held_out import choice_in, split, with_choice
 from splitlap.records.lines import Piece
@@ -35,8 +35,8 @@ from splitlap.records.pseudonyms.options import PSEUDONYMS, Privacy, listed_name
 from splitlap.records.report import NoUsableText, Report
 from splitlap.records.rereading import Earlier, lost
 from splitlap.records.segment import BYTES_A_TOKEN, Entry, Segment
+from splitlap.records.snapshot_file import ACCEPTED as ACCEPTED
 from splitlap.records.snapshot_file import (
-    ACCEPTED,
     FORMAT,
     NAMES_KEPT,
     Damaged,
@@ -53,7 +53,6 @@ from splitlap.storage.files import (
     encode_sealed,
     locked,
     make_folder,
-    read_sealed,
     sync_folder,
     write_file,
 )
@@ -170,7 +169,7 @@ class Snapshot:
     def _owners(self, rows: packing.Indices) -> packing.Indices:
         spans, width = self.manifest.owners(), self.rows.shape[1]
         places = np.resize(rows, self.recipe.micro_batch)[:, None] * width + np.arange(1, width)
-        return spans[np.searchsorted(spans[:, 1], places, "right") - 1, 0]
+        return np.take(spans[:, 0], np.searchsorted(spans[:, 1], places, "right") - 1)
 
     def differences(self, data: Path, node_dir: Path) -> str:
         """How the folder has changed since it was last read. Empty if that changes nothing."""
@@ -306,7 +305,11 @@ def open_snapshot(
         make_folder(path.parent)
         earlier, choice, kept = None, None, _kept(path, recipe)
         if other and choice_in(other.digest) not in (None, kept and choice_in(kept.digest)):
-            kept, choice, other = None, choice_in(other.digest), None  # that may be all that differs
+            kept, choice, other = (
+                None,
+                choice_in(other.digest),
+                None,
+            )  # that may be all that differs
         elif not reread:
             other = None
         if kept:
@@ -348,7 +351,7 @@ def find_names_ahead(
     """Does the slow part of `open_snapshot`, which needs no job and does not pin the text."""
     cores, report = cores or len(os.sched_getaffinity(0)), Report()
     with _writing_in(node_dir), TemporaryFile(dir=node_dir / SNAPSHOT.parent) as texts:
-        found = read_with_places(data, report, node_dir, columns, cores)
+        found = read_with_skipped_rows(data, report, node_dir, columns, cores)
         segment = Segment(texts, found, report, Contents(), privacy)
         with closing(segment.documents(node_dir / TAGS, cores)) as documents:
             if next(documents, None) is None:  # the first comes when all have been searched
