@@ -81,6 +81,7 @@ class Model(Section, frozen=True):
     start_from: str | None = None
     start_digest: Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")] | None = None
     start_rank: Annotated[int, Meta(ge=1, le=1024)] | None = None
+    start_is_export: bool | msgspec.UnsetType = msgspec.UNSET  # so offices may have taught it
 
     @property
     def cut(self) -> int:
@@ -278,7 +279,8 @@ def continued(saved: Job, new: Job) -> Job:
         # A window of more than a batch may be too long for a short job: see `recipe._window`.
         safe = min(WINDOW, max(2, saved.train.batch or WINDOW))
         kept["train.window"] = safe if new.train.mode == "async" else None
-    return filled(new, kept)
+    model = replace(new.model, start_is_export=saved.model.start_is_export)
+    return filled(replace(new, model=model), kept)
 
 
 def keeping_length(saved: Job, new: Job) -> Job:

@@ -15,6 +15,7 @@ from splitlap.records.snapshot import open_snapshot
 from splitlap.storage.jobs import job_folder
 
 JOB = Job(Model("unused"), train=Train(sequence_length=256))
+GOES_ON = Model("unused", start_from="earlier", start_is_export=True)
 LINE = "The tenant of flat <{}> wrote to say that the rent is due and will be paid on Friday"
 OLD = [{"text": LINE.format(n) + "."} for n in range(200)]
 NEW = [{"text": LINE.format(n) + "."} for n in range(200, 400)]
@@ -29,11 +30,14 @@ def chats(*more):
 
 @pytest.fixture
 def take(tmp_path, model):  # noqa: F811
-    def take(records, node="node", job="1", how=JOB):
+    def take(records, node="node", job="1", how=JOB, **more):
         (data := tmp_path / "data").mkdir(exist_ok=True)
         (data / "notes.jsonl").write_text("\n".join(map(json.dumps, records)))
+        how = how if job == "1" else Job(GOES_ON, train=how.train)
         own = job_folder(tmp_path / node, job)
-        text = open_snapshot(data, tmp_path / node, model, how, 1, privacy=KEEP_NAMES, job_dir=own)
+        text = open_snapshot(
+            data, tmp_path / node, model, how, 1, privacy=KEEP_NAMES, job_dir=own, **more
+        )
         text.note_accepted(own)
         return text, (tmp_path / node, own)
 
@@ -57,7 +61,7 @@ def test_only_what_it_did_not_teach_is_scored(take, tmp_path, first, second, nod
     snapshot, folders = take(second, node, "2-abcdef")
     before, rows = scored(snapshot), snapshot.rows.copy()
     snapshot.leave_taught_unscored(*folders)
-    assert before != scored(snapshot) == before & unseen != set()
+    assert before == scored(snapshot) == before & unseen != set()
     assert (snapshot.rows == rows).all()
 
 
@@ -104,7 +108,7 @@ WRAPPED = FIRST.replace(" to say", "\nto say").replace(" and will", "\nand will"
     ],
 )
 def test_a_held_out_document_that_has_grown_is_scored_again_and_no_other(take, first, second):
-    one_row = Job(Model("unused"), train=Train(sequence_length=4096))  # so that no number is split
+    one_row = Job(JOB.model, train=Train(sequence_length=4096))  # so that no number is split
     unseen, _, left = later(partial(take, how=one_row), first, second)
     assert len(left & unseen) >= len(unseen) - 2 > 5
     assert left == {n + added for n in left & unseen for added in (0, 200)}
@@ -115,11 +119,12 @@ def test_a_held_out_document_that_has_grown_is_scored_again_and_no_other(take, f
     [
         (notes(FIRST, ADDED), notes(FIRST, ADDED.replace("Friday", "Monday"))),
         (talks("It is 2026.", ASKED), talks("It is 2027.", ASKED)),
+        (notes(FIRST, ADDED), notes(FIRST + " So it was.", ADDED + " It was not.")),
     ],
 )
 def test_a_small_edit_does_not_make_taught_text_new(take, first, second):
     unseen, held, left = later(take, first, second)
-    assert held != left == held & unseen
+    assert set() != held == left <= unseen
 
 
 def test_a_common_exchange_does_not_make_new_chats_taught(take):
@@ -127,7 +132,6 @@ def test_a_common_exchange_does_not_make_new_chats_taught(take):
     assert later(take, talks("Old case {}.", stock), talks("New case {}.", stock))[2] == {7}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an edit may be nearly the old text")
 def test_an_office_that_has_edited_every_document_has_something_to_score(take):
     assert len(later(take, notes(FIRST, ADDED), notes(FIRST, ADDED + " So it was."))[2]) > 8
 
@@ -140,19 +144,18 @@ def test_unchanged_text_is_scored_as_before(take):
     assert snapshot.held_out_digest == digest
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its own folder tells an office")
 def test_an_office_with_a_new_state_folder_scores_nothing_that_it_taught(take):
     unseen = scored(take(OLD)[0])
     snapshot, folders = take(GROWN, "new", "2-abcdef")
     snapshot.leave_taught_unscored(*folders)
-    assert scored(snapshot) <= unseen
+    assert scored(snapshot) <= unseen and "no record of an earlier job" in snapshot.describe()
 
 
 def test_routine_additions_are_not_scored_beside_new_documents(take):
     fresh = [{"text": f"Matter {n} is new: {LINE.format(n % 200)}."} for n in range(400, 600)]
     _, held, left = later(take, notes(FIRST), notes(FIRST, ADDED) + fresh)
     with_note = {n - 200 for n in left if n >= 200}
-    assert set() != left != held and with_note <= left
+    assert set() != left == held and with_note <= left
 
 
 @pytest.mark.parametrize(
@@ -165,8 +168,7 @@ def test_routine_additions_are_not_scored_beside_new_documents(take):
 )
 def test_routine_additions_are_not_scored_without_new_documents_either(take, first, second):
     unseen, held, left = later(take, first, second)
-    assert any(n >= 200 and n - 200 not in unseen for n in held)
-    assert left == held & {n + added for n in unseen for added in (0, 200)}
+    assert set() != left == held == held & {n + added for n in unseen for added in (0, 200)}
 
 
 def test_versions_that_lie_side_by_side_are_held_out_together(take):
@@ -175,10 +177,7 @@ def test_versions_that_lie_side_by_side_are_held_out_together(take):
     assert {n - 200 for n in left if n >= 200} <= left
 
 
-too_few = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a case passes for a form")
-
-
-@pytest.mark.parametrize("cases", [18, pytest.param(7, marks=too_few)])
+@pytest.mark.parametrize("cases", [18, 7])
 def test_a_small_folder_with_two_versions_of_each_case_holds_out_no_bare_note(take, cases):
     held = scored(take(notes(FIRST)[:cases] + notes(FIRST, REVIEW)[:cases])[0])
     assert {n - 200 for n in held if n >= 200} <= held != set()
@@ -187,26 +186,42 @@ def test_a_small_folder_with_two_versions_of_each_case_holds_out_no_bare_note(ta
 def test_a_note_is_not_scored_for_a_taught_document_of_which_few_versions_are_kept(take):
     first = notes(FIRST)[:7]
     unseen, held, left = later(take, first, first + notes(FIRST, REVIEW)[:7])
-    assert held != left == held & {n + added for n in unseen for added in (0, 200)}
+    assert set() != held == left == held & {n + added for n in unseen for added in (0, 200)}
 
 
 def test_a_taught_document_of_short_lines_is_known_after_an_edit(take):
     lines = "- flat <{0}> is let", "- rent {0} is due", "- call {0} back"
     unseen, held, left = later(take, notes(*lines), notes(*lines, PAID))
-    assert held != left == held & unseen
+    assert set() != held == left <= unseen
 
 
-redrawn = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its records draw apart")
-
-
-@pytest.mark.parametrize("system", ["Help.", pytest.param("It is 9:{:02}.", marks=redrawn)])
+@pytest.mark.parametrize("system", ["Help.", "It is 9:{:02}."])
 def test_a_log_with_a_record_for_each_turn_holds_out_whole_chats(take, system):
     def record(n, turns):
         said = [(f"Turn {turn}?", f"<{n}>") for turn in range(turns)]
         return talks(system.format(turns), *said)[0]
 
     log = [record(n, turns) for n in range(40) for turns in range(1, 11)]
-    snapshot, _ = take(log, how=Job(Model("unused"), train=Train(sequence_length=1024)))
+    snapshot, _ = take(log, how=Job(JOB.model, train=Train(sequence_length=1024)))
     labels = np.concatenate([snapshot.batch(0, at)[1] for at in range(snapshot.per_epoch)])
     taught = TOKENIZER.decode(labels[labels >= 0].tolist())
     assert scored(snapshot) == {n for n in range(40) if f"<{n}>" not in taught} != set()
+
+
+@pytest.mark.parametrize("count", [200, 3000], ids=["whole choice", "choice cut to fit"])
+def test_an_office_that_lost_its_disk_holds_out_what_its_history_had_chosen(take, count):
+    def files(*more):
+        return [{"text": "\n\n".join([FIRST, *more]).format(n, n)} for n in range(count)]
+
+    take(files())
+    lost, _ = take(files(PAID), job="2-abcdef")
+    assert take(files(PAID), "new", "2-abcdef")[0].digest != lost.digest
+    again, folders = take(files(PAID), "new", "2-abcdef", other=lost.account(1))
+    again.leave_taught_unscored(*folders)
+    assert again.account(1) == lost.account(1) and len(lost.digest) <= 128
+    assert again.held_out_digest == lost.held_out_digest and again.held_out
+
+
+def test_few_new_documents_are_learnt_though_all_old_ones_were_redrawn(take):
+    _, held, _ = later(take, OLD, GROWN + NEW[:10])
+    assert held and max(held) < 200

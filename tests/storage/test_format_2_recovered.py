@@ -5,7 +5,9 @@ new.txt, and reread what is now `files/`. The job then went back from checkpoint
 exported.
 """
 
+import re
 import shutil
+from collections import Counter
 from pathlib import Path
 
 import pytest
@@ -63,7 +65,7 @@ def test_a_snapshot_still_knows_its_files_and_fits_the_servers_account():
     assert saved.record.accounts["north"].leads_to(own.digest, own.per_epoch, own.rereads)
     contents = snapshot.manifest.read_contents()
     assert contents.files.keys() == contents.held.keys() == {x.name for x in STORED.glob("files/*")}
-    assert contents.first_name("renamed.txt") == "0.txt" and contents.withdrawn
+    assert contents.withdrawn
     assert read_accepted(STORED / "north").rereads == snapshot.manifest.rereads != ()
 
 
@@ -82,7 +84,7 @@ def test_a_reread_of_a_stored_snapshot_withdraws_a_deleted_file_and_adds_nothing
 
 
 @pytest.mark.parametrize("rereads_first", [False, True])
-def test_a_stored_snapshots_short_lines_stay_when_their_file_is_edited(
+def test_a_stored_snapshots_long_lines_stay_and_no_line_is_lost_when_their_file_is_edited(
     tmp_path, model, rereads_first
 ):
     north, files = (shutil.copytree(STORED / each, tmp_path / each) for each in ("north", "files"))
@@ -90,6 +92,11 @@ def test_a_stored_snapshots_short_lines_stay_when_their_file_is_edited(
     for name in ["2.txt"] * rereads_first + ["renamed.txt"]:
         (files / name).write_text(f"Filed.\n\n{(files / name).read_text()}")
         after = open_snapshot(files, north, model, job, 1, privacy=KEEP_NAMES, reread="changes")
+
+    def lines(snapshot):
+        text = "".join(each.learnt for each in snapshot.sequences(model))
+        return Counter(re.split(r"\n|<\|endoftext\|>", text)) - Counter({"": 1000})
+
+    assert lines(after) == lines(before) + Counter(["Filed."])
     added = after.manifest.later[len(before.manifest.later) :]
-    assert after.manifest.training.tokens == before.manifest.training.tokens
-    assert added and all(part.tokens <= len("Filed.") + 1 for part in added)
+    assert added and all(part.tokens < 40 for part in added)

@@ -1,11 +1,13 @@
 """What one local run leaves for the next."""
 
 import json
+import shutil
 from pathlib import Path
 
 import pytest
 
 from splitlap.errors import UserError
+from splitlap.records.held_out import choice_in
 from splitlap.records.snapshot import Snapshot
 
 
@@ -37,4 +39,30 @@ def test_a_run_scores_nothing_that_its_starting_model_was_taught(lab):
     start, lab.out = lab.out / "model", lab.folder / "next"
     summary = lab.complete(lab.job("local.servers=1", f"model.start_from={start}"))
     assert summary.loss_before is None and "unchecked" in summary.notice
-    assert Snapshot.load(lab.out / "nodes/north").manifest.held_out.sequences
+    assert "may know their text: north." in summary.notice
+
+
+def test_an_office_makes_its_snapshot_again_after_losing_the_history_that_shaped_it(lab):
+    def write(*more):
+        for office in "north", "south":
+            (lab.data / office).mkdir(parents=True, exist_ok=True)
+            first = "The tenant of flat {0} wrote to say that the rent will be paid."
+            for n in range(8):
+                text = "\n\n".join([first, *more]).format(f"{n} in the {office}")
+                (lab.data / office / f"{n}.txt").write_text(text)
+
+    write()
+    lab.complete(lab.job("local.servers=1"))
+    shutil.rmtree(lab.out / "nodes/south")
+    write("The landlord of flat {0} has answered at last, and says that it has all been paid.")
+    start, lab.out = lab.out / "model", lab.folder / "next"
+    settings = "local.servers=1", f"model.start_from={start}"
+    summary = lab.complete(lab.job(*settings))
+    assert summary.loss_before and "may know their text: south." in summary.notice
+    lost = Snapshot.load(north := lab.out / "nodes/north")
+    assert choice_in(lost.digest)
+    for folder in start.with_name("nodes"), north / "earlier", north / "snapshot":
+        shutil.rmtree(folder)
+    (north / "accepted.json").unlink()
+    lab.complete(lab.job(*settings, "train.epochs=2"))
+    assert Snapshot.load(north).digest == lost.digest

@@ -263,7 +263,7 @@ async def _set_up(
     is_blind = learner.snapshot.manifest.is_blind
     _log.log(logging.WARNING if is_blind else logging.INFO, "%s", learner.snapshot.describe())
     office = Office(dialler, settings, learner, compute, log)
-    office.wants_account = learner.snapshot.manifest.lacks_history and other is None
+    office.wants_account = bool(settings.job.model.start_digest) and other is None
     if (rereads := office.core.account.rereads).digests:
         added, withdrawn = rereads.added * settings.job.train.epochs, len(rereads.withdrawn)
         steps = counted(added, "step")

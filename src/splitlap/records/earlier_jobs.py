@@ -69,7 +69,6 @@ def history_of(node: Path, job_dir: Path) -> History:
     history = History()
     for manifest in _manifests(each for each in _jobs(node) if each != job_dir):
         history.add(manifest, manifest.read_contents())
-    history.is_lacking = not history.taught
     return history
 
 

@@ -33,7 +33,7 @@ SENTENCE_END = re.compile(r"(?<=[.?!])\s+|\n(?![a-z])")
 KEY_BYTES, DIGEST_BYTES = 8, 12
 MOST_ABOVE = 16  # lines by which a short one is known
 PROSE_RUN = 3  # long lines in a row end those early; a form's questions alternate with its answers
-SHORT_LEAD, LONG_LEAD = 600, 200  # characters that are read above a line of each kind
+SHORT_LEAD, LONG_LEAD = 1000, 200  # characters that are read above a line of each kind
 
 
 class Piece(NamedTuple):

@@ -25,6 +25,7 @@ Indices = NDArray[np.int64]
 Owned = NDArray[np.uint64]  # tokens, each with the number of its document from bit OWNER on
 OWNER = np.uint64(32)
 OPENS = np.uint32(1 << 30)  # set in an example's first token, which never has a loss
+LEAD = np.uint32(1 << 29)  # set in a text's gaps and unlearnt lines, but not in a repeated token
 
 HELD_OUT_SHARE = 0.05
 HELD_OUT_CAP = 2**17  # tokens; more would not sharpen the measurement
@@ -123,7 +124,7 @@ def _run_on(
                 if at <= len(start):
                     at, opening = len(start), start if len(start) else filler
                 else:
-                    opening = np.append(start, tokens[at - 1] | NO_LOSS)
+                    opening = np.append(start, tokens[at - 1] & ~np.uint64(LEAD) | NO_LOSS)
                 pieces = [opening[1 - width :]]
                 room = width - len(pieces[0])
             pieces.append(tokens[at : at + room])

@@ -12,12 +12,10 @@ from itertools import accumulate, pairwise
 import numpy as np
 
 from splitlap.records.lines import Piece
-from splitlap.records.packing import Indices
+from splitlap.records.packing import LEAD, Indices
 from splitlap.records.repeats import Stretch
 from splitlap.records.tokenising import NO_LOSS, Tokeniser, Tokens
 
-# Set in gaps, and in lines that are only read. Tokens that packing adds have no loss and lack it.
-LEAD = np.uint32(1 << 29)
 ERASED = np.uint32(2**32 - 1)
 
 

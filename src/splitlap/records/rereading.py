@@ -25,8 +25,8 @@ from splitlap.errors import UserError
 from splitlap.protocol.ledger import MOST_REREADS, Account, all_numbers, place
 from splitlap.protocol.ranges import Ranges
 from splitlap.records.contents import Contents, Source
-from splitlap.records.packing import OWNER, Owned
-from splitlap.records.prose_tokens import ERASED, LEAD, ProseTokens
+from splitlap.records.packing import LEAD, OWNER, Owned
+from splitlap.records.prose_tokens import ERASED, ProseTokens
 from splitlap.records.report import Report
 from splitlap.records.snapshot_file import NAMES_KEPT, Manifest, Part, Recipe, Writer
 from splitlap.records.tokenising import NO_LOSS, Tokeniser, Tokens

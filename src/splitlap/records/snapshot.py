@@ -30,7 +30,7 @@ from splitlap.records.folder import read_with_skipped_rows
 from splitlap.records.formats.readers import reader
 from splitlap.records.held_out import choice_in, split, with_choice
 from splitlap.records.lines import Piece
-from splitlap.records.prose_tokens import LEAD, ProseTokens
+from splitlap.records.prose_tokens import ProseTokens
 from splitlap.records.pseudonyms.options import PSEUDONYMS, Privacy, listed_names
 from splitlap.records.report import NoUsableText, Report
 from splitlap.records.rereading import Earlier, lost
@@ -62,7 +62,7 @@ Reread = Literal["", "changes", "all"]  # "all": none of the folder was learnt u
 Batch = tuple[NDArray[np.int64], NDArray[np.int64]]
 
 IGNORED_LABEL = -100
-ID_BITS = ~(NO_LOSS | packing.OPENS | LEAD)
+ID_BITS = ~(NO_LOSS | packing.OPENS | packing.LEAD)
 SNAPSHOT = Path("snapshot/tokens.bin")
 TAGS = SNAPSHOT.with_name("tags.sqlite")
 MOST_GAPS = 1500  # in the ledger, which each gap slows. Further empty micro-batches are sent.
@@ -72,6 +72,10 @@ BLIND = (
     "This office has lost its record of what it taught in this job, so it teaches nothing more "
     "until the next. To add the whole folder now, though some of it may then be learnt twice, "
     "start `client` with --reread-all."
+)
+NO_HISTORY = (
+    "This office has no record of an earlier job, so it cannot tell what the starting model has "
+    "learnt of its text. It trains as usual, but scores nothing in this job."
 )
 
 log = logging.getLogger(__name__)
@@ -201,7 +205,7 @@ class Snapshot:
         if self.manifest.is_blind:
             return BLIND
         held = self.manifest.held_out
-        lines = [str(self.report)]
+        lines = [str(self.report), *[NO_HISTORY] * self.manifest.lacks_history]
         if self.report.repeats:
             lines.append(f"Dropped {counted(self.report.repeats, 'repeated passage')}.")
         if self.report.replaced is None:
@@ -326,7 +330,7 @@ def open_snapshot(
         tokeniser = tokeniser or Tokeniser(model_folder)
         goes_on = job.model.start_from or job.model.start_digest
         history = history_of(node_dir, job_dir) if goes_on else History()
-        history.is_lacking &= choice is None
+        history.is_lacking = bool(job.model.start_is_export) and not (history.taught or choice)
         reading = _Reading(
             data, node_dir, recipe, tokeniser, cores, privacy, columns, early, history, choice
         )

@@ -84,7 +84,7 @@ class Rereads:
         for lines in documents:
             written |= Counter(x for x in said(lines, range(len(lines))) if not is_long(x[-1]))
         short = Counter({x: n for x, n in learnt.items() if not is_long(x[-1])})
-        assert short == written, "each short line is learnt once, under the lines above it"
+        assert short == written, (short - written, written - short)
         long = list((learnt - short).elements())
         assert Counter(x[-1] for x in long) == Counter(filter(is_long, now - self.gone))
         texts = "\0".join("\n".join(["", *lines, ""]) for lines in documents)

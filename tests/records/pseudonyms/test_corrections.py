@@ -4,11 +4,17 @@ import re
 from collections import Counter
 
 import pytest
+from reread_oracle import Rereads
 from test_rereading import EPOCHS, KEEP_NAMES, Folder
 
 from splitlap.records.documents import Chat, Message
 from splitlap.records.edited_chats import EditedChats, answers
+from splitlap.records.lines import lines_of, split_lines
 from splitlap.records.repeats import Repeats
+
+
+def adds(repeats, text):
+    return bool(repeats.new_stretches(lines_of(text), split_lines(text)))
 
 
 @pytest.fixture
@@ -43,30 +49,24 @@ def test_only_the_changed_exchanges_of_a_chat_are_added(versions, due):
 
 @pytest.mark.parametrize("gap", ["\n", "\n\n"])
 @pytest.mark.parametrize(
-    ("versions", "stays", "added"),
+    "versions",
     [
-        (["a?|Yes|b?|Yes", "a?|No|b?|Yes"], "a? b? Yes", "No"),
-        (["a?|Yes|b?|Yes", "b?|Yes"], "b? Yes", ""),
-        (["a?|No|b?|Yes", "a?|Yes|b?|Yes"], "a? b? Yes", "Yes"),
-        (["a?|Yes|b?|Yes", "a?|No|b?|Yes", "a?|No|b?|Yes|c?|Aye"], "a? b? Yes", "No c? Aye"),
-        (["a?|Yes|b?|Yes", "c?|Yes|b?|Yes"], "Yes b? Yes", "c?"),
-        (["a?|Yes|b?|No", "a?|No|b?|Yes"], "a? b?", "No Yes"),
-        (["a?|Yes|b?|Yes", "a?|No|b?|Yes", "a?|No|b?|Yes|c?|Yes"], "a? b? Yes", "No c? Yes"),
-        (["a?|So:|Yes|b?|So:|Yes", "a?|So:|No|b?|So:|Yes"], "a? b? Yes", "No"),
-        (["a?|Yes", "a?|No|b?|Yes"], "a?", "No b? Yes"),
-        (["a?|Yes|b?|No", "a?|No"], "a?", "No"),
-        (["a?|Yes|b?|Yes|c?|No", "b?|Yes|a?|Yes|c?|No"], "a? Yes b? Yes c? No", ""),
-        (["a?|Yes|b?|Yes", "b?|Yes", "a?|Yes|b?|Yes|c?|No"], "b? Yes", "c? No"),
+        ["a?|Yes|b?|Yes", "a?|No|b?|Yes"],
+        ["a?|Yes|b?|Yes", "b?|Yes"],
+        ["a?|No|b?|Yes", "a?|Yes|b?|Yes"],
+        ["a?|Yes|b?|Yes", "a?|No|b?|Yes", "a?|No|b?|Yes|c?|Aye"],
+        ["a?|Yes|b?|Yes", "c?|Yes|b?|Yes"],
+        ["a?|Yes|b?|No", "a?|No|b?|Yes"],
+        ["a?|Yes|b?|Yes", "a?|No|b?|Yes", "a?|No|b?|Yes|c?|Yes"],
+        ["a?|So:|Yes|b?|So:|Yes", "a?|So:|No|b?|So:|Yes"],
+        ["a?|Yes", "a?|No|b?|Yes"],
+        ["a?|Yes|b?|No", "a?|No"],
+        ["a?|Yes|b?|Yes|c?|No", "b?|Yes|a?|Yes|c?|No"],
+        ["a?|Yes|b?|Yes", "b?|Yes", "a?|Yes|b?|Yes|c?|No"],
     ],
 )
-def test_the_corrected_line_of_a_form_is_the_one_that_goes(folder, gap, versions, stays, added):
-    (folder.data / "held.txt").write_text("Held.")
-    for lines in versions:
-        (folder.data / "form.txt").write_text(gap.join(["Form.", *lines.split("|"), "End."]))
-        snapshot = folder.open(reread="changes")
-    texts = [x.learnt for x in snapshot.sequences(folder.office.model) if not x.held_out]
-    first, *later = (" ".join(re.findall(r"\w\?|Yes|No|Aye", text)) for text in texts)
-    assert (first, " ".join(later)) == (stays, added)
+def test_the_corrected_line_of_a_form_is_the_one_that_goes(office, gap, versions):
+    Rereads(office, 48, gap).check(*([["Form.", *each.split("|"), "End."]] for each in versions))
 
 
 @pytest.mark.parametrize("names", ["bcd", "bac"])
@@ -104,8 +104,8 @@ def test_a_copy_takes_the_place_of_a_file_that_goes(folder, names):
 @pytest.mark.parametrize("signs", ["☒☐", "✓✗", "=≠", "₹£", "\u2013+", "\uf0fe\uf0a8"])
 def test_lines_that_differ_in_a_symbol_are_no_repeats(signs):
     repeats, line = Repeats(), "{}5 The client admits the debt, and agrees to judgment.\n"
-    assert all(all(repeats.new_lines(line.format(sign))) for sign in signs)
-    assert not any(repeats.new_lines(line.format(signs[0]).upper()))
+    assert all(adds(repeats, line.format(sign)) for sign in signs)
+    assert not adds(repeats, line.format(signs[0]).upper())
 
 
 def test_the_corrected_one_of_two_answers_to_a_question_is_the_one_that_is_added():
@@ -176,7 +176,6 @@ def test_a_cross_that_moves_to_another_column_counts(folder):
     assert re.findall("Insured(.*)", "".join(folder.office.texts(snapshot))) == ["\t\tX"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="leading tabs may be an indent")
 def test_so_does_one_in_a_row_with_no_label(folder):
     (folder.data / "held.txt").write_text("Held.")
     for cells in "X", "\t\tX":
@@ -200,6 +199,21 @@ def test_a_copy_does_not_make_an_edited_chat_new(folder):
 
 def test_a_minus_that_ends_a_line_counts_and_a_hyphen_does_not():
     repeats, text = Repeats(), "The test that we ordered for her on Monday shows O{}\nNext week."
-    assert all(any(repeats.new_lines(text.format(sign))) for sign in ["", "-"])
+    assert all(adds(repeats, text.format(sign)) for sign in ["", "-"])
     text = "The landlord of that house is a well-{}known man in the town."
-    assert [any(repeats.new_lines(text.format(x))) for x in ["", "\n"]] == [True, False]
+    assert [adds(repeats, text.format(x)) for x in ["", "\n"]] == [True, False]
+
+
+def test_a_repeated_paragraph_is_dropped_however_it_is_wrapped_or_quoted(office):
+    first = ["Advice", "The landlord must return the deposit\nwithin thirty days.\nYours,"]
+    again = [
+        "Reply",
+        "> The landlord must return\n> the deposit within thirty days.",
+        "It is late.",
+    ]
+    rereads = Rereads(office)
+    rereads.read([first])
+    added = [x for x in rereads.read([first, again]) if x][-1]
+    assert [line for line, is_learnt in added if is_learnt] == ["Reply", "It is late."]
+    assert rereads.snapshot.report.repeats == 1
+    assert ("within thirty days.", True) in rereads.read([again])[0]

@@ -1,5 +1,6 @@
 """A reread erases what is gone and adds what is new, and no number changes its meaning."""
 
+import json
 import os
 import re
 import shutil
@@ -9,6 +10,7 @@ from pathlib import Path
 import openpyxl
 import pytest
 from msgspec.structs import replace
+from reread_oracle import Rereads
 
 from splitlap.errors import UserError
 from splitlap.job import with_settings
@@ -373,7 +375,6 @@ def test_a_share_that_was_away_when_it_was_read_keeps_its_text(folder, monkeypat
     assert folder.marks(folder.open(reread="changes")) == Counter("#%" * EPOCHS)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an export may omit a cleared field")
 def test_a_row_whose_field_is_renamed_keeps_its_text(office):
     folder = Folder(office, KEEP_NAMES, 1)
     for name in "text", "txet":
@@ -386,7 +387,38 @@ def test_a_row_whose_field_is_renamed_keeps_its_text(office):
     assert folder.marks(snapshot) == Counter("#$" * EPOCHS)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="titles look like a column of names")
+NOTE, PAIR = {"text": "The bill.\nPaid $"}, {"prompt": "Who wrote?", "completion": "She did $"}
+TURNS = [{"role": "user", "content": "Who wrote?"}, {"role": "assistant", "content": "She did $"}]
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "stays"),
+    [
+        (NOTE, {"file": {"notes": [{"body": NOTE["text"]}]}}, True),
+        (NOTE, {"text": "", "title": "Another note"}, False),
+        (PAIR, {"prompt": "Who wrote?", "compeltion": "She did $"}, True),
+        (PAIR, {"prompt": "Who wrote?", "rejected": "She did $"}, False),
+        (PAIR, {"prompt": "Who wrote?"}, False),
+        (PAIR, {"asked": "Who paid?", "said": "She did $"}, False),
+        (PAIR, PAIR | {"train": False}, False),
+        ({"messages": TURNS}, {"log": {"said": TURNS}}, True),
+        ({"messages": TURNS}, {"log": json.dumps(TURNS)}, True),
+        (
+            {"messages": TURNS},
+            {"messages": [{"by": "x", "body": x["content"]} for x in TURNS]},
+            True,
+        ),
+        ({"messages": TURNS}, {"messages": [x | {"weight": 0} for x in TURNS]}, False),
+    ],
+)
+def test_a_skipped_row_keeps_the_text_that_it_still_has_until_it_goes(office, old, new, stays):
+    folder = Folder(office, KEEP_NAMES, 1)
+    folder.data, folder.job = office.write([]), office.job
+    for rows, due in ([old], True), ([new], stays), ([new, new], stays), ([], False):
+        office.write(["Held.", "The client rang about the bill #.", *rows])
+        assert folder.marks(folder.open(reread="changes")) == Counter(f"#{'$' * due}" * EPOCHS)
+
+
 def test_a_renamed_column_of_titles_keeps_its_text(office):
     folder = Folder(office, KEEP_NAMES, 1)
     folder.write(a="#")
@@ -427,34 +459,21 @@ def test_short_lines_are_not_learnt_again_after_a_rename_and_an_edit(office, rer
     assert folder.marks(new, added) == Counter("%" * EPOCHS)
 
 
-def entries(marks):
-    return "".join(f"Rang about {mark} {MARKS.index(mark)} times.\n" for mark in marks)
-
-
 @pytest.mark.parametrize(
-    ("versions", "added", "gone"),
+    "versions",
     [
-        ([{"a": "#$%&"}, {"b": "#$&*"}], "*", "%"),
-        ([{"a": "#$"}, {"b": "#$%"}, {"c": "#$%&"}, {"c": "#$%&*"}], "%&*", ""),
-        ([{"a": "#$"}, {"a": "&", "b": "#$%"}, {"a": "&*", "b": "#$%+"}], "%&*+", ""),
-        ([{"a": "#$", "b": "%&"}, {"b": "#$*", "a": "%&+"}], "*+", ""),
-        ([{"a": "#$%&"}, {"b": "#$*+"}], "#$*+", "#$%&"),
-        ([{"a": "#$%&", "b": "#$%*"}, {"b": "#$%*", "c": "#$%+"}], "#$%+", "#$%&"),
+        [{"a": "1234"}, {"b": "1245"}],
+        [{"a": "12"}, {"b": "123"}, {"c": "1234"}, {"c": "12345"}],
+        [{"a": "12"}, {"a": "4", "b": "123"}, {"a": "45", "b": "1236"}],
+        [{"a": "12", "b": "34"}, {"b": "125", "a": "346"}],
+        [{"a": "1234"}, {"b": "1256"}],
+        [{"a": "1234", "b": "1235"}, {"b": "1235", "c": "1236"}],
     ],
     ids=["corrected", "twice", "rotated", "swapped", "another form", "a form of many labels"],
 )
-def test_a_renamed_file_is_known_by_its_lines_and_a_new_form_is_not(office, versions, added, gone):
-    folder, snapshots = Folder(office, KEEP_NAMES, 1), []
-    for files in versions:
-        for path in folder.data.glob("?.txt"):
-            path.unlink()
-        for name, marks in files.items():
-            (folder.data / f"{name}.txt").write_text(entries(marks))
-        snapshots.append(folder.open(reread="changes"))
-    first, last = (each.account(EPOCHS).due(EPOCHS) for each in (snapshots[0], snapshots[-1]))
-    assert folder.marks(snapshots[-1], last - first) == Counter(added * EPOCHS)
-    kept = Counter("".join(versions[0].values()) * EPOCHS) - Counter(gone * EPOCHS)
-    assert folder.marks(snapshots[-1], first) == kept
+def test_a_file_is_known_by_its_lines_whatever_its_name(office, versions):
+    logs = ({x: [[f"Rang {n} times." for n in each[x]]] for x in each} for each in versions)
+    Rereads(office, gap="\n").check(*logs)
 
 
 @pytest.mark.parametrize(

@@ -134,6 +134,7 @@ def _notice(leader: Leader) -> str:
         f"Micro-batches retired: {_some(sorted(retired))}." if retired else "",
         f"Micro-batches withdrawn: {_some(sorted(withdrawn))}." if withdrawn else "",
         _shortfall(leader) if leader.finished else "",
+        _non_scorers(leader) if leader.finished else "",
         _absences(leader),
     ]
     return " ".join(filter(None, parts))
@@ -179,12 +180,19 @@ def _shortfall(leader: Leader) -> str:
             scorers = "too few offices could compare it with the best"
         return f"The last checkpoint is unchecked ({scorers}). `resume` asks again."
     job = leader.job
-    if last and job.model.start_from and job.train.scored_batches and not history.points:
+    if last and job.train.scored_batches and not history.points:
+        text = "is new to the starting model" if job.model.start_from else "it did not train on"
         return (
-            "The model is unchecked: no office scored text that is new to the starting model. "
+            f"The model is unchecked: no office scored text that {text}. "
             "Use `evaluate` on new files before you use it."
         )
     return ""
+
+
+def _non_scorers(leader: Leader) -> str:
+    if not (leader.job.model.start_from and (names := list(leader.history.non_scorers))):
+        return ""
+    return f"These had no vote, since the starting model may know their text: {_some(names)}."
 
 
 def _some(names: list[str]) -> str:

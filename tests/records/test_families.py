@@ -1,0 +1,87 @@
+"""Versions of a document fall on one side, and holding out takes no whole label or task."""
+
+import random
+import re
+from collections import Counter
+
+import pytest
+from test_snapshot import make, model  # noqa: F401
+
+WORDS = "rent lease roof notice court tenant deposit claim repair hearing".split()  # noqa: SIM905
+
+
+def paragraph(draw, mark, words=40):
+    return f"<{mark}> {' '.join(draw.choices(WORDS, k=words))}."
+
+
+def chat(system, *said):
+    roles = ["system", *["user", "assistant"] * len(said)]
+    turns = zip(roles, [system, *said], strict=False)
+    return {"messages": [{"role": role, "content": text} for role, text in turns]}
+
+
+@pytest.fixture
+def sides(make, model):  # noqa: F811
+    def sides(records):
+        """How often each mark is trained on, and how often it is held out."""
+        snapshot, found = make(records, "train.sequence_length=32768"), (Counter(), Counter())
+        assert (
+            make(records[::-1], "train.sequence_length=32768", node="new").digest == snapshot.digest
+        )
+        for each in snapshot.sequences(model):
+            found[each.held_out].update(re.findall(r"<(\w+)>", each.learnt))
+        return found
+
+    return sides
+
+
+def versions(draw, case, kind, count):
+    body = [paragraph(draw, case) for _ in range(draw.randint(1, 4))]
+    notes = [f"File <{case}> was reviewed in week {n}, and nothing is due." for n in range(count)]
+    for n in range(count):
+        match kind:
+            case "growing":
+                yield "\n\n".join(
+                    ["This letter is confidential, and for you alone.", *body, *notes[:n]]
+                )
+            case "one note each":
+                yield "\n\n".join([notes[n], "Summary", *body])
+            case "record for each turn":
+                turns = [x for turn in range(n + 1) for x in (f"And {turn}?", f"<{case}>")]
+                yield chat(paragraph(draw, "context"), *turns)
+            case "last answer redone":
+                yield chat(f"It is 9:{n:02}.", "Advise.", body[0], "Review.", notes[n])
+
+
+@pytest.mark.parametrize("seed", range(5))
+@pytest.mark.parametrize(
+    "kind", ["growing", "one note each", "record for each turn", "last answer redone"]
+)
+def test_versions_of_a_case_fall_on_one_side(sides, kind, seed):
+    draw = random.Random(seed)
+    cases = range(draw.randint(4, 25))
+    taught, held = sides([x for n in cases for x in versions(draw, n, kind, draw.randint(8, 14))])
+    assert held and not taught & held and len(taught | held) == len(cases)
+
+
+def test_an_office_that_is_mostly_one_family_holds_nothing_out(sides):
+    taught, held = sides([*versions(random.Random(0), 0, "growing", 20), "Rang <1>.", "Wrote <2>."])
+    assert len(taught) == 3 and not held
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_at_least_half_of_the_chats_of_each_label_and_task_are_learnt(sides, seed, monkeypatch):
+    monkeypatch.setattr("splitlap.records.packing.HELD_OUT_SHARE", 0.4)  # or few draws would tell
+    draw, records = random.Random(seed), []
+    for label in range(12):
+        answer = paragraph(draw, label, draw.choice([0, 20]))
+        for _ in range(draw.choice([2, 3, 20])):
+            case = paragraph(draw, "case", 15)
+            layouts = [
+                chat(case, "Which desk?", answer),
+                chat("Sort it.", case, answer),
+                chat(f"Do task {label}.", case, paragraph(draw, label, 8)),
+            ]
+            records.append(layouts[seed % 3])
+    taught, held = sides(records)
+    assert held and held <= taught
