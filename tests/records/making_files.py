@@ -1,15 +1,20 @@
 """Writes small files of each format, and reads them back."""
 
 import io
+import shutil
 import struct
 
 import pypdf
+import pypdfium2 as pdfium
+import pytest
 from pypdf.generic import DecodedStreamObject, DictionaryObject, FloatObject, NameObject
 
 from splitlap.records.documents import Unusable
 from splitlap.records.formats import readers
 
 SCAN = b"q 612 0 0 792 0 0 cm BI /W 1 /H 1 /BPC 8 /CS /G ID \xf0 EI Q "
+needs_tesseract = pytest.mark.skipif(not shutil.which("tesseract"), reason="needs Tesseract")
+needs_libreoffice = pytest.mark.skipif(not shutil.which("soffice"), reason="needs LibreOffice")
 
 
 def read_back(name, content):
@@ -48,6 +53,13 @@ def pdf(*pages, password=None, annotations=(), rotation=0):
     if password is not None:
         writer.encrypt(password, "owner", algorithm="AES-128")
     return saved(writer.write)
+
+
+def picture(content, clip=b"0 0 612 792", height=792):
+    """Of the foot of a page."""
+    pixels = pdfium.PdfDocument(pdf(content))[0].render(2, grayscale=True).to_numpy()
+    image = b"BI /W 1224 /H %d /BPC 8 /CS /G ID %b EI" % (2 * height, bytes(pixels[-2 * height :]))
+    return b"q %b re W n 612 0 0 %d 0 0 cm %b Q " % (clip, height, image)
 
 
 def _named(**entries):

@@ -4,7 +4,7 @@ import io
 
 import pypdf
 import pytest
-from making_files import pdf, read_back, saved, words
+from making_files import needs_tesseract, pdf, picture, read_back, saved, words
 from pypdf.generic import DecodedStreamObject, DictionaryObject, NameObject
 
 from splitlap.records.formats.found import CONCEALED
@@ -19,7 +19,7 @@ def image(width, height, pixels):
     return b"BI /W %d /H %d /BPC 8 /CS /G ID %b EI Q " % (width, height, pixels)
 
 
-SCAN = b"q 612 0 0 792 0 0 cm " + image(200, 1, b"\x00\xff" * 100) + b"3 Tr " + LINE + b"0 Tr "
+SCAN = pytest.param(picture(LINE) + b"3 Tr " + LINE + b"0 Tr ", marks=needs_tesseract)
 PAGES = pytest.mark.parametrize("page", [LINE, SCAN], ids=["typed", "scanned"])
 LABEL = image(24, 1, b"\x10\xf0" * 12)
 

@@ -6,11 +6,10 @@ import sys
 from email.message import EmailMessage
 
 import openpyxl
-import pypdfium2 as pdfium
 import pytest
-from making_files import pdf, read_back, saved, words
+from making_files import needs_tesseract, pdf, picture, read_back, saved, words
 
-from splitlap.records.formats import html, json, pdf_layout, readers
+from splitlap.records.formats import html, json, pdf_layout, readers, threads
 from splitlap.records.formats.found import SCANNED
 from splitlap.records.formats.pdf import PENNED
 
@@ -20,9 +19,10 @@ from splitlap.records.formats.pdf import PENNED
     [
         ("On 3 May 2021 the judge refused our application for costs and wrote:", True),
         ("On 3 May at 10:30 we were put out, and then Venn <v@example.com> wrote:", True),
-        ("On 03/05/2021 10:30, the judge wrote:", True),
-        ("On 03/05/2021 10:30, Venn refused and wrote:", True),
-        ("On 03/05/2021 10:30, bailiffs came and wrote:", True),
+        ("On 03/05/2021 10:30, the judge wrote:", False),
+        ("On 03/05/2021, the judge wrote:", True),
+        ("On 03/05/2021, Venn refused and wrote:", True),
+        ("On 03/05/2021, Orla van Venn wrote:", False),
         ("On 03/05/2021 10:30, Orla van Venn wrote:", False),
         ("On Mon, May 3, 2021 at 10:30 a.m. orla venn <orla@example.com> wrote:", False),
         ("Le lun. 3 mai 2021 à 10:30, Orla Venn a écrit :", False),
@@ -31,8 +31,11 @@ from splitlap.records.formats.pdf import PENNED
     ],
 )
 def test_only_a_date_and_a_name_make_an_attribution(line, stays):
-    text, _ = read_back("a.eml", f"Subject: Costs\n\n{line}\n\n> No order.\n\nAppeal.".encode())
+    text, problems = read_back(
+        "a.eml", f"Subject: Costs\n\n{line}\n\n> No order.\n\nAppeal.".encode()
+    )
     assert text == "Costs\n\n" + f"{line}\n\n" * stays + "Appeal."
+    assert problems == [("body", threads.INTRODUCED)] * stays
 
 
 def numbered(*lines):
@@ -55,7 +58,8 @@ def numbered(*lines):
 )
 def test_numbers_that_each_start_an_item_stay(lines):
     text, problems = read_back("a.pdf", numbered(*lines))
-    assert [int(x) for x in text.split() if x.isdecimal()] == [*range(1, 13)] and not problems
+    assert [int(x) for x in text.split() if x.isdecimal()] == [*range(1, 13)]
+    assert problems == [("page 1", pdf_layout.LISTED)] * (len(lines) == 1)
 
 
 def test_numbers_that_are_taken_for_line_numbers_are_named():
@@ -77,7 +81,10 @@ def test_a_heading_is_kept_or_named_unless_it_is_its_pages_number(heading, outco
     pages = [words(heading % n, y=750) + words(b"Matter %c." % (96 + n)) for n in (1, 2, 3)]
     text, problems = read_back("a.pdf", pdf(*pages))
     assert ((heading % 2).decode() in text) == (outcome == "kept")
-    assert problems == [(None, pdf_layout.RUNNING)] * (outcome == "named")
+    doubts = [(f"page {n}", pdf_layout.DAILY) for n in (1, 2, 3)]
+    assert (
+        problems == {"kept": doubts, "named": [(None, pdf_layout.RUNNING)], "dropped": []}[outcome]
+    )
 
 
 LINKS = ["<link rel=StyleSheet href='cid:a'>", "<style>@import url(a.css);</style>"]
@@ -128,14 +135,13 @@ def test_a_cell_that_is_merged_down_belongs_to_each_of_its_rows():
     assert "June" in found[1] and found[1].count("Say") == 1
 
 
+@needs_tesseract
 def test_text_under_a_whole_pages_picture_is_read_only_if_the_picture_shows_it():
     text = words(b"The rent is due on Friday") + words(b"and we shall pay it then.", y=580)
     other = b"".join(words(b"Nothing here matches what is under it.", 30, y) for y in (600, 580))
 
     def under_a_scan_of(shown):
-        pixels = pdfium.PdfDocument(pdf(shown))[0].render(2, grayscale=True).to_numpy()
-        picture = b"BI /W 1224 /H 1584 /BPC 8 /CS /G ID %b EI" % pixels.tobytes()
-        return read_back("a.pdf", pdf(text + b"612 0 0 792 0 0 cm " + picture))
+        return read_back("a.pdf", pdf(text + picture(shown)))
 
     said, problems = under_a_scan_of(text)
     assert " ".join(said.split()) == "The rent is due on Friday and we shall pay it then."

@@ -2,19 +2,16 @@
 
 import pypdfium2 as pdfium
 import pytest
-from making_files import compound_file, pdf, read_back, words
+from making_files import needs_tesseract, pdf, picture, read_back, words
 
 from splitlap.records.formats.found import CONCEALED
-
-still_learnt = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the reader takes it for the file's own text"
-)
+from splitlap.records.formats.pdf_layout import DAILY, LISTED
 
 
 def with_margins(line, first, y):
     bodies = b"The rent is due.", b"We wrote twice.", b"Nothing came.", b"So we sued."
     pages = (words(body) + words(line % n, y=y) for n, body in enumerate(bodies, first))
-    return read_back("a.pdf", pdf(*pages))[0]
+    return read_back("a.pdf", pdf(*pages))
 
 
 FOOT, HEAD = 30, 750
@@ -26,22 +23,22 @@ FOOT, HEAD = 30, 750
         (b"Bundle %d", 1651, FOOT),
         (b"Bundle, page %d    March 2021", 1, FOOT),
         (b"Bundle, page %d", 2001, FOOT),
-        (b"Bundle %d", 2001, FOOT),
         (b"Bundle %d    March 2021", 1, FOOT),
         (b"Bundle %d", 1898, HEAD),
         (b"Bundle %d March 2021", 30, HEAD),
-        pytest.param(b"Bundle %d", 2001, HEAD, marks=still_learnt),
-        pytest.param(b"Bundle %d March 2021", 1, FOOT, marks=still_learnt),
     ],
 )
 def test_a_footer_whose_page_number_resembles_part_of_a_date_is_dropped(footer, first, y):
-    assert "Bundle" not in with_margins(footer, first, y)
+    assert "Bundle" not in with_margins(footer, first, y)[0]
 
 
 @pytest.mark.parametrize(
     ("line", "first", "y"),
     [
         (b"Budget %d", 2019, HEAD),
+        (b"Budget %d", 2019, FOOT),
+        (b"Bundle %d", 2001, HEAD),
+        (b"Bundle %d March 2021", 1, FOOT),
         (b"Diary %d    May 2021", 1, HEAD),
         (b"Signed %d May 2021", 1, FOOT),
         (b"Signed May %d, 2021", 28, FOOT),
@@ -50,15 +47,17 @@ def test_a_footer_whose_page_number_resembles_part_of_a_date_is_dropped(footer, 
         (b"Arrears for %d", 2019, FOOT),
     ],
 )
-def test_days_and_years_that_go_up_with_the_pages_stay(line, first, y):
-    assert with_margins(line, first, y).count(line[:5].decode()) == 4
+def test_days_and_years_that_go_up_with_the_pages_stay_and_are_named(line, first, y):
+    text, problems = with_margins(line, first, y)
+    assert text.count(line[:5].decode()) == 4
+    assert problems == [(f"page {n}", DAILY) for n in (1, 2, 3, 4)]
 
 
 def beside_numbers(lines):
     lines = b"Ashby LLP|Attorneys at Law|Main Street|Fresno|For Plaintiff|" + lines
     lines = enumerate(lines.split(b"|"), 1)
     page = (words(b"%d" % n, 40, 700 - 24 * n) + words(x, 90, 700 - 24 * n) for n, x in lines)
-    return read_back("a.pdf", pdf(b"".join(page)))[0]
+    return read_back("a.pdf", pdf(b"".join(page)))
 
 
 @pytest.mark.parametrize(
@@ -71,57 +70,43 @@ def beside_numbers(lines):
         b"SUPERIOR COURT|Orla Venn|v.|Acme Holdings|COMPLAINT",
         b"SUPERIOR COURT|In the Matter of|Orla Venn|PETITION",
         b"BANKRUPTCY COURT|In re ACME|HOLDINGS, INC.,|Debtor.|MOTION",
-        pytest.param(b"SERVICE LIST|Orla Venn|Mill Road|Fresno", marks=still_learnt),
     ],
 )
 def test_line_numbers_beside_a_caption_are_dropped(lines):
-    assert not any(map(str.isdigit, beside_numbers(lines)))
-
-
-def test_a_numbered_list_of_parties_and_cases_keeps_its_numbers():
-    assert "9" in beside_numbers(b"Plaintiff,|Defendant.|In re Acme|Venn v. Acme")
-
-
-def reply(sender, to=""):
-    body = f"Thanks.\n\nOn 03/05/2021 10:30, {sender} wrote:\n> The keys are here."
-    message = f"From: a@example.com\nTo: {to}\nSubject: Keys\n\n{body}"
-    return read_back("a.eml", message.encode())[0]
+    assert not any(map(str.isdigit, beside_numbers(lines)[0]))
 
 
 @pytest.mark.parametrize(
-    ("sender", "to"),
+    "lines",
+    [b"Plaintiff,|Defendant.|In re Acme|Venn v. Acme", b"SERVICE LIST|Orla Venn|Mill Road|Fresno"],
+)
+def test_numbers_that_may_be_a_lists_stay_and_are_named(lines):
+    text, problems = beside_numbers(lines)
+    assert "9" in text and problems == [("page 1", LISTED)]
+
+
+def reply(sender):
+    body = f"Thanks.\n\nOn 03/05/2021 10:30, {sender} wrote:\n> The keys are here."
+    return read_back("a.eml", f"Subject: Keys\n\n{body}".encode())[0]
+
+
+@pytest.mark.parametrize(
+    "sender",
     [
-        ("orla venn", ""),
-        ("orla venn", "venn <o@example.com>"),
-        ("Housing and Benefits Team", ""),
-        ("Orla Venn on behalf of the Housing Team <o@example.com>", ""),
-        ("Housing benefits team", "Housing benefits team <h@example.com>"),
-        ("Housing benefits\nteam", 'b@example.com,\n "Housing benefits team" <h@example.com'),
-        ("the rent office", "=?utf-8?q?the_rent_office?= <h@example.com>"),
-        pytest.param("Housing benefits team", "", marks=still_learnt),
+        "orla venn",
+        "Housing and Benefits Team",
+        "Orla Venn on behalf of the Housing Team <o@example.com>",
+        "Housing benefits team",
+        "Housing benefits\nteam",
+        "the rent office",
     ],
 )
-def test_an_attribution_is_dropped_however_its_sender_is_spelt(sender, to):
-    assert reply(sender, to) == "Keys\n\nThanks."
+def test_an_attribution_is_dropped_however_its_sender_is_spelt(sender):
+    assert reply(sender) == "Keys\n\nThanks."
 
 
-def test_a_sentence_that_only_mentions_a_recipient_stays():
-    assert "we rang" in reply("we rang and the rent office", "the rent office <h@example.com>")
-
-
-def test_outlook_also_names_the_recipients():
-    body = "Thanks.\n\nOn 03/05/2021 10:30, Housing benefits team wrote:\n> The keys are here."
-    parts = {"1000": body, "0E04": "Orla Venn; Housing benefits team\0"}
-    streams = {f"__substg1.0_{key}001F": text.encode("utf-16-le") for key, text in parts.items()}
-    message = compound_file({"__properties_version1.0": bytes(32), **streams})
-    assert read_back("a.msg", message)[0] == "Thanks."
-
-
-def picture(content, clip=b"0 0 612 792", height=792):
-    """Of the foot of a page."""
-    pixels = pdfium.PdfDocument(pdf(content))[0].render(2, grayscale=True).to_numpy()
-    image = b"BI /W 1224 /H %d /BPC 8 /CS /G ID %b EI" % (2 * height, bytes(pixels[-2 * height :]))
-    return b"q %b re W n 612 0 0 %d 0 0 cm %b Q " % (clip, height, image)
+def test_a_sentence_that_is_too_long_for_a_name_stays():
+    assert "we rang" in reply("we rang and the rent office")
 
 
 OFFER, OTHER = words(b"The SECRET offer stands"), words(b"Nothing here is that offer", 30)
@@ -129,6 +114,7 @@ OFFER, OTHER = words(b"The SECRET offer stands"), words(b"Nothing here is that o
 
 @pytest.mark.parametrize("text_first", [False, True])
 @pytest.mark.parametrize(("cover", "stays"), [(OTHER, False), (OFFER, True)], ids=["other", "own"])
+@needs_tesseract
 def test_a_scans_recognised_text_is_left_out_under_another_pages_picture(cover, stays, text_first):
     scan = [picture(OFFER), b"3 Tr " + OFFER][:: -1 if text_first else 1]
     text, problems = read_back("a.pdf", pdf(b"".join(scan) + picture(cover)))
@@ -136,6 +122,7 @@ def test_a_scans_recognised_text_is_left_out_under_another_pages_picture(cover, 
 
 
 @pytest.mark.parametrize("size", [{"height": 620}, {"clip": b"0 0 612 620"}], ids=str)
+@needs_tesseract
 def test_a_picture_over_part_of_a_scan_costs_only_that_part(size):
     both = words(b"The rent is due.", y=660) + OFFER
     text, problems = read_back(
@@ -144,9 +131,8 @@ def test_a_picture_over_part_of_a_scan_costs_only_that_part(size):
     assert text == "The rent is due." and ("page 1", CONCEALED) in problems
 
 
-@pytest.mark.parametrize(
-    "is_scan_kept", [True, pytest.param(False, marks=still_learnt)], ids=["laid on", "in its place"]
-)
+@pytest.mark.parametrize("is_scan_kept", [True, False], ids=["laid on", "in its place"])
+@needs_tesseract
 def test_a_word_is_left_out_under_a_picture_that_changes_only_that_word(is_scan_kept):
     scan = picture(OFFER) * is_scan_kept
     page = scan + b"3 Tr " + OFFER + picture(words(b"The public offer stands"))
@@ -154,6 +140,7 @@ def test_a_word_is_left_out_under_a_picture_that_changes_only_that_word(is_scan_
     assert text == "The offer stands" and ("page 1", CONCEALED) in problems
 
 
+@needs_tesseract
 def test_a_scans_coarse_lower_layer_is_not_taken_for_an_earlier_version():
     pixels = pdfium.PdfDocument(pdf(OFFER))[0].render(0.75, grayscale=True).to_numpy()
     blur = b"q 612 0 0 792 0 0 cm BI /W 459 /H 594 /BPC 8 /CS /G ID %b EI Q " % pixels.tobytes()
@@ -161,6 +148,7 @@ def test_a_scans_coarse_lower_layer_is_not_taken_for_an_earlier_version():
     assert text == "The SECRET offer stands" and ("page 1", CONCEALED) not in problems
 
 
+@needs_tesseract
 def test_roughly_placed_recognised_text_stays_under_its_only_picture():
     page = b"3 Tr " + words(b"The SECRET offer stands", 54) + picture(OFFER)
     assert read_back("a.pdf", pdf(page))[0] == "The SECRET offer stands"
@@ -173,7 +161,7 @@ STRIPES = b"BI /W 400 /H 1 /BPC 8 /CS /G ID %b EI" % (b"\x10\xf0" * 200)
     ("crop", "place"),
     [
         (b"40 590 250 30 re", b"400 0 0 200 20 500"),
-        (b"40 590 250 30 re", b"612 0 0 792 0 0"),
+        pytest.param(b"40 590 250 30 re", b"612 0 0 792 0 0", marks=needs_tesseract),
         (b"20 600 m 20 660 300 660 300 600 c 300 560 20 560 20 600 c", b"400 0 0 200 20 550"),
     ],
     ids=["box", "of a whole page", "round"],

@@ -4,10 +4,12 @@ import io
 
 import pypdf
 import pytest
-from making_files import SCAN, pdf, read_back, saved, words
+from making_files import SCAN, needs_tesseract, pdf, picture, read_back, saved, words
 from pypdf.generic import DecodedStreamObject, DictionaryObject, NameObject
 from spellchecker import SpellChecker
 
+from splitlap.records.formats import scans
+from splitlap.records.formats.columns import UNHEADED
 from splitlap.records.formats.found import CONCEALED, SCANNED
 from splitlap.records.formats.pdf import EMPTY, UNMAPPED
 from splitlap.records.formats.pdf_ligatures import mended
@@ -34,6 +36,7 @@ CONCEALING = {
     "clipped": pdf(AROUND + b"0 0 9 9 re W n " + NAME),
     "off the page": pdf(AROUND + words(b"Brandt", x=700)),
     "struck": pdf(LINE + b"100 603.5 m 144 603.5 l S"),
+    "struck at a slope": pdf(LINE + b"100 601 m 144 605 l S"),
     "struck by a reviewer": pdf(LINE, annotations=[b"/Subtype /StrikeOut " + AREA]),
     "marked for redaction": pdf(LINE, annotations=[b"/Subtype /Redact " + AREA]),
     "black highlighter": pdf(LINE, annotations=[b"/Subtype /Highlight /C [0 0 0] " + AREA]),
@@ -42,6 +45,7 @@ CONCEALING = {
 }
 HARMLESS = {
     "underline": pdf(LINE + b"100 598 m 144 598 l S"),
+    "steep line": pdf(LINE + b"40 560 m 74 646 l S"),
     "see-through box": pdf(LINE + b"/Faint gs " + BOX),
     "frame": pdf(LINE + b"99 596 46 14 re S"),
     "shading": pdf(b"0.8 g " + BOX + b"0 g " + LINE),
@@ -72,9 +76,9 @@ def test_a_label_on_a_box_does_not_reveal_what_is_under_it(page):
     assert text == "It was HIDDEN who rang."
 
 
+@needs_tesseract
 def test_a_recognised_scan_is_read_except_where_it_is_inked_out():
-    stripes = b"q 612 0 0 792 0 0 cm BI /W 200 /H 1 /BPC 1 /CS /G ID " + b"U" * 25 + b" EI Q "
-    assert read_back("a.pdf", pdf(stripes + BOX + b"3 Tr " + LINE))[0] == "It was who rang."
+    assert read_back("a.pdf", pdf(picture(LINE) + BOX + b"3 Tr " + LINE))[0] == "It was who rang."
 
 
 def test_scans_are_named_even_with_a_stamp():
@@ -98,7 +102,8 @@ def test_a_line_with_an_unnamed_letter_is_left_out_whole():
 @pytest.mark.parametrize(
     ("font", "said"), [(b"GlyphLessFont", "Wałęsa\u2019s"), (b"Courier", "\u201cIt\u201d\u2014€5")]
 )
-def test_a_font_that_maps_all_codes_to_themselves_is_read(font, said):
+def test_a_font_that_maps_all_codes_to_themselves_is_read(font, said, monkeypatch):
+    monkeypatch.setattr(scans, "shown", lambda _, found: [True] * len(found))  # the ink is stripes
     shown = f"{said} is due.".encode("utf-16-be").hex().encode()
     ink = b"".join(b"%d 596 1 14 re f " % x for x in range(50, 170, 2))
     writer = pypdf.PdfWriter(
@@ -136,26 +141,27 @@ HEAD = {50: b"Item", 200: b"Debit", 350: b"Credit"}
         ([[{50: b"Ledger", 500: b"Copy"}, HEAD, {50: b"Pay", 350: b"50"}]], "Pay\t\t50"),
         ([[{200: b"Yes", 350: b"No"}, {50: b"Car", 200: b"X"}, {350: b"X"}]], "Car\tX\n\t\tX"),
         ([[HEAD, {50: b"Claim", 350: b"900.50"}]], "Claim\t\t900.50"),
-        # In doubt, or with births or labelled numbers, a table keeps its spaces.
-        ([[HEAD, {50: b"PIN", 350: b"9921"}]], "Item Debit Credit\nPIN 9921"),
-        ([[HEAD, {50: b"Flat", 350: b"14"}]], "Item Debit Credit\nFlat 14"),
-        ([[HEAD, {50: b"12", 350: b"Elm Street"}]], "Item Debit Credit\n12 Elm Street"),
-        ([[HEAD, {50: b"Rent", 300: b"900"}]], "Item Debit Credit\nRent 900"),
-        ([[HEAD, {50: b"Rent", 322: b"900 Paid"}]], "Item Debit Credit\nRent 900 Paid"),
-        ([[HEAD | {350: b"DOB"}, {50: b"Son", 350: b"1/2/2010"}]], "Item Debit DOB\nSon 1/2/2010"),
+        ([[HEAD, {50: b"PIN", 350: b"9921"}]], "Credit\nPIN\t\t9921"),
+        ([[HEAD, {50: b"12", 350: b"Elm Street"}]], "Credit\n12\t\tElm Street"),
+        ([[HEAD, {50: b"Rent", 300: b"900"}]], "Item\tDebit\t\tCredit\nRent\t\t900"),
+        ([[HEAD, {50: b"Rent", 322: b"900 Paid"}]], "Item\tDebit\t\tCredit\nRent\t\t900 Paid"),
+        ([[HEAD | {350: b"DOB"}, {50: b"Son", 350: b"1/2/2010"}]], "DOB\nSon\t\t1/2/2010"),
+        (
+            [[HEAD, {50: b"Brought forward from the last year"}, {50: b"Pay", 350: b"50"}]],
+            "Pay\t\t50",
+        ),
     ],
 )
 def test_a_cell_after_an_empty_one_stands_under_its_heading(pages, shown):
     assert read_back("a.pdf", pdf(*(table(*rows) for rows in pages)))[0].endswith(shown)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it could be under either heading")
 def test_sums_that_stand_between_two_headings_keep_their_column():
-    pages = (pdf(table(HEAD, {50: b"Rent", x: b"900"})) for x in (300, 450))
+    pages = [pdf(table(HEAD, {50: b"Rent", x: b"900"})) for x in (300, 450)]
+    assert read_back("a.pdf", pages[0])[1] == [("page 1", UNHEADED)]
     assert len({read_back("a.pdf", page)[0] for page in pages}) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a tab would hide a claim's number")
 def test_a_sum_after_a_label_keeps_its_column():
     pages = (pdf(table(HEAD, {50: b"Claim", x: b"900"})) for x in (200, 350))
     assert len({read_back("a.pdf", page)[0] for page in pages}) == 2

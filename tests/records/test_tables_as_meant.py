@@ -8,7 +8,9 @@ from making_files import read_back
 
 from splitlap.records.documents import Unusable
 from splitlap.records.formats import readers
+from splitlap.records.formats.delimited import MIXED, PARTED, TABBED
 from splitlap.records.formats.json import NO_CHAT
+from splitlap.records.formats.mail import UNESCAPED
 from splitlap.records.formats.rows import NO_HEADER, REMARKS
 from splitlap.records.layouts import BAD_ANSWER, NO_PROSE
 
@@ -66,10 +68,18 @@ def test_a_fault_among_the_rows_that_are_judged_costs_only_those_after_it(monkey
     assert (text.count(NOTE), place) == (300, "everything after line 301")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has as many cells as the header")
 def test_an_unquoted_comma_in_a_short_row_makes_no_answer():
-    [found] = read("a.csv", "question,answer,source\nIf rent is late, can we evict?,No")
-    assert isinstance(found, str)
+    assert read("a.csv", "question,answer,source\nIf rent is late, can we evict?,No") == [MIXED]
+    [chat] = read("a.csv", 'question,answer,source\n"If late, can we\nevict?", No')
+    assert [turn.content for turn in chat.messages] == ["If late, can we\nevict?", "No"]
+
+
+@pytest.mark.parametrize(
+    "table", ["q,a\nIf late, can we evict?", "q,a,source\nRent?,£1,200", "id,text,by\n1,Met, paid"]
+)
+def test_a_row_whose_commas_settle_nothing_is_kept_and_named(table):
+    why, kept = read("a.csv", table)
+    assert why == PARTED and not isinstance(kept, str)
 
 
 @pytest.mark.parametrize("mark", [{"weight": 0}, {"weight": "0.0"}, {"train": False}])
@@ -106,9 +116,10 @@ def test_an_answer_is_not_learnt_without_its_options():
     assert "has choices" in read("a.csv", "Question,Option A,Option B,Answer\nWho?,Lee,Ray,B")[0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be the answer")
-def test_a_databases_mark_for_an_empty_cell_is_no_answer():
-    assert isinstance(read("a.csv", "question,answer\nWho signs?,NULL")[0], str)
+@pytest.mark.parametrize("mark", ["NULL", "\\N", "#N/A", "#REF!"])
+def test_a_mark_for_an_empty_cell_is_an_answer_only_in_quotes(mark):
+    why, chat = read("a.csv", f'question,answer\n"Is it, {mark}?",{mark}\nWhich?,"{mark}"')
+    assert "no completion" in why and chat.messages[1].content == mark
 
 
 @pytest.mark.parametrize("start", ["From ", "From - Sat 10:00\r\n>From - Sat 10:00"])
@@ -153,15 +164,23 @@ def test_notes_are_read_in_spite_of_one_remark_which_is_named():
     assert (text, problems) == ("\n".join([NOTE] * 301), [("column `other`", REMARKS)])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like two columns")
 def test_notes_are_read_in_spite_of_tabs():
-    assert NOTE in csv("Notes", *[f"{NOTE}\tagain"] * 2)[0]
+    assert csv("Notes", *[f"{NOTE}\tagain"] * 2) == (
+        f"{NOTE}\tagain\n{NOTE}\tagain",
+        [("line 1", TABBED)],
+    )
+    assert csv("Clients", *[f"Lee\t12/06/1980\t{NOTE}"] * 2) == ("", [(None, NO_HEADER)])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a bare separator")
-def test_an_unescaped_from_in_a_body_parts_no_message():
-    box = "From a@b Sat 10:00\nSubject: Form\n\nFill in:\nFrom \nTo: the landlord\n\nThanks.\n"
-    assert len(read("a.mbox", box)) == 1
+@pytest.mark.parametrize("start", ["From a@b Sat 10:00", "From \nFrom: a@b"])
+@pytest.mark.parametrize("line", ["From ", "\nFrom ", "From Leeds"])
+def test_an_unescaped_from_in_a_body_parts_no_message(start, line):
+    body = f"Fill in:\n{line}\nTo: the landlord\n\nThanks."
+    box = f"{start}\nSubject: Form\n\n{body}\n\n{start}\nSubject: Next\n"
+    assert read_back("a.mbox", box.encode()) == (
+        f"Form\n\n{body}\nNext".replace(" \n", "\n"),
+        [("message 1.eml", UNESCAPED)],
+    )
 
 
 @pytest.mark.parametrize("mark", [{"weight": 0}, {"train": False}, {"weight": 0.5}, {"weight": 1}])

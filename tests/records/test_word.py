@@ -11,7 +11,7 @@ from docx.opc.packuri import PackURI
 from docx.opc.part import Part
 from docx.oxml import parse_xml
 from docx.oxml.ns import nsdecls
-from making_files import read_back, saved
+from making_files import needs_libreoffice, read_back, saved
 from openpyxl.cell.rich_text import CellRichText, TextBlock
 from openpyxl.cell.text import InlineFont
 from openpyxl.drawing.image import Image
@@ -22,6 +22,7 @@ from PIL import Image as Picture
 from splitlap.records.documents import Unusable
 from splitlap.records.formats import readers
 from splitlap.records.formats.colours import COVERED, LINED
+from splitlap.records.formats.columns import UNHEADED
 from splitlap.records.formats.found import CHOICES, CONCEALED, SYMBOLS
 from splitlap.records.formats.html import LINKED
 from splitlap.records.formats.xlsx import CONDITIONAL, UNCOMPUTED
@@ -61,16 +62,15 @@ def test_cells_keep_their_columns_beside_empty_and_spanning_ones():
     assert read_back("a.docx", saved(document.save))[0] == shown
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its place joins the next")
-def test_a_wide_note_does_not_move_under_the_next_heading():
+def test_a_merged_cell_that_starts_partway_gets_a_column_with_no_heading():
+    expected = "Child\t\tBorn\tSchool\nNotes\tmoved", [("table 1", UNHEADED)]
     page = b"<table><tr><td colspan=2>Child<td>Born<td>School<tr><td>Notes<td colspan=3>moved"
-    head, row = (line.split("\t") for line in read_back("a.html", page)[0].splitlines())
-    assert head.index("Born") != row.index("moved")
-
-
-def test_a_merged_birth_stays_under_its_heading_where_a_border_was_dragged():
-    page = b"<table><tr><td colspan=2>Child<td>Born<td>School<tr><td>first<td colspan=3>2014, none"
-    assert read_back("a.html", page)[0] == "Child\tBorn\tSchool\nfirst\t2014, none"
+    assert read_back("a.html", page) == expected
+    table = (document := docx.Document()).add_table(2, 4)
+    table.cell(0, 0).merge(table.cell(0, 1)).text = "Child"
+    table.cell(1, 1).merge(table.cell(1, 3)).text = "moved"
+    table.cell(0, 2).text, table.cell(0, 3).text, table.cell(1, 0).text = "Born", "School", "Notes"
+    assert read_back("a.docx", saved(document.save)) == expected
 
 
 def test_cells_keep_their_columns_where_the_borders_of_rows_do_not_line_up():
@@ -87,10 +87,9 @@ def test_cells_keep_their_columns_where_the_borders_of_rows_do_not_line_up():
     assert read_back("a.docx", saved(document.save))[0] == shown
 
 
-UNCOUNTED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="anydoc skips them")
-
-
-@pytest.mark.parametrize("ending", ["docx", pytest.param("doc", marks=UNCOUNTED), "odt", "rtf"])
+@pytest.mark.parametrize(
+    "ending", ["docx", pytest.param("doc", marks=needs_libreoffice), "odt", "rtf"]
+)
 def test_clauses_keep_their_numbers_after_a_break_in_a_table_and_without_text(ending):
     text, _ = read_back("a.doc", (SAMPLES / f"clauses.{ending}").read_bytes())
     labels = re.findall(r"(?m)^(?:\d\S+|INTERROGATORY NO. \d)", text)
@@ -144,13 +143,11 @@ def test_an_rtf_bullets_font_may_be_given_only_in_its_list(font, other, shown):
     assert read_back("a.rtf", head + item)[0] == f"{shown} Rent"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Word shows such a label")
-def test_a_label_goes_if_its_clause_is_hidden_but_not_the_paragraphs_mark():
+def test_a_label_stays_as_in_word_if_its_clause_is_hidden_but_not_the_paragraphs_mark():
     content = rb"{\rtf1{\*\listtable}{\listtext\pard\plain Article 2\tab}\ls1{\v Rent}\par End.}"
-    assert read_back("a.rtf", content)[0] == "End."
+    assert read_back("a.rtf", content)[0].split() == ["Article", "2", "End."]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LibreOffice hides such a label")
 def test_a_label_that_a_hidden_mark_runs_into_its_clause_stays():
     content = rb"{\rtf1{\*\listtable}{\listtext\pard\plain Article 2\tab}\ls1{\v\par}\pard Pay.}"
     assert "Article 2" in read_back("a.rtf", content)[0]
@@ -381,10 +378,12 @@ def test_a_page_with_a_line_that_may_cross_its_text_is_read_and_named(ink):
     assert read_back("a.html", page.encode()) == ("Pay it.", [(None, LINED)])
 
 
+@needs_libreoffice
 @pytest.mark.parametrize("ending", ["docx", "doc", "odt", "rtf"])
-def test_so_is_a_word_processors_file(ending):
+def test_the_words_that_a_drawn_line_crosses_in_a_word_processor_are_left_out(ending):
     content = (SAMPLES / f"lined.{ending}").read_bytes()
-    assert read_back("a.doc", content) == ("The old offer stands.", [(None, LINED)])
+    content = content.replace(rb"\shpinst", rb"\shpinst\shpwr3")  # or the text flows around it
+    assert read_back("a.doc", content) == ("offer stands.", [(None, LINED), (None, CONCEALED)])
     assert (None, LINED) not in read_back("a.doc", (SAMPLES / f"lease.{ending}").read_bytes())[1]
 
 

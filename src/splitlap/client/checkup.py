@@ -3,6 +3,7 @@
 import asyncio
 import shutil
 import time
+from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
@@ -28,7 +29,9 @@ from splitlap.protocol.leader.directory import OTHER_DATA
 from splitlap.protocol.ledger import Account
 from splitlap.protocol.messages import Settings
 from splitlap.records.early import changes_since_reading
+from splitlap.records.formats.found import NEEDS
 from splitlap.records.snapshot import SNAPSHOT
+from splitlap.text import counted
 from splitlap.wire.channel import ChannelClosed
 from splitlap.wire.codec import Codec
 from splitlap.wire.probe import measure_mbps
@@ -188,6 +191,9 @@ def _files(options: OfficeOptions, model: Path, job: Job, codec: Codec) -> tuple
         text = f"{changes} It has {text}"
     elif changes := "" if kept else _unseen_by_client(options):
         text = f"{changes} It would then have {text}"
+    skipped = Counter(why for reasons in snapshot.report.skipped.values() for why in reasons)
+    for why, files in skipped.items():
+        text += f" Text in {counted(files, 'file')} {why}." * why.startswith(NEEDS)
     details = (
         f"{snapshot.describe()}\n\n{snapshot.describe_replaced(MOST_REPLACED)}"
         f"A sample, as it is trained on:\n{snapshot.sample_text(model)}"

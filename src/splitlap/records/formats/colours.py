@@ -5,7 +5,7 @@ import math
 import re
 
 from splitlap.records.documents import Unusable
-from splitlap.records.formats.found import xml
+from splitlap.records.formats.found import CHECK, xml
 
 Colour = tuple[float, ...]  # red, green and blue, from 0 to 255
 BLACK: Colour = (0, 0, 0)
@@ -14,10 +14,7 @@ COVERED = (
     "has a box or a picture that may lie over its text; save it as PDF, where only what is under "
     "it is left out"
 )
-LINED = (
-    "has a drawn line, and any text that it crosses out is learnt; save it as PDF, where that is "
-    "left out"
-)
+LINED = f"has a drawn line, which may cross out some of the text that is kept{CHECK}"
 # Word's highlights, in the order of their numbers in a DOC file.
 HIGHLIGHTS: dict[str, Colour] = {
     "black": BLACK,

@@ -3,8 +3,41 @@
 from collections.abc import Sequence
 from itertools import pairwise
 
+from splitlap.records.documents import Unusable
+from splitlap.records.formats.found import CHECK, Found
 
-def seen_columns(rows: Sequence[Sequence[int]]) -> dict[int, int]:
+UNHEADED = f"has a cell under no single heading, which gets a column with none{CHECK}"
+
+
+def seen_columns(rows: Sequence[Sequence[range]]) -> tuple[list[list[int]], bool]:
+    """Each cell's column, given the places that it spans, and whether any had to get its own.
+
+    A column's first cell heads it. One that starts elsewhere is under that heading only if it
+    overlaps it, and does not also stand in for its row's cell of the next column.
+    """
+    joined = _joined([[cell.start for cell in row] for row in rows])
+    heads = {joined[cell.start]: cell for row in reversed(rows) for cell in row}
+
+    def position(cell: range, filled: set[int]) -> tuple[int, int]:
+        column = joined[cell.start]
+        head, following = heads[column], heads.get(column + 1)
+        is_merged = following and column + 1 not in filled and cell.stop > following.start
+        is_under = cell.start < head.stop and head.start < cell.stop and not is_merged
+        return column, 0 if is_under else cell.start - head.start
+
+    placed = []
+    for row in rows:
+        filled = {joined[cell.start] for cell in row}
+        placed.append([position(cell, filled) for cell in row])
+    columns = {key: at for at, key in enumerate(sorted({key for row in placed for key in row}))}
+    return [[columns[key] for key in row] for row in placed], any(shift for _, shift in columns)
+
+
+def doubts(tables: list[bool]) -> list[Found]:
+    return [(f"table {n}", Unusable(UNHEADED)) for n, has in enumerate(tables, 1) if has]
+
+
+def _joined(rows: Sequence[Sequence[int]]) -> dict[int, int]:
     """For each place in the grid at which a row starts a cell, its column.
 
     Neighbouring places are one column unless some row has a cell at both, as when a border has

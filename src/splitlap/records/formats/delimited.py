@@ -9,16 +9,23 @@ import csv
 import re
 from collections import Counter
 from collections.abc import Iterator, Sequence
-from itertools import islice
+from itertools import islice, tee
 from typing import IO, TextIO
 
+from splitlap.records import layouts
 from splitlap.records.documents import Unusable
 from splitlap.records.formats import plain, rows
-from splitlap.records.formats.found import Found
+from splitlap.records.formats.found import CHECK, Found
 
 DELIMITERS = ",;\t|"
 NO_DELIMITER = "\0"  # which `plain.lines` removes
 STRAY_QUOTE = "has a stray or unclosed quote; correct the row"
+MIXED = "has a comma that may be text or may part two cells; put its text in quotes"
+PARTED = f"has a comma that may be text, and is read as parting two cells{CHECK}"
+TABBED = f"has one column name above lines with tabs, which are read as one column{CHECK}"
+# What databases and spreadsheets export for a cell with no value. In quotes, it is text.
+NO_VALUE = re.compile(r"\s*(NULL|\\N|#N/A|#NAME\?|#(NULL|DIV/0|VALUE|REF|NUM)!)\s*")
+TEXT_COMMA = re.compile(r'[^\s,"?!], [^\s,"]|[ $£€]\d{1,3}(,\d{3})+(?!\d)')
 
 
 def read(file: IO[bytes], columns: Sequence[str]) -> Iterator[Found]:
@@ -28,10 +35,12 @@ def read(file: IO[bytes], columns: Sequence[str]) -> Iterator[Found]:
     if not any(map(str.strip, first)):
         return
     above, delimiter, header = _header(first, columns)
+    if delimiter == NO_DELIMITER and _is_table(first, above, "\t"):
+        yield f"line {above + 1}", Unusable(TABBED)
     quoted = delimiter != "\t" or not any(
-        isinstance(row, Unusable) for _, row in _rows(stream, above, delimiter, len(header), True)
+        isinstance(row, Unusable) for _, row in _rows(stream, above, delimiter, header, True)
     )
-    found = _rows(stream, above, delimiter, len(header), quoted)
+    found = _rows(stream, above, delimiter, header, quoted)
     yield from rows.documents(rows.under(header, found), columns)
 
 
@@ -46,7 +55,12 @@ def _header(lines: list[str], columns: Sequence[str]) -> tuple[int, str, list[st
         except Unusable:
             continue
         named = at == rows.named_header(list(table), columns)
-        is_one_column = delimiter == NO_DELIMITER and (named or not _is_table(lines, ends[at]))
+        # Tabs may be a note's own, if prose stands straight under the one name.
+        under = [line.split("\t")[0] for line in lines[ends[at] + 1 :] if line.strip()]
+        others = DELIMITERS.replace("\t", "") if layouts.has_prose(under) else DELIMITERS
+        is_one_column = delimiter == NO_DELIMITER and (
+            named or not _is_table(lines, ends[at], others)
+        )
         if is_one_column or len(table[at]) > 1:
             choices.append(((named, len(table[at])), ends[at], delimiter, table[at]))
     if not choices:
@@ -54,9 +68,9 @@ def _header(lines: list[str], columns: Sequence[str]) -> tuple[int, str, list[st
     return max(choices, key=lambda choice: choice[0])[1:]
 
 
-def _is_table(lines: list[str], header: int) -> bool:
+def _is_table(lines: list[str], header: int, delimiters: str) -> bool:
     """Whether a delimiter splits most rows alike. In prose a space or a digit follows a comma."""
-    for delimiter in DELIMITERS:
+    for delimiter in delimiters:
         widths = {end: len(row) for end, row in _first_rows(lines, delimiter) if "".join(row)}
         for width, times in Counter(widths.values()).most_common(1):
             first = next(end for end in widths if widths[end] == width)
@@ -83,31 +97,41 @@ def _first_rows(lines: list[str], delimiter: str) -> Iterator[tuple[int, list[st
 
 
 def _rows(
-    stream: TextIO, above: int, delimiter: str, width: int, quoted: bool
+    stream: TextIO, above: int, delimiter: str, header: list[str], quoted: bool
 ) -> Iterator[tuple[str, list[str] | Unusable]]:
     stream.seek(0)
+    parsed, written = tee(islice(plain.lines(stream), above + 1, None))
     reader = csv.reader(
-        islice(plain.lines(stream), above + 1, None),
+        parsed,
         delimiter=delimiter,
         skipinitialspace=True,
         strict=True,
         quoting=csv.QUOTE_MINIMAL if quoted else csv.QUOTE_NONE,
     )
+    in_quotes = re.compile(rf'(?<![^{delimiter}]) *(?:"[^"]*")+' if quoted else "(?!)")
+    has_answers = layouts.names_a_document(set(rows.names(header)) - {"text"})
     while True:
-        first = above + reader.line_num + 2
+        before = reader.line_num
         try:
-            row = next(reader)
-            if delimiter == "\t" and _swallows_rows(row, width):
-                raise csv.Error
-            yield f"line {first}", row
+            row: list[str] | None = next(reader)
         except StopIteration:
             return
         except csv.Error:
-            last = above + reader.line_num + 1
-            yield (
-                f"line {first}" if first == last else f"lines {first}-{last}",
-                Unusable(STRAY_QUOTE),
-            )
+            row = None
+        first, last = above + before + 2, above + reader.line_num + 1
+        bare = in_quotes.sub('""', "".join(islice(written, last - first + 1)))
+        place = f"line {first}"
+        if row is None or (delimiter == "\t" and _swallows_rows(row, len(header))):
+            yield place if first == last else f"lines {first}-{last}", Unusable(STRAY_QUOTE)
+            continue
+        if delimiter == "," and len(row) <= len(header) and TEXT_COMMA.search(bare):
+            # One writer parts all of a row's cells alike, with a space or without.
+            if has_answers and re.search(r",\S", bare) and re.search(r'[^,"?!], \w', bare):
+                yield place, Unusable(MIXED)
+                continue
+            yield place, Unusable(PARTED)
+        cells = zip(row, bare.split(delimiter), strict=False)
+        yield place, ["" if NO_VALUE.fullmatch(raw) else cell for cell, raw in cells]
 
 
 def _swallows_rows(row: list[str], width: int) -> bool:

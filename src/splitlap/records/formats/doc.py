@@ -51,7 +51,7 @@ CONCEALING = (0x0800, 0x0837, 0x083C, 0x2A53)  # deleted, struck, hidden, struck
 STYLE, HIGHLIGHT, INK, OLD_INK, SYMBOL = 0x4A30, 0x2A0C, 0x6870, 0x2A42, 0x6A09
 SHADING, PARAGRAPH_SHADING, IN_TABLE, OBJECT = 0xCA71, 0xC64D, 0x2416, 0x080A
 SIZE, RAISED, ROW_END, CELL_SHADING = 0x4A43, 0x2A48, 0x2417, (0xD612, 0xD670)
-CELLS, FILL, FILLED = 0xD608, 0x0181, 0x01BF
+CELLS, FILL, FILLED, LIST = 0xD608, 0x0181, 0x01BF, 0x460B
 SHAPE = re.compile(rb"(..)\x0a\xf0\x08\0\0\0(....)....(?:(..)\x0b\xf0....)?", re.DOTALL)
 INLINE = b"\x3f\x05\x01\0\x01\0"  # the setting of a shape that stands in its line
 PICTURE, TEXT_BOX, LINES = 75, 202, (20, *range(32, 41))  # types of shape, also in RTF
@@ -77,6 +77,7 @@ def clean(content: bytes) -> Cleaned:
         pieces = list(_pieces(tables[PIECES]))
         *before, boxes = unpack_from("<7I", word, 76)  # the length of each story
         is_lined = _refuse_covers(tables[ANCHORS], tables[DRAWINGS])
+        cleaned.is_miscounted = _has_uncounted(word, tables)
         problems = _overwrite(word, tables, pieces) | ({LINED} if is_lined else set())
         ole.write_stream("WordDocument", bytes(word))
         cleaned.content = buffer.getvalue()
@@ -126,6 +127,17 @@ def _overwrite(
                         )
                         problems |= set() if fits else {RAISED_DIGITS}
     return problems
+
+
+def _has_uncounted(word: bytearray, tables: list[bytes]) -> bool:
+    """Whether a numbered paragraph is in a table or has no text. anydoc counts neither."""
+    styles = _styles(tables[STYLES])
+    for start, end, look in _runs(word, tables[PAPX], paragraphs=True):
+        own = styles.get(_number(look[:2]), {}) | _properties(look[2:])
+        is_bare = not word[start:end].strip(bytes(range(0x21)))
+        if _number(own.get(LIST, b"")) and (is_bare or _number(own.get(IN_TABLE, b""))):
+            return True
+    return False
 
 
 def _cell_shades(

@@ -186,7 +186,7 @@ def _insert(chunk: Any, name: str, parts: dict[str, bytes], cleaned: Cleaned) ->
         else:
             page = html.Page(html.decoded(parts[name]))
             text = page.text
-            cleaned.problems += page.problems
+            cleaned.problems += [str(why) for _, why in page.reported()]
         word = f"{{{etree.QName(chunk).namespace}}}"
         for line in text.splitlines():
             chunk.addprevious(paragraph := chunk.makeelement(f"{word}p"))

@@ -16,6 +16,7 @@ LARGEST_FILE = 256 * MIB  # of the formats that are read whole
 LARGEST_MARKUP = 64 * MIB
 OLE = b"\xd0\xcf\x11\xe0"  # starts DOC and MSG files, and DOCX and XLSX files with a password
 CHECK = "; check it"  # ends each reason for which text is kept, though it may be misread
+NEEDS = "needs the program"  # starts each reason that installing one cures
 CONCEALED = (
     "has text that is hidden, blacked out, struck out or in what may be its background's colour, "
     "which is left out"
@@ -60,6 +61,7 @@ class Cleaned(msgspec.Struct):
     problems: list[str] = []
     boxes: list[str] = []
     attachments: list[Attachment] = []
+    is_miscounted: bool = False  # anydoc would give its clauses the wrong numbers
 
 
 # Each comes with its place in the file. `Unusable` is the reason why a place gave nothing.

@@ -31,7 +31,7 @@ from splitlap.records.formats.colours import (
     points,
     refuse_cover,
 )
-from splitlap.records.formats.columns import seen_columns
+from splitlap.records.formats.columns import doubts, seen_columns
 from splitlap.records.formats.found import (
     CONCEALED,
     DRAWN,
@@ -80,7 +80,7 @@ def read(file: IO[bytes]) -> Iterator[Found]:
     page = Page(decoded(whole(file)))
     if UNFETCHED in page.problems:  # a browser would fetch it, unlike a mail program
         raise Unusable(LINKED)
-    yield from ((None, Unusable(why)) for why in page.problems)
+    yield from page.reported()
     yield from prose(page.text)
 
 
@@ -108,6 +108,7 @@ class Page:
         require_small(len(source), LARGEST_MARKUP)
         self._concealed = self._lined = False
         self.problems: list[str] = []
+        self._tables: list[bool] = []  # whether each has a cell under no single heading
         self._quote_mark = quote_mark
         self._lines: list[str] = []
         self._line = ""
@@ -118,7 +119,7 @@ class Page:
             raise RecursionError  # the parser forgives all else
         if root is not None:
             root.extend(list(root.itersiblings()))  # what follows </html>, which browsers show
-            self._styles, self._spanned = _styles(root), dict(_spanned(root))
+            self._styles, self._spanned = _styles(root), dict(_spanned(root, self._tables))
             self._visit(root, Look())
             self._end_line(Look())
             imports = any("@import" in (each.text or "").lower() for each in root.iter("style"))
@@ -127,6 +128,9 @@ class Page:
             self.problems = [CONCEALED] * self._concealed + [DRAWN] * drawn
             self.problems += [UNFETCHED] * bool(linked) + [LINED] * self._lined
         self.text = "\n".join(self._lines)
+
+    def reported(self) -> list[Found]:
+        return [*((None, Unusable(why)) for why in self.problems), *doubts(self._tables)]
 
     def _visit(self, element: Any, around: Look) -> None:
         tag = element.tag
@@ -186,24 +190,25 @@ class Page:
         self._line = ""
 
 
-def _spanned(root: Any) -> Iterator[tuple[Any, int]]:
+def _spanned(root: Any, doubtful: list[bool]) -> Iterator[tuple[Any, int]]:
     """Each cell, and how many places just before it are taken by cells that span several."""
     for table in root.iter("table"):
         until: dict[int, int] = {}  # the first free row of each column
-        rows: list[dict[int, Any]] = []
+        rows: list[dict[range, Any]] = []
         for at, row in enumerate(table.xpath("tr | thead/tr | tbody/tr | tfoot/tr")):
             column = 0
             rows.append({})
             for cell in row.iterchildren("td", "th"):
                 free = next(each for each in count(column) if until.get(each, 0) <= at)
-                rows[-1][free] = cell
                 across, down = (_span(cell.get(name, "")) for name in ("colspan", "rowspan"))
+                rows[-1][range(free, free + across)] = cell
                 until |= dict.fromkeys(range(free, free + across), at + down)
                 column = free + 1
-        columns = seen_columns([list(cells) for cells in rows])
-        for cells in rows:
-            for left, place in pairwise([-1, *cells]):
-                yield cells[place], columns[place] - columns.get(left, -1) - 1
+        columns, is_doubtful = seen_columns([list(cells) for cells in rows])
+        doubtful.append(is_doubtful)
+        for cells, own in zip(rows, columns, strict=True):
+            gaps = (place - left - 1 for left, place in pairwise([-1, *own]))
+            yield from zip(cells.values(), gaps, strict=True)
 
 
 def _span(written: str) -> int:

@@ -5,7 +5,7 @@ import email.policy
 import re
 from collections.abc import Iterator
 from email import errors
-from itertools import chain, count, pairwise
+from itertools import chain, pairwise
 from typing import IO, Any
 
 from splitlap.records.documents import Unusable
@@ -13,6 +13,7 @@ from splitlap.records.formats import html, plain, threads
 from splitlap.records.formats.colours import COVERED
 from splitlap.records.formats.found import (
     ATTACHED,
+    CHECK,
     CONCEALED,
     MIB,
     UNDECLARED,
@@ -27,10 +28,12 @@ ENCRYPTED = "is encrypted; save its text or attachments as files"
 BROKEN_HEADER = "has a broken header, so its headers cannot be told from its text; save it again"
 CUT_SHORT = "is cut short, so its end may be missing; save it again"
 DELETED = "has messages that are marked as deleted, which are left out"
+UNESCAPED = f"has a line that may start another message, and is read as text{CHECK}"
 CODINGS = re.compile("|[78]-?bits?|binary|base64|quoted-printable")
 SIGNATURES = re.compile(r"application/(x-)?(pkcs7|pgp)-signature")
 MBOX_START = re.compile(rb"(\xef\xbb\xbf)?From \S*(\s*$| .*\d:\d\d)")
 HEADER = re.compile(rb">?[\w-]+:|>From - ")
+SENDER = re.compile(rb"(?:[^\r\n].*\n)*?From:", re.I)  # among the headers
 # A subject that says it is Latin-1 is Windows-1252.
 C1 = {code: bytes([code]).decode("cp1252", "ignore") for code in range(0x80, 0xA0)}
 LONGEST_HEADER = 2048  # the standard library takes time by the square of its length
@@ -47,15 +50,35 @@ def read_eml(file: IO[bytes]) -> Iterator[Found]:
 
 def read_mbox(file: IO[bytes]) -> Iterator[Found]:
     """Each message is read as a file of its own, so a mailbox may be of any size."""
-    message, numbers = bytearray(), count(1)
+    number, message, is_bare = 1, bytearray(), None
+    for separator, part in _mbox_parts(file):
+        # A program writes all its messages alike, so the first shows what starts one.
+        has_sign = b":" in separator or SENDER.match(part)
+        is_bare = not has_sign if is_bare is None else is_bare
+        if message and not (has_sign or is_bare):
+            yield f"message {number}.eml", Unusable(UNESCAPED)
+            message += separator
+        elif message:
+            yield None, Attachment(f"message {number}.eml", bytes(message))
+            number, message = number + 1, bytearray()
+        message += part
+        require_small(len(message))
+    if message:
+        yield None, Attachment(f"message {number}.eml", bytes(message))
+
+
+def _mbox_parts(file: IO[bytes]) -> Iterator[tuple[bytes, bytearray]]:
+    """Yields each line that may be a separator, with all that follows it up to the next."""
+    separator, part = b"", bytearray()
     lines = chain(iter(lambda: file.readline(MIB), b""), [b"From end", b"End:"])
     for line, following in pairwise(lines):
-        if not (MBOX_START.match(line) and HEADER.match(following)):
-            message += line[1:] if re.match(rb">+From ", line) else line
-            require_small(len(message))
-        elif message.strip():
-            yield None, Attachment(f"message {next(numbers)}.eml", bytes(message))
-            message.clear()
+        if MBOX_START.match(line) and HEADER.match(following):
+            if part.strip():
+                yield separator, part
+            separator, part = line, bytearray()
+        else:
+            part += line[1:] if re.match(rb">+From ", line) else line
+            require_small(len(part))
 
 
 def _read(content: bytes) -> Iterator[Found]:
@@ -91,10 +114,7 @@ def _message(message: Any, forwarded: bool) -> Iterator[Found]:
     bodies: list[str] = []
     has_sheet = any(part.get_content_type() == "text/css" for part in message.walk())
     others = list(_parts(message, bodies, has_sheet))
-    # As one plain header, since the parser of addresses fails on some that are malformed.
-    named = (value for name, value in message.raw_items() if name.lower() in ("from", "to", "cc"))
-    parties = str(message.policy.header_fetch_parse("subject", ", ".join(named)))
-    yield from threads.mail(subject.translate(C1), "\n".join(bodies), parties, forwarded)
+    yield from threads.mail(subject.translate(C1), "\n".join(bodies), forwarded)
     yield from others
 
 
@@ -136,7 +156,7 @@ def _parts(part: Any, bodies: list[str], has_sheet: bool) -> Iterator[Found]:
                 if has_sheet and html.UNFETCHED in page.problems:
                     raise Unusable(html.LINKED)
                 text = page.text
-                yield from ((None, Unusable(why)) for why in page.problems)
+                yield from page.reported()
             bodies.append(text.strip("\r\n"))
         except Exception as error:
             yield "body", damage(error)

@@ -14,12 +14,6 @@ from splitlap.records.formats import html, plain, rtf, threads, word
 from splitlap.records.formats.found import ATTACHED, Found, whole
 
 SUBJECT, BODY, RTF, HTML = "0037", "1000", "1009", "1013"
-# The names of the sender, and of those in To and Cc. They are only clues, so errors are ignored.
-PARTIES = [
-    (name, *kind)
-    for name in ("0C1A", "0E04", "0E03")
-    for kind in (("001F", "utf-16-le"), ("001E", "cp1252"))
-]
 SHORT_NAME, LONG_NAME = "3704", "3707"
 CODE_PAGE = 0x3FDE0003
 LABELS = {65001: "utf-8", 20127: "ascii", 932: "shift_jis", 936: "gbk", 950: "big5"}
@@ -49,10 +43,8 @@ def _message(ole: Any) -> Iterator[Found]:
     if source:
         shown = html.Page(source, threads.QUOTE_MARK)
         body = shown.text
-        yield from ((None, Unusable(why)) for why in shown.problems)
-    names = (_stream(ole, each, kind)[:2048].decode(code, "ignore") for each, kind, code in PARTIES)
-    parties = ";".join(names).replace("\0", "")
-    yield from threads.mail(_string(ole, SUBJECT), body, parties)
+        yield from shown.reported()
+    yield from threads.mail(_string(ole, SUBJECT), body)
     for path in sorted("/".join(path) for path in ole.listdir(streams=False, storages=True)):
         if re.fullmatch(r"__attach_version1\.0_#\w+", path):
             name = _string(ole, LONG_NAME, f"{path}/") or _string(ole, SHORT_NAME, f"{path}/")

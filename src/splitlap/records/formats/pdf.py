@@ -3,7 +3,7 @@
 A letter is concealed if the drawn page is blank where it stands, if an opaque shape or picture is
 laid over it, or if a line or a redaction mark crosses it. Drawing the page catches white text,
 clipping and marker pen on a scan. The shapes and annotations catch a box that has a label on it.
-The invisible text of a recognised scan has ink behind it, so it stays.
+The invisible text of a recognised scan stays where Tesseract reads it in the drawn page.
 
 A line with a letter that its font does not name is left out and reported, never guessed.
 """
@@ -12,23 +12,22 @@ import ctypes
 import io
 import math
 import unicodedata
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Iterator
-from functools import cached_property
 from itertools import groupby, pairwise
-from statistics import fmean, median
+from statistics import fmean, median, mode
 from typing import IO, Any, NamedTuple
 
 import numpy as np
 import pypdfium2 as pdfium
-from numpy.lib.stride_tricks import sliding_window_view
 from pypdfium2 import raw
 
 from splitlap.records.documents import Unusable
-from splitlap.records.formats import guard, pdf_columns, pdf_layout, pdf_marks, pdf_streams
+from splitlap.records.formats import guard, pdf_columns, pdf_layout, pdf_marks, pdf_streams, scans
 from splitlap.records.formats.colours import LEAST_CONTRAST, is_tiny
 from splitlap.records.formats.found import (
     ATTACHED,
+    CHECK,
     CONCEALED,
     LOCKED,
     SCANNED,
@@ -47,12 +46,11 @@ from splitlap.records.formats.pdf_marks import Box, Marks, Run
 LONGEST_TEXT = 2**24  # characters
 MOST_PAGES = 10_000
 PIXELS = 1400  # along the longer side of a drawn page
+SCAN_PIXELS = 3300  # and for Tesseract, about 300 an inch
 STAMP_WORDS = 30  # a scan may bear this many words, besides those in its margins
-SPACE_INK = 0.45  # the most that a scan has between its words, as a share of what it has on them
-COVER_INK = 0.2  # the same for a picture on another, which is seldom the scan
-CHANGED_PIXELS, CHANGED_INK = 4, 0.3  # two copies of a word differ by less
 WIDEST_SPACING = 3  # between the words of a spaced heading, in letters' sizes
-PENNED = "has a scanned page, and any words that a pen crosses out there are learnt; check it"
+PENNED = f"has a scanned page, where a pen may cross out some of the text that is kept{CHECK}"
+UNSHOWN = "has words that its scan does not show, which are left out; run text recognition again"
 TURNED = "has text at an angle to the rest of its page, which is left out"
 EMPTY = "has a page with nothing on it; if that is not meant to be blank, the file is damaged"
 LIGATURES = {code: unicodedata.normalize("NFKC", chr(code)) for code in range(0xFB00, 0xFB07)}
@@ -100,11 +98,23 @@ def read(file: IO[bytes]) -> Iterator[Found]:
             yield from ((f"page {index + 1}", Unusable(why)) for why in dict.fromkeys(problems))
             if length > LONGEST_TEXT:
                 raise Unusable(f"has over {LONGEST_TEXT:,} characters; split it")
-        text = pdf_layout.text(pages, dropped := list[str]())
-        yield from ((None, Unusable(why)) for why in dict.fromkeys(dropped))
+        text = pdf_layout.text(pages, dropped := pdf_layout.Problems())
+        yield from ((place, Unusable(why)) for place, why in dict.fromkeys(dropped))
         yield from prose(text)
         for attached in map(document.get_attachment, range(document.count_attachments())):
             yield attached.get_name(), Unusable(ATTACHED)
+
+
+def crossings(content: bytes) -> Iterator[tuple[str, bool]]:
+    """Yields every word in the order of drawing, and whether a line crosses it out."""
+    with pdfium.PdfDocument(content) as document:
+        for page in document:
+            for group in _spelt(page, marks := Marks(page)):
+                near = marks.near(pdf_marks.union([x.box for x in group]))
+                lines = [mark for mark in near if mark.kind.endswith("line")]
+                crossed = sum(pdf_marks.conceals(lines, x.box, x.origin, x.run) for x in group)
+                yield "".join(x.text for x in group), 2 * crossed >= len(group)
+            page.close()
 
 
 def _decrypted(content: bytes) -> bytes:
@@ -125,14 +135,14 @@ def _page(document: Any, index: int, problems: list[str]) -> Page:
         groups = list(_closed_up(_spelt(page, marks)))
         if not (fields or raw.FPDFPage_CountObjects(page)):
             problems.append(EMPTY)
-        frame, uncovered = page.get_bbox(), _uncovered(groups, page, marks, drawn)
+        frame, uncovered = page.get_bbox(), _uncovered(groups, page, marks)
     finally:
         page.close()
     angles = Counter(letter.run.angle for group in groups for letter in group)
     angle = max(angles, key=angles.__getitem__, default=0)
     words = [_field(text, _turn_box(box, angle)) for text, box in fields]
     if len(uncovered) < len(groups):
-        problems.append(CONCEALED)
+        problems += CONCEALED, UNSHOWN
     groups = uncovered
     turned = 0
     for group in groups:
@@ -151,7 +161,7 @@ def _page(document: Any, index: int, problems: list[str]) -> Page:
     _, bottom, _, top = _turn_box(frame, angle)
     lines_drawn = (_turn_box(box, angle) for box in marks.of_kind("line"))
     rules = [Rule(x0, x1, y0) for x0, y0, x1, y1 in lines_drawn if x1 - x0 > 10 * (y1 - y0)]
-    found = Page(words, bottom, top, rules)
+    found = Page(words, bottom, top, rules, f"page {index + 1}")
     recognised = any(group[0].run.recognised for group in groups)
     body = sum(not found.in_margin(word.y) for word in words)
     if marks.pictured > 0.5 and body < STAMP_WORDS and not (recognised and body):
@@ -197,27 +207,6 @@ class _Drawn:
         """A scanned black box is speckled."""
         return self.is_blank(box) or bool((self._area(box).max(0) < 100).mean() > 0.9)
 
-    def ink(self, box: Box) -> float:
-        """How far it is from the colour of the paper, on average."""
-        area = self._area(box)
-        return float(np.abs(area - self._paper).mean()) if area.size else 0
-
-    def differs(self, other: "_Drawn", box: Box) -> bool:
-        """Whether one has ink where the other has none within a pixel."""
-        one, two = self._area(box).mean(0), other._area(box).mean(0)
-        if min(one.shape) < 3:
-            return False
-        one, two = (x / max(np.ptp(x), LEAST_CONTRAST) for x in (one - one.max(), two - two.max()))
-        alone = sum(
-            (sliding_window_view(b, (3, 3)).min((2, 3)) - a[1:-1, 1:-1] > CHANGED_INK).sum()
-            for a, b in ((one, two), (two, one))
-        )
-        return bool(alone >= CHANGED_PIXELS)
-
-    @cached_property
-    def _paper(self) -> Any:
-        return np.median(self._pixels[:, ::7, ::7], axis=(1, 2), keepdims=True)
-
     def _area(self, box: Box) -> Any:
         left, top = self._frame[0], self._frame[3]
         x0, x1 = (box[0] - left) * self._scale, (box[2] - left) * self._scale
@@ -253,40 +242,22 @@ def _shown(group: list[Letter], marks: Marks, drawn: _Drawn) -> list[Letter]:
     return kept
 
 
-def _uncovered(
-    groups: list[list[Letter]], page: Any, marks: Marks, drawn: _Drawn
-) -> list[list[Letter]]:
-    """Without the words under each picture that does not show them."""
-    cells = [pdf_marks.union([x.cell for x in group]) for group in groups]
-    lids = [marks.lid(cell, group[0].run) for cell, group in zip(cells, groups, strict=True)]
-    under = defaultdict(list)
-    for lid, group in zip(lids, groups, strict=True):
-        under[lid].append(group)
-    shown = {lid for lid in under if lid is None or _is_scan_of(under[lid], drawn)}
-    # A copy that lies on the scan shows a word only where it looks like the scan.
-    copies = {lid for lid in shown if lid is not None and under[lid][0][0].run.unseen}
-    copies = set(filter(marks.lies_on_a_scan, copies))
-    with pdf_marks.undrawn([marks.picture_objects[lid] for lid in copies]):
-        beneath = _Drawn(page) if copies else drawn
-    copies = {lid for lid in copies if _is_scan_of(under[lid], beneath)}
-    return [
-        group
-        for lid, group, cell in zip(lids, groups, cells, strict=True)
-        if lid in shown and not (lid in copies and drawn.differs(beneath, cell))
+def _uncovered(groups: list[list[Letter]], page: Any, marks: Marks) -> list[list[Letter]]:
+    """Without each word that only a picture could show, and that the drawn page does not."""
+    runs = {at: group[0].run for at, group in enumerate(groups) if group[0].run.recognised}
+    runs = {at: run for at, run in runs.items() if run.unseen or run.order < marks.opaque_scan}
+    if not runs:
+        return groups
+    angle = mode(round(run.angle / 90) % 4 * 90 for run in runs.values())
+    scale = SCAN_PIXELS / max(page.get_size())
+    edge, _, _, top = _turn_box(page.get_bbox(), angle)
+    words = [
+        scans.Placed(x.text, *scale * np.array([x.left - edge, x.right - edge, top - x.y, x.size]))
+        for x in (_word(groups[at], angle) for at in runs)
     ]
-
-
-def _is_scan_of(groups: list[list[Letter]], drawn: _Drawn) -> bool:
-    """Whether a picture shows the words under it: it has ink on them, and less just before each."""
-    on = before = 0.0
-    for group in groups:
-        size, angle = group[0].run.size, group[0].run.angle
-        left, _, right, _ = _turn_box(pdf_marks.union([letter.box for letter in group]), angle)
-        y = _turn(*group[0].origin, angle)[1]
-        on += drawn.ink(_turn_box((left, y, right, y + size / 2), -angle))
-        space = left - size / 5, y, left - size / 8, y + size / 2
-        before += drawn.ink(_turn_box(space, -angle))
-    return before < (COVER_INK if groups[0][0].run.unseen else SPACE_INK) * on
+    picture = page.render(scale, angle, may_draw_forms=False, grayscale=True)
+    shown = dict(zip(runs, scans.shown(picture.to_numpy(), words), strict=True))
+    return [group for at, group in enumerate(groups) if shown.get(at, True)]
 
 
 def _mostly_blank(group: list[Letter], drawn: _Drawn) -> bool:

@@ -14,6 +14,8 @@ from typing import NamedTuple
 
 from spellchecker import SpellChecker
 
+from splitlap.records.formats.columns import UNHEADED
+from splitlap.records.formats.found import CHECK
 from splitlap.records.formats.pdf_columns import (
     CLOSED,
     GUTTER,
@@ -27,7 +29,6 @@ from splitlap.records.formats.pdf_columns import (
 )
 from splitlap.records.formats.pdf_ligatures import mended
 from splitlap.records.formats.pdf_tables import gridded
-from splitlap.records.pseudonyms.patterns import DATE, PART_OF_DATE
 
 MARGIN = 0.125  # of a page's height, at the top and at the bottom
 APART = 1.5  # of the letters' size, between the parts of a footer
@@ -40,10 +41,16 @@ PAGE_NUMBER = re.compile(
 STAMP = re.compile(r"Case:? .*\b(Filed|Entered)\b.*\bPage:? \d+|[A-Z]{2,12}[-_ ]?0\d{4,}$")
 ITEM = re.compile(r"(\(\w{1,4}\)|\w[.)]|\d{1,3}\.|\d+(\.\d+)+\.?|[•●▪◦*☐☒-])\s")
 LETTERS = r"[^\W\d_]+"
-DATED = re.compile(rf"\b(?:{DATE}|{PART_OF_DATE})", re.I | re.X)
+MONTH = (
+    r"(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)(?:r?uary|ch|il|e|y|ust|t|\w{1,3}ber)?\b"
+)
+DAY, YEAR = r"(?:[0-2]?\d|3[01])(?:st|nd|rd|th)?", r"(?:19|20)\d\d"
+DATED = re.compile(
+    rf"\b(?:\d\d?[/.-]\d\d?[/.-]\d{{2,4}}|{YEAR}(?:[/.-]\d\d?){{2}}|{YEAR}"
+    rf"|{DAY}(?: day)?(?: of)?[ /.-]*{MONTH}(?:[ /.-]+\d\d\b)?|{MONTH}\.? {DAY})\b",
+    re.I,
+)
 PAGED = re.compile(r"\b(?:page|pg?\.) ?\d+", re.I)
-LAST_NUMBER = re.compile(r"\d{4}$")
-OF_A_YEAR = re.compile(r"\b(of|for|in|to|at|on|by|from|since|until|year|dated):? \d{4}$", re.I)
 CAPTION = re.compile(
     r"^((?i:v\.|vs\.?|versus|- ?against ?-|in re:?|in the matter of:?)"
     r"|[A-Z][A-Z .,&'-]+,( \).*)?\n(Plaintiff|Defendant|Petitioner|Respondent|Debtor)s?[,.])"
@@ -52,6 +59,10 @@ CAPTION = re.compile(
 )
 NUMBERED = "has a column of numbers that seem to count its lines, which are left out"
 RUNNING = "has lines that seem to be headers, footers or stamps, which are left out"
+LISTED = f"has numbers that may count its lines, and are kept as a list's{CHECK}"
+DAILY = f"has a line that may be a header or footer, and is kept since its date changes{CHECK}"
+
+Problems = list[tuple[str | None, str]]  # each with its place
 
 
 class Page(NamedTuple):
@@ -59,6 +70,7 @@ class Page(NamedTuple):
     bottom: float
     top: float
     rules: list[Rule]
+    place: str
 
     def in_margin(self, y: float) -> bool:
         return not MARGIN < (y - self.bottom) / (self.top - self.bottom) < 1 - MARGIN
@@ -75,20 +87,21 @@ class Line(NamedTuple):
     tabular: bool
 
 
-def text(whole: list[Page], problems: list[str]) -> str:
+def text(whole: list[Page], problems: Problems) -> str:
     """Places alone are never proof, so all that they drop is reported, but a page's own number."""
-    pages = _without_line_numbers(whole)
-    problems += [NUMBERED] * (pages != whole)
+    pages = _without_line_numbers(whole, problems)
+    problems += [(None, NUMBERED)] * (pages != whole)
     sizes = Counter(round(word.size) for page in pages for word in page.words)
     usual = max(sizes, key=sizes.__getitem__, default=0)
     body: list[Line] = []
     notes: list[Line] = []
     in_body: list[Row] = []
+    places: list[str] = []
     bodies = _without_running_lines(pages, problems)
     laid = list(zip(bodies, (page.rules for page in pages), strict=True))
     mend_split_rows(laid)
-    for page in laid:
-        for column in columns(*page):
+    for page, content in zip(pages, laid, strict=True):
+        for column in columns(*content):
             lines = list(_lines(column))
             # Footnotes go last, so that they do not break a sentence that crosses pages.
             end = len(lines)
@@ -99,7 +112,9 @@ def text(whole: list[Page], problems: list[str]) -> str:
             body += lines[:end]
             notes += lines[end:]
             in_body += column[:end]
-    for at, placed in gridded(in_body):
+            places += [page.place] * end
+    for at, placed, is_unheaded in gridded(in_body):
+        problems += [(places[at], UNHEADED)] * is_unheaded
         body[at] = body[at]._replace(text="\t".join(map(_said, placed)), tabular=True)
     seen = set(re.findall(rf"{LETTERS}(?:-{LETTERS})*", " ".join(x.text for x in body).lower()))
     return mended("\n".join([*_paragraphs(body, seen), *_paragraphs(notes, seen)]), _dictionary())
@@ -124,17 +139,34 @@ def without_holes(words: list[Word]) -> list[Word]:
     return kept
 
 
-def _without_line_numbers(pages: list[Page]) -> list[Page]:
-    runs = [run for page in pages for run in _numbers_at_edge(page.words)]
-    sure = [run for run in runs if len(run) >= 8 or (len(run) > 2 and run[0].text == "5")]
+def _without_line_numbers(pages: list[Page], problems: Problems) -> list[Page]:
+    edges = [list(_numbers_at_edge(page.words)) for page in pages]
     # A last page may have too few numbers to tell by itself.
-    places = {(word.text, round(word.right)) for run in sure for word in run}
+    places = {
+        (word.text, round(word.right))
+        for page, runs in zip(pages, edges, strict=True)
+        for run in runs
+        if not _number_clauses(run, page.words)
+        for word in run
+    }
     kept = []
-    for page in pages:
-        gone = set(_transcript_numbers(page.words))
-        words = [w for w in page.words if w not in gone and (w.text, round(w.right)) not in places]
-        kept.append(page._replace(words=words))
+    for page, at_edge in zip(pages, edges, strict=True):
+        runs = list(_transcript_numbers(page.words))
+        gone = {word for run in runs if not _number_clauses(run, page.words) for word in run}
+        gone |= {word for word in page.words if (word.text, round(word.right)) in places}
+        # An item of several lines shows a list. A number on every line may be either.
+        if any(not gone >= set(run) and _count_all(run, page.words) for run in runs + at_edge):
+            problems.append((page.place, LISTED))
+        kept.append(page._replace(words=[word for word in page.words if word not in gone]))
     return kept
+
+
+def _count_all(run: list[Word], words: list[Word]) -> bool:
+    return int(run[-1].text) - int(run[0].text) + 1 >= 0.9 * len(_beside(run, words))
+
+
+def _beside(run: list[Word], words: list[Word]) -> list[Row]:
+    return rows([word for word in words if run[-1].y - 2 < word.y < run[0].y + 2])
 
 
 def _lone_numbers(words: list[Word]) -> list[Word]:
@@ -143,7 +175,7 @@ def _lone_numbers(words: list[Word]) -> list[Word]:
     return [word for word in alone if word.text.isdecimal() and len(word.text) < 6]
 
 
-def _transcript_numbers(words: list[Word]) -> Iterator[Word]:
+def _transcript_numbers(words: list[Word]) -> Iterator[list[Word]]:
     """A condensed transcript has several numbered pages on each sheet."""
     places = defaultdict(list)
     for word in _lone_numbers(words):
@@ -157,8 +189,8 @@ def _transcript_numbers(words: list[Word]) -> Iterator[Word]:
             and 0 < run[-1].y - word.y < 3 * first.size
         ]:
             run.append(below[0])
-        if len(run) in TRANSCRIPT_LINES and not _number_clauses(run, words):
-            yield from run
+        if len(run) in TRANSCRIPT_LINES:
+            yield run
 
 
 def _numbers_at_edge(words: list[Word]) -> Iterator[list[Word]]:
@@ -178,12 +210,9 @@ def _numbers_at_edge(words: list[Word]) -> Iterator[list[Word]]:
         if not pairs or len(run) < len(column) - 2:
             continue
         drops = [a.y - b.y for a, b in pairs]
-        beside = rows([word for word in others if run[-1].y - 2 < word.y < run[0].y + 2])
-        even = max(drops) < 1.15 * min(drops)
-        counted = int(run[-1].text) - int(run[0].text) + 1
-        table = sum(len(cells(row, 2)) > 1 for row in beside) > 0.8 * len(run)
-        counts_lines = (even or counted >= 0.9 * len(beside)) and not (table and len(run) < 20)
-        if counts_lines and not _number_clauses(run, words):
+        table = sum(len(cells(row, 2)) > 1 for row in _beside(run, others)) > 0.8 * len(run)
+        counts_lines = max(drops) < 1.15 * min(drops) or _count_all(run, others)
+        if counts_lines and len(run) >= (20 if table else 3 if run[0].text == "5" else 8):
             yield run
 
 
@@ -200,7 +229,7 @@ def _number_clauses(run: list[Word], words: list[Word]) -> bool:
     return starts > 0.8 * len(run) and not CAPTION.search("\n".join(lines))
 
 
-def _without_running_lines(pages: list[Page], problems: list[str]) -> list[list[Row]]:
+def _without_running_lines(pages: list[Page], problems: Problems) -> list[list[Row]]:
     """Drops page numbers, and margin lines that recur at that height, but for a count of pages."""
     laid = [rows(page.words) for page in pages]
     heights, in_margins, in_body = defaultdict(list), Counter[str](), set()
@@ -213,7 +242,7 @@ def _without_running_lines(pages: list[Page], problems: list[str]) -> list[list[
                 in_body.add(_pattern(row))
     enough = 2 if len(pages) < 6 else 3
 
-    def runs(row: Row, place: int) -> bool:
+    def runs(row: Row, place: int, dated: bool) -> bool:
         said = _said(row)
         if PAGE_NUMBER.fullmatch(said) or STAMP.match(said):
             return True
@@ -221,19 +250,20 @@ def _without_running_lines(pages: list[Page], problems: list[str]) -> list[list[
         alike = (
             abs(y - row[0].y) < 3
             and all(
-                a == b or ((may or too) and b - a in (n * (at - place) for n in PAGES_A_SHEET))
+                a == b
+                or ((dated or may or too) and b - a in (n * (at - place) for n in PAGES_A_SHEET))
                 for (a, may), (b, too) in zip(own, figures, strict=False)
             )
             for y, at, figures in heights[_shape(row)]
         )
         return len(list(islice(filter(None, alike), enough))) == enough
 
-    def margin(place: int, lines: list[Row]) -> int:
+    def margin(place: int, lines: list[Row], dated: bool = False) -> int:
         """How many of the first lines run. Rows of a table recur too, but also in the body."""
         drops = [abs(a[0].y - b[0].y) for a, b in pairwise(lines)]
         count = 0
         for at, row in enumerate(lines[:6]):
-            if not (pages[place].in_margin(row[0].y) and runs(row, place)) or any(
+            if not (pages[place].in_margin(row[0].y) and runs(row, place, dated)) or any(
                 word.field for word in row
             ):
                 break
@@ -250,12 +280,17 @@ def _without_running_lines(pages: list[Page], problems: list[str]) -> list[list[
         lines[margin(place, lines) : len(lines) - margin(place, lines[::-1])]
         for place, lines in enumerate(laid)
     ]
+    for place, (lines, body) in enumerate(zip(laid, bodies, strict=True)):
+        if body and sum(margin(place, x, True) for x in (lines, lines[::-1])) > len(lines) - len(
+            body
+        ):
+            problems.append((pages[place].place, DAILY))
     if not any(bodies):
         return laid
     for number, (lines, body) in enumerate(zip(laid, bodies, strict=True), 1):
         for row in (row for row in lines[:6] + lines[-6:] if row not in body):
             if not (PAGE_NUMBER.fullmatch(_said(row)) and _numbers(row)[:1] == [number]):
-                problems.append(RUNNING)
+                problems.append((None, RUNNING))
     return bodies
 
 
@@ -271,20 +306,13 @@ def _figures(row: Row, page: Page) -> list[tuple[int, bool]]:
     is_footer, found = row[0].y < (page.bottom + page.top) / 2, []
     for said in map(_said, cells(row, APART) if is_footer else [row]):
         dates = [date.span() for date in _dates(said)]
-        last = LAST_NUMBER.search(said)
-        if is_footer and last and last.span() in dates and not OF_A_YEAR.search(said):
-            dates.remove(last.span())
         for number in re.finditer(r"\d{1,18}", said):
             found.append((int(number[0]), not any(a <= number.start() < b for a, b in dates)))
     return found
 
 
 def _dates(said: str) -> Iterator[re.Match[str]]:
-    """A number from 32 to 1899 is no day, and is likelier a page of a long bundle than a year."""
-    for date in DATED.finditer(PAGED.sub(lambda page: "#" * len(page[0]), said)):
-        first = re.match(r"\d+(?= |$)", date[0])
-        if not (first and 31 < int(first[0]) < 1900):
-            yield date
+    return DATED.finditer(PAGED.sub(lambda page: "#" * len(page[0]), said))
 
 
 def _shape(row: Row) -> str:

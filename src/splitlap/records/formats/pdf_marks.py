@@ -1,5 +1,6 @@
 """What a PDF page has besides its text: shapes, pictures, annotations and form fields."""
 
+import cmath
 import ctypes
 import math
 from collections.abc import Callable, Iterator
@@ -24,7 +25,6 @@ CLEAR = np.zeros((1, 1), bool)
 TEXT = raw.FPDF_PAGEOBJ_TEXT
 STRUCK_BY = (raw.FPDF_ANNOT_STRIKEOUT, raw.FPDF_ANNOT_REDACT)
 MOSTLY = 0.9
-COARSEST_SCAN = 120  # pixels an inch
 NEVER_COVERS = (raw.FPDF_ANNOT_LINK, raw.FPDF_ANNOT_POPUP, raw.FPDF_ANNOT_TEXT)
 UNSEEN = raw.FPDF_ANNOT_FLAG_HIDDEN | raw.FPDF_ANNOT_FLAG_NOVIEW
 PASSWORD_FIELD = 1 << 13
@@ -44,8 +44,8 @@ class Run(NamedTuple):
 class Mark(NamedTuple):
     box: Box
     order: float  # it covers what was drawn before it
-    kind: Literal["cover", "dark cover", "picture", "line"] = "cover"
-    corners: tuple[tuple[float, float], ...] = ()  # of a tilted box, which does not fill `box`
+    kind: Literal["cover", "dark cover", "picture", "line", "sloping line"] = "cover"
+    corners: tuple[tuple[float, float], ...] = ()  # of a tilted box or a sloping line
 
 
 class Mask(NamedTuple):
@@ -71,15 +71,6 @@ class Mask(NamedTuple):
         return bool(under.sum() > MOSTLY * inside.size)
 
 
-class Picture(NamedTuple):
-    box: Box
-    order: int
-    covers: bool  # it is opaque, and was drawn after some text
-    fills_page: bool
-    mask: Mask | None  # if only a part of it covers
-    resolution: float  # pixels an inch
-
-
 class Marks:
     """The things that can conceal text, and how much of the page is a picture."""
 
@@ -87,8 +78,7 @@ class Marks:
         self.order: dict[int, float] = {}  # of each text object, by its address
         self.pictured = 0.0
         self.scan = -1  # the order of the last picture that fills the page
-        self._pictures: list[Picture] = []
-        self.picture_objects: dict[int, Any] = {}  # by order
+        self.opaque_scan = -1  # and of the last such with an opaque part, unlike a watermark
         self.outlines = 0  # shapes with many corners, as letters have
         self._marks: list[Mark] = []
         self._area = math.prod(page.get_size())
@@ -117,46 +107,16 @@ class Marks:
         touching = (left <= box[2]) & (right >= box[0]) & (bottom <= box[3]) & (top >= box[1])
         return [self._marks[at] for at in np.flatnonzero(touching)]
 
-    def lid(self, box: Box, run: Run) -> int | None:
-        """The order of the picture over a word that may be its scan, or may be another's.
-
-        Invisible text is often placed too roughly to tell, so its only picture is trusted.
-        """
-        if not run.recognised:
-            return None
-        x, y = (box[0] + box[2]) / 2, (box[1] + box[3]) / 2
-        pile = [
-            p for p in self._pictures if p.box[0] <= x <= p.box[2] and p.box[1] <= y <= p.box[3]
-        ]
-        # At least as wide as it is tall, since a scan's letters may be a layer of their own.
-        up = (box[3] - box[1]) / 4
-        across = max((box[2] - box[0]) / 4, 2 * up)
-        middle = x - across, y - up, x + across, y + up
-        for at, picture in reversed(list(enumerate(pile))):
-            is_extra = at or (picture.fills_page and not run.unseen)
-            if is_extra and (picture.covers or (picture.mask and picture.mask.hides(middle))):
-                return picture.order if picture.order > run.order else None
-        return None
-
-    def lies_on_a_scan(self, order: int) -> bool:
-        """A scanner may put a coarse layer, with a blur of the letters, under the sharp one."""
-        (lid,) = (each for each in self._pictures if each.order == order)
-        least = max(COARSEST_SCAN, MOSTLY * lid.resolution)
-        return any(x.order < order and x.resolution >= least for x in self._pictures)
-
     def _add_picture(self, page: Any, item: Any, matrix: Any, order: int) -> None:
-        box, self.picture_objects[order] = _bounds(item, matrix), item
+        box = _bounds(item, matrix)
         self.pictured += (share := _area(box) / self._area)
         clipped = _clipped(item, box, matrix)
         shown = clipped if _area(clipped) else box
         opaque = _opaque(page, item) if self.order else CLEAR
         covers = bool(opaque.mean() * _area(box) > 0.9 * _area(shown))
         bounds = _bounds(item, pdfium.PdfMatrix())
-        mask = Mask(opaque, bounds, matrix) if opaque.any() and not covers else None
-        fills_page, resolution = share > 0.8, _resolution(item, box)
-        self._pictures.append(Picture(shown, order, covers, fills_page, mask, resolution))
-        if fills_page:  # a scan may be laid over its own recognised text
-            self.scan = order
+        if share > 0.8:  # a scan may be laid over its own recognised text
+            self.scan, self.opaque_scan = order, order if opaque.any() else self.opaque_scan
         elif covers:
             self._marks.append(Mark(shown, order, "picture"))
         else:
@@ -183,6 +143,8 @@ class Marks:
             elif thickness < 1 or (opaque and _is_box(points) and not _nested(figures)):
                 kind: Any = "dark cover" if opaque and is_dark(item) else "cover"
                 self._marks.append(Mark(_clipped(item, box, matrix), order, kind))
+            elif stroked.value and len(points) == 2:
+                self._marks.append(Mark(box, order, "sloping line", (*points,)))
             elif opaque and len(figures) == 1 and _is_tilted_box(points):
                 self._marks.append(
                     Mark(_clipped(item, box, matrix), order, "cover", (*points[:4],))
@@ -241,9 +203,12 @@ def conceals(near: list[Mark], box: Box, origin: tuple[float, float], run: Run) 
     x, y = (box[0] + box[2]) / 2, (box[1] + box[3]) / 2
     behind = None
     for (left, bottom, right, top), order, kind, corners in near:
-        if corners and not _encloses(corners, x, y):
+        if kind == "sloping line":
+            if left <= x <= right and _strikes(corners, complex(x, y), run):
+                return True
+        elif corners and not _encloses(corners, x, y):
             continue
-        if kind == "line":
+        elif kind == "line":
             if 45 < run.angle % 180 < 135:
                 height = (origin[0] - (left + right) / 2) * math.sin(math.radians(run.angle))
                 along = bottom <= y <= top and top - bottom > right - left
@@ -258,6 +223,14 @@ def conceals(near: list[Mark], box: Box, origin: tuple[float, float], run: Run) 
                 return True
             behind = kind
     return run.dark and behind == "dark cover"
+
+
+def _strikes(ends: tuple[tuple[float, float], ...], letter: complex, run: Run) -> bool:
+    """Whether a line runs through a letter's middle, and roughly along its text."""
+    start, end = (complex(*each) for each in ends)
+    way = (end - start) / abs(end - start)
+    is_along = abs(math.sin(cmath.phase(way) - math.radians(run.angle))) < 0.4
+    return is_along and abs(((letter - start) / way).imag) < run.size / 4
 
 
 def is_dim(item: Any) -> bool:
@@ -386,12 +359,6 @@ def _clipped(item: Any, box: Box, matrix: Any) -> Box:
 
 def _area(box: Box) -> float:
     return max(0, box[2] - box[0]) * max(0, box[3] - box[1])
-
-
-def _resolution(picture: Any, box: Box) -> float:
-    width, height = ctypes.c_uint(), ctypes.c_uint()
-    raw.FPDFImageObj_GetImagePixelSize(picture, width, height)
-    return 72 * math.sqrt(width.value * height.value / (_area(box) or math.inf))
 
 
 def _opaque(page: Any, picture: Any) -> Any:

@@ -1,7 +1,7 @@
 """Finds the tables of a PDF that have an empty cell before a full one, and each cell's column.
 
 Spaces would put a cross under "No" where one under "Yes" stands. Nothing in a PDF marks a table, so
-one counts only if each of its cells belongs to just one of its headings.
+its first row counts as its headings. A cell under no single one gets a column with no heading.
 """
 
 import re
@@ -9,14 +9,10 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from splitlap.records.formats.pdf_columns import GUTTER, TALLEST_CELL, Row, cells
-from splitlap.records.pseudonyms import patterns
-from splitlap.records.pseudonyms.patterns import BORN, YEAR, compiled
 
 FEWEST_COLUMNS = 3
 WIDEST_DROP = 4  # between two rows, in letters' sizes
 WORD = re.compile(r"[^\W\d_]{2}")
-NO_HEADING = re.compile(rf"(?<!\d)(?!{YEAR}\b)\d|[:,;]$")
-BIRTH = compiled(rf"\b(?:{BORN})\b")
 
 
 class Reach(NamedTuple):
@@ -27,32 +23,17 @@ class Reach(NamedTuple):
         return self.left < other.right and other.left < self.right
 
 
-def gridded(lines: list[Row]) -> Iterator[tuple[int, list[Row]]]:
-    """The index of each line of such a table, and its words under each heading."""
+def gridded(lines: list[Row]) -> Iterator[tuple[int, list[Row], bool]]:
+    """Yields each table line's index, its words in each column, and whether any has no heading."""
     parted, at = [cells(row, GUTTER) for row in lines], 0
     while at < len(parted):
         end = _end(parted, at)
         # A wrapped cell's words are left to join the line above. A lone cross or sum is not.
         table = {n: parted[n] for n in range(at, end) if len(parted[n]) > 1 or _is_sign(lines[n])}
-        # Births are found in all lines below a heading with spaces, but only in rows below tabs.
-        if len(table) > 1 and not any(BIRTH.search(_said(row)) for row in lines[at:end]):
-            placed = _placed(*table.values())
-            if not any(map(_hides_identifier, placed)):
-                yield from zip(table, placed, strict=False)
+        if len(table) > 1:
+            for index, row in zip(table, _placed(*table.values()), strict=False):
+                yield index, *row
         at = end
-
-
-def _hides_identifier(row: list[Row]) -> bool:
-    """A tab would part a number from the label or the street that it is known by."""
-    said = [_said(cell).translate(patterns.DASHES) for cell in row]
-    return not _identifiers(" ".join(filter(None, said))) <= _identifiers("\t".join(said))
-
-
-def _identifiers(text: str) -> set[str]:
-    sure = patterns.matches(patterns.CERTAIN + patterns.LABELLED, text)
-    likely = patterns.matches(patterns.LIKELY, text)
-    unexplained = (x for x in likely if not patterns.INNOCENT.fullmatch(text, x.start, x.end))
-    return {text[span.start : span.end] for span in (*sure, *unexplained)}
 
 
 def _end(parted: list[list[Row]], start: int) -> int:
@@ -65,11 +46,13 @@ def _end(parted: list[list[Row]], start: int) -> int:
         word, widest = row[0][0], WIDEST_DROP * row[0][0].size
         # Cells may be read one by one, so the line before need not be the lowest.
         drops = [each[0][0].y - word.y for each in parted[max(start, at - TALLEST_CELL) : at]]
+        # Prose ends a table, but one wide line between two of its rows does not.
+        is_prose = all(len(each) == 1 for each in parted[at : at + 2]) or len(said) < FEWEST_COLUMNS
         if (
             (drops[-1] > widest and not any(0 <= drop <= widest for drop in drops))
             or list(map(_said, row)) == said
             or (len(row) > len(said) and all(WORD.search(_said(x)) for x in row) and _heads(row))
-            or any(_straddles(cell, headings) for cell in row)
+            or (is_prose and any(_straddles(cell, headings) for cell in row))
         ):
             return at
     return len(parted)
@@ -77,7 +60,8 @@ def _end(parted: list[list[Row]], start: int) -> int:
 
 def _heads(row: list[Row]) -> bool:
     said = list(map(_said, row))
-    return len(said) > 1 and any(map(WORD.search, said)) and not any(map(NO_HEADING.search, said))
+    least = 2 if all(map(WORD.search, said)) else FEWEST_COLUMNS  # not a clause and its number
+    return len(said) >= least and not any(cell.endswith((",", ";")) for cell in said)
 
 
 def _straddles(cell: Row, headings: list[Reach]) -> bool:
@@ -89,41 +73,51 @@ def _straddles(cell: Row, headings: list[Reach]) -> bool:
     )
 
 
-def _placed(head: list[Row], *body: list[Row]) -> list[list[Row]]:
-    """Nothing, if a cell's column is in doubt or spaces would do as well."""
-    bands: list[Reach] = []
-    for reach in sorted(_reach(cell) for row in body for cell in row):
-        if bands and reach.meets(bands[-1]):
-            bands[-1] = Reach(bands[-1].left, max(bands[-1].right, reach.right))
-        else:
-            bands.append(reach)
+def _placed(head: list[Row], *body: list[Row]) -> list[tuple[list[Row], bool]]:
+    """Each row's words by column, and whether any has no heading. Nothing, if spaces would do."""
     headings = list(map(_reach, head))
+    wide = {_reach(cell) for row in body for cell in row if _straddles(cell, headings)}
+    band_of = _bands({_reach(cell) for row in body for cell in row} - wide)
+    bands = sorted(set(band_of.values()))
     if len(bands) > 1 and bands[0].right < headings[0].left < bands[1].right:
-        is_bare = bands[1].meets(headings[0])  # the labels at the left have no heading
-        head, headings = [[]] * is_bare + head, bands[:is_bare] + headings
-    columns = _columns(bands, headings)
-    if not columns or len(headings) < FEWEST_COLUMNS:
+        headings = bands[:1] + headings  # the labels at the left have none
+    if max(len(headings), len(bands)) < FEWEST_COLUMNS:
         return []
-    table = [head]
-    for row in body:
-        placed: list[Row] = [[] for _ in headings]
-        for cell in row:
-            placed[
-                next(n for band, n in columns.items() if band.left <= cell[0].left <= band.right)
-            ] += cell
-        while not placed[-1]:
-            placed.pop()
-        table.append(placed)
-    return [] if all(map(all, table[1:])) else table
+    under = _columns(bands, headings)
+    column_of = {cell: under.get(band, band) for cell, band in band_of.items()} | _bands(wide)
+    column_of |= {heading: heading for heading in headings}
+    order = {column: n for n, column in enumerate(sorted(set(column_of.values())))}
+    table = []
+    for row in head, *body:
+        own = [column_of[_reach(cell)] for cell in row]
+        placed: list[Row] = [[] for _ in range(max(order[column] for column in own) + 1)]
+        for cell, column in zip(row, own, strict=True):
+            placed[order[column]] += cell
+        table.append((placed, not set(own) <= set(headings)))
+    is_plain = all(all(placed) and not is_unheaded for placed, is_unheaded in table[1:])
+    return [] if is_plain else table
 
 
-def _columns(bands: list[Reach], headings: list[Reach]) -> dict[Reach, int]:
-    under = [[n for n, heading in enumerate(headings) if band.meets(heading)] for band in bands]
-    if all(len(found) == 1 for found in under):
-        return {band: found[0] for band, found in zip(bands, under, strict=True)}
+def _bands(reaches: set[Reach]) -> dict[Reach, Reach]:
+    """For each, the reach of all that overlap it, directly or through others."""
+    groups: list[list[Reach]] = []
+    ends: list[float] = []
+    for reach in sorted(reaches):
+        if not ends or reach.left >= ends[-1]:
+            groups.append([])
+            ends.append(reach.right)
+        groups[-1].append(reach)
+        ends[-1] = max(ends[-1], reach.right)
+    return {x: Reach(xs[0].left, end) for xs, end in zip(groups, ends, strict=True) for x in xs}
+
+
+def _columns(bands: list[Reach], headings: list[Reach]) -> dict[Reach, Reach]:
+    """The heading of each band that has just one."""
+    under = {band: list(filter(band.meets, headings)) for band in bands}
+    sure = {band: met[0] for band, met in under.items() if len(met) == 1}
     # Sums that are set to the right may miss a heading that is set to the left.
     in_order = (
-        under[0] == [0]
+        headings[0] in sure.values()
         and len(bands) == len(headings)
         and all(
             all(other.right <= band.left for other in headings[:n])
@@ -131,7 +125,7 @@ def _columns(bands: list[Reach], headings: list[Reach]) -> dict[Reach, int]:
             for n, band in enumerate(bands)
         )
     )
-    return {band: n for n, band in enumerate(bands)} if in_order else {}
+    return dict(zip(bands, headings, strict=True)) if in_order else sure
 
 
 def _reach(cell: Row) -> Reach:

@@ -66,7 +66,7 @@ def clean(content: bytes) -> Cleaned:
     colours = _colours(content)
     kept, cleaned, at = bytearray(), Cleaned(), 0
     groups: list[dict[bytes, Any]] = [{}]
-    concealed = after_unicode = False
+    concealed = after_unicode = is_emptied = False
     shades, cell = [0], 0  # the colour of each cell in the row, and the one in hand
     bare_label = None  # where the paragraph's label starts, until the paragraph shows some text
     while token := TOKEN.match(content, at):
@@ -87,6 +87,7 @@ def clean(content: bytes) -> Cleaned:
                 look.pop(name, None)
         elif word == b"label":
             look[word], bare_label = True, len(kept)
+            is_emptied = False
         elif word in (b"nosupersub", b"sub"):
             look.pop(b"super", None)
         elif word == b"shptxt":  # or its first word would join the one before the box
@@ -113,6 +114,7 @@ def clean(content: bytes) -> Cleaned:
             pass
         elif _is_concealed(look, colours, shades[cell : cell + 1]):
             concealed = concealed or bool(text.strip())
+            is_emptied = is_emptied or bool(text.strip())
             text = b"{}"  # which still ends the control word before it
         elif (font := fonts.get(look.get(b"f", -1))) and not word and not after_unicode:
             codes = bytes.fromhex(text[2:].decode()) if text[:2] == rb"\'" else text.strip(b"\r\n")
@@ -122,7 +124,8 @@ def clean(content: bytes) -> Cleaned:
         elif look.get(b"super") and text[:1] != b"\\" and not after_unicode:
             text = re.sub(rb"\d+", lambda m: _escaped(m[0].decode().translate(SUPERSCRIPT)), text)
         if word in (b"par", b"cell"):
-            if bare_label and any(map(look.get, CONCEALING)):  # a label goes with its paragraph
+            # As in Word, a label goes only with both its paragraph's text and its mark.
+            if bare_label and is_emptied and any(map(look.get, CONCEALING)):
                 kept[bare_label:bare_label] = rb"\strike "
             bare_label = None
         elif text.strip(b"{} \r\n") and (not word or word == b"u") and b"label" not in look:

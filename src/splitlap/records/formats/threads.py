@@ -11,8 +11,8 @@ from collections import defaultdict
 from collections.abc import Iterator
 from itertools import groupby
 
-from splitlap.records.documents import Text, tidy
-from splitlap.records.formats.found import Found, Mail
+from splitlap.records.documents import Text, Unusable, tidy
+from splitlap.records.formats.found import CHECK, Found, Mail
 
 PHRASE = 8  # words; shorter ones recur, and so add up to sentences that nobody has said
 OWN_WORDS = 6  # two threads may well share a shorter sentence
@@ -27,19 +27,13 @@ UNENDED = r"(?:(?![a-z]{5}[.!?]\s)[^\n]){0,200}?"  # with no end of a sentence, 
 WROTE = rf"{ON}[^\n\d]{{0,40}}\d{UNENDED}(?:(?<!\w\w[.!?])\n(?!{ON}){UNENDED})??\b(?:{VERB}):"
 LEADS_IN = "\0"  # put after a line that a quotation follows; `tidy` removes it
 ADDRESS = re.compile(r"<[^<>]*@[^<>]*>|\S+@\S+")
-# The words that mail programs leave in lower case: of dates, of surnames, and the verb.
-FORMULA = re.compile(
-    r"at|[ap]|m|[ap]m|[uo]m|à|las?|d[aeiu]|de[lnr]|v[ao]n|via|wrote|schrieb|écrit|escribió"
-    r"|lun(di|es)?|mar(di|tes|s|zo)?|mer(credi)?|jeu(di)?|ven(dredi)?|sam(edi)?|dim(anche)?"
-    r"|mié(rcoles)?|jue(ves)?|vie(rnes)?|sáb(ado)?|dom(ingo)?|janv(ier)?|févr(ier)?|avr(il)?|mai"
-    r"|juin|juil(let)?|août|(sept?|nov|d[éi]c)(i?embre)?|oct([ou]bre)?|ene(ro)?|feb(rero)?"
-    r"|abr(il)?|mayo?|ju[nl](io)?|ago(sto)?"
-)
-STAMPED = re.compile(r"(?:\d{4}|\d[/.]\d\d?[/.]\d\d)\D{1,8}\d\d?:\d\d(?::\d\d)?(?: ?[AaPp][Mm])?,?")
-JOINERS = re.compile(r"\b([A-Z]\S*)\s(?:and|of|for|on\sbehalf\sof)(?:\sthe)?(?=\s[A-Z])")
-LOWER_NAME = re.compile(r"(?:\s[a-z][a-z.'-]*){1,3}\swrote:\W*")
-PROSE = re.compile(r"\b(?:the|an?|my|y?our|his|her|their|we|you|s?he|they|and|then|also)\b")
-MOST_CAPITALS = 12  # words, for a date and a name
+# A day, a month, a year and a time, as mail programs write them in any language.
+STAMP = re.compile(r"\D{0,30}\d+\D{1,18}(?:\d+[/.-])?\d{2,4}\D{1,8}\d\d?:\d\d(?: ?[ap]m\b)?")
+LOWER_WORD = re.compile(r"(?<![\w'\u2019-])(?!wrote|schrieb|écrit|escribió)[a-zß-ÿ]\w+")
+PARTICLES = re.compile(r"(?<=\s)[A-Z]\w+(?:\s[a-z]{2,3}){1,2}(?=\s[A-Z])")  # as in "Orla van Venn"
+MOST_LOWER = 4  # words of a name after a stamp
+MOST_WORDS = 12  # in a date and a name
+INTRODUCED = f"has a line above a quotation that may be its mail program's, which is kept{CHECK}"
 BANNER = (
     r"-{2,} ?(?:(?:Original|Forwarded) (?:message|(?:e-?)?mail|appointment)"
     r"|Forwarded (?:by|message from) [^\n]{0,200}?) ?-{2,}"
@@ -53,8 +47,7 @@ NO_END = "".join(rf"(?<!\b{each}\.)" for each in SHORT_FORMS)
 SENTENCE = re.compile(rf".*?(?:(?<![.!?])[.!?]+{NO_END}[\"'\u201d\u2019)]*\s+|\Z)", re.S)
 
 
-def mail(subject: str, body: str, parties: str, forwarded: bool = False) -> Iterator[Found]:
-    """`parties` has the names of its sender and recipients, between commas or semicolons."""
+def mail(subject: str, body: str, forwarded: bool = False) -> Iterator[Found]:
     by_depth: dict[int, list[str]] = defaultdict(list)
     above = None  # the depth and place of the last line with words
     for line in tidy(body).split("\n"):
@@ -65,9 +58,9 @@ def mail(subject: str, body: str, parties: str, forwarded: bool = False) -> Iter
             if above and above[0] < depth:
                 by_depth[above[0]][above[1]] += LEADS_IN
             above = depth, len(by_depth[depth]) - 1
-    own, quoted = "", []
+    own, quoted, doubts = "", [], list[Found]()
     for depth, lines in by_depth.items():
-        first, *earlier = _messages("\n".join(lines), parties, marked=depth + 1 in by_depth)
+        first, *earlier = _messages("\n".join(lines), doubts, marked=depth + 1 in by_depth)
         if depth or forwarded:
             quoted.append(first)
         else:
@@ -75,11 +68,12 @@ def mail(subject: str, body: str, parties: str, forwarded: bool = False) -> Iter
         quoted += earlier
     if own or not (quoted or forwarded):
         own = tidy(f"{subject}\n\n{own}")
+    yield from doubts[:1]
     if own or any(quoted):
         yield None, Mail(own, tuple(filter(None, quoted)))
 
 
-def _messages(text: str, parties: str, marked: bool) -> list[str]:
+def _messages(text: str, doubts: list[Found], marked: bool) -> list[str]:
     """Cuts where an earlier message starts. If it has `>` marks, what follows is the reply."""
     messages, at = [""], 0
     for start in EARLIER.finditer(text):
@@ -88,7 +82,8 @@ def _messages(text: str, parties: str, marked: bool) -> list[str]:
         # A memo opens with the same fields, but has no "Sent" or address, and nothing above it.
         if start[2] and len(messages) == 1 and not re.search("@|Sent:", start[2]):
             messages[-1] += start[2]
-        elif start[1] and not any(map(_is_attribution, (start[0], _named(start[0], parties)))):
+        elif start[1] and not _is_attribution(start[0]):
+            doubts += [("body", Unusable(INTRODUCED))] * (LEADS_IN in start[0])
             messages[-1] += start[0]
         elif not (start[1] and marked):
             messages.append("")
@@ -96,28 +91,13 @@ def _messages(text: str, parties: str, marked: bool) -> list[str]:
     return [re.sub(r"\n{3,}", "\n\n", tidy(message)) for message in messages]
 
 
-def _named(line: str, parties: str) -> str:
-    """A reply goes to the one whom it quotes, so its headers show a name that reads like prose."""
-    for name in map(str.split, re.split(r'[,;"]|<[^<>]*>', parties)):
-        if name and name[-1] in line:
-            spelt = r"\s+".join(map(re.escape, name))
-            line = re.sub(rf'(?<!\w){spelt}(?="?\s+(?:<|wrote:))', "Name", line)
-    return line
-
-
 def _is_attribution(line: str) -> bool:
-    """It says only when and who, with an address or above a marked quotation."""
-    # After a full date and a time, as programs write them, a name may be spelt more freely.
-    if stamp := STAMPED.search(line):
-        when, who = line[: stamp.end()], line[stamp.end() :]
-        is_name = LOWER_NAME.fullmatch(who) and not PROSE.search(who)
-        line = when + (who.title() if is_name else JOINERS.sub(r"\1", who))
-    words = re.findall(r"\b[^\W\d_][\w'\u2019-]*", ADDRESS.sub(" ", line))
-    others = [word for word in words if not FORMULA.fullmatch(word)]
-    # A sender may spell their own name in lower case.
-    allowed = 3 if re.search(r"\d:\d\d", line) and re.search(r"<[^<>]*@", line) else 0
-    bare = sum(word[0].islower() for word in others) <= allowed and len(others) <= MOST_CAPITALS
-    return bare and ("@" in line or LEADS_IN in line)
+    """Whether it says only when and who, with an address or above a marked quotation."""
+    stamp = STAMP.match(line)
+    rest = PARTICLES.sub("", ADDRESS.sub(" ", line[stamp.end() if stamp else 0 :]))
+    is_name = len(LOWER_WORD.findall(rest)) <= (MOST_LOWER if stamp else 0)
+    is_short = len(re.findall(r"[^\W\d]+", rest)) <= MOST_WORDS
+    return is_name and is_short and ("@" in line or LEADS_IN in line)
 
 
 class Threads:

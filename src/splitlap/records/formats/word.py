@@ -13,8 +13,9 @@ from typing import IO
 import anydoc
 
 from splitlap.records.documents import Unusable
-from splitlap.records.formats import doc, docx, html, mail, odt, rtf
-from splitlap.records.formats.columns import seen_columns
+from splitlap.records.formats import doc, docx, html, mail, odt, programs, rtf
+from splitlap.records.formats.colours import LINED
+from splitlap.records.formats.columns import doubts, seen_columns
 from splitlap.records.formats.found import (
     CONCEALED,
     LOCKED,
@@ -48,6 +49,9 @@ def read(file: IO[bytes]) -> Iterator[Found]:
     if kind not in CLEANERS:
         raise Unusable(LOCKED) if content.startswith(OLE) else ValueError()
     cleaned = CLEANERS[kind](content)
+    printed = programs.converted(content, kind, "pdf") if LINED in cleaned.problems else None
+    if cleaned.is_miscounted:
+        cleaned, kind = docx.clean(programs.converted(content, kind, "docx")), "docx"
     try:
         document = anydoc.to_document(cleaned.content, kind)
     except anydoc.EncryptedError as error:
@@ -57,9 +61,15 @@ def read(file: IO[bytes]) -> Iterator[Found]:
     writer = _Writer(document)
     text = "\n".join([*writer.lines(document.blocks), *cleaned.boxes, *writer.notes()])
     text, symbols = PRIVATE.subn("", text.replace("\u2011", "-").replace(rtf.LABEL_END, " "))
+    if printed:
+        from splitlap.records.formats.crossed import uncrossed  # only these files need PDFium
+
+        lined, text = text, uncrossed(text, printed)
+        writer.struck |= text != lined
     happened = {CONCEALED: writer.struck, SYMBOLS: symbols, SCANNED: document.assets and not text}
     problems = [*cleaned.problems, *(why for why, did in happened.items() if did)]
     yield from ((None, Unusable(why)) for why in dict.fromkeys(problems))
+    yield from doubts(writer.tables)
     yield from prose(text)
     yield from ((None, attachment) for attachment in cleaned.attachments)
 
@@ -69,6 +79,7 @@ class _Writer:
 
     def __init__(self, document: anydoc.Document) -> None:
         self.struck = False
+        self.tables: list[bool] = []  # whether each has a cell under no single heading
         self._notes = {note.id: note for note in document.notes}
         self._cited: list[str] = []
 
@@ -95,10 +106,15 @@ class _Writer:
                 yield f"{str(number).translate(SUPERSCRIPT)} {text}"
 
     def _rows(self, table: anydoc.Table) -> Iterator[str]:
-        rows = [{at: x.cell for at, x in enumerate(row) if x.cell} for row in table.grid]
-        columns = seen_columns([list(row) for row in rows])
-        for row in rows:
-            texts = {columns[at]: "\n".join(self.lines(x.blocks)) for at, x in row.items()}
+        rows = [
+            {range(at, at + x.cell.col_span): x.cell for at, x in enumerate(row) if x.cell}
+            for row in table.grid
+        ]
+        columns, is_doubtful = seen_columns([list(row) for row in rows])
+        self.tables.append(is_doubtful)
+        for row, own in zip(rows, columns, strict=True):
+            cells = zip(own, row.values(), strict=True)
+            texts = {at: "\n".join(self.lines(cell.blocks)) for at, cell in cells}
             if any(texts.values()):
                 yield "\t".join(texts.get(at, "") for at in range(max(texts) + 1))
 
