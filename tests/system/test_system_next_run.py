@@ -39,7 +39,7 @@ def test_a_run_scores_nothing_that_its_starting_model_was_taught(lab):
     start, lab.out = lab.out / "model", lab.folder / "next"
     summary = lab.complete(lab.job("local.servers=1", f"model.start_from={start}"))
     assert summary.loss_before is None and "unchecked" in summary.notice
-    assert "may know their text: north." in summary.notice
+    assert "new to the starting model: north." in summary.notice
 
 
 def test_an_office_makes_its_snapshot_again_after_losing_the_history_that_shaped_it(lab):
@@ -58,7 +58,7 @@ def test_an_office_makes_its_snapshot_again_after_losing_the_history_that_shaped
     start, lab.out = lab.out / "model", lab.folder / "next"
     settings = "local.servers=1", f"model.start_from={start}"
     summary = lab.complete(lab.job(*settings))
-    assert summary.loss_before and "may know their text: south." in summary.notice
+    assert summary.loss_before and "new to the starting model: south." in summary.notice
     lost = Snapshot.load(north := lab.out / "nodes/north")
     assert choice_in(lost.digest)
     for folder in start.with_name("nodes"), north / "earlier", north / "snapshot":

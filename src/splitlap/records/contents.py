@@ -15,7 +15,7 @@ from msgspec import field
 from splitlap.records.edited_chats import Answer
 from splitlap.records.folder import NO_TEXT, ONLY_QUOTES, list_files
 from splitlap.records.formats import found, json, mail
-from splitlap.records.formats.delimited import STRAY_QUOTE
+from splitlap.records.formats.delimited import MIXED, STRAY_QUOTE
 from splitlap.records.formats.guard import TOO_HARD
 from splitlap.records.formats.plain import LONG_LINE
 from splitlap.records.formats.readers import reader
@@ -40,7 +40,7 @@ TAKEN_OUT = NO_TEXT, NO_NOTES, ONLY_QUOTES, found.CONCEALED, mail.DELETED, BAD_A
 FAULTS = (
     *(NO_PROSE, NO_HEADER, STRAY_QUOTE, TOO_WIDE, TOO_HARD, LONG_LINE, ODD_WEIGHT, *MISWRITTEN),
     *(json.INVALID, json.NOT_OBJECT, json.NOT_UNICODE, json.TWICE),
-    *(mail.CUT_SHORT, mail.BROKEN_HEADER),
+    *(mail.CUT_SHORT, mail.BROKEN_HEADER, MIXED, found.NEEDS),
     *(found.DAMAGED, found.TORN, found.UNCOMPUTED, found.UNREADABLE, found.NESTED, found.TOO_HEAVY),
     *(found.MISCODED, found.UNDECLARED, found.UNMAPPED, found.SCANNED),
 )

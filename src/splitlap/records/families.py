@@ -128,10 +128,11 @@ class Families:
             for line in message.content.splitlines() if message.role == "system" else ():
                 self._prompts.add(key := digest(line.encode()))
                 self._add(name, key, len(line), False, (0, 0, key))
-        for at, answer in answers(chat):
+        for number, (at, answer) in enumerate(answers(chat)):
             message = chat.messages[at]
             size = len(message.content) + len(message.reasoning_content)
-            ticket = -at, 0, answer.piece
+            opening = Chat(chat.messages[: at + 1], chat.tools)
+            ticket = -at, 0, answer.piece if number else digest_of(opening)
             self._add(name, answer.clues[0][:KEY_BYTES], size, size >= SHORTEST_CLUE, ticket)
         ends = chat.messages[0], chat.messages[-1]
         self.topics[name] = tuple(digest(msgspec.json.encode(each)) for each in ends)

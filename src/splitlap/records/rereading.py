@@ -94,6 +94,7 @@ class Earlier:
             held_out=new.held_out if is_lost else copied.held_out,
             report=new.report,
             stops=new.stops,
+            lacks_history=(new if is_lost else old).lacks_history,
             privacy=new.privacy if is_lost or new.privacy == NAMES_KEPT else old.privacy,
             later=(*copied.later, new.training) if new.training.sequences else copied.later,
             rereads=(*old.rereads, new.digest[:16]) if changed else old.rereads,

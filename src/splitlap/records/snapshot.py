@@ -27,6 +27,7 @@ from splitlap.records.documents import Document, Unusable
 from splitlap.records.earlier_jobs import History, history_of
 from splitlap.records.early import EarlyReading, read_now
 from splitlap.records.folder import read_with_skipped_rows
+from splitlap.records.formats.found import NEEDS
 from splitlap.records.formats.readers import reader
 from splitlap.records.held_out import choice_in, split, with_choice
 from splitlap.records.lines import Piece
@@ -191,6 +192,8 @@ class Snapshot:
         return differences(known, now)
 
     def is_outdated(self, data: Path, node_dir: Path, columns: Sequence[str]) -> bool:
+        if any(why.startswith(NEEDS) for each in self.report.skipped.values() for why in each):
+            return True  # that program may have been installed since
         chosen = self.manifest.read_contents().columns if self.manifest.contents else columns
         return tuple(chosen) != tuple(columns) or bool(self.differences(data, node_dir))
 
@@ -415,6 +418,7 @@ class _Reading:
             had = 0 if kept is None else max(1, kept.size)
             sizes = {entry.digest: entry.size // BYTES_A_TOKEN for entry in self.entries}
             sides, choice = split(segment.families, sizes, had, self.history, self.choice)
+            had *= not segment.families.is_mostly_one  # or the start of a bare note is held out
             rows, held = packing.pack_both(
                 spool, sides, had, recipe.sequence_length, recipe.micro_batch, self.tokeniser
             )

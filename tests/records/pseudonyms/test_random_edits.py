@@ -76,7 +76,7 @@ def test_records_that_are_replaced_moved_sorted_or_rolled(office, is_one_documen
     [
         "Tenant Smith End > Tenant Jones Landlord Smith End",
         "Paid? Yes Open? No, Paid? No Open? No > Paid? Yes Open? No, Paid? No Open? Yes",
-        "Register Form A Paid? Yes Form Gone Paid? Yes > Register Form A Paid? Yes Form New Paid? No",
+        "Book Form A Paid? Yes Form Gone Paid? Yes > Book Form A Paid? Yes Form New Paid? No",
         "A Fee: Fixed B Fee: Fixed > A Fee: Fixed B Fee: Hourly C Fee: Fixed",
         "Good\tFair\tPoor X End. > Good\tFair\tPoor \t\tX End.",
         "A {0} Yes {1} No, B {0} No {1} Yes > A {0} No {1} No, B {0} Yes {1} Yes, C {0} No {1} No",
@@ -87,6 +87,47 @@ def test_edits_that_no_comparison_of_versions_could_settle(office, history):
     versions = (each.split(", ") for each in history.split(" > "))
     lines = ([[x.format(*LONG) for x in text.split(" ")] for text in each] for each in versions)
     Rereads(office).check(*lines)
+
+
+def register(*rows):
+    return [line for row in rows for line in f"{row} Paid? No".split()]
+
+
+LIST, LOG = [f"Item{n}" for n in range(9)], ["Filed", "Paid"] * 50
+ALIKE = [[x for q in range(8) for x in (f"Q{q}?", ANSWERS[n >> q & 1])] for n in range(0, 256, 3)]
+NOTES = [["Note", own, "Billed?", "Yes", "Done?", "No"] for own in ("Roof", "Depsoit", "Boiler")]
+EDITS = {
+    "list reordered": ([LIST], [[LIST[n] for n in (0, 1, 6, 3, 4, 5, 2, 7, 8)]]),
+    "note moved": ([["Title", "Note", *LOG[:6], "End"]], [["Title", *LOG[:6], "End", "Note"]]),
+    "look-alikes": (ALIKE, [[*lines, "Checked"] for lines in ALIKE[:4:-1]]),
+    "name corrected": ([record(1) + record(2)], [[*record(1), "Tenant2", *record(2)[1:]]]),
+    "answer passed on": (
+        [register("A Status: Open", "B Status: Stayed", "C Status: Closed")],
+        [register("A Status: Stayed", "B Status: Open", "C Status: Closed")],
+    ),
+    "two answers": (
+        [register("A Rent: 1 Fee: 2", "B Rent: 5 Fee: 6", "C Rent: 3 Fee: 4")],
+        [register("A Rent: 1 Fee: 2", "B Rent: 7 Fee: 8", "C Rent: 3 Fee: 4")],
+    ),
+    "note and status": (
+        [register("A Waiting Status: Open", "B RangB Status: Open")],
+        [register("A Wrote Status: Stayed", "B RangB Status: Open")],
+    ),
+    "added below a correction": (
+        [register("A Fee: Fixed", "B Fee: Fixed")],
+        [register("A Fee: Fixed", "B Fee: Hourly", "C Fee: Hourly")],
+    ),
+    "note mended": (NOTES, [NOTES[0], ["Note", "Deposit", "Chased", *NOTES[1][2:]], NOTES[2]]),
+    "log retitled": ([["Monday", "Paid", *LOG]], [["Tuesday", *LOG]]),
+    "answer added": ([["Insured", "Yes"]], [["Insured", "No", "Employed", "Yes"]]),
+    "exchanged": ([["Insured", "Yes", "Employed", "No"]], [["Insured", "No", "Employed", "Yes"]]),
+}
+
+
+@pytest.mark.parametrize("kind", EDITS)
+def test_an_everyday_edit_and_its_undoing(office, kind):
+    old, new = EDITS[kind]
+    Rereads(office).check(old, new, old)
 
 
 def test_a_forms_answers_stay_under_its_long_questions_without_blank_lines(office):

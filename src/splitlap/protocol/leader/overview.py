@@ -192,7 +192,7 @@ def _shortfall(leader: Leader) -> str:
 def _non_scorers(leader: Leader) -> str:
     if not (leader.job.model.start_from and (names := list(leader.history.non_scorers))):
         return ""
-    return f"These had no vote, since the starting model may know their text: {_some(names)}."
+    return f"These had no vote, for lack of text surely new to the starting model: {_some(names)}."
 
 
 def _some(names: list[str]) -> str:
