@@ -18,6 +18,8 @@ from splitlap.protocol.ledger import place
 from splitlap.protocol.ranges import Ranges
 from splitlap.records import contents, early
 from splitlap.records.contents import Contents
+from splitlap.records.documents import Unusable
+from splitlap.records.formats import found, readers
 from splitlap.records.pseudonyms.options import KEEP_NAMES, PSEUDONYMS
 from splitlap.records.snapshot import SNAPSHOT, open_snapshot
 
@@ -585,3 +587,15 @@ def test_a_new_line_is_added_though_its_file_has_one_like_it(office, stop):
         (folder.data / "log.txt").write_text("".join(f"{x}{stop}\n" for x in lines[:count]))
         (folder.data / "a.txt").write_text(passage("$"))
         assert folder.marks(folder.open(reread="changes"))["#"] == EPOCHS * count // 2
+
+
+def test_an_unchanged_file_is_read_again_once_its_program_is_installed(office, monkeypatch):
+    folder, read = Folder(office, KEEP_NAMES, 1), readers.parts
+    folder.write(a="#", b="$")
+    lacking = [(None, Unusable(f"{found.NEEDS} tesseract"))]
+    with monkeypatch.context() as patch:
+        patch.setattr(
+            readers, "parts", lambda x, *more: lacking if x == "b.txt" else read(x, *more)
+        )
+        assert folder.marks(folder.open()) == Counter("#" * EPOCHS)
+    assert folder.marks(folder.open(reread="changes")) == Counter("#$" * EPOCHS)
