@@ -1,0 +1,42 @@
+# A reread knows a line by its words and the lines above it
+
+**The problem.** A reread compared each document with its last version to tell which "Yes" was which. That took 461 lines (`alignment.py`, `versions.py`, `unversioned.py`), and still left five known issues:
+a new record taken for an edit, a corrected answer kept, neighbours' lines confused, a moved cross missed, and a renamed field erased. Each fix had brought another, because two versions do not say which edit was made.
+A first reading was wrong too: a form's repeated long question was dropped, so its "Yes" was taught under another line.
+
+**The rule.** No versions are compared. A long line is known by its words. A short one is known by its words and the 16 lines above it, or up to three long ones in a row (`lines.py`).
+Each is learnt once. Old lines above a new one are read with no loss, and lines that are not neighbours are parted by a gap (`prose_tokens.py`).
+Erasing needs proof of absence, so a skipped row keeps whatever taught text its cells still have, however nested (`skipped_rows.py`).
+
+**Options.** Only the last was built; the others were rejected by reasoning.
+
+| A short line is known by | Why not |
+|---|---|
+| Its place, by aligning versions | The issues above. |
+| The lines above it, up to one long line | A form's long question hides its client. If Smith's "Yes" becomes "No" while another form says "Yes", Smith's old answer stays. |
+| That, with a count of how often the folder has it | Two forms that swap answers leave the counts equal. |
+| The lines above it, up to so many characters | Manifests of 0.2.0 have no lengths, so their short lines would be taught twice. |
+| 16 lines, or three long ones in a row | Chosen. It can be worked out from a manifest of 0.2.0 alone (`Contents.upgrade`). It is also wide enough that an equal digest is a true repeat, so no counts are needed. |
+
+**Evidence.**
+
+- The property test judges a snapshot by the folder alone. Release 0.2.0 fails all 60 seeds, partly because it teaches short repeats again, which the rule forbids. This passes them, and 150 more each with pythia's and SmolLM2's tokenizers, without lines that open with tabs.
+- All 111 cases of the former `test_random_edits.py` that made snapshots were run against the invariant, and hold. Their kinds of edit are in today's file.
+- 100 random histories were stored by 0.2.0, then renamed, added to and reread. None lost a line. Three gained short lines that the folder had and their snapshot lacked.
+- Two first drafts failed the test. A token that packing repeats kept its mark as a lead, and so was counted twice. And 600 characters of lead did not reach the top of a form with long questions; it is 1,000.
+
+**Cost.** Court opinions with pythia's tokenizer, names kept, on one core of a busy machine, one run each. Then a tenth of the files had one line changed, one deleted and one added.
+
+| | 50 files, 0.7 MB: 0.2.0 | now | 1,505 files, 20 MB: 0.2.0 | now |
+|---|---|---|---|---|
+| First reading, CPU seconds | 1.31 | 1.29 | 30.4 | 21.8 |
+| Its sequences | 278 | 278 | 8,208 | 8,211 |
+| Reread, CPU seconds | 0.54 | 0.53 | 10.9 | 9.9 |
+| Tokens added with a loss | 846 | 909 | 25,386 | 25,957 |
+| Sequences added | 2 | 4 | 50 | 77 |
+| Digests in the manifest, MB | 0.07 | 0.10 | 2.3 | 3.1 |
+
+A reread still parses every file. It happens once at a start, so that was left alone. A folder of forms pays more than opinions do, since each answer's questions are read again.
+
+**What stays.** An answer more than 16 lines below its client's name is not tied to that name. A repeated paragraph of short lines, such as an address, still counts as one long line.
+What 0.2.0 taught without its lead stays so until it is edited. It did not record a row's leading tabs, so such a row, and the short lines under it, can be taught once more when their document changes.
