@@ -52,6 +52,7 @@ def with_start(job: Job) -> Job:
     if config.base_model_name_or_path == model.name:
         model = replace(model, revision=model.revision or config.revision)
     model = replace(model, start_digest=adapter_digest(folder), start_rank=config.r)
+    model = replace(model, start_is_export=read_provenance(folder) is not None)
     return replace(job, model=model)
 
 

@@ -4,7 +4,7 @@ It stays at the office, since whoever has it can test a guess at a passage.
 """
 
 import hashlib
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -155,8 +155,9 @@ class Contents(msgspec.Struct):
         self.mounts = away | folders.intersection(report.mounts)
 
 
-def _is_taken_out(reasons: Iterable[str]) -> bool:
-    return any(why.startswith(TAKEN_OUT) for why in reasons)
+def _is_taken_out(reasons: Collection[str]) -> bool:
+    is_whole = all(why.endswith(found.CHECK) for why in reasons)
+    return is_whole or any(why.startswith(TAKEN_OUT) for why in reasons)
 
 
 def _faults(report: Report, name: str) -> int:
