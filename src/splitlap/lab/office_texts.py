@@ -42,7 +42,8 @@ def prepare_texts(
 
 
 def _prepare(request_json: bytes) -> None:
-    from splitlap.records.earlier_jobs import inherit  # `run` never imports torch
+    from splitlap.learning.start import with_start  # `run` never imports torch
+    from splitlap.records.earlier_jobs import inherit
     from splitlap.records.snapshot import SNAPSHOT, open_snapshot
     from splitlap.records.tokenising import Tokeniser
 
@@ -50,6 +51,7 @@ def _prepare(request_json: bytes) -> None:
     job, model, tokeniser = request.job, Path(request.model), None
     for node, data in request.offices:
         if job.model.start_from and not (node / SNAPSHOT).exists():
+            job = job if job.model.start_digest else with_start(job)
             inherit(Path(job.model.start_from).parent / "nodes" / Path(node).name, Path(node))
         if tokeniser is None and not (node / SNAPSHOT).exists():
             tokeniser = Tokeniser(model)
