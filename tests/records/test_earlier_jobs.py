@@ -10,6 +10,7 @@ from test_snapshot import TOKENIZER, held_out, model  # noqa: F401
 
 from splitlap.job import Job, Model, Train
 from splitlap.records.earlier_jobs import inherit
+from splitlap.records.held_out import choice_in
 from splitlap.records.pseudonyms.options import KEEP_NAMES
 from splitlap.records.snapshot import open_snapshot
 from splitlap.storage.jobs import job_folder
@@ -216,7 +217,7 @@ def test_an_office_that_lost_its_disk_holds_out_what_its_history_had_chosen(take
     take(files())
     lost, _ = take(files(PAID), job="2-abcdef")
     assert take(files(PAID), "new", "2-abcdef")[0].digest != lost.digest
-    again, folders = take(files(PAID), "new", "2-abcdef", other=lost.account(1))
+    again, folders = take(files(PAID), "new", "2-abcdef", choice=choice_in(lost.digest))
     again.leave_taught_unscored(*folders)
     assert again.account(1) == lost.account(1) and len(lost.digest) <= 128
     assert again.held_out_digest == lost.held_out_digest and again.held_out

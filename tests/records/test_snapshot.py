@@ -214,14 +214,7 @@ def test_a_damaged_record_of_what_was_taught_counts_as_lost(
     account = replace(first.account(1), server_set=Ranges((0, 1)))
     job = with_settings(Job(model=Model(name="m")), ["train.sequence_length=16"])
     again = open_snapshot(
-        tmp_path / "node-data",
-        node,
-        model,
-        job,
-        1,
-        privacy=KEEP_NAMES,
-        reread="changes",
-        other=account,
+        tmp_path / "node-data", node, model, job, 1, privacy=KEEP_NAMES, other=account
     )
     assert again.manifest.is_blind == (fault != "none")
 

@@ -25,6 +25,7 @@ from splitlap.protocol.ledger import Account
 from splitlap.protocol.messages import Settings
 from splitlap.records.early import EarlyReading
 from splitlap.records.folder import read_documents
+from splitlap.records.held_out import choice_in
 from splitlap.records.pseudonyms.detector import (
     detector_from_servers,
     find_detector,
@@ -134,6 +135,7 @@ def office_snapshot(
     keep: bool = True,
     on_estimate: Callable[[tuple[int, int]], object] | None = None,
     other: Account | None = None,
+    choice: str | None = None,
 ) -> Snapshot:
     """Pseudonyms follow the office's options alone. `job.local` is the operator's to write."""
     assert options.data is not None
@@ -153,6 +155,7 @@ def office_snapshot(
             on_estimate=on_estimate,
             reread=options.reread,
             other=other,
+            choice=choice,
             early=options.early,
             on_progress=partial(_keep_to, options.hours),
         )
@@ -177,7 +180,9 @@ def outdated(options: OfficeOptions, snapshot: Snapshot) -> str:
 
 def prepare(options: OfficeOptions, settings: Settings, other: Account | None = None) -> Learner:
     folder, job = base_model(options, settings), settings.job
-    snapshot = office_snapshot(options, folder, job, other=other)
+    choice = choice_in(other.digest) if other else None
+    other = other if options.reread else None  # giving a snapshot up takes the office's consent
+    snapshot = office_snapshot(options, folder, job, other=other, choice=choice)
     if job.model.start_digest:
         snapshot.leave_taught_unscored(options.folder, options.job_folder)
     block = ClientBlock(folder, job)

@@ -295,6 +295,7 @@ def open_snapshot(
     other: Account | None = None,
     early: EarlyReading | None = None,
     on_progress: Callable[[], object] = lambda: None,
+    choice: str | None = None,
 ) -> Snapshot:
     """The snapshot in `node_dir`. `data` is read only if there is no good one for this job.
 
@@ -303,22 +304,18 @@ def open_snapshot(
     `on_progress` may raise to break off that search, whose work so far is kept.
     With `reread` it is brought up to date with `data`. `other` is the servers' account of this
     office, if they have found that it is of other text than this snapshot. `early` stands in for
-    `data` while it is open.
+    `data` while it is open. `choice` is the one of held-out text that the servers have on record.
     """
     train, job_dir = job.train, job_dir or node_dir
     path, tokenizer = job_dir / SNAPSHOT, _tokenizer_digest(model_folder)
     recipe = Recipe(FORMAT, tokenizer, train.sequence_length, train.micro_batch, job.seed)
     with _writing_in(node_dir):
         make_folder(path.parent)
-        earlier, choice, kept = None, None, _kept(path, recipe)
-        if other and choice_in(other.digest) not in (None, kept and choice_in(kept.digest)):
-            kept, choice, other = (
-                None,
-                choice_in(other.digest),
-                None,
-            )  # that may be all that differs
-        elif not reread:
-            other = None
+        earlier, kept = None, _kept(path, recipe)
+        if choice and not (kept and choice_in(kept.digest) == choice):
+            kept = other = None  # the choice may be all that differs
+        else:
+            choice = None
         if kept:
             _require_privacy(kept, privacy, path)
             if kept.manifest.is_blind and reread == "all":
