@@ -51,8 +51,8 @@ def _prepare(request_json: bytes) -> None:
     job, model, tokeniser = request.job, Path(request.model), None
     for node, data in request.offices:
         if job.model.start_from and not (node / SNAPSHOT).exists():
-            job = job if job.model.start_digest else with_start(job)
             inherit(Path(job.model.start_from).parent / "nodes" / Path(node).name, Path(node))
+            job = job if job.model.start_digest else with_start(job)
         if tokeniser is None and not (node / SNAPSHOT).exists():
             tokeniser = Tokeniser(model)
         privacy = local_privacy(job)
