@@ -18,6 +18,7 @@ from splitlap.records.workers import Workers
 from splitlap.text import printable
 
 T = TypeVar("T")
+Placed = tuple[str, str | None, Document | Unusable]
 
 DEEPEST_FOLDER = 64
 NO_TEXT, ONLY_QUOTES = "has no text", "only quotes other mail"
@@ -67,6 +68,17 @@ def read_with_places(
     return _read(data, report, lambda *placed: placed, ignore, columns, cores)
 
 
+def read_with_skipped_rows(
+    data: Path, report: Report, ignore: Path, columns: Sequence[str], cores: int
+) -> Iterator[Placed]:
+    """Like `read_with_places`, but also yields why rows were skipped, with their cells."""
+
+    def placed(name: str, place: str | None, found: Document | Unusable) -> Placed:
+        return name, place, found
+
+    return _read(data, report, placed, ignore, columns, cores, placed)
+
+
 def _read(
     data: Path,
     report: Report,
@@ -74,6 +86,7 @@ def _read(
     ignore: Path | None,
     columns: Sequence[str],
     cores: int | None,
+    skipped: Callable[[str, str | None, Unusable], T] | None = None,
 ) -> Iterator[T]:
     threads = Threads()
     names: dict[str, None] = {}
@@ -87,6 +100,8 @@ def _read(
                 yield prepared
         except Unusable as problem:
             report.skip(name, str(problem), place)
+            if skipped and problem.cells:
+                yield skipped(name, place, problem)
 
     with closing(Workers(columns, cores).read(list_files(data, report, ignore))) as files:
         for name, results in files:

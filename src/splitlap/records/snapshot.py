@@ -24,13 +24,19 @@ from splitlap.protocol.ranges import Ranges
 from splitlap.records import packing
 from splitlap.records.contents import Contents, Source, Stamp, differences, stamps
 from splitlap.records.documents import Document, Unusable
+from splitlap.records.earlier_jobs import History, history_of
 from splitlap.records.early import EarlyReading, read_now
-from splitlap.records.folder import read_with_places
+from splitlap.records.folder import read_with_skipped_rows
+from splitlap.records.formats.found import NEEDS
 from splitlap.records.formats.readers import reader
+from splitlap.records.held_out import choice_in, split, with_choice
+from splitlap.records.lines import Piece
+from splitlap.records.prose_tokens import ProseTokens
 from splitlap.records.pseudonyms.options import PSEUDONYMS, Privacy, listed_names
 from splitlap.records.report import NoUsableText, Report
 from splitlap.records.rereading import Earlier, lost
 from splitlap.records.segment import BYTES_A_TOKEN, Entry, Segment
+from splitlap.records.snapshot_file import ACCEPTED as ACCEPTED
 from splitlap.records.snapshot_file import (
     FORMAT,
     NAMES_KEPT,
@@ -40,14 +46,14 @@ from splitlap.records.snapshot_file import (
     Writer,
     insisting,
     open_verified,
+    read_accepted,
     shuffled,
 )
-from splitlap.records.tokenising import NO_LOSS, Passage, Tokeniser, Tokens
+from splitlap.records.tokenising import NO_LOSS, Encoded, Passage, Tokeniser, Tokens
 from splitlap.storage.files import (
     encode_sealed,
     locked,
     make_folder,
-    read_sealed,
     sync_folder,
     write_file,
 )
@@ -57,10 +63,9 @@ Reread = Literal["", "changes", "all"]  # "all": none of the folder was learnt u
 Batch = tuple[NDArray[np.int64], NDArray[np.int64]]
 
 IGNORED_LABEL = -100
-ID_BITS = ~(NO_LOSS | packing.OPENS)
+ID_BITS = ~(NO_LOSS | packing.OPENS | packing.LEAD)
 SNAPSHOT = Path("snapshot/tokens.bin")
 TAGS = SNAPSHOT.with_name("tags.sqlite")
-ACCEPTED = "accepted.json"
 MOST_GAPS = 1500  # in the ledger, which each gap slows. Further empty micro-batches are sent.
 SAMPLE_TOKENS = 160
 TOKENIZER_FILES = ("tokenizer.json", "vocab.json", "merges.txt", "tokenizer.model")
@@ -68,6 +73,10 @@ BLIND = (
     "This office has lost its record of what it taught in this job, so it teaches nothing more "
     "until the next. To add the whole folder now, though some of it may then be learnt twice, "
     "start `client` with --reread-all."
+)
+NO_HISTORY = (
+    "This office has no record of an earlier job, so it cannot tell what the starting model has "
+    "learnt of its text. It trains as usual, but scores nothing in this job."
 )
 
 log = logging.getLogger(__name__)
@@ -106,8 +115,9 @@ class Snapshot:
                 f"{node_dir} has no whole snapshot of its text. Start that client to make one."
             ) from error
 
-    def leave_unscored(self, documents: Sequence[int]) -> None:
-        """These held-out documents lose their loss. The file stays as it is."""
+    def leave_taught_unscored(self, node_dir: Path, job_dir: Path) -> None:
+        """Takes the loss off held-out text that earlier jobs may have taught. The file stays."""
+        documents = history_of(node_dir, job_dir).taught_among_held_out(self.manifest)
         part, spans = self.manifest.held_out, self.manifest.owners()
         held = self.rows[part.start : part.start + part.sequences].copy()
         for first, end in spans[np.isin(spans[:, 0], documents), 1:] - part.start * held.shape[1]:
@@ -126,7 +136,7 @@ class Snapshot:
         manifest, per_epoch, size = self.manifest, self.per_epoch, self.recipe.micro_batch
         gone, emptied, first = Ranges(), [], 0
         for part in self._parts:
-            for epoch in range(epochs if part.lost or manifest.empty else 0):
+            for epoch in range(epochs if part.lost or (manifest.empty and manifest.rereads) else 0):
                 start = number(per_epoch, epoch, first)
                 if part.lost:
                     gone |= Ranges((start, start + part.lost))
@@ -164,7 +174,7 @@ class Snapshot:
     def _owners(self, rows: packing.Indices) -> packing.Indices:
         spans, width = self.manifest.owners(), self.rows.shape[1]
         places = np.resize(rows, self.recipe.micro_batch)[:, None] * width + np.arange(1, width)
-        return spans[np.searchsorted(spans[:, 1], places, "right") - 1, 0]
+        return np.take(spans[:, 0], np.searchsorted(spans[:, 1], places, "right") - 1)
 
     def differences(self, data: Path, node_dir: Path) -> str:
         """How the folder has changed since it was last read. Empty if that changes nothing."""
@@ -182,6 +192,8 @@ class Snapshot:
         return differences(known, now)
 
     def is_outdated(self, data: Path, node_dir: Path, columns: Sequence[str]) -> bool:
+        if any(why.startswith(NEEDS) for each in self.report.skipped.values() for why in each):
+            return True  # that program may have been installed since
         chosen = self.manifest.read_contents().columns if self.manifest.contents else columns
         return tuple(chosen) != tuple(columns) or bool(self.differences(data, node_dir))
 
@@ -196,7 +208,7 @@ class Snapshot:
         if self.manifest.is_blind:
             return BLIND
         held = self.manifest.held_out
-        lines = [str(self.report)]
+        lines = [str(self.report), *[NO_HISTORY] * self.manifest.lacks_history]
         if self.report.repeats:
             lines.append(f"Dropped {counted(self.report.repeats, 'repeated passage')}.")
         if self.report.replaced is None:
@@ -283,6 +295,7 @@ def open_snapshot(
     other: Account | None = None,
     early: EarlyReading | None = None,
     on_progress: Callable[[], object] = lambda: None,
+    choice: str | None = None,
 ) -> Snapshot:
     """The snapshot in `node_dir`. `data` is read only if there is no good one for this job.
 
@@ -291,15 +304,19 @@ def open_snapshot(
     `on_progress` may raise to break off that search, whose work so far is kept.
     With `reread` it is brought up to date with `data`. `other` is the servers' account of this
     office, if they have found that it is of other text than this snapshot. `early` stands in for
-    `data` while it is open.
+    `data` while it is open. `choice` is the one of held-out text that the servers have on record.
     """
     train, job_dir = job.train, job_dir or node_dir
     path, tokenizer = job_dir / SNAPSHOT, _tokenizer_digest(model_folder)
     recipe = Recipe(FORMAT, tokenizer, train.sequence_length, train.micro_batch, job.seed)
     with _writing_in(node_dir):
         make_folder(path.parent)
-        earlier = None
-        if kept := _kept(path, recipe):
+        earlier, kept = None, _kept(path, recipe)
+        if choice and not (kept and choice_in(kept.digest) == choice):
+            kept = other = None  # the choice may be all that differs
+        else:
+            choice = None
+        if kept:
             _require_privacy(kept, privacy, path)
             if kept.manifest.is_blind and reread == "all":
                 other = other or kept.account(train.epochs)
@@ -311,7 +328,12 @@ def open_snapshot(
             earlier = lost(other, train.epochs, read_accepted(job_dir), recipe, reread == "all")
         cores, partial = cores or len(os.sched_getaffinity(0)), path.with_suffix(".partial")
         tokeniser = tokeniser or Tokeniser(model_folder)
-        reading = _Reading(data, node_dir, recipe, tokeniser, cores, privacy, columns, early)
+        goes_on = job.model.start_from or job.model.start_digest
+        history = history_of(node_dir, job_dir) if goes_on else History()
+        history.is_lacking = bool(job.model.start_is_export) and not (history.taught or choice)
+        reading = _Reading(
+            data, node_dir, recipe, tokeniser, cores, privacy, columns, early, history, choice
+        )
         try:
             with _private_file(partial) as file:
                 replaced = reading.write(
@@ -333,7 +355,7 @@ def find_names_ahead(
     """Does the slow part of `open_snapshot`, which needs no job and does not pin the text."""
     cores, report = cores or len(os.sched_getaffinity(0)), Report()
     with _writing_in(node_dir), TemporaryFile(dir=node_dir / SNAPSHOT.parent) as texts:
-        found = read_with_places(data, report, node_dir, columns, cores)
+        found = read_with_skipped_rows(data, report, node_dir, columns, cores)
         segment = Segment(texts, found, report, Contents(), privacy)
         with closing(segment.documents(node_dir / TAGS, cores)) as documents:
             if next(documents, None) is None:  # the first comes when all have been searched
@@ -353,6 +375,8 @@ class _Reading:
     privacy: Privacy
     columns: Sequence[str]
     early: EarlyReading | None
+    history: History
+    choice: str | None  # of held-out text, by a lost snapshot that this one is to equal
     entries: list[Entry] = field(default_factory=list)  # the documents that the model can learn
 
     def write(
@@ -368,40 +392,47 @@ class _Reading:
         files, report, found = (self.early and self.early.take()) or read_now(
             self.data, self.node_dir, self.columns, self.cores, contents.files
         )
+        if earlier:
+            self.history.add(earlier.manifest, contents)
         if earlier and earlier.manifest.is_blind:
             found = iter(())
         with TemporaryFile(dir=scratch) as texts, TemporaryFile(dir=scratch) as tokens:
             # Before pseudonyms, which would take the word inside a control token for a name.
             screen = self.tokeniser.without_controls
             segment = Segment(texts, found, report, contents, self.privacy, screen)
-            present = contents.take_reading(files, segment.held, self.columns, report)
+            contents.take_reading(files, segment.held, segment.unread, self.columns, report)
             size = segment.estimate(recipe.sequence_length, recipe.micro_batch)
             if on_estimate and size[0] and not self.privacy.keep_names:
                 on_estimate(size)
             tags = self.node_dir / TAGS
             with closing(segment.documents(tags, self.cores, on_progress)) as documents:
                 encoded = self.tokeniser.encode_all(self._laid_out(segment, documents), self.cores)
-                spool = packing.Spool(tokens, encoded, len(contents.sources) + 1)
+                first = len(contents.sources) + 1
+                spool = packing.Spool(tokens, self._listed(encoded, segment, contents), first)
             if not (self.entries or earlier):
                 raise NoUsableText(self.data, report)
             kept = earlier.sequences if earlier else None
             had = 0 if kept is None else max(1, kept.size)
+            sizes = {entry.digest: entry.size // BYTES_A_TOKEN for entry in self.entries}
+            sides, choice = split(segment.families, sizes, had, self.history, self.choice)
+            had *= not segment.families.is_mostly_one  # or the start of a bare note is held out
             rows, held = packing.pack_both(
-                spool,
-                self._split(had),
-                had,
-                recipe.sequence_length,
-                recipe.micro_batch,
-                self.tokeniser,
+                spool, sides, had, recipe.sequence_length, recipe.micro_batch, self.tokeniser
             )
             # If the earlier sequences are copied, they take all of `held` with them.
-            before = earlier and earlier.copy(present, writer, self.tokeniser, held)
+            before = earlier and earlier.copy(contents.present, writer, self.tokeniser, held)
             training, held_out = writer.add_part(rows), writer.add_part(held)
-        contents.sources += [
-            Source(e.digest, e.is_chat, list(e.pieces), e.answers) for e in self.entries
-        ]
-        digest, mark = writer.digest(recipe, training), _privacy_mark(self.privacy)
-        made = Manifest(recipe, digest, training, held_out, report, mark, self.tokeniser.stops)
+        digest = with_choice(writer.digest(recipe, training), choice)
+        made = Manifest(
+            recipe,
+            digest,
+            training,
+            held_out,
+            report,
+            _privacy_mark(self.privacy),
+            self.tokeniser.stops,
+            lacks_history=self.history.is_lacking,
+        )
         writer.finish(earlier.joined(before, made) if earlier and before else made, contents)
         return segment.replaced
 
@@ -417,13 +448,20 @@ class _Reading:
                 self.entries.append(entry)
                 yield passage
 
-    def _split(self, earlier_tokens: int) -> tuple[packing.Indices, packing.Indices]:
-        """By the original text alone, so that pseudonyms do not change what is held out."""
-        if not self.entries:
-            return np.arange(0), np.arange(0)
-        hashes = np.array([int.from_bytes(entry.lot[:8]) for entry in self.entries], np.uint64)
-        sizes = np.array([entry.size // BYTES_A_TOKEN for entry in self.entries])
-        return packing.split_held_out(hashes, sizes, earlier_tokens)
+    def _listed(
+        self, encoded: Iterable[Encoded], segment: Segment, contents: Contents
+    ) -> Iterator[Encoded]:
+        """Adds each document to `contents`, and marks the leads and gaps in its tokens."""
+        prose = ProseTokens(self.tokeniser)
+        for at, tokens in enumerate(encoded):
+            entry = self.entries[at]
+            pieces = [Piece(answer.piece, 0, True) for answer in entry.answers]
+            if not isinstance(tokens, list):
+                tokens, pieces = prose.mark(tokens, entry.stretches)
+            marks = b"".join(sorted(segment.families.sentences[entry.digest]))
+            source = Source(entry.digest, entry.is_chat, pieces, entry.answers, marks)
+            contents.sources.append(source)
+            yield tokens
 
 
 @contextmanager
@@ -448,13 +486,6 @@ def _kept(path: Path, recipe: Recipe) -> Snapshot | None:
     except Damaged:
         log.warning("%s is damaged. Making it again from the files.", path)
     return None
-
-
-def read_accepted(job_dir: Path) -> Manifest | None:
-    try:
-        return insisting(lambda: read_sealed(job_dir / ACCEPTED, Manifest))
-    except (FileNotFoundError, ValueError, Damaged):
-        return None
 
 
 def _privacy_mark(privacy: Privacy) -> str:
