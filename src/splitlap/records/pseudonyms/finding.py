@@ -7,13 +7,14 @@ ordinary one.
 """
 
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from itertools import pairwise, zip_longest
 
-from splitlap.records.pseudonyms import authorities, births, patterns, words
+from splitlap.records.pseudonyms import words
 from splitlap.records.pseudonyms.detector import Tag
 from splitlap.records.pseudonyms.patterns import Kind, Span
+from splitlap.records.pseudonyms.shapes import CITED, FREE, INNOCENT, INSTITUTION, TAKEN, claims_on
 from splitlap.records.pseudonyms.words import fold, is_common, is_known_name
 
 SURE, LIKELY, PLAUSIBLE, POSSIBLE, FAINT = 90, 50, 35, 10, 2  # percent
@@ -21,7 +22,6 @@ NO_TAG = Tag(0, 0, 0, 0, 0, False)
 JOINED = re.compile(r"[-'\u2019]|[ \n]| {2}")
 AFTER_SHORT_FORM = re.compile(r"\.?[ \n]?")
 IN_FIRM = re.compile(r"[-'\u2019]|,? |\. | ?& ?")
-SPEAKER = re.compile(r"(?:^[ \t\d]{0,12}|\?\s)([QA])[.\s]", re.M)  # in a transcript, no initial
 # These are names far less often than they are words, so they need the detector's word for it.
 MOSTLY_WORDS = (
     words.MONTHS
@@ -33,7 +33,6 @@ FORMS_AND_WORDS = ("limited", "incorporated", "corporation", "co")
 FORMS_OF_ADDRESS = frozenset({"mr", "mrs", "ms", "mx"})
 NOT_IN_NAMES = words.ROLES | words.LEGAL
 NOT_IN_PEOPLE = words.NEVER | words.TRADES | words.PUBLIC_BODIES | words.PUBLIC_NAMES | words.LEGAL
-FREE, CITED, TAKEN, INNOCENT, INSTITUTION = range(5)
 
 
 @dataclass
@@ -43,7 +42,8 @@ class Known:
     words: dict[str, Kind] = field(default_factory=dict)
     phrases: dict[tuple[str, ...], Kind] = field(default_factory=dict)
     listed: set[str] = field(default_factory=set)  # those words that surely name a listed party
-    surnames: set[str] = field(default_factory=set)  # listed, though words that are seldom names
+    seldom: set[str] = field(default_factory=set)  # listed, though words that are seldom names
+    surnames: set[str] = field(default_factory=set)  # of the listed people
 
 
 @dataclass(slots=True)
@@ -143,39 +143,15 @@ def find(texts: list[str], tags: list[dict[int, Tag]], known: Known) -> list[lis
 
 def _read(text: str, tags: dict[int, Tag], previous: str) -> tuple[list[Span], list[Word]]:
     """What the patterns find, and the words, each knowing whether something has claimed it."""
-    states, spans, plain = bytearray(len(text)), [], text.translate(patterns.DASHES)
-
-    def take(found: Iterable[Span]) -> None:
-        for span in found:
-            if not any(states[span.start : span.end]):
-                spans.append(span)
-                protect([span[:2]], TAKEN)
-
-    def protect(found: Iterable[tuple[int, int]], state: int) -> None:
-        for start, end in found:
-            states[start:end] = bytes(old or state for old in states[start:end])
-
-    take(patterns.matches(patterns.CERTAIN, plain))
-    take(births.birth_answer(previous, plain))
-    take(births.birth_answers(plain))
-    take(births.further_births(plain, spans))
-    take(births.birth_columns(plain))
-    take(births.spaced_birth_columns(plain))
-    protect(authorities.cited_cases(text), CITED)
-    take(patterns.matches(patterns.LABELLED, plain))
-    protect((match.span() for match in patterns.INNOCENT.finditer(plain)), INNOCENT)
-    take(patterns.matches(patterns.LIKELY, plain))
-    protect(authorities.laws_and_terms(text), INNOCENT)
-    if any(mark[1] == "Q" for mark in SPEAKER.finditer(text)):
-        protect((mark.span(1) for mark in SPEAKER.finditer(text)), INNOCENT)
-    protect(authorities.institutions(text), INSTITUTION)
+    claims = claims_on(text, previous)
+    states = claims.states
     string: list[Word] = []
     for match in words.WORD.finditer(text):
         start, before = match.start(), string[-1] if string else None
         gap, tag = text[before.end if before else 0 : start], tags.get(start, NO_TAG)
         state = FREE if states[start] == INSTITUTION and tag.person >= LIKELY else states[start]
         string.append(Word(start, match[0], fold(match[0]), gap, tag, state, before))
-    return spans, string
+    return claims.spans, string
 
 
 def _mark_listed(string: list[Word], known: Known) -> None:
@@ -203,19 +179,17 @@ def _mark_listed(string: list[Word], known: Known) -> None:
 
 
 def _mark_listed_surnames(string: list[Word], known: Known) -> None:
-    """Such as Lord or To: after a title, before the given name, or on the detector's word."""
-    for word, after in zip_longest(string, string[1:]):
-        if not word.capital or word.state == TAKEN:
+    """Marks listed words such as Friday or Her. With a capital, a surname always goes.
+
+    Only a date or a citation shields it. A given name needs a title or the detector's word.
+    """
+    for word in string:
+        if word.key not in known.seldom or word.state == TAKEN:
             continue
-        opens = word.before is None or any(mark in word.gap for mark in ":;|\t\n")
-        is_name = opens and after and after.gap == ", " and (after.key, word.key) in known.phrases
-        if word.key in known.surnames and not is_name:
-            leads = word.key in words.TITLES and after and after.gap == " " and after.text.istitle()
-            tagged = word.state == FREE and word.tag.person >= POSSIBLE
-            is_illness = word.before and word.before.text == "MS" and word.text.istitle()
-            titled = word.follows(FORMS_OF_ADDRESS | {"miss", "dr"}) and not is_illness
-            is_name = not leads and (tagged or titled)
-        if is_name:
+        shielded = word.state == CITED or (word.state == INNOCENT and word.key in words.MONTHS)
+        surname, titled = word.key in known.surnames, word.follows(FORMS_OF_ADDRESS)
+        named = titled or (not shielded and (surname or word.tag.person >= POSSIBLE))
+        if named and (word.capital or (surname and titled)):
             word.state, word.kind = FREE, Kind.PERSON
 
 
