@@ -305,7 +305,9 @@ class Lanes:
             self._running_since[lane] = time.monotonic()
             self._kinds[lane] = task.kind, size
             if self._cores_a_lane > 1:
-                use_cores((self._share.count() + self._all.index(lane)) // self.count)
+                cores = (self._share.count() + self._all.index(lane)) // self.count
+                if cores != torch.get_num_threads():  # setting it empties oneDNN's cache
+                    use_cores(cores)
         try:
             done = lane.run(task, weights)
         finally:
