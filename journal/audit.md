@@ -21,7 +21,7 @@ version, which is all that the server's side needs. The report says that its mer
 A duplicate is a violation however much of a log is missing. A missing line is one only if the log is
 believed whole.
 
-Each log is read once, and a server gradient is kept as 16 bytes. On generated events for 400 clients
+Each log is read once. At first a server gradient was kept in memory as 16 bytes ([now on disk](audit-long-jobs.md)). On generated events for 400 clients
 and 16 servers, on one core, not counting JSON decoding:
 
 | events | CPU time | peak memory |
