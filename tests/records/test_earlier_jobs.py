@@ -226,3 +226,13 @@ def test_an_office_that_lost_its_disk_holds_out_what_its_history_had_chosen(take
 def test_few_new_documents_are_learnt_though_all_old_ones_were_redrawn(take):
     _, held, _ = later(take, OLD, GROWN + NEW[:10])
     assert held and max(held) < 200
+
+
+def test_taught_text_is_not_scored_if_it_was_held_out_without_history(take, tmp_path):
+    """Release 0.2.0 chose so."""
+    unseen = scored(take(OLD)[0]) | set(range(200, 400))
+    snapshot, folders = take(GROWN + NEW, "next")
+    inherit(tmp_path / "node", tmp_path / "next")
+    held = scored(snapshot)
+    snapshot.leave_taught_unscored(*folders)
+    assert held != scored(snapshot) == held & unseen != set()
