@@ -6,6 +6,7 @@ its first row counts as its headings. A cell under no single one gets a column w
 
 import re
 from collections.abc import Iterator
+from itertools import accumulate
 from typing import NamedTuple
 
 from splitlap.records.formats.pdf_columns import GUTTER, TALLEST_CELL, Row, cells
@@ -13,6 +14,7 @@ from splitlap.records.formats.pdf_columns import GUTTER, TALLEST_CELL, Row, cell
 FEWEST_COLUMNS = 3
 WIDEST_DROP = 4  # between two rows, in letters' sizes
 WORD = re.compile(r"[^\W\d_]{2}")
+NO_HEADING = re.compile(r"(?:[,;]|\w-)$|(?:\. ?){4}")  # a line that goes on, or a list of contents
 
 
 class Reach(NamedTuple):
@@ -30,6 +32,7 @@ def gridded(lines: list[Row]) -> Iterator[tuple[int, list[Row], bool]]:
         end = _end(parted, at)
         # A wrapped cell's words are left to join the line above. A lone cross or sum is not.
         table = {n: parted[n] for n in range(at, end) if len(parted[n]) > 1 or _is_sign(lines[n])}
+        table = {n: row for n, row in table.items() if not (n and _goes_on(*lines[n - 1 : n + 1]))}
         if len(table) > 1:
             for index, row in zip(table, _placed(*table.values()), strict=False):
                 yield index, *row
@@ -60,8 +63,8 @@ def _end(parted: list[list[Row]], start: int) -> int:
 
 def _heads(row: list[Row]) -> bool:
     said = list(map(_said, row))
-    least = 2 if all(map(WORD.search, said)) else FEWEST_COLUMNS  # not a clause and its number
-    return len(said) >= least and not any(cell.endswith((",", ";")) for cell in said)
+    is_clause = len(said) == 2 and not WORD.search(said[0]) and WORD.search(said[1])
+    return len(said) > 1 and not is_clause and not any(map(NO_HEADING.search, said))
 
 
 def _straddles(cell: Row, headings: list[Reach]) -> bool:
@@ -79,20 +82,20 @@ def _placed(head: list[Row], *body: list[Row]) -> list[tuple[list[Row], bool]]:
     wide = {_reach(cell) for row in body for cell in row if _straddles(cell, headings)}
     band_of = _bands({_reach(cell) for row in body for cell in row} - wide)
     bands = sorted(set(band_of.values()))
-    if len(bands) > 1 and bands[0].right < headings[0].left < bands[1].right:
+    if len(bands) > 1 and bands[0].right < headings[0].left and bands[1].meets(headings[0]):
         headings = bands[:1] + headings  # the labels at the left have none
     if max(len(headings), len(bands)) < FEWEST_COLUMNS:
         return []
     under = _columns(bands, headings)
     column_of = {cell: under.get(band, band) for cell, band in band_of.items()} | _bands(wide)
     column_of |= {heading: heading for heading in headings}
-    order = {column: n for n, column in enumerate(sorted(set(column_of.values())))}
+    order = {column: n for n, column in enumerate(sorted(set(column_of.values()), key=sum))}
     table = []
     for row in head, *body:
         own = [column_of[_reach(cell)] for cell in row]
         placed: list[Row] = [[] for _ in range(max(order[column] for column in own) + 1)]
-        for cell, column in zip(row, own, strict=True):
-            placed[order[column]] += cell
+        for cell, at in zip(row, accumulate((order[x] for x in own), max), strict=True):
+            placed[at] += cell  # never to the left of the cell before
         table.append((placed, not set(own) <= set(headings)))
     is_plain = all(all(placed) and not is_unheaded for placed, is_unheaded in table[1:])
     return [] if is_plain else table
@@ -134,6 +137,13 @@ def _reach(cell: Row) -> Reach:
 
 def _said(cell: Row) -> str:
     return " ".join(word.text for word in cell)
+
+
+def _goes_on(above: Row, row: Row) -> bool:
+    """Whether it starts with the rest of a broken word."""
+    return (
+        above[-1].text.endswith("-") and above[-1].text[-2:-1].isalpha() and row[0].text.islower()
+    )
 
 
 def _is_sign(row: Row) -> bool:
