@@ -8,6 +8,7 @@ import subprocess
 import sys
 import time
 from contextlib import contextmanager, suppress
+from pathlib import Path
 
 import pytest
 from peft import AutoPeftModelForCausalLM
@@ -79,6 +80,16 @@ def test_check_names_a_file_that_went_after_a_waiting_client_read_it(site, monke
         secret.unlink()
         assert files().verdict == "STALE" and "1 file deleted (secret.txt)" in files().text
     assert files().verdict == "ok"
+
+
+def test_check_says_which_program_a_file_needs(site, monkeypatch):
+    options = site.options
+    monkeypatch.setattr(checkup, "_joined_with_other_text", lambda *_: False)
+    monkeypatch.setenv("PATH", str(site.folder))
+    shutil.copy(Path(__file__).parents[1] / "records/samples/clauses.doc", options.data)
+    with occupy(options.folder):
+        found, _ = checkup._files(options, options.model, site.job, Codec(site.job, 32))
+    assert found.verdict == "note" and "1 file needs the program LibreOffice" in found.text
 
 
 def test_a_reading_that_failed_at_the_start_is_made_again(site):
