@@ -105,6 +105,7 @@ def test_text_beside_a_tilted_box_stays():
 
 
 @PAGES
+@needs_tesseract
 def test_text_under_a_patch_of_a_see_through_layer_is_left_out(page):
     clear = b"\xff" * 306
     patch = clear[:49] + b"\x10\xf0" * 12 + clear[73:]

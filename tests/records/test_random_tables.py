@@ -59,3 +59,7 @@ def test_a_spanning_cell_is_never_under_a_heading_that_it_misses():
         for cell, heading in headings_over(text).items():
             assert not heading or set(spans[cell]) & set(rows[0][heading]), seed
             assert spans[cell] not in rows[0].values() or rows[0].get(heading) == spans[cell], seed
+            # One that starts elsewhere than its heading covers no other that its row leaves empty.
+            used = {over for each, over in headings_over(text).items() if each[:2] == cell[:2]}
+            covered = {name for name, span in rows[0].items() if set(span) <= set(spans[cell])}
+            assert not heading or spans[cell][0] == rows[0][heading][0] or covered <= used, seed

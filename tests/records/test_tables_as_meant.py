@@ -12,7 +12,7 @@ from splitlap.records.formats.delimited import MIXED, PARTED, TABBED
 from splitlap.records.formats.json import NO_CHAT
 from splitlap.records.formats.mail import UNESCAPED
 from splitlap.records.formats.rows import NO_HEADER, REMARKS
-from splitlap.records.layouts import BAD_ANSWER, NO_PROSE
+from splitlap.records.layouts import BAD_ANSWER, NO_NOTES, NO_PROSE
 
 NOTE = "met the tenant about the lease"
 PAIR = {"question": "What is the rent?", "answer": "500"}
@@ -85,6 +85,10 @@ def test_a_row_whose_commas_settle_nothing_is_kept_and_named(table):
 @pytest.mark.parametrize("mark", [{"weight": 0}, {"weight": "0.0"}, {"train": False}])
 def test_a_row_that_is_marked_as_not_to_be_learnt_is_named(mark):
     assert read("a.jsonl", json.dumps(PAIR | mark)) == [BAD_ANSWER]
+
+
+def test_a_doubt_does_not_make_cleared_notes_look_unreadable():
+    assert read("a.csv", "id, client, notes\n1, Lee, ")[0].startswith(NO_NOTES)
 
 
 def test_a_rows_weight_is_one_or_is_about_something_else():

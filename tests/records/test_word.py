@@ -167,6 +167,7 @@ def test_an_rtf_label_has_its_own_look_and_font():
 
 
 @pytest.mark.parametrize("ending", ["docx", "doc", "odt", "rtf"])
+@needs_libreoffice
 def test_ink_is_judged_against_its_own_cell_or_box(ending):
     text, problems = read_back("a.doc", (SAMPLES / f"shaded.{ending}").read_bytes())
     assert text.startswith("Item\tCost\nRoof\t900\nAbove a rule.\n") and "In a box." in text

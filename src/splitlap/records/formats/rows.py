@@ -7,7 +7,7 @@ from statistics import median_high
 
 from splitlap.records import layouts
 from splitlap.records.documents import Chat, Unusable, field_name
-from splitlap.records.formats.found import Found, damage
+from splitlap.records.formats.found import CHECK, Found, damage
 
 HEADER_WITHIN = 50  # rows
 LONGEST_NAME = 60  # characters
@@ -34,6 +34,8 @@ def documents(rows: Iterable[Placed], columns: Sequence[str]) -> Iterator[Found]
         # A reread must tell a table whose notes were cleared from one that it cannot read.
         cells = []
         for _, row in chain(first, rows):
+            if isinstance(row, Unusable) and str(row).endswith(CHECK):
+                continue
             if isinstance(row, Unusable) or layouts.has_prose(row):
                 raise
             cells.append(row)
