@@ -15,8 +15,8 @@ At each step a server logs their projections on a secret direction. `server/chec
 
 A pass that is taken back gives no term, since terms are noted only where a gradient is accumulated. The tolerance is not under the secret, so it is rounded to a power of two.
 
-**Rounding.** In 41 steps of three SmolLM2-135M servers with bf16 exchange, the largest error was 0.4% of the tolerance, and in 15 of one phi-1_5 server 0.3%. None of their 106 terms was within the
-tolerance, so the loss of any would have shown. A projection can be near 0 by chance, more often in a larger batch, so a single fault can pass.
+**Rounding.** In 41 steps of three SmolLM2-135M servers with bf16 exchange, the largest error was 0.4% of the tolerance, and in 15 of one phi-1_5 server 0.3%. In 6,249 steps of the system tests,
+with rehearsals, corrections and rollbacks, it was 4%. One of their 10,767 terms was within the tolerance, so its loss would not have shown. A projection can be near 0 by chance, more often in a larger batch, so a single fault can pass.
 
 **Cost.** Medians on one busy core, at rank 8. A pass takes one checksum, or two to three in a job that rehearses. A step of several servers takes two, and one of the server's own part.
 
