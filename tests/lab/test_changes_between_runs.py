@@ -94,7 +94,7 @@ def test_an_office_notices_a_base_that_was_replaced_while_it_read(job, tmp_path,
     settings = SimpleNamespace(job=job, model=fingerprint(base))
     monkeypatch.setattr(preparation, "office_snapshot", lambda *_, **__: replace_weights(base))
     with pytest.raises(RunError, match="has changed since"):
-        preparation.prepare(SimpleNamespace(model=base, folder=tmp_path), settings)
+        preparation.prepare(SimpleNamespace(model=base, folder=tmp_path, reread=""), settings)
 
 
 def test_a_server_notices_a_base_that_was_replaced_while_it_waited(job, tmp_path, monkeypatch):
