@@ -316,13 +316,16 @@ class Worker(Sizes):
             gradient, mean = picked(index, at)
             return follows_text(mean - gradient, activations[index], at)
 
+        has_chats = self._opens(items).to(mask.device).view_as(mask).any(2, keepdim=True)
         brief = set()  # answers that end as they should, and are too few tokens to judge further
         for index, could_harm in enumerate(screen.could_harm(gradients, mask)):
             item, learnt = items[index], mask[index]
             examined = could_harm or item.examine
             if examined and not screen.fits(*picked(index, tokens_to_fit(learnt))):
                 return MISFIT
-            ends = () if learnt.all() else ends_of_answers(learnt)
+            # Prose also has lines with no loss. Text with no stops has no marks on its chats.
+            answers = learnt & has_chats[index] if item.stops else learnt
+            ends = () if learnt.all() else ends_of_answers(answers)
             if not (ends and len(ends[0])):
                 continue
             if not screen.each_fits(*picked(index, longest_tokens(sent[index], learnt))):
