@@ -29,7 +29,7 @@ def the_lease_is_never_renewed(self, effect, real=Failover.emit):
 
 
 MUTATIONS = {
-    "a stop does not wait": (generation, "LEAVE_SECONDS", 0, HARMLESS, "a restart undid work"),
+    "a stop does not wait": (generation, "LEAVE_SECONDS", 0, HARMLESS, "restart undid work"),
     "a stop waits for ever": (generation, "LEAVE_SECONDS", 1e9, STORM, "outlasted its time"),
     "no newcomer joins": (Failover, "_is_worth_regrouping", nothing, HARMLESS, "was kept out"),
     "crashes are not counted": (Probation, "note_process", nothing, SICK, "never named"),

@@ -118,9 +118,9 @@ def _drain(cluster: Cluster, name: str) -> None:
 
 def _only_strays(cluster: Cluster, name: str) -> list[int]:
     told = asyncio.run(peers.holdings(cluster.roster.servers(), cluster.credentials))
-    elsewhere = {copy for other in told.keys() - {name} for copy in told[other].names}
+    on_others = {copy for other in told.keys() - {name} for copy in told[other].names}
     strays = told[name].strays if name in told else ()
-    return sorted(each.number for each in strays if copy_name(each) not in elsewhere)
+    return sorted(each.number for each in strays if copy_name(each) not in on_others)
 
 
 def announce(cluster: Cluster, names: Sequence[str], is_revoked: bool = False) -> None:

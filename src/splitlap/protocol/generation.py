@@ -95,7 +95,7 @@ class Failover(Core):
         self._heard_at: dict[str, float] = {}
         self._gather_until = self._warm_until = self._steer_at = self._accompanied_at = 0.0
         self._knocking = self._draining = False
-        self._led_since = self._renews_members_at = now
+        self._led_since = now
         self._stalls = Stalls(name, now)
         self._parting_since = inf  # a member is to go
         self._unreached_by: set[str] = set()
@@ -120,12 +120,13 @@ class Failover(Core):
         self.now = now
         if self.phase in WITH_LEASE:
             self._due_at = now + LEASE_SECONDS / 4
-            # Any server may be first to a lease that lapsed in an outage, and then stands down.
-            is_passing = self.leader is not None and now - self.outage.shared_at < RIVAL_SECONDS
-            if holder not in (None, self.name) and not (
-                is_passing and self.view.leader == self.name
-            ):
+            # A newcomer may be first to a lease that lapsed in an outage, and then stands down.
+            still_leads = self.leader is not None and self.view.leader == self.name
+            is_passing = still_leads and now - self.outage.shared_at < RIVAL_SECONDS
+            if holder not in (None, self.name) and not is_passing:
                 self.end("another server has become the leader", now)
+            elif holder and self.leader and now - self.outage.leased_at > MEMBERS_RENEWAL_SECONDS:
+                self.emit(f.RenewMembers(now))
         elif self.phase == "campaigning":
             if holder is None or (holder == self.name and now < self._stands_from):
                 self.end(self.view.obstacle, now)
@@ -279,8 +280,8 @@ class Failover(Core):
 
     def poll(self, now: float) -> list[Effect]:
         self.now = now
-        if self.view.obstacle:
-            self.outage.lacked_at = now
+        if self.view.obstacle and self.view.leader not in ("", self.name):
+            self._stands_from = now + ABSTAIN_SECONDS  # that one may be riding out the outage
         if self._rides_outage:
             self.outage.shared_at = now
         if self._leave_by < inf and (now >= self._leave_by or not self._is_member):
@@ -405,10 +406,6 @@ class Failover(Core):
         outnumbered = 2 * (1 + len(self.lineup.linked)) < self.view.alive
         if (awaited or outnumbered) and self.now < min(self._gather_until, self._warm_until):
             return
-        # The last leader may have ridden out an outage, and not yet have seen its end.
-        is_early = self.now - self.outage.lacked_at < REGISTRY_SILENCE_SECONDS
-        if is_early and self.view.leader not in ("", *self._together):
-            return
         if outnumbered:
             self._stand_down("most servers are up but cannot reach this one")
         else:
@@ -449,9 +446,6 @@ class Failover(Core):
         view, now, lineup = self.view, self.now, self.lineup
         self._steer_at = now + STEER_SECONDS
         self._note_save()
-        if now >= self._renews_members_at:
-            self._renews_members_at = now + MEMBERS_RENEWAL_SECONDS
-            self.emit(f.RenewMembers(now))
         leader.set_roster(view.clients, view.dismissed)
         if view.stop_requested:
             leader.request("stopped")

@@ -25,7 +25,6 @@ def has_registry(view: View, now: float) -> bool:
 
 class Outage:
     def __init__(self) -> None:
-        self.lacked_at = -inf  # when this server was last without the registry
         self.shared_at = -inf  # when its generation was last known to be riding out an outage
         # As the leader.
         self.leased_at = -inf  # when it asked for the last renewal of the members' lease

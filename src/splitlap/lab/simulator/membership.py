@@ -36,7 +36,8 @@ def _harmless(seed: int, rng: Random) -> Result:
         elif kind == "outage":
             seconds = rng.choice([seconds] * 4 + [LONGEST_RIDDEN_SECONDS])
             if len(followers) > 2 and rng.random() < 0.5:  # a rival for the lapsed lease
-                tier.lose_registry(rng.choice(followers), 30 + seconds - rng.choice([0, 3]))
+                leave = rng.choice([tier.lose_registry, tier.restart])
+                leave(rng.choice(followers), 30 + seconds - rng.choice([0, 1, 3]))
                 _run_for(world, 30)
             tier.stop_registry(seconds)
             while seconds >= 10:
@@ -49,7 +50,7 @@ def _harmless(seed: int, rng: Random) -> Result:
             tier.lose_registry(rng.choice(followers), seconds)
         _run_for(world, seconds + 5)
         _await_all(world)
-        require(not tier.rollbacks, "cost", "a {} undid work", kind)
+        require(not tier.rollbacks, "cost", "the {} undid work", kind)
     return _end(world)
 
 
