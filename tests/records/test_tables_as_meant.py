@@ -8,8 +8,11 @@ from making_files import read_back
 
 from splitlap.records.documents import Unusable
 from splitlap.records.formats import readers
-from splitlap.records.formats.rows import NO_HEADER
-from splitlap.records.layouts import BAD_ANSWER, NO_PROSE
+from splitlap.records.formats.delimited import MIXED, PARTED, TABBED
+from splitlap.records.formats.json import NO_CHAT
+from splitlap.records.formats.mail import UNESCAPED
+from splitlap.records.formats.rows import NO_HEADER, REMARKS
+from splitlap.records.layouts import BAD_ANSWER, NO_NOTES, NO_PROSE
 
 NOTE = "met the tenant about the lease"
 PAIR = {"question": "What is the rent?", "answer": "500"}
@@ -65,15 +68,27 @@ def test_a_fault_among_the_rows_that_are_judged_costs_only_those_after_it(monkey
     assert (text.count(NOTE), place) == (300, "everything after line 301")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has as many cells as the header")
 def test_an_unquoted_comma_in_a_short_row_makes_no_answer():
-    [found] = read("a.csv", "question,answer,source\nIf rent is late, can we evict?,No")
-    assert isinstance(found, str)
+    assert read("a.csv", "question,answer,source\nIf rent is late, can we evict?,No") == [MIXED]
+    [chat] = read("a.csv", 'question,answer,source\n"If late, can we\nevict?", No')
+    assert [turn.content for turn in chat.messages] == ["If late, can we\nevict?", "No"]
+
+
+@pytest.mark.parametrize(
+    "table", ["q,a\nIf late, can we evict?", "q,a,source\nRent?,£1,200", "id,text,by\n1,Met, paid"]
+)
+def test_a_row_whose_commas_settle_nothing_is_kept_and_named(table):
+    why, kept = read("a.csv", table)
+    assert why == PARTED and not isinstance(kept, str)
 
 
 @pytest.mark.parametrize("mark", [{"weight": 0}, {"weight": "0.0"}, {"train": False}])
 def test_a_row_that_is_marked_as_not_to_be_learnt_is_named(mark):
     assert read("a.jsonl", json.dumps(PAIR | mark)) == [BAD_ANSWER]
+
+
+def test_a_doubt_does_not_make_cleared_notes_look_unreadable():
+    assert read("a.csv", "id, client, notes\n1, Lee, ")[0].startswith(NO_NOTES)
 
 
 def test_a_rows_weight_is_one_or_is_about_something_else():
@@ -95,19 +110,20 @@ def test_listed_questions_are_not_learnt_if_they_are_bad_or_are_one_chats_turns(
     assert "or name them" in why
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be a turn of a chat")
-def test_an_authors_role_makes_no_chat_of_notes():
-    notes = json.dumps([{"role": "paralegal", "text": NOTE}]).encode()
-    assert read_back("a.json", notes) == (NOTE, [])
+@pytest.mark.parametrize("roles", [["paralegal"], ["attorney", "witness"]])
+def test_items_with_no_role_of_a_chat_are_notes_and_are_named(roles):
+    notes = json.dumps([{"role": role, "text": NOTE} for role in roles]).encode()
+    assert read_back("a.json", notes) == ("\n".join([NOTE] * len(roles)), [("line 1", NO_CHAT)])
 
 
 def test_an_answer_is_not_learnt_without_its_options():
     assert "has choices" in read("a.csv", "Question,Option A,Option B,Answer\nWho?,Lee,Ray,B")[0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be the answer")
-def test_a_databases_mark_for_an_empty_cell_is_no_answer():
-    assert isinstance(read("a.csv", "question,answer\nWho signs?,NULL")[0], str)
+@pytest.mark.parametrize("mark", ["NULL", "\\N", "#N/A", "#REF!"])
+def test_a_mark_for_an_empty_cell_is_an_answer_only_in_quotes(mark):
+    why, chat = read("a.csv", f'question,answer\n"Is it, {mark}?",{mark}\nWhich?,"{mark}"')
+    assert "no completion" in why and chat.messages[1].content == mark
 
 
 @pytest.mark.parametrize("start", ["From ", "From - Sat 10:00\r\n>From - Sat 10:00"])
@@ -123,7 +139,7 @@ def test_a_tick_box_about_something_else_marks_no_bad_answer(column):
 
 
 def test_a_chat_with_an_unknown_role_is_named():
-    turns = [{"role": "attorney", "text": "Did you pay?"}, {"role": "witness", "text": "I did."}]
+    turns = [{"role": "user", "content": "Did you pay?"}, {"role": "witness", "text": "I did."}]
     [why] = read("a.json", json.dumps(turns))
     assert "unknown role" in why
 
@@ -147,26 +163,32 @@ def test_one_column_may_have_a_comma_at_the_end_of_a_quotation():
     assert csv("Notes", *notes) == ("\n".join(notes), [])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it looks like a table of two columns"
-)
-@pytest.mark.parametrize(
-    "lines",
-    [
-        ["Notes,Comment", *[f"{NOTE},"] * 300, f"{NOTE},ask the accounts team"],
-        ["Notes", *[f"{NOTE}\tagain"] * 2],
-    ],
-)
-def test_notes_are_read_in_spite_of_one_remark_or_of_tabs(lines):
-    assert NOTE in csv(*lines)[0]
+def test_notes_are_read_in_spite_of_one_remark_which_is_named():
+    text, problems = csv("Seen,Other", *[f"{NOTE},"] * 300, f"{NOTE},ask the accounts team")
+    assert (text, problems) == ("\n".join([NOTE] * 301), [("column `other`", REMARKS)])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a bare separator")
-def test_an_unescaped_from_in_a_body_parts_no_message():
-    box = "From a@b Sat 10:00\nSubject: Form\n\nFill in:\nFrom \nTo: the landlord\n\nThanks.\n"
-    assert len(read("a.mbox", box)) == 1
+def test_notes_are_read_in_spite_of_tabs():
+    assert csv("Notes", *[f"{NOTE}\tagain"] * 2) == (
+        f"{NOTE}\tagain\n{NOTE}\tagain",
+        [("line 1", TABBED)],
+    )
+    assert csv("Clients", *[f"Lee\t12/06/1980\t{NOTE}"] * 2) == ("", [(None, NO_HEADER)])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a label is handed down")
-def test_a_lists_weight_counts_for_its_rows():
-    assert read("a.jsonl", json.dumps({"weight": 0, "data": [PAIR]})) == [BAD_ANSWER]
+@pytest.mark.parametrize("start", ["From a@b Sat 10:00", "From \nFrom: a@b"])
+@pytest.mark.parametrize("line", ["From ", "\nFrom ", "From Leeds"])
+def test_an_unescaped_from_in_a_body_parts_no_message(start, line):
+    body = f"Fill in:\n{line}\nTo: the landlord\n\nThanks."
+    box = f"{start}\nSubject: Form\n\n{body}\n\n{start}\nSubject: Next\n"
+    assert read_back("a.mbox", box.encode()) == (
+        f"Form\n\n{body}\nNext".replace(" \n", "\n"),
+        [("message 1.eml", UNESCAPED)],
+    )
+
+
+@pytest.mark.parametrize("mark", [{"weight": 0}, {"train": False}, {"weight": 0.5}, {"weight": 1}])
+def test_a_lists_weight_counts_for_each_row_that_has_none(mark):
+    own = PAIR | dict.fromkeys(mark, 1)
+    listed = read("a.jsonl", json.dumps(mark | {"data": [PAIR, own]}))
+    assert listed == read("a.jsonl", json.dumps([PAIR | mark, own]))
