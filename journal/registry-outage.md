@@ -37,3 +37,6 @@ Eight of the first 5,000 seeds failed, for two causes.
 - A failed renewal of that lease was tried again only after 10 s. So a second outage, just after a long one, found its time used up.
 - The leader's own lease lapses in an outage, and a server outside the generation could be first to take it. The first design had that rival wait and stand down. But meanwhile it stored no copy, so among three servers
   the save waited for it. Now a server that has lacked the registry leaves the lease alone for 6 s. A new process cannot know, so the leader also ignores a rival for half a minute.
+
+Three of 5,000 ordinary seeds then showed a leader with too few servers for a save ignoring the very server that it needed. Such a leader now yields at once, as before.
+In one more seed the outage began between two generations, where nothing can train. That is a limit, so those jobs now wait for their first regrouping to end.

@@ -7,7 +7,6 @@ The figures are single runs of 60 offices and 8 servers of a tiny model, on a bu
 | one of eight | release 0.2.0 | now | by which rule |
 |---|---|---|---|
 | Is killed 3 s after each join, for 90 s | 0.17 | 0.78 | Strikes. It failed three times as a member. |
-FROZEN
 | Is frozen 5 s in every 8, or 8 in 30, right after that crash loop | 0.42, for the first | 1.00, 1.01 | Each freeze begins its term again, so it never rejoined. |
 
 `protocol/probation.py` has the rules. These were the choices.

@@ -39,10 +39,8 @@ MUTATIONS = {
     "a restart is a crash": (Probation, "excuse", nothing, SICK, "was kept out"),
     "sites are ignored": (replication, "elsewhere", nothing, SITES, "are at one site"),
     "no outage is ridden out": (Outage, "may_ride", nothing, HARMLESS, "outage stopped the job"),
-    "a lapsed lease ends the lead": (generation, "RIVAL_SECONDS", 0, HARMLESS, "outage undid"),
     "no drain when cut off": (generation, "CUT_OFF_DRAIN_SECONDS", 0, HARMLESS, "undid work"),
     "an outage has no limit": (outage, "OUTAGE_SECONDS", inf, STORM, "a revoked office"),
-    "the lease is not renewed": (Failover, "emit", the_lease_is_never_renewed, STORM, "revoked"),
 }
 
 
@@ -65,6 +63,28 @@ def test_the_simulator_notices(mutation, monkeypatch):
         return ""
 
     assert any(evidence in violation(seed) for seed in seeds)
+
+
+def test_a_long_outage_undoes_nothing_though_a_newcomer_is_first_to_the_lease():
+    world = run(world_of(4, offices=1), 20)
+    world.tier.restart(newcomer := members(world)[-1], 380)
+    for server in members(run(world, 130)):
+        world.tier.lose_registry(server, 280)
+    assert run(world, 409).tier.registry.holder == newcomer
+    assert (len(members(run(world, 450))), world.tier.rollbacks) == (4, 0)
+
+
+@pytest.mark.parametrize(
+    ("change", "evidence"),
+    [
+        ((generation, "RIVAL_SECONDS", 0), r"\(4, 1\)"),
+        ((Failover, "emit", the_lease_is_never_renewed), "a revoked office"),
+    ],
+)
+def test_that_outage_notices_what_few_seeds_do(change, evidence, monkeypatch):
+    monkeypatch.setattr(*change)
+    with pytest.raises(AssertionError, match=evidence):
+        test_a_long_outage_undoes_nothing_though_a_newcomer_is_first_to_the_lease()
 
 
 def test_a_rolling_restart_regroups_once_for_each_server():

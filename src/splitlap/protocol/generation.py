@@ -95,7 +95,7 @@ class Failover(Core):
         self._heard_at: dict[str, float] = {}
         self._gather_until = self._warm_until = self._steer_at = self._accompanied_at = 0.0
         self._knocking = self._draining = False
-        self._led_since = now
+        self._regrouped_at = -inf
         self._stalls = Stalls(name, now)
         self._parting_since = inf  # a member is to go
         self._unreached_by: set[str] = set()
@@ -121,8 +121,8 @@ class Failover(Core):
         if self.phase in WITH_LEASE:
             self._due_at = now + LEASE_SECONDS / 4
             # A newcomer may be first to a lease that lapsed in an outage, and then stands down.
-            still_leads = self.leader is not None and self.view.leader == self.name
-            is_passing = still_leads and now - self.outage.shared_at < RIVAL_SECONDS
+            can_save = self.leader and self.view.leader == self.name and not self._is_short
+            is_passing = can_save and now - self.outage.shared_at < RIVAL_SECONDS
             if holder not in (None, self.name) and not is_passing:
                 self.end("another server has become the leader", now)
             elif holder and self.leader and now - self.outage.leased_at > MEMBERS_RENEWAL_SECONDS:
@@ -255,7 +255,7 @@ class Failover(Core):
     def leads(self, leader: Leader, now: float) -> None:
         if self.phase == "leading":
             self.leader, self._stalls = leader, Stalls(self.name, now)
-            self._led_since = self._steer_at = self._accompanied_at = now
+            self._steer_at = self._accompanied_at = now
 
     def members_renewed(self, asked_at: float) -> None:
         self.outage.leased_at = max(self.outage.leased_at, asked_at)
@@ -423,6 +423,8 @@ class Failover(Core):
         if self.phase == "knocking":
             self.phase, self._members, self._is_member = "leading", able, True
             self.outage.leased_at, self._heard_at = self.now, dict.fromkeys(able, self.now)
+            if self._was_member:  # a cold start interrupts no training
+                self._regrouped_at = self.now
             self.emit(f.Open(able))
         elif self.leader is not None and len(able) > len(self._members):
             self._regroup(self.leader)
@@ -480,9 +482,10 @@ class Failover(Core):
             self.end("the checkpoint before a regrouping cannot be saved", now)
 
     def _is_worth_regrouping(self, newcomers: int) -> bool:
-        """Whether they would have done as much in this generation as a regrouping costs."""
-        wait = REGROUP_SECONDS * len(self._members) / max(1, newcomers)
-        return newcomers > 0 and self.now - self._led_since >= min(wait, LONGEST_JOIN_GAP_SECONDS)
+        """Whether they would have done as much since the last regrouping as one costs."""
+        repaid = REGROUP_SECONDS * len(self._members) / max(1, newcomers)
+        wait = min(repaid, LONGEST_JOIN_GAP_SECONDS)
+        return newcomers > 0 and self.now - self._regrouped_at >= wait
 
     def _note_save(self) -> None:
         if self.leader is not None and self.leader.cadence.took_seconds:

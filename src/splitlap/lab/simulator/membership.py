@@ -35,9 +35,9 @@ def _harmless(seed: int, rng: Random) -> Result:
                 tier.restart(server, seconds)
         elif kind == "outage":
             seconds = rng.choice([seconds] * 4 + [LONGEST_RIDDEN_SECONDS])
-            if len(followers) > 2 and rng.random() < 0.5:  # a rival for the lapsed lease
-                leave = rng.choice([tier.lose_registry, tier.restart])
-                leave(rng.choice(followers), 30 + seconds - rng.choice([0, 1, 3]))
+            if len(followers) > 2 and rng.random() < 0.8:  # a rival for the lapsed lease
+                leave = rng.choice([tier.lose_registry, tier.restart, tier.restart])
+                leave(rng.choice(followers), 30 + seconds - rng.choice([0, 3, 10]))
                 _run_for(world, 30)
             tier.stop_registry(seconds)
             while seconds >= 10:
@@ -139,6 +139,8 @@ def _endless_job(seed: int, rng: Random, servers: int, sites: int) -> World:
     world = World(
         Scenario(job, tuple(offices), servers, faults, sites=named if sites else (), seed=seed)
     )
+    while not (world.tier.generation and world.tier.generation.number > 1):
+        world.clock.step()
     _run_for(world, rng.uniform(5, 20))
     return world
 

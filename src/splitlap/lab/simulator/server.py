@@ -91,7 +91,9 @@ class Server:
             self._carry_out(effect)
 
     def _carry_out(self, effect: Effect) -> None:
-        soon = partial(self.term.after, self.tier.scenario.tier_delay * self.rng.uniform(1, 3))
+        # A periodic renewal draws nothing, or its period would decide every seed's history.
+        jitter = 2 if isinstance(effect, f.RenewMembers) else self.rng.uniform(1, 3)
+        soon = partial(self.term.after, self.tier.scenario.tier_delay * jitter)
         match effect:
             case Log():
                 self.tier.referee.record(self.name, self.rules.view.generation, effect)
