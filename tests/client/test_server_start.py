@@ -51,7 +51,7 @@ def test_a_leader_that_cannot_open_a_generation_says_why(site, monkeypatch):
             while not any("space exceeded" in each for each in notices):
                 await asyncio.sleep(0.05)
 
-    monkeypatch.setattr(watch, "swap_commit", full)
+    monkeypatch.setattr("splitlap.storage.changes.swap_commit", full)
     monkeypatch.setattr(watch.Notices, "publish", record)
     servers = (serve(site, name) for name in ("server-0", "server-1"))
     try:

@@ -254,6 +254,7 @@ def test_a_server_keeps_its_word_on_an_empty_etcd_while_it_asks_for_another(two_
         words.append((key, word))
         if len(words) == 2:
             renewed.set()
+        return word
 
     async def silent_peers(_):
         await asyncio.to_thread(renewed.wait, 60)
