@@ -109,12 +109,18 @@ class Desk:
         """One pass, in which the first trips have these kinds of fault."""
         codec, kinds = self.worker.codec, [*kinds, *[None] * len(batches)]
         inputs = [self.client.forward(self.weights[0], ids)[0] * scale for ids, _ in batches]
-        items = [Item(*codec.encode(1, each), examine=examine, stops=self.stops) for each in inputs]
+        # A batch that opens with a question is marked as one chat.
+        opens = [(x == NO_LOSS) & (torch.arange(x.shape[1]) == 0) for _, x in batches]
+        items = [
+            Item(*codec.encode(1, each, marks), examine=examine, stops=self.stops)
+            for each, marks in zip(inputs, opens, strict=True)
+        ]
         outputs = self.worker.run(Task("forward", items, self.spare), self.weights[1]).outcomes
         for item, output, (_, labels), kind in zip(items, outputs, batches, kinds, strict=False):
             received = codec.decode(output_kind(output.draft), [output.payload])
             fault = kind and Fault(kind=kind)
-            answer = nonsense.answer(self.client, received, labels, output.draft, lambda f=fault: f)
+            draft = output.draft and not codec.opens([item.activation]).any()
+            answer = nonsense.answer(self.client, received, labels, draft, lambda f=fault: f)
             item.output, item.graph = output.payload, output.graph
             (item.gradient,) = codec.encode(3, answer)
             item.mask = np.packbits((labels != NO_LOSS).numpy()).tobytes()
