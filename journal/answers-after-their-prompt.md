@@ -40,3 +40,17 @@ Under SmolLM2's template, 2,400 ordinary chats and the rehearsal chats have the 
 
 Arrow pads a column's objects with nulls, which were taught as arguments. Nulls in Parquet's objects are now dropped. The file cannot tell a meant null from padding, so write such arguments as a JSON string.
 A cell of several lines keeps its first indent, and each row whose `rejected` answer is left out is named.
+
+## What a second test found
+
+It laid out 23 kinds of chat under the published templates and three under nine of its own, and read Parquet as `datasets` 5.3 writes it.
+
+| find | cause | now |
+|---|---|---|
+| All 8 tool chats in two Parquet files were skipped as "not a list of objects", as in 0.2.0. | `datasets` gives objects whose keys differ Arrow's JSON type, which was read as a string. | Values are read by their Arrow type. So a null in JSON is kept, and a map is an object. |
+| A Parquet message with null content was skipped, which 0.2.0 read. | The null was dropped as padding. | A message keeps its nulls. |
+| An answer with only `</think>` closed its thought twice under 10 templates, and was skipped under 19. | A model's logged output lacks the tag that its prompt had. | A closing tag at either end of a line ends reasoning. One inside a line may be a mention, and stays text. |
+| An empty thought was learnt again after a prompt's closed one. | Only a thought with words was looked at. | It is dropped there, and stays as written elsewhere. |
+| Reasoning was skipped where the prompt differs from the header by a space. | Any difference was taken for a closed thought. | Spaces do not count. |
+
+**Still open.** The marks part a phrase, so a template that opens its thought on a phrase of several words is seen as closed, and the chat is skipped and named. Switches of one word, such as `/no_think`, work.

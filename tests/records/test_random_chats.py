@@ -202,3 +202,62 @@ def test_a_table_keeps_an_answers_indent_and_names_each_rejected_one(tmp_path):
     assert [chat.messages[1].content for chat in chats] == [code, "May"]
     ((reason, skipped),) = report.skipped["rows.csv"].items()
     assert "`rejected`" in reason and skipped.count == 1
+
+
+def test_parquets_json_type_is_read_as_json_at_any_depth(tmp_path):
+    """`datasets` gives that type to objects whose keys differ. A null in it is meant."""
+    call = {"function": {"name": "find", "arguments": {"due": None}}}
+    turns = [{"role": "user", "content": "due"}, {"role": "assistant", "tool_calls": [call]}]
+    tool = {"name": "find", "parameters": {"due": "date"}, "limits": {"days": 7}}
+
+    def as_json(values):
+        return pyarrow.array(map(json.dumps, values), pyarrow.json_())
+
+    limits = pyarrow.array([tool["limits"]], pyarrow.map_(pyarrow.string(), pyarrow.int8()))
+    tools = pyarrow.StructArray.from_arrays(
+        [["find"], as_json([tool["parameters"]]), limits], list(tool)
+    )
+    columns = {"messages": as_json(turns), "tools": tools}
+    row = {name: pyarrow.ListArray.from_arrays([0, len(x)], x) for name, x in columns.items()}
+    pyarrow.parquet.write_table(pyarrow.table(row), tmp_path / "rows.parquet")
+    assert read(tmp_path)[0] == [from_fields({"messages": turns, "tools": [tool]})]
+
+
+@pytest.mark.parametrize("keys", [("role", "content"), ("From", "Value")])
+def test_a_message_whose_content_is_null_reads_the_same_from_parquet(tmp_path, keys):
+    turns = [("system", None), ("user", "due"), ("assistant", "Venn")]
+    row = {"messages": [dict(zip(keys, turn, strict=True)) for turn in turns]}
+    pyarrow.parquet.write_table(pyarrow.Table.from_pylist([row]), tmp_path / "rows.parquet")
+    assert read(tmp_path)[0] == [from_fields(row)]
+
+
+def learnt(folder, prompt, answer):
+    """What is learnt of one answer, under a template whose generation prompt ends in `prompt`."""
+    tokeniser = write_tokenizer(
+        folder,
+        "{% for m in messages %}{{ m.role }}: {{ m.content }}<|end|>{% endfor %}"
+        f"{{% if add_generation_prompt %}}assistant:{prompt}{{% endif %}}",
+    )
+    chat = from_fields({"prompt": "Think hard.", "completion": answer})
+    ((_, ids),) = exchanges(tokeniser.lay_out(chat, 512))
+    return tokeniser.decode(ids).removesuffix("<|end|>")
+
+
+@pytest.mark.parametrize("answer", ["due\n</think>\n\nVenn", "due</think>\nVenn"])
+def test_a_logged_answer_whose_prompt_opened_its_thought_closes_it_once(tmp_path, answer):
+    assert learnt(tmp_path, " " + OPEN, answer) == "due\n</think>\n\nVenn"
+
+
+def test_an_empty_thought_is_not_repeated_after_the_prompts_own(tmp_path):
+    assert learnt(tmp_path, " <think></think>", CLOSED + "Venn") == "Venn"
+
+
+def test_a_prompt_that_differs_from_the_header_in_its_spaces_takes_reasoning(tmp_path):
+    answer = "<think>\ndue\n</think>\n\nVenn"
+    assert learnt(tmp_path, "\n", answer) == answer
+
+
+@pytest.mark.xfail(strict=True, raises=Unusable, reason="the marks part the phrase's words")
+def test_a_phrase_in_a_message_may_open_the_thought(tmp_path):
+    prompt = " <think>{{ '\n' if 'Think hard' in messages[0].content else '</think>' }}"
+    assert learnt(tmp_path, prompt, "<think>due</think>Venn") == "due\n</think>\n\nVenn"

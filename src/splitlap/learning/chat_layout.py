@@ -18,7 +18,9 @@ from splitlap.learning.tokenizer import ANSWER, QUESTION, ModelTokenizer, Refuse
 PROBE = "probe-field"
 REASONING = "reasoning_content"
 THOUGHT_FIELDS = (REASONING, "reasoning", "thinking")
-THOUGHT = re.compile(r"\A\s*<think>(.*?)</think>(?:\s*\n| (?=\S))?", re.DOTALL)
+# A model writes only the closing tag if its prompt had the other. Inside a line, that is a mention.
+UNOPENED = r"(?=.*\n</think>|.*</think>\n)(?!.*<think>)"
+THOUGHT = re.compile(rf"\A(?:\s*<think>|{UNOPENED})(.*?)</think>(?:\s*\n| (?=\S))?", re.DOTALL)
 OPENING_TAG = re.compile(r"([<\[])([\w:]+[>\]])\Z")
 MARK = "73910468"  # digits, so that a number stays one. The part's own number follows
 WORD_END = re.compile(r"(?<=\S)(?=[\s<]|\Z)")
@@ -80,6 +82,10 @@ class ChatLayout:
             joined = "\n\n".join(turn["content"] for turn in context[:2])
             context[:2] = [context[1] | {"content": joined}]
         prompt = self._render(context, tools, prompt=True)
+        if prompt.rstrip().endswith("</think>"):
+            thought, last = split_thought(last)
+            if thought:
+                raise Unfit(NO_THOUGHT)
         text = self._after(prompt, self._render([*context, last], tools), last, tools)
         if stop := self._stop.search(text):
             return prompt, text[: stop.end()], text[stop.end() :]
@@ -88,21 +94,21 @@ class ChatLayout:
     def _after(self, prompt: str, finished: str, answer: Turn, tools: list[Turn]) -> str:
         """What the model must write. A finished chat need not begin with its own last prompt."""
         thought, bare = split_thought(answer)
-        if thought and prompt.rstrip().endswith("</think>"):
-            raise Unfit(NO_THOUGHT)
         is_written = not thought or self._thought_field
         if is_written and finished.startswith(prompt):
             return finished.removeprefix(prompt)
         asked = self._render([QUESTION], tools, prompt=True)
         header = self._render([QUESTION, ANSWER], tools).partition(ANSWER["content"])[0]
+        # What a prompt has beyond the header, other than spaces, may close the thought.
+        heads = [asked] if thought and asked.split() != header.split() else [asked, header]
         tag = OPENING_TAG.search(prompt.rstrip())
         if tag and not header.rstrip().endswith(tag[0]):  # the prompt opens a thought
             gap = "" if prompt.endswith("\n") else "\n"
             lead, answer, heads = f"{gap}{thought}\n{tag[1]}/{tag[2]}\n\n", bare, [header, asked]
         elif is_written:
-            lead, heads = "", [asked] if thought else [asked, header]
+            lead = ""
         else:
-            lead, answer, heads = _in_tags(thought), bare, [asked]
+            lead, answer = _in_tags(thought), bare
         alone = self._render([QUESTION, answer], tools)
         for head in filter(alone.startswith, heads):
             return lead + alone.removeprefix(head)

@@ -1,12 +1,15 @@
 """Parquet tables, read a few rows at a time."""
 
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from typing import IO, Any
 
 import msgspec
+from pyarrow import JsonType, MapType, StructType
 from pyarrow.parquet import ParquetFile
 
 from splitlap.records import layouts
+from splitlap.records.documents import field_name
 from splitlap.records.formats import rows
 from splitlap.records.formats.found import Found, require_small
 
@@ -24,11 +27,27 @@ def batches(file: IO[bytes]) -> Iterator[Any]:
         yield batch
 
 
-def _unpadded(value: Any) -> Any:
-    """Arrow gives all of a column's objects the same keys, and a null for each that one lacked."""
-    if isinstance(value, dict):
-        return {key: _unpadded(each) for key, each in value.items() if each is not None}
-    return list(map(_unpadded, value)) if isinstance(value, list) else value
+def _as_written(value: Any, kind: Any, is_outermost: bool = True) -> Any:
+    """Turns a value of that Arrow type into the JSON that it was made from.
+
+    Arrow gives all of a column's objects the same keys, and a null for each that one lacked. Those
+    are dropped, except from a message, where a null is not learnt and may be its content.
+    """
+    if isinstance(kind, JsonType) and value:
+        with suppress(msgspec.DecodeError, RecursionError):
+            return msgspec.json.decode(value)
+    if isinstance(value, dict) and isinstance(kind, StructType):
+        is_message = is_outermost and not {"role", "from"}.isdisjoint(map(field_name, value))
+        return {
+            key: _as_written(each, kind[key].type, False)
+            for key, each in value.items()
+            if each is not None or is_message
+        }
+    if not isinstance(value, list):
+        return value
+    if isinstance(kind, MapType):
+        return {str(key): _as_written(each, kind.item_type, False) for key, each in value}
+    return [_as_written(each, kind.value_type, is_outermost) for each in value]
 
 
 def _rows(file: IO[bytes]) -> Iterator[rows.Placed]:
@@ -36,6 +55,8 @@ def _rows(file: IO[bytes]) -> Iterator[rows.Placed]:
     for batch in batches(file):
         # As JSON, so that a date or a decimal is read as it would be from any other table.
         cells = msgspec.to_builtins([each.to_pylist() for each in batch.columns], str_keys=True)
-        for row in zip(*_unpadded(cells), strict=True):
+        names, kinds = batch.schema.names, batch.schema.types
+        for row in zip(*cells, strict=True):
             number += 1
-            yield f"row {number}", layouts.by_name(zip(batch.schema.names, row, strict=True))
+            written = map(_as_written, row, kinds)
+            yield f"row {number}", layouts.by_name(zip(names, written, strict=True))
