@@ -1,7 +1,9 @@
 """A closed set of answers stays, unless anything shows a name in it. The detector is real."""
 
 import random
+import re
 from collections import Counter
+from itertools import permutations
 from tempfile import TemporaryFile
 
 import pytest
@@ -130,3 +132,37 @@ def test_any_order_of_mixed_tasks_gives_one_snapshot_with_labels_and_no_names(of
     for chat in labelled:
         answers.remove(chat["completion"])
     assert {"Wood", "Hill"}.isdisjoint(answers)
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        "Our client Amber Green was hurt.",
+        "Her daughter Amber is in hospital.",
+        "Client: Green, Amber",
+        "We spoke to Amber. Red, Amber or Green?",
+    ],
+)
+def test_a_name_beside_the_choices_is_no_choice(office, case):
+    snapshot = office.prepare([*chats(*RISK), *chats(f"Note: {case}\n{RISK[0]}", ["Red"], 1)])
+    text = "".join(each.text for each in snapshot.sequences(office.model))
+    assert not re.search(r"Note: [^.\n]*(Amber|Green)", text) and "Note: " in text
+
+
+@pytest.mark.parametrize(
+    "choices",
+    [
+        "A) {}\nB) {}\nC) {}",
+        "Is it {}, {} or {}?",
+        "Say Red if it is urgent, Amber if it can wait, and otherwise Green.",
+    ],
+)
+def test_choices_may_be_shuffled_or_explained(office, choices):
+    documents = [
+        chat
+        for at, order in enumerate(permutations(RISK[1]))
+        for chat in chats(
+            f"Rent {at} is {{}} days late. What is the risk?\n{choices.format(*order)}", order, 2
+        )
+    ]
+    assert set(taught(office, documents)) == set(RISK[1])

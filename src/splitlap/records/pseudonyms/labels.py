@@ -10,6 +10,8 @@ import re
 from collections import Counter, defaultdict
 from collections.abc import Callable, Container, Iterable, Iterator
 from dataclasses import dataclass, field
+from functools import cached_property
+from itertools import takewhile
 from statistics import fmean
 
 from splitlap.records.documents import Chat
@@ -43,6 +45,7 @@ VALUE = re.compile(
 )
 NAMES = Kind.PERSON, Kind.ORGANISATION, Kind.TOWN
 ASKS_FOR_PERSON = words.word_set("who whom whose name surname called")
+JOINING = words.word_set("and or")
 NOBODY = words.word_set("none nobody neither both all other unknown")  # these fit among people
 
 
@@ -54,26 +57,40 @@ class Answers:
     # The words that would be replaced, each with the wordings of its question.
     taken: dict[str, Counter[str]] = field(default_factory=lambda: defaultdict(Counter))
     texts: set[int] = field(default_factory=set)  # the hash of each whole answer
+    settings: Counter[int] = field(default_factory=Counter)  # of their words, in so many prompts
     chats: set[bytes] = field(default_factory=set)
     in_doubt: set[bytes] = field(default_factory=set)  # chats whose answer reads as a name
 
-    @property
-    def keys(self) -> set[str]:
-        return {key for label in self.counts for key in keys_of(label)}
+    @cached_property
+    def labels(self) -> set[tuple[str, ...]]:
+        return set(map(keys_of, self.counts))
 
-    def are_offered(self, text: str, span: Span) -> bool:
-        """Whether the span stands in a list of these answers."""
-        near = set(keys_of(text[max(0, span.start - CONTEXT) : span.end + CONTEXT]))
-        labels = set(map(keys_of, self.counts))
-        return sum(map(near.issuperset, labels)) >= min(3, len(labels))
+    @cached_property
+    def keys(self) -> set[str]:
+        return {key for label in self.labels for key in label}
+
+    def are_listed(self, text: str, span: Span) -> bool:
+        """Whether the span is one item in an unbroken list of these answers."""
+        before = keys_of(text[max(0, span.start - CONTEXT) : span.start])[::-1]
+        others = self.keys.intersection(
+            key
+            for side in (before, keys_of(text[span.end : span.end + CONTEXT]))
+            for key in takewhile(lambda x: x in self.keys or x in JOINING or len(x) == 1, side)
+        )
+        is_repeat = others.issuperset(keys_of(text[span.start : span.end]))
+        return len(others) >= min(2, len(self.labels) - 1) and not is_repeat
 
     def explain(self, text: str, span: Span) -> bool:
-        """Whether the span is one of these, bare, as an answer or among the choices."""
-        is_titled = words.word_before(text, span.start) in words.TITLES
-        if is_titled or not self.keys.issuperset(keys_of(text[span.start : span.end])):
+        """Whether the span is in the question's standing words, or is a bare answer or choice."""
+        own = set(keys_of(text[span.start : span.end]))
+        if words.word_before(text, span.start) in words.TITLES or not own <= self.keys:
             return False
+        settings = map(_setting, words.WORD.finditer(text, span.start, span.end))
+        if all(2 * self.settings[each] > self.counts.total() for each in settings):
+            return True
         whole = text, text.partition(": ")[2]  # a tool's name may lead it
-        return not self.texts.isdisjoint(map(hash, whole)) or self.are_offered(text, span)
+        is_answer = not self.texts.isdisjoint(map(hash, whole))
+        return any(map(own.issubset, self.labels)) and (is_answer or self.are_listed(text, span))
 
 
 def find_labels(
@@ -125,19 +142,19 @@ def _at_risk(chats: Chats, find: Finder) -> list[Answers]:
     sets = defaultdict[tuple[int, str], Answers](Answers)
     for answers, value, *_ in labelled():
         answers.counts[value["label"]] += 1
-    closed = {
-        id(x): x.keys for x in sets.values() if 1 < len(x.counts) <= x.counts.total() / FEWEST_USES
-    }
+    closed = {x for x in sets.values() if 1 < len(x.counts) <= x.counts.total() / FEWEST_USES}
     for answers, value, digest, texts, question in labelled() if closed else ():
-        if keys := closed.get(id(answers)):
+        if answers in closed:
             answers.chats.add(digest)
             answers.texts.add(hash(texts[2]))
+            said = (word for text in texts[:2] for word in words.WORD.finditer(text))
+            answers.settings.update({_setting(x) for x in said if words.fold(x[0]) in answers.keys})
             own, texts = set(keys_of(value["label"])), list(filter(None, texts))
             for text, spans in zip(texts, find(texts), strict=True):
                 for span in spans:
-                    for key in keys.intersection(keys_of(text[span.start : span.end])):
+                    for key in answers.keys.intersection(keys_of(text[span.start : span.end])):
                         answers.taken[key][question] += 1
-                        if text is not texts[-1] and not answers.are_offered(text, span):
+                        if text is not texts[-1] and not answers.are_listed(text, span):
                             own.discard(key)  # the answer copies it, and so still fits
                         elif text is texts[-1] and key in own:
                             answers.in_doubt.add(digest)
@@ -164,6 +181,14 @@ def _wording(sentence: str) -> int:
     """The same for sentences that differ only in their names and numbers."""
     found = words.WORD.findall(sentence)
     return hash((*found[:1], *filter(str.islower, found[1:])))
+
+
+def _setting(word: re.Match[str]) -> int:
+    """The same wherever a word has the same neighbours in its sentence."""
+    text, start, end = word.string, *word.span()
+    before = re.split(r"[.?!\n]", text[max(0, start - CONTEXT) : start])[-1]
+    after = re.split(r"[.?!\n]", text[end : end + CONTEXT])[0]
+    return hash((keys_of(before)[-1:], word[0], keys_of(after)[:1]))
 
 
 def _are_words(answers: Answers, listed: Container[str]) -> bool:
