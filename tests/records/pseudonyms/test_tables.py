@@ -73,3 +73,31 @@ def test_figures_under_headings_of_their_own_are_not_one_number(replace):
     ledger = "Item\tDebit\tCredit\t2021\nRent\t450\t900\t1350\nFees\t1200\t\t3400"
     assert replace(ledger) == ledger
     assert "1350" not in replace("Item\tMobile\nHome\t450\t900\t1350")
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_heading_marks_each_cell_of_its_column_and_no_other(seed):
+    draw = random.Random(seed)
+    marked = {"PIN": "####", "Account no": "##000", "Sort code": "## ## ##", "Flat": "#"}
+    marked |= {"Year of birth": "19##", "Born": "May 19##", "Claim number": "###"}
+    plain = {"Balance": "1200", "Days": "210", "Opened": "2021"}
+    for _ in range(20):
+        columns = dict(draw.sample([*marked.items(), *plain.items()], 4))
+        rows = [["Name", *columns], *[["x", *columns.values()], ["y", *["none"] * 4]] * 2]
+        table = "\n".join(map(draw.choice(["\t", " | "]).join, rows))
+        table = re.sub("#", lambda _: draw.choice("3456789"), table)
+        kept = [plain[heading] for heading in columns if heading in plain] * 2
+        assert [*filter(str.isdigit, left_of(table))] == kept, table
+
+
+@pytest.mark.parametrize(
+    "ledger",
+    [
+        "Item\tAmount (£)\nLoan\t2500\nInvoice\t1200",
+        "Month\t1\t2\t3\nRent\t1200\t1350\t1475",
+        "Days | 1 | 2 | 3\nCourt fees | 310 | 325 | 3400",
+        "Matter\tInjury claim\nFee\t1200",
+    ],
+)
+def test_a_figure_whose_row_or_column_is_named_for_money_stays(replace, ledger):
+    assert replace(ledger) == ledger

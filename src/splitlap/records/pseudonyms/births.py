@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from splitlap.records.pseudonyms.patterns import BORN, DATE, Kind, Span, compiled
-from splitlap.records.pseudonyms.tables import BORDER, CELL, LINE, Spaced
+from splitlap.records.pseudonyms.tables import BORDER, CELL, LINE, Reading, along_rows
 
 ANY_DATE = compiled(DATE)
 BIRTH_HEADING = compiled(rf"(?<![a-z])(?:{BORN})(?:\ on)?\W{{0,9}}(?:[(/].{{0,30}})?\Z")
@@ -91,7 +91,7 @@ def in_tables(text: str) -> Iterator[Span]:
     yield from _birth_columns(text)
     yield from spaced_birth_columns(text)
     if BORDER.search(text) and NAMES_BIRTH.search(text):
-        spaced = Spaced(text)
+        spaced = Reading(along_rows(text))
         # A line with no borders has no columns, even below headings that have them.
         for span in spaced.restored(spaced_birth_columns(spaced.text)):
             line = LINE.match(text, text.rfind("\n", 0, span.start) + 1)
