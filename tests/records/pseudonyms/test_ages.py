@@ -71,3 +71,8 @@ def test_a_child_stays_a_child_in_a_document_with_no_date(replace):
 def test_births_that_the_text_does_not_tell_apart_get_the_same_draw(replace, text, births):
     for key in KEYS[:8]:
         assert len({replace(text.format(born), key=key) for born in births}) == 1
+
+
+def test_an_age_of_three_digits_fits_too(replace):
+    text = "She was born on <17 August 1921>, and died on <5 May 2024>, aged 102."
+    assert age(*dates_in(replace(text), LAYOUTS[0])) == 102

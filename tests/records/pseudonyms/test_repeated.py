@@ -102,6 +102,8 @@ def test_an_age_still_fits_its_date_of_birth(versions):
         ("(555) 201-8834", r"\((\d+)\) (\d+)-(\d+)", r"+1 \1 \2 \3"),
         ("(555) 201-8834", r"\((\d+)\) (\d+)-(\d+)", r"+1\1\2\3"),
         ("06 12 34 56 78", r"0(.+)", r"+33 \1"),
+        ("555-201-8834", r"(.+)", r"1-\1"),
+        ("087 123 4567", r"0(\d+) (\d+) (\d+)", r"+353\1\2\3"),
     ],
 )
 def test_a_phone_has_one_surrogate_however_it_is_dialled(versions, phone, pattern, form):

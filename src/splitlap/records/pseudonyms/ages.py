@@ -16,7 +16,7 @@ UNDATED = Date(2026)  # the time of a document that has no date
 ADULT, OLDEST = 18, 80
 NEIGHBOURS = 8  # the births, and the dates, on each side of an age that it may belong to
 DATED = compiled(rf"(?<![\w$£€/-])(?:{DATE}|(?:{MONTH}\s|(?<=\bin\s)){YEAR}\b)")
-SMALL = rf"(?<![\w$£€/-])(?<!\d[.,:])\d\d?(?![\d%/]|[.,:-]\d|[a-xz]|\s(?:of\s)?{MONTH})"
+SMALL = rf"(?<![\w$£€/-])(?<!\d[.,:])1?\d\d?(?![\d%/]|[.,:-]\d|[a-xz]|\s(?:of\s)?{MONTH})"
 NUMBER = compiled(SMALL)
 AGE = compiled(rf"""\b(?:aged?\b[^\d.\n]{{0,8}}|(?:is|was|am|now|then|turn(?:s|ed)?)\s){SMALL}
         (?!\s(?:minutes?|hours?|days?|weeks?|months?)\b)

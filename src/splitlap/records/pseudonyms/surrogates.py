@@ -31,7 +31,8 @@ DOMAINS = ("com", "net", "org")
 PART = re.compile(rf"{words.WORD.pattern}(?:[-'\u2019]{words.WORD.pattern})*")
 PRONOUN = re.compile(r"\b(?:(he|him|his)|she|her)\b", re.IGNORECASE)
 PRONOUN_CHARACTERS = 200
-DIALLING = re.compile(r"(?:\+|(?<=\+)|00(?=\d{1,3} ))(?:\d{1,3}\b|[17]|\d\d)(?: ?\(0\))?|\(?0")
+COUNTRY = r"\d{1,3}\b|[17]|(?:2[1-689]|3[578]|42|5[09]|6[7-9]|8[0357-9]|9[679])\d|\d\d"  # E.164
+DIALLING = re.compile(rf"(?:\+|(?<=\+)|00(?=\d{{1,3}} ))(?:{COUNTRY})(?: ?\(0\))?|\(?0|1\b")
 PHONE_DIGITS = 9  # at its end, which are the same from wherever it is dialled
 CASE_TYPES = ("cv", "cr", "civ")
 MALE, FEMALE, SURNAME = "first_names_male", "first_names_female", "last_names"
