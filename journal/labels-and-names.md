@@ -29,6 +29,10 @@ The text cannot settle these, so the report names the file either way.
 
 **Two questions with one label** at first vetoed each other, since each took the other's "Green" for a name. The seeded test of mixed tasks found it. A use now counts against a word only if no set explains it.
 
+**A name beside the choices leaked.** A use was at first excused if the labels all stood within 300 characters of it. So "Our client Amber Green was assaulted. Rate the risk as Red, Amber or Green" kept her name, as did two more of three such trials.
+Now a use is excused only as one item of an unbroken list of the labels, or if it has the same neighbours in most of the set's prompts. The first allows shuffled choices, and the second a rubric.
+The counts above did not move. The old test also went through every label for each use, which is quadratic where the answers are thousands of clients.
+
 **A real run.** Two offices each had 150 chats that rate a risk and 24 that ask who signed. After three epochs of pythia-14m with `splitlap run`, the export rated 60 of 60 newly drawn cases rightly, against 22 with 0.2.0. Neither named a signer in 24 tries. Each is one run.
 
 **Rereads.** A chat is known by its original text, so a changed verdict teaches nothing twice. The verdict rests on counts and sorted ties, so the files' order cannot change a snapshot.

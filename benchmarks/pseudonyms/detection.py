@@ -26,7 +26,7 @@ from benchmarks.pseudonyms import answers
 from benchmarks.pseudonyms.answers import Errors
 from splitlap.records.pseudonyms.births import ANY_DATE
 from splitlap.records.pseudonyms.detector import Detector, load_tagger
-from splitlap.records.pseudonyms.language import english_only
+from splitlap.records.pseudonyms.language import english_lines
 from splitlap.records.pseudonyms.patterns import BORN
 from splitlap.records.pseudonyms.pseudonymiser import Pseudonymiser, known_names
 from splitlap.records.pseudonyms.words import word_set
@@ -117,7 +117,7 @@ def measure(
         rest = [word for word in TOKEN.finditer(text) if word.start() not in marked]
         innocent += len(rest)
         harmed += [word[0] for word in rest if word.start() in hidden]
-        foreign += [text] * (english_only(text) != text)
+        foreign += [text] * (english_lines([text]) != [text])
     yield Errors(f"{name}: missed", missed, sum(len(x.targets + x.others) for x in documents))
     yield Errors(f"{name}: words replaced needlessly", harmed, innocent)
     yield Errors(f"{name}: taken for foreign", foreign, len(documents))

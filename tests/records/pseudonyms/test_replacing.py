@@ -4,7 +4,7 @@ import re
 
 import pytest
 
-from splitlap.records.pseudonyms.language import english_only
+from splitlap.records.pseudonyms.language import english_lines
 
 
 @pytest.mark.parametrize(
@@ -278,4 +278,5 @@ def test_a_title_shows_that_the_word_before_a_court_is_a_name(replace):
 )
 def test_foreign_sentences_are_found_and_shorthand_is_not(foreign):
     shorthand = "adv cl re hrg, f/u w/ oc abt depo sched nxt wk"
-    assert english_only(f"She wrote this. {foreign}{shorthand}") == f"She wrote this. {shorthand}"
+    kept = english_lines([f"She wrote this. {foreign}{shorthand}"])
+    assert kept == [f"She wrote this. {shorthand}"]

@@ -18,10 +18,6 @@ MARGIN = 8  # nats by which another language must beat English
 FEWEST_OTHER_LETTERS = 8  # more than a name in another script has
 
 
-def english_only(text: str) -> str:
-    return english_lines([text])[0]
-
-
 def english_lines(lines: list[str]) -> list[str]:
     """What is left of each line of one text. One that keeps any words keeps its end too.
 

@@ -83,7 +83,7 @@ CERTAIN = [
         # The first date is a bound, so the birth itself may follow.
         rf"""\bborn\s(?:on\sor\s)?(?:before|after|between)\s{DATE}
             [^\d.]{{0,20}}?(?P<BIRTH>{DATE})""",
-        rf"""(?<![a-z])(?:{BORN})\W{{1,4}}\t*+(?:(?:on|in|is|(?:[io]n\sor\s)?(?:before|after))\s)?
+        rf"""(?<![a-z])(?:{BORN})\W{{1,4}}(?:(?:on|in|is|(?:[io]n\sor\s)?(?:before|after))\s)?
             (?P<BIRTH>{PART_OF_DATE})""",
         rf"""(?<![\w$£€.,/-])(?P<NUMBER>\d{{1,5}}[a-z]?(?:-\d{{1,4}})?),?\ 
             (?P<STREET>{STREET_WORD}(?:\ {STREET_WORD}){{0,2}}?)\ (?:{STREET})\b""",
@@ -113,10 +113,10 @@ CERTAIN = [
 ]
 # Its label makes it an identifier, though it looks like a sum or a range.
 LABELLED = [
-    compiled(rf"""(?<![a-z])(?:(?:{NUMBERED})\.?[ _](?:number|num|no|id)\.?[\s:\#]{{1,4}}\t*+
+    compiled(rf"""(?<![a-z])(?:(?:{NUMBERED})\.?[ _](?:number|num|no|id)\.?[\s:\#]{{1,4}}
         |(?!(?:account|policy)[:\s]{{1,3}}  # before a sum
             (?:\d{{1,3}}000|\d{{1,6}}(?:\.\d\d|\ (?:pounds|dollars|euros|{CURRENCY})))(?![/:.-]?\w))
-        (?:account|acct|a/c|policy|ref|reference)\.?(?:\ ?[:\#]\s?\t*+|\ (?=\d{{5}})))
+        (?:account|acct|a/c|policy|ref|reference)\.?(?:\ ?[:\#]\s?|\ (?=\d{{5}})))
         (?!(?!\d+[a-z]+\d){DATE}|{YEAR}\b(?![-/]))  # but 14JUN2031 may be a reference
         (?=(?:[a-z/:.-]{{0,9}}\d){{3}})(?P<NUMBER>{CODE})(?!,?\d)"""),
     compiled(rf"""(?<![a-z])(?:(?:{NUMBERED})\.?\ (?:number|no)|ref|docket

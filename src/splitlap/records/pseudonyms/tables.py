@@ -13,6 +13,7 @@ FIGURE = re.compile(r"0|[1-9]\d*")
 HEADING = re.compile(rf"{YEAR}|\W*[^\W\d].*")
 NAMES_SUM = compiled(rf"\b(?:{MONEY})s?\W*\Z")
 LONGEST_LABEL = 40  # characters
+VALUE = compiled(r"(?=.{1,40}\Z)" + rf"(?!.*{DATE}).*\d.*")  # `births` judges whole dates
 
 Cell = re.Match[str]
 
@@ -37,7 +38,7 @@ class Reading:
 def along_rows(text: str) -> Iterator[tuple[str, Cell]]:
     """Puts one space between the filled cells of each row.
 
-    A sum stays apart, and so do two figures under headings, or a ledger's rows would read as phones.
+    A sum stays apart, and so do two figures under headings, or a ledger would read as phones.
     """
     breaks = "\n"
     for cells, headings in _rows(text):
@@ -60,11 +61,7 @@ def under_headings(text: str) -> Iterator[tuple[str, Cell]]:
         # In a form of two columns, the first row is only a field like the others.
         if len(cells) > 2 or (len(cells) == 2 and not NAMES_SUM.search(cells[min(cells)][0])):
             for column, cell in cells.items():
-                if (
-                    column in headings
-                    and len(cell[0]) < LONGEST_LABEL
-                    and re.search(r"\d", cell[0])
-                ):
+                if column in headings and VALUE.fullmatch(cell[0]):
                     yield f".\n\n{headings[column]} ", cell
 
 
