@@ -3,7 +3,7 @@
 import re
 from collections.abc import Iterable, Iterator
 
-from splitlap.records.pseudonyms.patterns import MONEY, YEAR, Span, compiled
+from splitlap.records.pseudonyms.patterns import DATE, MONEY, YEAR, Span, compiled
 
 CELL = re.compile(r"(?:^|(?<=[\t|]))[^\t|\n]*", re.MULTILINE)
 CONTENT = re.compile(r"[^\s|](?:[^\t|\n]*[^\s|])?")
@@ -13,7 +13,7 @@ FIGURE = re.compile(r"0|[1-9]\d*")
 HEADING = re.compile(rf"{YEAR}|\W*[^\W\d].*")
 NAMES_SUM = compiled(rf"\b(?:{MONEY})s?\W*\Z")
 LONGEST_LABEL = 40  # characters
-VALUE = compiled(r"(?=.{1,40}\Z)" + rf"(?!.*{DATE}).*\d.*")  # `births` judges whole dates
+VALUE = compiled(rf"(?=.{{1,40}}\Z)(?!.*{DATE}).*\d.*")  # `births` judges whole dates
 
 Cell = re.Match[str]
 
