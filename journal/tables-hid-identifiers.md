@@ -17,6 +17,7 @@ For births the rule was turned round. It had taken the dates under a birth's hea
 
 **Columns.** Joining rows left the commonest layout alone: 4471 under "Account no", 1970 under "Year of birth" and a sort code under its heading all stayed real. So each short cell is also read after its heading.
 Doing that to whole dates took a deadline from a form whose first row ended "Birth certificate", so they keep the rule for births.
+That rule now reads commas as borders too, since a CSV pasted into a chat kept all its births. A row's label still marks only the next cell.
 
 **Sums.** Joining rows also replaced 2500 beside "Loan" under "Amount", and a rent for each of months 1, 2 and 3. A figure now stays apart if its column or row ends with one of the patterns' words for money.
 The first row of a table is exempt, since it may be a line of prose with tabs. In 3,000 random tables no digit that 0.2.0 hid is now shown. The hard passages with a needless replacement fell from 15 to 14.

@@ -101,3 +101,13 @@ def test_a_heading_marks_each_cell_of_its_column_and_no_other(seed):
 )
 def test_a_figure_whose_row_or_column_is_named_for_money_stays(replace, ledger):
     assert replace(ledger) == ledger
+
+
+def test_births_go_from_a_pasted_table_whose_cells_are_parted_by_commas():
+    left = left_of('Name,Fee,DOB,Seen\n"Roe, Ann","1,200",14/02/1970,03/03/2021\nx,,3 May 1981,')
+    assert {"1970", "1981", "2021"}.intersection(left) == {"2021"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a later cell may be a sum")
+def test_a_rows_label_marks_its_second_value_too():
+    assert "5582" not in left_of("\tApplicant\tRespondent\nPIN\t4471\t5582")

@@ -30,6 +30,7 @@ ENDS_ROWS = compiled(r"\A\s*\Z|[.?!]\Z|:|\A\D*\bdate\b\D*\Z")
 LEADS_TO_EVENT = re.compile(r"\D*\b(?:on|for|until|by|from|since|of) ")
 # Prose too may stand under "Children Born Of The Marriage".
 OPENS_WITH_NAME = re.compile(r"\W*(?:\w{1,2}[.)]\s+)?(?!(?:On|In|By|From|Since|Until) )[A-Z]")
+BARE_COMMA = re.compile(r',(?! |\d{3}(?:,\d{3}){0,3}(?:\.\d\d)?")')  # not in a quoted sum
 SECOND_HEADING = compiled(r"(?:\w+\ )?name\ date(?:\ age|\ sex)*")
 
 
@@ -89,6 +90,7 @@ def _earliest(dates: list[re.Match[str]]) -> list[re.Match[str]]:
 def in_tables(text: str) -> Iterator[Span]:
     """The dates below a heading such as Date of birth, however the cells are parted."""
     yield from _birth_columns(text)
+    yield from _birth_columns(BARE_COMMA.sub("\t", BORDER.sub(" ", text)))
     yield from spaced_birth_columns(text)
     if BORDER.search(text) and NAMES_BIRTH.search(text):
         spaced = Reading(along_rows(text))
