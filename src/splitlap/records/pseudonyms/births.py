@@ -30,7 +30,8 @@ ENDS_ROWS = compiled(r"\A\s*\Z|[.?!]\Z|:|\A\D*\bdate\b\D*\Z")
 LEADS_TO_EVENT = re.compile(r"\D*\b(?:on|for|until|by|from|since|of) ")
 # Prose too may stand under "Children Born Of The Marriage".
 OPENS_WITH_NAME = re.compile(r"\W*(?:\w{1,2}[.)]\s+)?(?!(?:On|In|By|From|Since|Until) )[A-Z]")
-BARE_COMMA = re.compile(r',(?! |\d{3}(?:,\d{3}){0,3}(?:\.\d\d)?")')  # not in a quoted sum
+# Not one of prose, or of a quoted sum.
+BARE_COMMA = re.compile(r',(?!\W?\s|\d{3}(?:,\d{3}){0,3}(?:\.\d\d)?")')
 SECOND_HEADING = compiled(r"(?:\w+\ )?name\ date(?:\ age|\ sex)*")
 
 
