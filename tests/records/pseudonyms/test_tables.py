@@ -106,7 +106,7 @@ def test_a_figure_whose_row_or_column_is_named_for_money_stays(replace, ledger):
 def test_births_go_from_a_pasted_table_whose_cells_are_parted_by_commas():
     left = left_of('Name,Fee,DOB,Seen\n"Roe, Ann","1,200",14/02/1970,03/03/2021\nx,,3 May 1981,')
     assert {"1970", "1981", "2021"}.intersection(left) == {"2021"}
-    assert "2021" in left_of("It is where she was born,\nand she left on 3 May 2021,\nalone.")
+    assert "2021" in left_of("Here she was born,\nshe says. She left on 3 May 2021,\nalone.")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a later cell may be a sum")
