@@ -2,10 +2,12 @@
 
 import argparse
 
+from splitlap.cli.accept import add_policy_argument
 from splitlap.cli.common import clean_up_on_sigterm
 from splitlap.cli.node import add_office_arguments, office_options
 from splitlap.cli.text_options import add_text_arguments, text_options
 from splitlap.client.checkup import examine
+from splitlap.client.policy import load_policy
 from splitlap.client.preparation import require_data
 from splitlap.text import printable
 
@@ -18,10 +20,12 @@ STALE = (
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_office_arguments(parser)
     add_text_arguments(parser)
+    add_policy_argument(parser)
 
 
 def run(arguments: argparse.Namespace) -> int:
-    options = office_options(arguments, **text_options(arguments))
+    policy = load_policy(arguments.policy)
+    options = office_options(arguments, **text_options(arguments), policy=policy)
     require_data(options)
     clean_up_on_sigterm()
     failed, stale = [], False

@@ -5,16 +5,18 @@ import logging
 import os
 from typing import NoReturn
 
+from splitlap.cli.accept import add_policy_argument
 from splitlap.cli.node import add_office_arguments, office_options, run_node
 from splitlap.cli.text_options import add_text_arguments, text_options
 from splitlap.client.hours import Hours
 from splitlap.client.node import run_client
+from splitlap.client.policy import load_policy
 from splitlap.client.preparation import require_data
 
 HOW_IT_ENDED = {
     "complete": "it has learnt the text of the offices that took part",
     "limit": "it has reached the size or the time that the operator set",
-    "incomplete": "it gave up waiting for offices that were away or paused",
+    "incomplete": "it went without offices that were away, were paused or declined it",
     "stopped": "the operator has started another, which this command joins if you run it again",
 }
 
@@ -22,6 +24,7 @@ HOW_IT_ENDED = {
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_office_arguments(parser)
     add_text_arguments(parser)
+    add_policy_argument(parser)
     parser.add_argument(
         "--hours", help="local time, such as 19:00-07:00 or 'Mon-Fri 19:00-07:00; Sat,Sun'"
     )
@@ -41,6 +44,7 @@ def run(arguments: argparse.Namespace) -> int:
         arguments,
         **text_options(arguments),
         hours=hours,
+        policy=load_policy(arguments.policy),
         stay=arguments.stay,
         reread=arguments.reread or "",
     )

@@ -30,6 +30,7 @@ COMMANDS = {
     "dismiss": "stop waiting for offices in this job",
     "server": "run one server",
     "client": "run one office",
+    "accept": "give an office's consent to the current job",
     "prepare": "find the names in an office's files ahead of a job",
     "check": "test an office's box, link and files before it joins",
     "preview": "show what a folder of files would teach",

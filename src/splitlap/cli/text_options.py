@@ -4,6 +4,7 @@ import argparse
 from pathlib import Path
 from typing import Any
 
+from splitlap.records.exclusions import Exclusions
 from splitlap.records.pseudonyms.options import Privacy, listed_names
 
 
@@ -11,6 +12,13 @@ def add_text_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--data", type=Path, required=True, metavar="FOLDER", help="your files")
     parser.add_argument(
         "--column", action="append", default=[], metavar="NAME", help="a table's column to learn"
+    )
+    parser.add_argument(
+        "--exclude",
+        action="append",
+        default=[],
+        metavar="PATTERN",
+        help="files never to read, like a line of .splitlapignore",
     )
     names = parser.add_mutually_exclusive_group()
     names.add_argument(
@@ -31,6 +39,8 @@ def text_options(arguments: argparse.Namespace) -> dict[str, Any]:
 
 
 def chosen_privacy(arguments: argparse.Namespace) -> Privacy:
-    privacy = Privacy(arguments.keep_names, arguments.names, arguments.detector)
+    exclude = tuple(arguments.exclude)
+    privacy = Privacy(arguments.keep_names, arguments.names, arguments.detector, exclude)
     listed_names(privacy)  # refuses a bad list before any slow work
+    Exclusions(arguments.data, exclude)  # and bad patterns
     return privacy

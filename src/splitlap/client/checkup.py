@@ -17,6 +17,7 @@ import psutil
 
 from splitlap.client.dialler import Dialler, OfficeOptions
 from splitlap.client.memory import free_bytes
+from splitlap.client.policy import JobDeclined, objection_to
 from splitlap.client.preparation import base_model, office_snapshot, outdated
 from splitlap.client.requests import REACH_CURE, ask_account, open_dialler
 from splitlap.client.trial import Trial, try_block
@@ -76,6 +77,9 @@ def examine(options: OfficeOptions) -> Iterator[Finding]:
     if reached:
         address, settings = next(iter(reached.items()))
         yield asyncio.run(_link(dialler, address))
+        if objection := objection_to(settings, options.policy, options.folder):
+            why = f"As things are, {JobDeclined(settings, objection)}"
+            yield Finding("note" if objection == "consent" else "FAILED", "policy", why)
         yield from _box_and_files(options, settings)
 
 
@@ -210,7 +214,7 @@ def _unseen_by_client(options: OfficeOptions) -> str:
     assert options.data is not None
     if not _running_client_bytes(options.folder):
         return ""
-    changes = changes_since_reading(options.data, options.folder)
+    changes = changes_since_reading(options.data, options.folder, options.privacy.exclude)
     return changes and (
         f"The folder differs from what the running client has read: {changes}. It will teach the "
         "text as it was. To take the folder as it is now, restart it."

@@ -23,6 +23,7 @@ from splitlap.client.enrol import (
     upgrade_advice,
 )
 from splitlap.client.hours import Hours
+from splitlap.client.policy import Policy
 from splitlap.errors import UserError
 from splitlap.job import FIRST_JOB
 from splitlap.protocol import messages as m
@@ -75,6 +76,7 @@ class OfficeOptions:
     hours: Hours = Hours()  # noqa: RUF009 (it is immutable)
     privacy: Privacy = PSEUDONYMS
     columns: tuple[str, ...] = ()  # of its tables, that hold the text
+    policy: Policy = Policy()  # noqa: RUF009 (it is immutable)
     stay: bool = False
     reread: Literal["", "changes", "all"] = ""
     job: str = FIRST_JOB  # the one that a server has named

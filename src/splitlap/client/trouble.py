@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 
 from splitlap.client.dialler import Dialler, Refusal
+from splitlap.client.policy import JobDeclined
 from splitlap.errors import UserError, is_disk_full
 from splitlap.protocol import messages as m
 from splitlap.wire.channel import ChannelClosed
@@ -34,7 +35,7 @@ def kind_of(error: Exception) -> m.TroubleKind:
 
 async def report(dialler: Dialler, error: Exception) -> None:
     """One try, on a new connection, since the error may have outlasted the old one."""
-    if isinstance(error, Refusal):  # the servers know
+    if isinstance(error, Refusal | JobDeclined):  # the servers know
         return
     with suppress(ChannelClosed, UserError, TimeoutError):
         async with asyncio.timeout(CALL_SECONDS):

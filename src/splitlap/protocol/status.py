@@ -60,7 +60,7 @@ class Sighting(Struct, frozen=True):
 # The leader knows the first nine. The rest are from the roster and the sightings.
 OfficeState = Literal[
     "invited", "training", "waiting", "absent", "done", "departed", "paused", "removed", "ready",
-    "preparing", "sleeping", "refused", "failed", "expired", "revoked", "left",
+    "preparing", "sleeping", "refused", "failed", "expired", "revoked", "left", "declined",
 ]  # fmt: skip
 
 

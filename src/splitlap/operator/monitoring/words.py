@@ -27,8 +27,8 @@ ADVICE: dict[Stage, str] = {
 
 # Those that most need attention come first.
 _STATES = (
-    "refused", "failed", "expired", "paused", "absent", "departed", "invited", "revoked", "left",
-    "removed", "sleeping", "preparing", "waiting", "ready", "training", "done",
+    "refused", "failed", "expired", "paused", "declined", "absent", "departed", "invited",
+    "revoked", "left", "removed", "sleeping", "preparing", "waiting", "ready", "training", "done",
 )  # fmt: skip
 
 ORDERS: dict[str, Callable[[ClientStatus], Any]] = {

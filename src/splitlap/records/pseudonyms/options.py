@@ -1,4 +1,4 @@
-"""What an office has chosen about pseudonyms.
+"""What an office has chosen to keep from the model: names, and whole files.
 
 These come from its own command line alone. The job comes from the operator, so a client never
 reads them from there.
@@ -19,6 +19,12 @@ class Privacy:
     keep_names: bool = False
     names: Path | None = None  # the office's own list of parties, one a line
     detector: Path | None = None  # the detector's folder, for a box that cannot reach the hub
+    exclude: tuple[str, ...] = ()  # patterns of files that are never read
+
+    @property
+    def with_names(self) -> "Privacy":
+        """Reads the same files, as they are written."""
+        return Privacy(keep_names=True, exclude=self.exclude)
 
 
 PSEUDONYMS = Privacy()

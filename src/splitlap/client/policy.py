@@ -1,0 +1,131 @@
+"""The jobs that an office will join. Only its own files decide, and never a server's word."""
+
+import os
+import tomllib
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from splitlap.errors import UserError
+from splitlap.job import Count, Section, job_number
+from splitlap.protocol.messages import Settings
+from splitlap.protocol.terms import OBJECTIONS, Objection, Terms, has_cover
+from splitlap.records.snapshot_file import ACCEPTED
+from splitlap.storage.events import read_events
+from splitlap.storage.files import encode_sealed, read_sealed, write_file
+from splitlap.storage.jobs import job_folder
+from splitlap.text import counted, printable
+
+# In a job's folder: the terms on which the office has trained, and those that it has accepted.
+JOINED, CONSENT = "joined.json", "consent.json"
+CURES: dict[Objection, str] = {
+    "cover": "To join it, give --policy a file with `allow_revealing_merges = true`.",
+    "model": "To join it, add that name or fingerprint to the policy's `models`, and restart.",
+    "epochs": "To join it, raise the policy's `max_epochs`, and restart.",
+    "consent": "To join it, run `splitlap accept` with this office's invite.",
+}
+
+
+class Policy(Section, frozen=True):
+    # Gains `adapter = "full"`, `sgd` and added optimizers. Off, since other offices may then read
+    # this one's words from the merges. Turn it on if they may: journal/office-terms.md.
+    allow_revealing_merges: bool = False
+    models: tuple[str, ...] | None = None  # names on the hub, or fingerprints. None is any
+    max_epochs: Count | None = None
+    # Gains a person's look at each job. Off, since an unattended box would join none. Turn it on
+    # where someone must sign for each use of the files: journal/office-terms.md.
+    require_consent: bool = False
+
+    def lists_only_name(self, settings: Settings) -> bool:
+        """Tells whether the hub must vouch for the model: a server can give any model that name."""
+        listed = self.models or ()
+        return settings.job.model.name in listed and settings.model not in listed
+
+
+class JobDeclined(UserError):
+    def __init__(self, settings: Settings, objection: Objection) -> None:
+        super().__init__(
+            f"this office declines the job, because {OBJECTIONS[objection]}. "
+            f"{describe_job(settings)} {CURES[objection]}"
+        )
+
+
+def load_policy(path: Path | None) -> Policy:
+    if path is None:
+        return Policy()
+    try:
+        return msgspec.convert(tomllib.loads(path.read_text(encoding="utf-8-sig")), Policy)
+    except OSError as error:
+        raise UserError(f"cannot read --policy {path}: {error.strerror}. Check it.") from error
+    except (tomllib.TOMLDecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise UserError(f"--policy {path} is not UTF-8 TOML: {error}. Save it as that.") from error
+    except msgspec.ValidationError as error:
+        problem = printable(str(error).replace("`$.", "`"))
+        raise UserError(f"--policy {path}: {problem}. docs/office.md lists the keys.") from error
+
+
+def objection_to(settings: Settings, policy: Policy, node: Path) -> Objection | None:
+    """Finds why the office declines the job. One that it has begun goes on, unless it asks more."""
+    asked, folder = _terms(settings), job_folder(node, settings.id)
+    objection: Objection
+    if not (asked.has_cover or policy.allow_revealing_merges):
+        objection = "cover"
+    elif not (policy.models is None or {settings.job.model.name, asked.model} & {*policy.models}):
+        objection = "model"
+    elif policy.max_epochs and asked.epochs > policy.max_epochs:
+        objection = "epochs"
+    elif policy.require_consent and not _has_agreed(folder / CONSENT, asked):
+        objection = "consent"
+    else:
+        return None
+    if _began_before_policies(folder):
+        note_joined(settings, node)
+        return None
+    return None if _has_agreed(folder / JOINED, asked) else objection
+
+
+def note_joined(settings: Settings, node: Path) -> None:
+    """Records the terms on which the office trains. A full disk must not stop it."""
+    path, terms = job_folder(node, settings.id) / JOINED, _terms(settings)
+    if not _has_agreed(path, terms):
+        with suppress(OSError):
+            write_file(path, encode_sealed(terms))
+
+
+def give_consent(settings: Settings, node: Path) -> None:
+    path = job_folder(node, settings.id) / CONSENT
+    try:
+        write_file(path, encode_sealed(_terms(settings)))
+    except OSError as error:
+        raise UserError(f"cannot write {path}: {error.strerror}. Mend that, and retry.") from error
+
+
+def describe_job(settings: Settings) -> str:
+    model, train = settings.job.model, settings.job.train
+    name = model.name or "the operator's own model"
+    return printable(
+        f"Job {job_number(settings.id)} trains {name} (fingerprint {settings.model}) for "
+        f'{counted(train.epochs, "epoch")}, with adapter = "{model.adapter}"'
+        + (f' and optimizer = "{train.optimizer}".' if train.optimizer else ".")
+    )
+
+
+def _terms(settings: Settings) -> Terms:
+    return Terms(settings.model, settings.job.train.epochs, has_cover(settings.job))
+
+
+def _has_agreed(path: Path, asked: Terms) -> bool:
+    try:
+        return read_sealed(path, Terms).include(asked)
+    except (OSError, ValueError):
+        return False
+
+
+def _began_before_policies(folder: Path) -> bool:
+    """Tells whether release 0.2.0, or 0.1.0, which left only a log, trained in this job."""
+    if os.path.exists(folder / JOINED):
+        return False
+    return os.path.exists(folder / ACCEPTED) or any(
+        each["event"] == "apply" for each in read_events(folder)
+    )

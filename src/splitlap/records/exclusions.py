@@ -1,0 +1,97 @@
+"""The files that an office never reads: those that `.splitlapignore` or `--exclude` names.
+
+The rules are gitignore's. An ignore file governs all below its folder, and a deeper one overrides
+it. `--exclude` overrides them all. Nothing in an excluded folder can be brought back. A link is
+excluded if its own path is, or the path that it leads to.
+"""
+
+import os
+import re
+import stat
+import unicodedata
+from collections.abc import Iterable, Sequence
+from functools import cache
+from pathlib import Path
+
+from pathspec import GitIgnoreSpec
+
+from splitlap.errors import UserError
+from splitlap.text import printable
+
+IGNORE_FILE = ".splitlapignore"
+LONGEST_FILE = 2**20  # bytes
+# Git would take the first as an escape and the rest as part of a name, and so match nothing.
+MISTYPED = re.compile(r"""\\\w|^!?\s+\S|^["\u201c].*["\u201d]\s*$|\S\s*[^\S ]\s*$|\ufeff""")
+
+
+class Exclusions:
+    """Reads each ignore file once. Raises `UserError` if one cannot be read or understood."""
+
+    def __init__(self, data: Path, patterns: Sequence[str] = ()) -> None:
+        self._roots = {Path(os.path.abspath(data)), Path(os.path.realpath(data))}
+        self._given = _parse(patterns, "--exclude", [data, *self._roots])
+        self._rules, self._covers = cache(self._find_rules), cache(self._covers_folder)
+
+    def excludes(self, path: Path) -> bool:
+        """The path need not exist, and is never opened."""
+        is_folder = os.path.isdir(path)
+        places = map(Path, dict.fromkeys([os.path.abspath(path), os.path.realpath(path)]))
+        return any(self._covers(x) if is_folder else self._matches(x, "") for x in places)
+
+    def _covers_folder(self, folder: Path) -> bool:
+        return folder != folder.parent and self._matches(folder, "/")
+
+    def _matches(self, path: Path, ending: str) -> bool:
+        if self._covers(path.parent):
+            return True
+        given = [(root, self._given) for root in self._roots if self._given and root in path.parents]
+        for folder, rules in (*given, *self._rules(path.parent)):
+            name = unicodedata.normalize("NFC", "/".join(path.parts[len(folder.parts) :]))
+            if (verdict := rules.check_file(name + ending).include) is not None:
+                return verdict
+        return False
+
+    def _find_rules(self, folder: Path) -> list[tuple[Path, GitIgnoreSpec]]:
+        """Lists the ignore files that govern a folder's entries, the nearest first."""
+        above = self._rules(folder.parent) if folder != folder.parent else []
+        path = folder / IGNORE_FILE
+        own = _parse(_read_lines(path), printable(str(path)), [folder])
+        return [(folder, own), *above] if own else above
+
+
+def _read_lines(path: Path) -> list[str]:
+    def refusal(problem: str) -> UserError:
+        return UserError(f"{printable(str(path))}{problem}")
+
+    if os.path.lexists(f"{path}.txt"):  # as Notepad saves it
+        raise refusal(f".txt would exclude nothing. Rename it to {IGNORE_FILE}.")
+    try:
+        seen = path.stat()
+        if not stat.S_ISREG(seen.st_mode) or seen.st_size > LONGEST_FILE:
+            raise refusal(f" must be a file of at most {LONGEST_FILE >> 20} MiB. Replace it.")
+        text = path.read_text(encoding="utf-8-sig", errors="replace")
+    except OSError as error:
+        is_absent = isinstance(error, FileNotFoundError | NotADirectoryError)
+        is_shut = isinstance(error, PermissionError) and not os.access(path.parent, os.X_OK)
+        if is_shut or (is_absent and not os.path.islink(path)):  # a shut folder gives no file
+            return []
+        raise refusal(f" cannot be read: {error.strerror}. Mend it, or remove it.") from error
+    if "\0" in text or "\ufffd" in text:
+        raise refusal(" is not UTF-8 text. Save it as that.")
+    return text.split("\n")
+
+
+def _parse(lines: Sequence[str], source: str, folders: Iterable[Path]) -> GitIgnoreSpec:
+    """`folders` are the names of the folder at which the patterns start."""
+    rules = GitIgnoreSpec([])
+    for line in (each for each in lines if each.strip() and not each.lstrip().startswith("#")):
+        where = f"{source} has the pattern `{printable(line)}`"
+        if MISTYPED.search(line):
+            raise UserError(f"{where}. Write it with / between folders, and no quotes or padding.")
+        if any(line.startswith(f"{x}/") and not os.path.exists(f"{x}/{x}") for x in folders):
+            raise UserError(f"{where}. Leave out the path of the folder in which it starts.")
+        try:
+            rules += GitIgnoreSpec.from_lines([unicodedata.normalize("NFC", line)])
+        except (ValueError, re.error) as error:
+            raise UserError(f"{where}, which is not in gitignore's syntax. Correct it.") from error
+    return rules

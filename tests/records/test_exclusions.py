@@ -1,0 +1,191 @@
+"""An excluded file is never opened, and one that is excluded later leaves the snapshot."""
+
+import os
+import random
+import shutil
+import subprocess
+
+import pytest
+
+from splitlap.errors import UserError
+from splitlap.job import Job, Model, Train
+from splitlap.learning.builtin import write_builtin_model
+from splitlap.records import excluded_later
+from splitlap.records.excluded_later import ExclusionWatch
+from splitlap.records.exclusions import IGNORE_FILE
+from splitlap.records.folder import list_files
+from splitlap.records.pseudonyms.options import Privacy
+from splitlap.records.report import Report
+from splitlap.records.snapshot import Snapshot, open_snapshot
+from splitlap.records.tokenising import Tokeniser
+
+JOB = Job(Model("m"), train=Train(sequence_length=64))
+SHARED = "The court will hear both of these matters on the same morning.\n"
+
+
+def listed(data, *patterns):
+    return {name for name, _ in list_files(data, Report(), None, patterns)}
+
+
+def write(data, files):
+    for name, text in files.items():
+        (data / name).parent.mkdir(parents=True, exist_ok=True)
+        (data / name).write_text(text)
+
+
+@pytest.fixture
+def data(tmp_path):
+    write(tmp_path / "data", dict.fromkeys(["a.txt", "SEALED/b.txt", "Müller/c.txt"], "Text."))
+    return tmp_path / "data"
+
+
+@pytest.mark.skipif(not shutil.which("git"), reason="git is the reference")
+def test_random_ignore_files_exclude_what_git_does(tmp_path):
+    rng, folders = random.Random(1), ["", "a/", "b/", "a/a/", "a/b/", "b/a/"]
+    write(tmp_path, {x + name: "" for x in folders for name in ("x.txt", "y.md", "c")})
+    git = ["env", "-i", shutil.which("git"), "-C", tmp_path]
+    subprocess.run([*git, "init", "-q"], check=True)
+
+    def pattern():
+        parts = rng.choices(["a", "b", "c", "*", "**", "*.txt", "y.md", "[ab]"], k=rng.randint(1, 2))
+        return rng.choice(["", "", "!", "/", "!/"]) + "/".join(parts) + rng.choice(["", "", "/"])
+
+    for _ in range(400):
+        rules = {x: "\n".join(pattern() for _ in range(rng.randint(0, 4))) for x in folders[:2]}
+        write(tmp_path, {x + IGNORE_FILE: text for x, text in rules.items()})
+        command = [*git, "ls-files", "--others", f"--exclude-per-directory={IGNORE_FILE}"]
+        names = subprocess.check_output(command, text=True).split()
+        assert listed(tmp_path) == {x for x in names if IGNORE_FILE not in x}, rules
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "\ufeffSEALED/\nMüller",
+        "SEALED/\r\nMüller\r\n",
+        "SEALED/\rMüller\r",
+        "# By order\n\nSEALED/  \n  \nMu\u0308ller/\n",
+    ],
+)
+def test_an_ignore_file_is_read_as_editors_save_it(data, text):
+    (data / IGNORE_FILE).write_bytes(text.encode())
+    assert listed(data) == {"a.txt"}
+
+
+@pytest.mark.parametrize("folder", ["", "SEALED"])
+@pytest.mark.parametrize(
+    ("spoil", "cause"),
+    [
+        (lambda x: x.write_text("*", "utf-16"), "not UTF-8"),
+        (lambda x: x.write_text("*", "utf-16-le"), "not UTF-8"),
+        (lambda x: x.write_text("Müller", "cp1252"), "not UTF-8"),
+        (lambda x: x.write_text("SEALED\\b.txt"), "/ between folders"),
+        (lambda x: x.write_text('"SEALED"'), "no quotes"),
+        (lambda x: x.write_text("  SEALED"), "padding"),
+        (lambda x: x.write_text("SEALED\xa0"), "padding"),
+        (lambda x: x.write_text("SEALED\\"), "syntax"),
+        (lambda x: x.write_text("SEALED [old"), "syntax"),
+        (lambda x: x.write_text(f"{x.parent}/b.txt"), "Leave out the path"),
+        (lambda x: x.write_text("x\n" * 2**20), "at most"),
+        (lambda x: x.symlink_to("unmounted"), "cannot be read"),
+        (lambda x: x.symlink_to(x), "cannot be read"),
+        (lambda x: x.with_name(f"{x.name}.txt").touch(), "Rename"),
+        (os.mkdir, "must be a file"),
+        (os.mkfifo, "must be a file"),
+    ],
+)
+def test_an_ignore_file_that_cannot_be_obeyed_stops_the_reading(data, folder, spoil, cause):
+    spoil(data / folder / IGNORE_FILE)
+    with pytest.raises(UserError, match=cause):
+        listed(data)
+
+
+def test_no_link_or_other_way_in_reaches_an_excluded_file(data):
+    (data / IGNORE_FILE).write_text("/SEALED/\n!a.txt")
+    (data / "short.txt").symlink_to("SEALED/b.txt")
+    (data / "Recent").symlink_to("SEALED")
+    (link := data.with_name("link")).symlink_to(data)
+    assert listed(data, "/a.txt") == listed(link, "/a.txt") == {"Müller/c.txt"}
+    assert not listed(data / "SEALED") and not listed(data / "SEALED/b.txt")
+
+
+@pytest.fixture(scope="module")
+def tokeniser(tmp_path_factory):
+    write_builtin_model(folder := tmp_path_factory.mktemp("model"), layers=2, width=32)
+    return folder, Tokeniser(folder)
+
+
+@pytest.fixture
+def start(tmp_path, tokeniser):
+    def start(*patterns, **more):
+        model, loaded = tokeniser
+        folders, privacy = (tmp_path / "data", tmp_path / "node"), Privacy(True, exclude=patterns)
+        return open_snapshot(*folders, model, JOB, 1, loaded, privacy, **more)
+
+    return start
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_exactly_the_lines_of_the_kept_files_stay(tmp_path, start, tokeniser, seed):
+    rng, data = random.Random(seed), tmp_path / "data"
+
+    def line():
+        return f"Matter {rng.getrandbits(160):x} was adjourned.\n"
+
+    def text_of(snapshot, field, held_out=(False, True)):
+        found = snapshot.sequences(tokeniser[0])
+        return "".join(getattr(x, field) for x in found if x.held_out in held_out)
+
+    files = {f"f{n % 3}/{n}\xa0.txt": [line() for _ in range(9)] for n in range(30)}
+    for lines in rng.sample([*files.values()], 15):
+        lines.insert(rng.randrange(9), SHARED)
+    write(data, {name: "\n".join(lines) for name, lines in files.items()})
+    before = start()
+    held = [x for x in files if files[x][-1].strip() in text_of(before, "learnt", [True])]
+    assert held
+    write(data, {"new.txt": (new := line())})
+    (data / rng.choice(sorted(files))).unlink()  # which changes nothing without a reread
+    gone = set()
+    for more in (held, rng.sample(sorted(files), 10), files):
+        gone.update(more)
+        (data / IGNORE_FILE).write_text("\n".join(gone))
+        after = start()
+        learnt, read = text_of(after, "learnt"), text_of(after, "text")
+        kept = {x for name in files.keys() - gone for x in files[name]}
+        for each in {new}.union(*files.values()):
+            assert learnt.count(each.strip()) == (each in kept)
+            assert each in kept or not (each[7:20] in read or each[25:40] in read)
+        own = after.account(2)
+        assert before.account(2).leads_to(own.digest, own.per_epoch, own.rereads)
+        assert not own.rereads.added and not after.held_out
+        assert start().manifest == after.manifest
+    assert not own.total(2)
+
+
+def test_a_check_shows_the_withdrawal_and_does_not_make_it(data, start):
+    write(data, {"SEALED/b.txt": SHARED})
+    before = start()
+    assert start("SEALED", keep=False).tokens < before.tokens
+    assert Snapshot.load(data.with_name("node")).manifest == before.manifest
+    assert "Excluded by .splitlapignore or --exclude:\n    SEALED/b" in start("SEALED").describe()
+
+
+@pytest.mark.parametrize(
+    "exclude",
+    [
+        lambda data: (data / IGNORE_FILE).write_text("SEALED\nc.txt"),
+        lambda data: (data / "Müller" / IGNORE_FILE).write_text("*"),
+        lambda data: (data.parent / IGNORE_FILE).write_text("c.txt"),
+        lambda data: (data / "Müller").rename(data / "SEALED/Müller"),
+    ],
+)
+def test_a_running_office_sees_each_way_of_excluding_a_file(data, start, monkeypatch, exclude):
+    monkeypatch.setattr(excluded_later, "REST_A_LOOK", 0)
+    write(data, {IGNORE_FILE: "SEALED", "Müller/c.txt": SHARED})
+    watch = ExclusionWatch(start().manifest, data, ())
+    (data / "a.txt").unlink()
+    assert not watch.finds_any()
+    exclude(data)
+    assert watch.finds_any()
+    assert [*(after := start()).report.read] == ["a.txt"]
+    assert not ExclusionWatch(after.manifest, data, ()).finds_any()
