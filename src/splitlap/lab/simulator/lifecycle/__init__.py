@@ -1,0 +1,1 @@
+"""Runs the real life cycle through seeded commands, restores, lost disks and rising scores."""

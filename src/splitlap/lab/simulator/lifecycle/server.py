@@ -1,0 +1,213 @@
+"""A server that follows the registry, prunes, and leads. Training is only a loss that changes."""
+
+from contextlib import suppress
+from random import Random
+
+import msgspec
+
+from splitlap.lab.simulator.lifecycle.referee import Referee
+from splitlap.lab.simulator.lifecycle.stores import Checkpoint, Folder, MemoryRegistry
+from splitlap.protocol.evaluation import Candidate, History, Sums
+from splitlap.protocol.lifecycle import retention
+from splitlap.protocol.lifecycle.commands import (
+    Arrive,
+    Close,
+    End,
+    Lead,
+    Open,
+    Save,
+    Score,
+    Step,
+    Superseded,
+)
+from splitlap.protocol.lifecycle.state import Commit, Kept, Reference
+from splitlap.protocol.lifecycle.witness import word
+from splitlap.protocol.status import Ending, Status
+from splitlap.storage.changes import change, read_state
+from splitlap.storage.commit import AHEAD_LEASES, RegistryLost, read_commit
+from splitlap.storage.jobs import JobRegistry, Outdated, read_followed
+from splitlap.storage.rebuilding import stored_jobs
+from splitlap.storage.registry import RegistryUnavailable
+from splitlap.storage.roster import Member, RosterView
+
+SERVERS, OFFICES = ("s0", "s1", "s2", "s3"), ("a", "b", "c")
+ROSTER = RosterView(
+    {x: Member(role="server", name=x, serial=x, address=x) for x in SERVERS}
+    | {x: Member(role="client", name=x, serial=x) for x in OFFICES}
+)
+BASE_LOSS, TOKENS = 9.0, 10_000
+
+
+def check_orders(registry: MemoryRegistry, referee: Referee) -> None:
+    current = read_commit(registry)[0]
+    for job in (each.commit.job for each in stored_jobs(registry, current)):
+        state = read_state(JobRegistry(registry, job, job == current.job), lambda: ROSTER)[0]
+        referee.check_orders(state, registry.knows)
+
+
+class Server:
+    def __init__(
+        self,
+        name: str,
+        tier: list["Server"],
+        registry: MemoryRegistry,
+        referee: Referee,
+        rng: Random,
+    ) -> None:
+        self.name, self.folder, self.is_up = name, Folder(), True
+        self.is_listening = False  # it has followed the registry since it started
+        self.own: Commit | None = None  # while it leads
+        self._tier, self._registry, self._referee, self._rng = tier, registry, referee, rng
+
+    def go_down(self) -> None:
+        self.is_up, self.is_listening, self.own = False, False, None
+        self._registry.leases.pop(AHEAD_LEASES + self.name, None)
+
+    def look(self) -> bool:
+        """Follows the registry, and repairs and prunes by it. Returns whether it could."""
+        registry, old = self._registry, self.folder
+        seen = old.jobs[-1].commit if old.jobs else Commit()
+        registry.leases.pop(AHEAD_LEASES + self.name, None)
+        try:
+            commit = read_followed(registry, seen, old.jobs)[0]
+            self._view = read_state(JobRegistry(registry, commit.job), lambda: ROSTER)[0]
+        except Outdated as outdated:
+            return self._wait(outdated.seen, outdated.is_earlier)
+        except RegistryLost:
+            return self._wait(seen, is_earlier=False)
+        except RegistryUnavailable:
+            return False
+        jobs = tuple(stored_jobs(registry, commit))
+        registry.knows |= old.knows  # its own copy is about to be overwritten
+        check_orders(registry, self._referee)
+        for was in old.jobs:
+            for now in jobs if seen.recovered_at == commit.recovered_at else ():
+                self._referee.check_kept(was.commit, now.commit)
+        left = retention.left_on_server(old.copies, old.jobs, jobs, not self.is_listening)
+        strays = retention.strays_after(old.copies, old.strays, left, jobs)
+        self.folder, self.is_listening = Folder(old.copies, jobs, strays, {}, registry.knows), True
+        for kept in commit.checkpoints:
+            if self._can_get(kept.reference) and self._rng.random() < 0.3:
+                self.folder = self.folder.with_copy(commit.job, kept.reference)
+        self._prune(commit, needs_room=self._rng.random() < 0.1)
+        return True
+
+    def lead(self, tick: int) -> None:
+        """Takes one step as the leader, by what it last saw. Another may lead too."""
+        try:
+            if self.own is None:
+                self._open(tick)
+            elif (
+                self._history.diverged
+                or self._view.stop_asked_at is not None
+                or self._rng.random() < 0.1
+            ):
+                self._close(self.own, tick)
+            else:
+                self._save(self.own)
+        except (Superseded, RegistryLost):
+            self.own = None
+
+    def _wait(self, seen: Commit, is_earlier: bool) -> bool:
+        said = msgspec.json.encode(word(seen, self.folder.jobs, self.folder.names, is_earlier))
+        self._registry.hold(AHEAD_LEASES + self.name, said.decode(), 0)
+        return False
+
+    def _can_get(self, reference: Reference) -> bool:
+        return any(each.is_listening and each.folder.has(reference) for each in self._tier)
+
+    def _prune(self, commit: Commit, needs_room: bool) -> None:
+        has = self._can_get if needs_room else self.folder.has
+        has_newest = commit.newest is not None and has(commit.newest)
+        holding = retention.Holding(commit, self.folder.strays, has_newest, needs_room)
+        for copy in self.folder.copies.get(commit.job, ()):
+            if retention.may_delete(holding, copy):
+                self._referee.check_deletion(copy, [commit])
+                self.folder = self.folder.without(copy)
+
+    def _apply(self, base: Commit, step: Step) -> Commit:
+        registry = JobRegistry(self._registry, base.job)
+        while True:
+            with suppress(RegistryUnavailable):
+                self.own = change(registry, lambda: ROSTER, Lead(base, step))[0]
+                self._referee.counts[type(step).__name__.lower()] += 1
+                self._referee.note_start(self.own)
+                if isinstance(step, Save):
+                    self._referee.saved.add(step.kept.reference)
+                self.look()
+                return self.own
+
+    def _open(self, tick: int) -> None:
+        if not self.look() or (commit := self._view.commit).final:
+            return
+        self._job, start = self._view.job, commit.start
+        if start and not self._can_get(start):
+            return
+        history = History().with_batches(1).with_scores(self._scores(None), len(OFFICES))
+        if start:
+            history = self._referee.written[start].history
+        if commit.verdict and commit.verdict.newest == commit.newest:
+            history = commit.verdict.history or history
+        kept = (each.number for each in commit.checkpoints)
+        self._history = history.among(kept, Candidate(start.number if start else 0))
+        self._score(start)
+        commit = self._apply(commit, Open((self.name,), "m", (1, 1), True, tick, tick))
+        for each in filter(self._can_get, commit.awaited):
+            commit = self._apply(commit, Arrive(each))
+            self._referee.brought.discard(each)
+
+    def _save(self, commit: Commit) -> None:
+        rng, referee, history = self._rng, self._referee, self._history
+        new = Reference(commit.next_checkpoint, commit.generation, rng.randbytes(32).hex())
+        before = referee.written[commit.start].loss if commit.start else BASE_LOSS / 2
+        loss = min(BASE_LOSS - 1, before * rng.choice([0.9, 0.9, 1.02, 1.2]) - rng.random() / 1000)
+        settings = msgspec.json.encode(self._job)
+        referee.written[new] = Checkpoint(commit.job, commit.start, settings, history, loss)
+        # Members have followed the registry into this generation.
+        members = [x for x in self._tier if x is not self and x.is_listening and x._is_in(commit)]
+        holders = [self, *rng.sample(members, min(2, len(members)))]
+        for each in holders:
+            each.folder = each.folder.with_copy(commit.job, new)
+        kept, pins = Kept(new, tuple(each.name for each in holders)), frozenset(history.to_keep)
+        stored = read_commit(self._registry)[0]
+        commit = self._apply(commit, Save(kept, 2, pins, history.best_checkpoint, pins, True))
+        referee.check_save(new, stored)
+        self._score(new)
+        if rng.random() < 0.3:
+            self._apply(commit, Score(self._history, new.number))
+
+    def _is_in(self, commit: Commit) -> bool:
+        return self.look() and self._view.commit.marks == commit.marks
+
+    def _close(self, commit: Commit, tick: int) -> None:
+        history, last = self._history, commit.start.number if commit.start else 0
+        doubted = retention.may_give_up(commit, history.to_keep - {last})
+        lost = tuple(each.reference for each in doubted if not self._can_get(each.reference))
+        if lost and all(each.is_listening for each in self._tier):
+            self._referee.check_loss(lost)
+            left = (each.number for each in commit.without(lost).checkpoints)
+            close = Close(history.among(left, Candidate(last)), last, last, lost=lost)
+        else:
+            ending: Ending = self._rng.choice(["complete", "incomplete"])
+            ending = "stopped" if self._view.stop_asked_at is not None else ending
+            start, better = last, history.better_than(last)
+            preferred = last if better is None else better
+            if history.diverged:
+                ending, start, history = "diverged", preferred, history.back_at_best()
+            final = Status(mode="async", ending=ending, time=tick)
+            history = history.handing_over(preferred, Candidate(last))
+            close = Close(history, start, preferred, end=End(final, self._job, ROSTER.clients))
+        if self._apply(commit, close).final:
+            state = read_state(JobRegistry(self._registry, commit.job), lambda: ROSTER)[0]
+            self._referee.check_ending(state, self._job)
+        self.own = None
+
+    def _score(self, reference: Reference | None) -> None:
+        if reference:
+            self._referee.scored.add(reference)
+            self._history = self._history.with_scores(self._scores(reference), len(OFFICES))
+
+    def _scores(self, reference: Reference | None) -> Candidate:
+        loss = self._referee.written[reference].loss if reference else BASE_LOSS
+        scores = dict.fromkeys(OFFICES, Sums(loss * TOKENS, TOKENS))
+        return Candidate(reference.number if reference else 0, scores=scores)
