@@ -13,6 +13,6 @@ def submit(shared, job, **fields):
     """Stops the current job if it runs, and returns the id of the next."""
     last = read_commit(shared)[0]
     to = Commit(job=add_job(shared, last, job).job, **fields)
-    for command in [Stop(time.time())] * (last.final is None) + [MoveOn(to, time.time())]:
+    for command in [Stop()] * (last.final is None) + [MoveOn(to, time.time())]:
         change(JobRegistry(shared, last.job), lambda: RosterView({}), command)
     return to.job

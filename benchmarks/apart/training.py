@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from benchmarks.apart.links import own_links
 from benchmarks.apart.prepare import Order, role
-from splitlap.job import Job
+from splitlap.job import FIRST_JOB, Job
 from splitlap.lab.cores import plan_cores, usable_cores
 from splitlap.lab.deal import prepare_offices
 from splitlap.lab.faults.injector import Injector
@@ -22,9 +22,12 @@ from splitlap.lab.launcher import Launcher
 from splitlap.lab.nodes import LOG, Node, Supervisor
 from splitlap.lab.outputs import FAULTS
 from splitlap.lab.run import CLIENT_EXIT_SECONDS, HEAVY_MODULES, NODE_MODULES
+from splitlap.protocol.lifecycle.commands import Stop
 from splitlap.protocol.status import Status
-from splitlap.storage.commit import STATUS_FILE, STOP_KEY
+from splitlap.storage.changes import change
+from splitlap.storage.commit import STATUS_FILE, JobRegistry
 from splitlap.storage.registry import Registry, RegistryUnavailable
+from splitlap.storage.roster import Roster
 
 STATUS_KEY = "bench/status"
 TICK_SECONDS = 0.25
@@ -102,7 +105,7 @@ class Training:
                 with suppress(RegistryUnavailable):
                     status = self._share_status(registry)
                     if self._seconds and time.time() > started + self._seconds:
-                        registry.put(STOP_KEY, b"stop")
+                        change(JobRegistry(registry, FIRST_JOB), Roster(registry).read, Stop())
                         self._seconds = None
                 injector.tick(time.monotonic(), status)
                 self._supervisor.tend(time.monotonic())

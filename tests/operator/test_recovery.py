@@ -25,6 +25,7 @@ from splitlap.operator.folders import Folders
 from splitlap.operator.recovery import recover
 from splitlap.protocol.ledger import Account, Record
 from splitlap.protocol.lifecycle.commands import End, Open
+from splitlap.protocol.lifecycle.orders import Orders
 from splitlap.protocol.lifecycle.retention import Holding
 from splitlap.protocol.status import Status
 from splitlap.server import enrol
@@ -40,7 +41,6 @@ from splitlap.storage.commit import (
     Kept,
     Verdict,
     read_commit,
-    read_dismissed,
     read_job,
 )
 from splitlap.storage.files import encode_sealed, read_sealed
@@ -80,7 +80,12 @@ def write(folder, number, generation=1):
 def commit(cluster, *kept, **fields):
     last = kept[-1].reference
     made = Commit(generation=last.generation, checkpoints=kept, next_checkpoint=last.number + 1)
-    cluster.registry.put(HEAD_KEY, msgspec.json.encode(replace(made, **fields)))
+    made = replace(made, **{"orders": read_commit(cluster.shared)[0].orders} | fields)
+    cluster.registry.put(HEAD_KEY, msgspec.json.encode(made))
+
+
+def orders(cluster, job=-1):
+    return cluster.commits()[job].orders
 
 
 def look(folder):
@@ -178,12 +183,12 @@ def test_a_recovery_that_is_not_needed_undoes_no_command(cluster, monkeypatch):
     def meanwhile(*_):
         commit(cluster, write(S0, 2))
         cluster.registry.put("job", msgspec.json.encode(changed))
-        cluster.registry.put("stop", b"stop")
+        control.request_stop(Path("cluster"))
 
     monkeypatch.setattr(rebuilding, "_restore_other_jobs", meanwhile)
     with pytest.raises(UserError, match="needs no recovery"):
         recovered(S0)
-    assert read_job(cluster.registry) == changed and cluster.registry.get("stop")
+    assert read_job(cluster.registry) == changed and orders(cluster).is_stopping
 
 
 def test_what_a_recovery_leaves_behind_is_never_pruned(cluster):
@@ -384,7 +389,7 @@ def test_a_backup_keeps_what_it_had_of_a_job_whose_servers_are_away(cluster, mon
     assert control.kept_checkpoints(BACKUP, 1) == [5]
     lose(cluster)
     recovered(BACKUP)
-    assert read_dismissed(JobRegistry(cluster.shared, "1")) == {"office"}
+    assert orders(cluster, 0).dismissed == {"office"}
 
 
 @pytest.mark.parametrize("has_moved_on", [False, True])
@@ -601,7 +606,7 @@ def test_a_recovery_brings_back_no_dismissal_that_a_resume_has_ended(cluster, mo
     back_up(monkeypatch, S0)
     control.resume(Path("cluster"), JOB)
     recovered(BACKUP, number=2)
-    assert not read_dismissed(cluster.registry)
+    assert not orders(cluster).dismissed
 
 
 def save(cluster, folder, count):
@@ -766,7 +771,7 @@ def test_a_recovery_ends_a_dismissal_that_a_snapshot_brought_back(cluster):
     for key, entry in snapshot.items():
         cluster.shared.put(key, entry.value)
     recovered(S0)
-    assert not read_dismissed(cluster.registry)
+    assert not orders(cluster).dismissed
 
 
 def test_every_step_back_is_recorded_for_the_audit(cluster):
@@ -889,7 +894,7 @@ def test_a_recovery_that_is_refused_takes_no_earlier_job_back(cluster, monkeypat
     back_up(monkeypatch, S0)
     earlier = save(cluster, S1, 3)
     next_job(cluster, 2)
-    monkeypatch.setattr(rebuilding, "_restore_dismissals", lambda *_: save(cluster, S1, 1))
+    monkeypatch.setattr(rebuilding, "_restore_other_jobs", lambda *_: save(cluster, S1, 1))
     with pytest.raises(UserError, match="needs no recovery"):
         recovered(BACKUP, number=1)
     assert control.list_jobs(Path("cluster"))[0].commit.checkpoints == earlier
@@ -979,20 +984,21 @@ def test_a_recovery_that_is_refused_leaves_the_settings(cluster, monkeypatch):
     cluster.registry.put("job", msgspec.json.encode(HELD))
     save(cluster, S0, 1), look(S0)
     cluster.registry.put("job", msgspec.json.encode(JOB))
-    monkeypatch.setattr(rebuilding, "_restore_dismissals", lambda *_: save(cluster, S1, 1))
+    monkeypatch.setattr(rebuilding, "_restore_other_jobs", lambda *_: save(cluster, S1, 1))
     with pytest.raises(UserError, match="needs no recovery"):
         recovered(S0)
     assert read_job(cluster.registry) == JOB
 
 
 def test_a_recovery_that_is_refused_leaves_the_dismissals(cluster, monkeypatch):
-    control.dismiss(Path("cluster"), ["office"])
-    save(cluster, S0, 1), look(S0)
-    recovery.keys.clear_dismissed(cluster.registry)
+    save(cluster, S0, 1)
+    snapshot = cluster.shared.get(HEAD_KEY).value
+    control.dismiss(Path("cluster"), ["office"]), look(S0)
+    cluster.shared.put(HEAD_KEY, snapshot)
     monkeypatch.setattr(rebuilding, "_restore_other_jobs", lambda *_: save(cluster, S1, 1))
     with pytest.raises(UserError, match="needs no recovery"):
         recovered(S0)
-    assert not read_dismissed(cluster.registry)
+    assert not orders(cluster).dismissed
 
 
 def test_no_change_succeeds_on_an_empty_registry_and_a_revocation_is_kept(cluster):
@@ -1354,7 +1360,7 @@ def test_a_restore_keeps_a_resume_that_no_generation_has_followed(cluster, monke
 
 def test_an_earlier_recovery_does_not_pass_for_a_resume(cluster, monkeypatch):
     monkeypatch.setattr("splitlap.server.watch.AHEAD_SECONDS", 600)
-    commit(cluster, write(S0, 1), final=ENDED, endings=1, resume_asked_at=5)
+    commit(cluster, write(S0, 1), final=ENDED, endings=1, orders=Orders(resume=5))
     back_up(monkeypatch, S0)
     lose(cluster)
     recovered(BACKUP), look(S0)
@@ -1363,18 +1369,18 @@ def test_an_earlier_recovery_does_not_pass_for_a_resume(cluster, monkeypatch):
     assert look(S0).commit.final is not None
 
 
-def test_a_leader_carries_on_past_a_resume_and_keeps_its_date(cluster):
+def test_a_leader_carries_on_past_a_resume_and_keeps_its_serial(cluster):
     commit(cluster, write(S0, 1))
 
     async def lead():
         watch = Watch(open_server(Path("s0.invite")), S0.resolve())
         await watch.take_commit()
         control.resume(Path("cluster"), JOB)
-        asked_at = read_commit(cluster.registry)[0].resume_asked_at
+        serial = orders(cluster).resume
         for _ in range(2):
             await watch.apply(OPEN)
         assert read_commit(cluster.registry)[0] == watch.own_commit
-        assert watch.own_commit.generation == 3 and watch.own_commit.resume_asked_at == asked_at > 0
+        assert watch.own_commit.generation == 3 and watch.own_commit.orders.resume == serial > 0
 
     asyncio.run(lead())
 
@@ -1400,8 +1406,7 @@ def test_only_a_new_stop_outlives_a_recovery_that_resumes_the_job(
     back_up(monkeypatch, S0)
     snapshot = cluster.shared.scan("")
     control.resume(Path("cluster"), JOB)
-    asked_at = read_commit(cluster.registry)[0].resume_asked_at
-    commit(cluster, kept, generation=2, endings=1, resume_asked_at=asked_at), look(S0)
+    commit(cluster, kept, generation=2, endings=1), look(S0)
     lose(cluster)
     for key, entry in snapshot.items():
         cluster.shared.put(key, entry.value)
@@ -1409,7 +1414,7 @@ def test_only_a_new_stop_outlives_a_recovery_that_resumes_the_job(
         assert main(["stop", "cluster"]) == 0
     set_back(cluster, cluster.shared.scan(""))
     recovered(BACKUP)
-    assert bool(cluster.registry.get("stop")) == asks_again
+    assert orders(cluster).is_stopping == asks_again
 
 
 def test_a_stop_that_was_withdrawn_does_not_come_back_with_a_snapshot(cluster, monkeypatch):
@@ -1418,11 +1423,10 @@ def test_a_stop_that_was_withdrawn_does_not_come_back_with_a_snapshot(cluster, m
     control.request_stop(Path("cluster"))
     snapshot = cluster.shared.scan("")
     control.resume(Path("cluster"), JOB)
-    asked_at = read_commit(cluster.registry)[0].resume_asked_at
-    commit(cluster, first, write(S0, 2), resume_asked_at=asked_at), look(S0)
+    commit(cluster, first, write(S0, 2)), look(S0)
     set_back(cluster, snapshot)
     recovered(S0)
-    assert cluster.registry.get("stop") is None
+    assert not orders(cluster).is_stopping
 
 
 def test_a_generation_after_a_recovery_carries_its_mark(cluster, monkeypatch):
@@ -1514,8 +1518,8 @@ def test_a_resume_that_only_a_stopped_server_knows_outranks_a_recovery_without_i
     assert look(S0).job == longer
 
 
-def test_a_resume_from_a_machine_with_a_slow_clock_is_no_step_back(cluster):
-    commit(cluster, write(S0, 1), resume_asked_at=time.time() + 3600), look(S0)
+def test_a_resume_through_a_folder_that_has_counted_fewer_is_no_step_back(cluster):
+    commit(cluster, write(S0, 1), orders=Orders(resume=3600)), look(S0)
     control.resume(Path("cluster"), HELD)
     assert look(S0).job == HELD
 

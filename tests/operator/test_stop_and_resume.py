@@ -2,7 +2,6 @@
 
 import asyncio
 import shutil
-import time
 from pathlib import Path
 from unittest.mock import AsyncMock, Mock
 
@@ -22,6 +21,7 @@ from splitlap.learning.start import with_start
 from splitlap.operator import control, delivery
 from splitlap.operator.cluster import Cluster, init_cluster
 from splitlap.operator.delivery import keep_start
+from splitlap.operator.serials import last_serial
 from splitlap.profiles import OfficeProfile, Speed
 from splitlap.protocol.ledger import Account, Record
 from splitlap.protocol.lifecycle.commands import End, Open, Save
@@ -32,7 +32,7 @@ from splitlap.server.enrol import open_server
 from splitlap.server.gathering import Gathering, gathered_facts
 from splitlap.server.watch import GenerationOver, Watch
 from splitlap.storage.checkpoints import RECORD_FILE, seal
-from splitlap.storage.commit import Kept, read_commit, read_dismissed, read_job, swap_commit
+from splitlap.storage.commit import Kept, read_commit, read_job, swap_commit
 from splitlap.storage.profiles import note_office, note_server
 from splitlap.storage.registry import RegistrySettings
 
@@ -125,9 +125,9 @@ def test_two_resumes_at_once_both_count(leader):
 
 
 def test_a_stop_that_came_after_a_run_was_started_stands(leader):
-    started = time.time() - 1
+    started = last_serial(CLUSTER)
     control.request_stop(CLUSTER)
-    control.resume(CLUSTER, JOB, asked_at=started)
+    control.resume(CLUSTER, JOB, since=started)
     assert end(leader, "stopped") == "stopped"
 
 
@@ -148,7 +148,7 @@ def test_an_incomplete_job_that_is_resumed_waits_again(
     commit = read_commit(leader.registry)[0]
     assert commit.gathers
     assert commit.updated(Record(absent_seconds={"office": 99})).absent_seconds == absence
-    assert read_dismissed(leader.registry) == dismissed
+    assert commit.orders.dismissed == dismissed
 
 
 def test_resume_refuses_a_budget_that_holds_no_message(leader, capsys):

@@ -283,7 +283,7 @@ def test_a_checkpoint_that_has_arrived_is_awaited_no_longer(story, monkeypatch):
 
 
 def restored_fields(commit):
-    names = "awaited", "recovered_at", "resumed_at", "resume_asked_at"
+    names = "awaited", "recovered_at", "resumed_at", "orders"
     return {name: getattr(commit, name) for name in names}
 
 

@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 import torch
+from msgspec.structs import replace
 from safetensors.torch import load_file
 
 from splitlap.learning.builtin import write_builtin_model
@@ -36,11 +37,11 @@ def model(tmp_path):
 def test_a_servers_record_still_has_its_history_and_what_was_given_up():
     copy = read_copy(SERVER)
     commit, (stray,) = copy.commit, strays_left(SERVER, copy)
-    assert commit == read_sealed(SERVER / HEAD_FILE, Commit)
+    assert commit == replace(read_sealed(SERVER / HEAD_FILE, Commit), orders=commit.orders)
     assert (commit.best, commit.preferred.number, commit.gone_back_to) == (12, 12, (12,))
     assert ([number for number, _ in commit.lineage], len(commit.marks)) == ([1, 10, 13], 3)
     assert commit.verdict.history.best_saved == commit.final.saved == 329
-    assert (stray.number, copy.dismissed) == (13, {"south"})
+    assert (stray.number, commit.orders.dismissed) == (13, {"south"})
     assert control.kept_checkpoints(SERVER) == [12]
 
 

@@ -9,9 +9,11 @@ from splitlap.job import job_number
 from splitlap.operator.cluster import Cluster, reaching_registry
 from splitlap.operator.control import cluster_folder
 from splitlap.operator.recovery import recover
-from splitlap.storage.commit import APPROVED_KEY, STOP_KEY, read_job
+from splitlap.protocol.lifecycle.state import Commit, is_held
+from splitlap.storage.commit import is_approved, read_job
 from splitlap.storage.jobs import JobRegistry
 from splitlap.storage.ownership import awaited_notice
+from splitlap.storage.registry import Registry
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -32,9 +34,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_etcd_arguments(parser, "Only to move the cluster to another etcd. Stop the servers first.")
 
 
-def _is_held(registry: JobRegistry) -> bool:
-    """An approval is lost with the registry."""
-    return read_job(registry).clients.fetch == "approved" and not registry.get(APPROVED_KEY)
+def _is_held(shared: Registry, commit: Commit) -> bool:
+    registry = JobRegistry(shared, commit.job)
+    has_approval = commit.preferred is not None and is_approved(registry, commit.preferred)
+    return is_held(read_job(registry)) and not has_approval
 
 
 def run(arguments: argparse.Namespace) -> int:
@@ -46,8 +49,7 @@ def run(arguments: argparse.Namespace) -> int:
     with reaching_registry():
         roster = cluster.roster.read()
         *earlier, _ = commits = cluster.commits()
-        held = [each.job for each in commits if _is_held(JobRegistry(cluster.shared, each.job))]
-        is_stopping = JobRegistry(cluster.shared, commit.job).get(STOP_KEY) is not None
+        held = [each.job for each in commits if _is_held(cluster.shared, each)]
     number = commit.start.number if commit.start else 0
     print(
         f"The registry is at checkpoint {number}, with {len(roster.servers)} servers and "
@@ -64,7 +66,7 @@ def run(arguments: argparse.Namespace) -> int:
         print("Invite each server again, and start it with the folder that it had.")
     if commit.final is not None:
         print(f"The job had ended ({commit.final.ending}). `splitlap resume` goes on with it.")
-    elif is_stopping:
+    elif commit.orders.is_stopping:
         print("The job has been asked to stop. `splitlap resume` goes on with it.")
     else:
         print("Training goes on once a server that has this checkpoint is up.")

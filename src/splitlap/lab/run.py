@@ -32,6 +32,7 @@ from splitlap.lab.summary import Summary, summarise
 from splitlap.learning.model_files import at_revision, is_model
 from splitlap.operator import control
 from splitlap.operator.monitoring.progress import Progress
+from splitlap.operator.serials import last_serial
 from splitlap.protocol.status import Status
 from splitlap.storage.registry import RegistryUnavailable
 
@@ -57,7 +58,7 @@ def run_job(
     forked from a new interpreter, so the caller may have used threads and torch. `stop`
     tells a caller with more to do of a signal that came too late to change the ending.
     """
-    started = time.time()
+    started, serial = time.time(), last_serial(control.cluster_folder(out))
     with stop or StopRequest() as stop, claim_folder(out.resolve()) as folder:
         job = keeping_length(folder.record.job, job) if folder.record else job
         if folder.record:
@@ -67,7 +68,9 @@ def run_job(
         folder.require_same_job(job)
         with ExitStack() as cleanup:
             display = cleanup.enter_context(Progress(sys.stderr if progress else None))
-            summary = _run(cleanup, job, folder, faults or FaultPlan(), display, stop, started)
+            summary = _run(
+                cleanup, job, folder, faults or FaultPlan(), display, stop, started, serial
+            )
         folder.end(summary)
         return summary
 
@@ -80,6 +83,7 @@ def _run(
     display: Progress,
     stop: StopRequest,
     started: float,
+    serial: int,
 ) -> Summary:
     out = folder.path
     cores = plan_cores(job.local, usable_cores())
@@ -121,7 +125,7 @@ def _run(
         if not resuming:
             folder.unbegin()
         raise
-    control.resume(out, at_revision(job, model.revision), asked_at=started)
+    control.resume(out, at_revision(job, model.revision), since=serial)
     if resuming:  # only now, so that a refusal above leaves the job as it was
         record = folder.begin(job, names, started, model.revision)
         cluster.invite_all()

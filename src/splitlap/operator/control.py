@@ -6,7 +6,6 @@
 
 import asyncio
 import itertools
-import math
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
@@ -24,15 +23,16 @@ from splitlap.learning.start import with_start
 from splitlap.operator.cluster import CLUSTER_FILE, Cluster, reaching_registry
 from splitlap.operator.delivery import deliver, deliver_wanted, given_folder, keep_start, note_given
 from splitlap.operator.folders import Choice, Folders, is_server_folder, listed, pick
+from splitlap.operator.serials import give, last_serial
 from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.leader.overview import overview
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.lifecycle.commands import (
     JOB_CHANGED,
     Approve,
-    Command,
     Dismiss,
     MoveOn,
+    Order,
     Resume,
     Stop,
     ended,
@@ -158,11 +158,11 @@ async def _has_wrong_clock(cluster: Cluster, address: str) -> bool:
 
 def request_stop(folder: Path, job: int | None = None) -> None:
     with open_cluster(folder, job) as cluster:
-        _order(cluster, Stop(time.time()))
+        _order(cluster, Stop())
 
 
-def _order(cluster: Cluster, command: Command, registry: JobRegistry | None = None) -> Commit:
-    return changes.change(registry or cluster.registry, cluster.roster.read, command)[0]
+def _order(cluster: Cluster, order: Order, registry: JobRegistry | None = None) -> Commit:
+    return give(cluster.folder, registry or cluster.registry, cluster.roster, order)
 
 
 def dismiss(folder: Path, names: Sequence[str]) -> None:
@@ -251,12 +251,12 @@ def resume(
     folder: Path,
     job: Job | Callable[[Job], Job],
     number: int | None = None,
-    asked_at: float = math.inf,
+    since: int | None = None,
 ) -> None:
     """Stores the job, and clears a stop or an ending. An earlier job becomes the current one.
 
-    `job` has passed `check_job`, or is a change to the stored one. A stop that came after
-    `asked_at` stands.
+    `job` has passed `check_job`, or is a change to the stored one. A stop stands if it came
+    after the folder's `last_serial` was `since`.
     """
     with open_cluster(folder, number) as cluster:
         require_current(cluster)
@@ -264,7 +264,8 @@ def resume(
         registry = cluster.registry
         last = None if registry.current else _ended(cluster)
         before = _change_job(registry, job, cluster.folder)
-        commit = _order(cluster, Resume(before, time.time(), asked_at))
+        keeps_stop = since is not None and last_serial(cluster.folder) > since
+        commit = _order(cluster, Resume(before, time.time(), keeps_stop))
         if last:
             _order(cluster, MoveOn(commit, time.time()), last)
     for path in folder.glob(f"nodes/*/{keys.STATUS_FILE}"):
@@ -324,11 +325,7 @@ def _require_usable(saved: Job, new: Job, model: str, is_resolved: bool, cluster
 
 def _await_stop(registry: Registry) -> None:
     deadline = time.monotonic() + STOP_WAIT_SECONDS
-    while (
-        registry.get(keys.STOP_KEY) is not None
-        and registry.holders(keys.LEADER_LEASE)
-        and read_commit(registry)[0].final is None
-    ):
+    while read_commit(registry)[0].is_stopping and registry.holders(keys.LEADER_LEASE):
         if time.monotonic() > deadline:
             raise UserError("the job is still stopping. Try again once `status` says that it has.")
         time.sleep(STOP_POLL_SECONDS)

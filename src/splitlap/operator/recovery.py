@@ -17,6 +17,7 @@ from splitlap.job import job_number
 from splitlap.operator.cluster import Cluster, reaching_registry, writing
 from splitlap.operator.control import fetch_copy, open_cluster, require_current
 from splitlap.operator.folders import Folders, choose
+from splitlap.operator.serials import next_serial
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.lifecycle import backups
 from splitlap.protocol.lifecycle.recovery import NoServerHas, plan_recovery
@@ -87,7 +88,6 @@ def back_up(folder: Path, out: Path) -> Commit:
             commit=commit,
             job=read_job(registry),
             members=cluster.refresh().members,
-            dismissed=keys.read_dismissed(registry),
             other_jobs=tuple(
                 replace(each, commit=_with_copies(folder, out, each.commit, earlier))
                 for each in others
@@ -189,6 +189,8 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
         census = asyncio.run(peers.census(servers, cluster.credentials))
         now, mark = time.time(), 1 + secrets.randbits(48)
         evidence = replace(evidence, servers=servers, census=census, now=now, mark=mark)
+        if number is not None:
+            evidence = replace(evidence, serial=next_serial(cluster.folder, shared))
         try:
             plan = plan_recovery(evidence)
         except NoServerHas as lack:

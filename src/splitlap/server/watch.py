@@ -66,6 +66,7 @@ from splitlap.text import printable
 
 AHEAD_SECONDS = 6.0
 LEARN_SECONDS = 3.0
+AWAY_SECONDS = 4.0  # between two looks, in which the registry may have been restored
 
 _log = logging.getLogger(__name__)
 
@@ -99,6 +100,7 @@ class Witness:
         self._written = self._latest = copy
         self.record: RegistryCopy | None = None  # the latest with its strays, written or not
         self.newest = Commit()
+        self._kept_at = self._recorded_at = -math.inf  # of `_latest`, and of `record`
         self._revision, self._noted_at = 0, -math.inf
         self._endpoints: tuple[str, ...] = ()
         if copy:
@@ -162,9 +164,12 @@ class Witness:
         registry = self._server.registry
         if (owner := registry.get(keys.OWNER_KEY)) and owner.value.decode() != self._cluster:
             raise RegistryUnavailable("it now belongs to another cluster")
+        # It insists only on the orders that it has kept with their settings, and so can tell.
+        seen = replace(
+            self.newest, orders=(self._latest.commit if self._latest else Commit()).orders
+        )
         try:
-            with _unless_lost():
-                return read_followed(registry, self.newest, jobs)
+            return read_followed(registry, seen, jobs)
         except Outdated as outdated:
             if ending := self._server.roster.ending(self._server.credentials.identity):
                 raise UserError(ending) from None  # its later work is given up
@@ -182,14 +187,14 @@ class Witness:
             if commit.position >= self.newest.position and not is_overtaken:
                 self.newest, self._revision, self._noted_at = commit, revision, time.monotonic()
 
-    def keep(self, job: Job, roster: RosterView, dismissed: frozenset[str]) -> None:
-        """Returns at once."""
+    def keep(self, commit: Commit, job: Job, roster: RosterView) -> None:
+        """Has the folder's copy of the registry written, and returns at once."""
+        self._kept_at = time.monotonic()
         self._latest = RegistryCopy(
             cluster=self._cluster,
-            commit=self.newest,
+            commit=commit,
             job=job,
             members=roster.members,
-            dismissed=dismissed,
             other_jobs=self.other_jobs,
             endpoints=self._endpoints,
             invite=self._invite,
@@ -204,8 +209,11 @@ class Witness:
     def _write(self) -> None:
         old, new = self.record or self._written, self._latest
         assert new is not None
+        kept_at = self._kept_at
+        was_away = kept_at > self._recorded_at + AWAY_SECONDS
         with suppress(OSError):  # the next look tries again
-            strays = server_strays(self._folder, old, new, has_restarted=self.record is None)
+            strays = server_strays(self._folder, old, new, was_away)
+            self._recorded_at = kept_at
             self.record = new = replace(new, strays=strays)
             if new != self._written:
                 write_copy(self._folder, new)
@@ -439,15 +447,15 @@ class Watch:
         began = time.monotonic()
         try:
             self._witness.learn_endpoints()
-            self._witness.read_commit()  # first, lest it write to another's registry
+            commit = self._witness.read_commit()[0]  # first, lest it write to another's registry
             name = self.server.name
             place = self.registry.hold(keys.ALIVE_LEASES + name, self._place, ALIVE_SECONDS)
             if place != self._place:
                 raise NameTaken(f"{name!r} also runs in {printable(place)}. Stop one of the two.")
             self.job, self.roster = self._witness.read_job(), self.server.roster.read()
-            self.dismissed = keys.read_dismissed(self.registry)
+            self._settings_serial, self.dismissed = commit.orders.settings, commit.orders.dismissed
             self.not_awaited = self.dismissed | self._expired()
-            self.stop_requested = self.registry.get(keys.STOP_KEY) is not None
+            self.stop_requested = commit.is_stopping
             leases = self.registry.holders(keys.ALIVE_LEASES)
             self.alive_names = {key.removeprefix(keys.ALIVE_LEASES) for key in leases}
             self.alive = len(leases)
@@ -461,7 +469,8 @@ class Watch:
         """The newest, which need not be the one that the caller has read or written."""
         with self._showing:
             self.commit = self._witness.newest
-            self._witness.keep(self.job, self.roster, self.dismissed)
+            if self.commit.orders.settings <= self._settings_serial:  # or it misdates these ones
+                self._witness.keep(self.commit, self.job, self.roster)
 
     def _expired(self) -> set[str]:
         """The offices that cannot come without a new invite."""

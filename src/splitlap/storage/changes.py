@@ -2,8 +2,6 @@
 
 from collections.abc import Callable
 
-import msgspec
-
 from splitlap.errors import UserError
 from splitlap.protocol.lifecycle.commands import (
     JOB_CHANGED,
@@ -14,27 +12,26 @@ from splitlap.protocol.lifecycle.commands import (
     apply,
     ended,
 )
-from splitlap.protocol.lifecycle.state import Commit, Reference
+from splitlap.protocol.lifecycle.state import Commit
 from splitlap.storage import commit as keys
 from splitlap.storage.commit import read_commit, read_job, swap_commit
 from splitlap.storage.jobs import JobRegistry, keep_ended
+from splitlap.storage.registry import Registry
 from splitlap.storage.roster import RosterView
 
 
 def read_state(registry: JobRegistry, roster: Callable[[], RosterView]) -> tuple[State, int]:
     """Returns it with the commit's revision, which is read first and so guards all the rest."""
     commit, revision = read_commit(registry)
-    job, view, approved = read_job(registry), roster(), registry.get(keys.APPROVED_KEY)
-    return State(
-        commit,
-        job,
-        view.servers,
-        view.clients,
-        registry.current,
-        keys.read_dismissed(registry),
-        keys.stop_asked_at(registry) if registry.get(keys.STOP_KEY) else None,
-        msgspec.json.decode(approved.value, type=Reference) if approved else None,
-    ), revision
+    job, view = read_job(registry), roster()
+    return State(commit, job, view.servers, view.clients, registry.current), revision
+
+
+def newest_serial(shared: Registry) -> int:
+    """Finds the highest serial number of any job's orders, in the registry or a server's word."""
+    orders = [each.orders for each in (read_commit(shared)[0], *keys.read_ended(shared).values())]
+    orders += [x.orders for word in keys.read_words(shared).values() for x in word.jobs.values()]
+    return max(each.serial for each in orders)
 
 
 def change(
@@ -46,18 +43,9 @@ def change(
         if state.commit.job != registry.job and not isinstance(command, Lead):
             raise UserError(JOB_CHANGED)
         new = apply(state, command)
-        if new.stop_asked_at is None and state.stop_asked_at is not None:
-            registry.delete(keys.STOP_KEY)
-        elif new.stop_asked_at and new.stop_asked_at != state.stop_asked_at:
-            keys.ask_to_stop(registry, new.stop_asked_at)
-        if state.dismissed - new.dismissed:
-            keys.clear_dismissed(registry, but=new.dismissed)
-        keys.add_dismissed(registry, new.dismissed - state.dismissed)
-        if new.approved != state.approved:
-            registry.put(keys.APPROVED_KEY, msgspec.json.encode(new.approved))
         if isinstance(command, MoveOn):
             keep_ended(registry.shared, ended(state))
-        if new.commit == state.commit:
-            return new.commit, revision
-        if swapped := swap_commit(registry, revision, new.commit):
-            return new.commit, swapped
+        if new == state.commit:
+            return new, revision
+        if swapped := swap_commit(registry, revision, new):
+            return new, swapped

@@ -1,11 +1,11 @@
 """The registry's one commit record, and the keys beside it."""
 
-from collections.abc import Iterable
+from collections.abc import Sequence
 
 import msgspec
 
 from splitlap.errors import UserError
-from splitlap.job import Job
+from splitlap.job import FIRST_JOB, Job
 from splitlap.protocol.lifecycle.state import Commit as Commit
 from splitlap.protocol.lifecycle.state import Kept as Kept
 from splitlap.protocol.lifecycle.state import Reference
@@ -14,14 +14,13 @@ from splitlap.protocol.lifecycle.state import Verdict as Verdict
 from splitlap.protocol.lifecycle.state import restore_mark as restore_mark
 from splitlap.protocol.lifecycle.witness import Ahead as Ahead
 from splitlap.protocol.lifecycle.witness import still_ahead
-from splitlap.storage.registry import Registry, RegistryUnavailable
+from splitlap.storage import migration
+from splitlap.storage.registry import Entry, Registry, RegistryUnavailable
 
 OWNER_KEY = "cluster"  # its id
 HEAD_KEY = "head"
 JOB_KEY = "job"
-STOP_KEY = "stop"
-APPROVED_KEY = "approved"  # the checkpoint that may be fetched, if the job needs approval
-DISMISSED_KEYS = "dismissed/"
+JOBS = "jobs"  # in the registry, and in a node's folder
 ENDED_KEYS = "ended/"  # the last commit of each job that the cluster has moved on from
 LEADER_LEASE = "leader"
 ALIVE_LEASES = "alive/"
@@ -41,6 +40,47 @@ STATUS_FILE = "status.json"
 
 class RegistryLost(UserError):
     """It answers, but has nothing of this cluster."""
+
+
+class JobRegistry:
+    """The registry as one job sees it. The commit record and the leases are the cluster's."""
+
+    def __init__(self, shared: Registry, job: str, current: bool = True) -> None:
+        self.shared, self.job, self.current = shared, job, current
+        self._prefix = "" if job == FIRST_JOB else f"{JOBS}/{job}/"
+
+    def get(self, key: str) -> Entry | None:
+        return self.shared.get(self._key(key))
+
+    def scan(self, prefix: str) -> dict[str, Entry]:
+        found = self.shared.scan(self._prefix + prefix)
+        return {key.removeprefix(self._prefix): entry for key, entry in found.items()}
+
+    def put(self, key: str, value: bytes) -> None:
+        self.shared.put(self._key(key), value)
+
+    def delete(self, key: str) -> None:
+        self.shared.delete(self._key(key))
+
+    def swap(self, key: str, revision: int, value: bytes) -> int | None:
+        return self.shared.swap(self._key(key), revision, value)
+
+    def hold(self, key: str, holder: str, ttl: float) -> str:
+        return self.shared.hold(key, holder, ttl)
+
+    def holders(self, prefix: str) -> dict[str, str]:
+        return self.shared.holders(prefix)
+
+    def release(self, key: str, holder: str) -> None:
+        self.shared.release(key, holder)
+
+    def learn_endpoints(self, known: Sequence[str] = ()) -> tuple[str, ...]:
+        return self.shared.learn_endpoints(known)
+
+    def _key(self, key: str) -> str:
+        if key == HEAD_KEY:
+            return key if self.current else ENDED_KEYS + self.job
+        return self._prefix + key
 
 
 def has_cluster(registry: Registry) -> bool:
@@ -67,16 +107,20 @@ def read_ahead(registry: Registry, commit: Commit) -> dict[str, Ahead]:
 
 def read_ended(registry: Registry) -> dict[str, Commit]:
     """Reads the last commit of each job that the cluster has moved on from, by its id."""
-    found = (msgspec.json.decode(x.value, type=Commit) for x in registry.scan(ENDED_KEYS).values())
+    found = (_decode(registry, x.value) for x in registry.scan(ENDED_KEYS).values())
     return {commit.job: commit for commit in found}
 
 
 def read_commit(registry: Registry) -> tuple[Commit, int]:
-    """With its revision."""
-    entry = registry.get(HEAD_KEY)
-    return (
-        (msgspec.json.decode(entry.value, type=Commit), entry.revision) if entry else (Commit(), 0)
-    )
+    """Reads the commit record, with its revision."""
+    entry = registry.get(HEAD_KEY) or Entry(b"{}", 0)
+    return _decode(registry, entry.value), entry.revision
+
+
+def _decode(registry: Registry, stored: bytes) -> Commit:
+    commit = msgspec.json.decode(stored, type=Commit)
+    shared = registry.shared if isinstance(registry, JobRegistry) else registry
+    return migration.from_keys(commit, stored, JobRegistry(shared, commit.job))
 
 
 def swap_commit(registry: Registry, revision: int, commit: Commit) -> int | None:
@@ -87,34 +131,12 @@ def swap_commit(registry: Registry, revision: int, commit: Commit) -> int | None
     return entry.revision if entry and entry.value == msgspec.json.encode(commit) else None
 
 
-def read_dismissed(registry: Registry) -> frozenset[str]:
-    """The offices that this job does not wait for."""
-    return frozenset(key.removeprefix(DISMISSED_KEYS) for key in registry.scan(DISMISSED_KEYS))
-
-
-def add_dismissed(registry: Registry, names: Iterable[str]) -> None:
-    for name in names:
-        registry.put(DISMISSED_KEYS + name, b"dismissed")
-
-
-def clear_dismissed(registry: Registry, but: frozenset[str] = frozenset()) -> None:
-    for name in read_dismissed(registry) - but:
-        registry.delete(DISMISSED_KEYS + name)
-
-
-def ask_to_stop(registry: Registry, at: float) -> None:
-    registry.put(STOP_KEY, b"stop %f" % at)
-
-
-def stop_asked_at(registry: Registry) -> float:
-    """0 if there is no stop, or release 0.1.0 wrote it."""
-    entry = registry.get(STOP_KEY)
-    return float(entry.value.removeprefix(b"stop") or 0) if entry else 0
-
-
-def is_approved(registry: Registry, reference: Reference) -> bool:
-    entry = registry.get(APPROVED_KEY)
-    return entry is not None and msgspec.json.decode(entry.value, type=Reference) == reference
+def is_approved(registry: JobRegistry, reference: Reference) -> bool:
+    """Reads whether offices may fetch this checkpoint, of the current job or an earlier one."""
+    commit = read_commit(registry)[0]
+    if commit.job != registry.job:
+        commit = read_commit(JobRegistry(registry.shared, registry.job, current=False))[0]
+    return commit.orders.approval[1] == reference.digest
 
 
 def read_job(registry: Registry) -> Job:

@@ -14,22 +14,21 @@ import msgspec
 from splitlap.errors import UserError
 from splitlap.job import FIRST_JOB, Job, job_number
 from splitlap.protocol.lifecycle.state import KeptJob as KeptJob
-from splitlap.protocol.lifecycle.witness import is_behind, lacking_work
+from splitlap.protocol.lifecycle.state import furthest
+from splitlap.protocol.lifecycle.witness import is_behind, lacking
 from splitlap.storage.commit import (
-    ENDED_KEYS,
-    HEAD_KEY,
     JOB_KEY,
     RECOVER,
     Commit,
     read_ahead,
     read_commit,
-    read_dismissed,
     read_ended,
     read_job,
+    swap_commit,
 )
-from splitlap.storage.registry import Entry, Registry, RegistryUnavailable
-
-JOBS = "jobs"  # in the registry, and in a node's folder
+from splitlap.storage.commit import JOBS as JOBS
+from splitlap.storage.commit import JobRegistry as JobRegistry
+from splitlap.storage.registry import Registry, RegistryUnavailable
 
 
 class Outdated(RegistryUnavailable):
@@ -38,51 +37,10 @@ class Outdated(RegistryUnavailable):
     def __init__(self, seen: Commit, is_earlier: bool) -> None:
         older, lacks = (
             "is older than this server's copy of it",
-            "lacks the last work of an earlier job",
+            "lacks the last work or command of an earlier job",
         )
         super().__init__(f"it {lacks if is_earlier else older}. {RECOVER}")
         self.seen, self.is_earlier = seen, is_earlier
-
-
-class JobRegistry:
-    """The registry as one job sees it. The commit record and the leases are the cluster's."""
-
-    def __init__(self, shared: Registry, job: str, current: bool = True) -> None:
-        self.shared, self.job, self.current = shared, job, current
-        self._prefix = "" if job == FIRST_JOB else f"{JOBS}/{job}/"
-
-    def get(self, key: str) -> Entry | None:
-        return self.shared.get(self._key(key))
-
-    def scan(self, prefix: str) -> dict[str, Entry]:
-        found = self.shared.scan(self._prefix + prefix)
-        return {key.removeprefix(self._prefix): entry for key, entry in found.items()}
-
-    def put(self, key: str, value: bytes) -> None:
-        self.shared.put(self._key(key), value)
-
-    def delete(self, key: str) -> None:
-        self.shared.delete(self._key(key))
-
-    def swap(self, key: str, revision: int, value: bytes) -> int | None:
-        return self.shared.swap(self._key(key), revision, value)
-
-    def hold(self, key: str, holder: str, ttl: float) -> str:
-        return self.shared.hold(key, holder, ttl)
-
-    def holders(self, prefix: str) -> dict[str, str]:
-        return self.shared.holders(prefix)
-
-    def release(self, key: str, holder: str) -> None:
-        self.shared.release(key, holder)
-
-    def learn_endpoints(self, known: Sequence[str] = ()) -> tuple[str, ...]:
-        return self.shared.learn_endpoints(known)
-
-    def _key(self, key: str) -> str:
-        if key == HEAD_KEY:
-            return key if self.current else ENDED_KEYS + self.job
-        return self._prefix + key
 
 
 def job_folder(node: Path, job: str) -> Path:
@@ -103,7 +61,7 @@ def other_jobs(shared: Registry, current: str) -> tuple[KeptJob, ...]:
     """In the order of their numbers."""
     commits = read_ended(shared).values()
     return tuple(
-        KeptJob(commit, read_job(own := JobRegistry(shared, commit.job)), read_dismissed(own))
+        KeptJob(commit, read_job(JobRegistry(shared, commit.job)))
         for commit in sorted(commits, key=lambda commit: job_number(commit.job))
         if commit.job != current
     )
@@ -117,8 +75,8 @@ def read_followed(shared: Registry, seen: Commit, jobs: Sequence[KeptJob]) -> tu
     commit, revision = read_commit(shared)
     if is_behind(commit, seen):
         raise Outdated(seen, is_earlier=False)
-    for each in lacking_work(other_jobs(shared, commit.job) if jobs else (), jobs):
-        raise Outdated(each.commit, is_earlier=True)
+    for each in lacking([*read_ended(shared).values(), commit] if jobs else (), jobs):
+        raise Outdated(each, is_earlier=True)
     for name in read_ahead(shared, commit):  # this one's folder may be just as old
         raise RegistryUnavailable(f"it is older than what {name!r} has seen of it. {RECOVER}")
     return commit, revision
@@ -146,11 +104,10 @@ def add_job(shared: Registry, current: Commit, job: Job, token: str = "") -> Job
 
 
 def keep_ended(shared: Registry, commit: Commit) -> None:
-    """A slow writer does not undo a later ending of the same job."""
-    key, value = ENDED_KEYS + commit.job, msgspec.json.encode(commit)
+    """Stores a job's last commit. A slow writer undoes no later ending, and no order."""
+    ended = JobRegistry(shared, commit.job, current=False)
     while True:
-        entry = shared.get(key)
-        if entry and msgspec.json.decode(entry.value, type=Commit).recency > commit.recency:
-            return
-        if shared.swap(key, entry.revision if entry else 0, value):
+        stored, revision = read_commit(ended)
+        new = furthest(stored, commit) if revision else commit
+        if new == stored or swap_commit(ended, revision, new):
             return

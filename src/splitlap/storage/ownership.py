@@ -91,10 +91,10 @@ class _Found(Mapping[str, list[Reference]]):
 
 
 def server_strays(
-    folder: Path, old: RegistryCopy | None, new: RegistryCopy, has_restarted: bool
+    folder: Path, old: RegistryCopy | None, new: RegistryCopy, was_away: bool
 ) -> tuple[Reference, ...]:
     """Finds the strays of `new`, which takes the place of `old` in this folder."""
-    left = left_on_server(_Found(folder), old.jobs if old else (), new.jobs, has_restarted)
+    left = left_on_server(_Found(folder), old.jobs if old else (), new.jobs, was_away)
     return _strays(folder, old, new, left)
 
 

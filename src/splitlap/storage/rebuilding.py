@@ -9,7 +9,6 @@ from splitlap.job import Job
 from splitlap.protocol.lifecycle.recovery import Evidence, Plan
 from splitlap.protocol.lifecycle.sources import Sources
 from splitlap.protocol.lifecycle.state import Commit, KeptJob
-from splitlap.protocol.lifecycle.witness import Ahead
 from splitlap.storage import commit as keys
 from splitlap.storage.commit import read_commit, read_job, swap_commit
 from splitlap.storage.jobs import JobRegistry, keep_ended, other_jobs
@@ -36,10 +35,9 @@ def read_evidence(shared: Registry, sources: Sources, number: int | None) -> tup
 
 def rebuild(shared: Registry, evidence: Evidence, revision: int, plan: Plan) -> None:
     """Writes the plan, unless the commit record has changed since the evidence was read."""
-    commit, job, current = plan.current.commit, plan.current.job, evidence.current
+    commit, job = plan.current.commit, plan.current.job
     registry = JobRegistry(shared, commit.job)
     job_before = next((x.job for x in evidence.stored if x.commit.job == commit.job), None)
-    _restore_dismissals(shared, evidence.sources, current, plan.latest)
     _restore_other_jobs(shared, plan.others)
     for rival in plan.rivals:
         shared.delete(keys.ENDED_KEYS + rival.job)
@@ -49,16 +47,6 @@ def rebuild(shared: Registry, evidence: Evidence, revision: int, plan: Plan) -> 
     if swap_commit(registry, revision, commit) is None:
         _undo(shared, evidence, plan)
         raise UserError("the job has just saved, so its registry works and needs no recovery.")
-    known = evidence.sources.newest_commit(current)
-    asked = (x.resume_asked_at for x in evidence.words.values() if x.job == known.job)
-    settled_at = max(known.resumed_at, known.resume_asked_at, *asked)
-    # A `stop` goes to the job that the registry takes for the current one.
-    asked_at = max(keys.stop_asked_at(JobRegistry(shared, x.job)) for x in (known, current))
-    is_unobeyed = not (commit.final and known.final) or known.final.ending == "failed"
-    if is_unobeyed and asked_at > settled_at:
-        keys.ask_to_stop(registry, evidence.now + 0.001)  # it must postdate this commit
-    else:
-        registry.delete(keys.STOP_KEY)
     if not job_before:
         registry.put(keys.JOB_KEY, msgspec.json.encode(job))
     registry.delete(PENDING_JOB_KEY)
@@ -69,9 +57,9 @@ def _undo(shared: Registry, evidence: Evidence, plan: Plan) -> None:
     given_up = {each.job for each in (*plan.rivals, *plan.taken_back)} - {current.job}
     for was in (each.commit for each in stored if each.commit.job in given_up):
         shared.put(keys.ENDED_KEYS + was.job, msgspec.json.encode(was))
-    if read_commit(shared)[0].resumed_at == current.resumed_at:  # no command relies on them
+    now = read_commit(shared)[0]  # a command that has come since may rely on the settings
+    if (now.resumed_at, now.orders.resume) == (current.resumed_at, current.orders.resume):
         _undo_settings(shared, stored, [*plan.others, plan.current])
-        _undo_dismissals(shared, stored)
 
 
 def _undo_settings(shared: Registry, before: Sequence[KeptJob], written: Sequence[KeptJob]) -> None:
@@ -84,35 +72,12 @@ def _undo_settings(shared: Registry, before: Sequence[KeptJob], written: Sequenc
             registry.swap(keys.JOB_KEY, revision, msgspec.json.encode(was.job))
 
 
-def _undo_dismissals(shared: Registry, before: Sequence[KeptJob]) -> None:
-    for was in before:
-        registry = JobRegistry(shared, was.commit.job)
-        keys.clear_dismissed(registry, but=was.dismissed)
-        keys.add_dismissed(registry, was.dismissed)
-
-
 def stored_jobs(shared: Registry, current: Commit) -> list[KeptJob]:
     """The current one comes last. A registry that is lost has none."""
     jobs, own = list(other_jobs(shared, current.job)), JobRegistry(shared, current.job)
     if own.get(keys.JOB_KEY):
-        jobs.append(KeptJob(current, read_job(own), keys.read_dismissed(own)))
+        jobs.append(KeptJob(current, read_job(own)))
     return jobs
-
-
-def _restore_dismissals(
-    shared: Registry, sources: Sources, current: Commit, latest: Ahead | None
-) -> None:
-    """The most recent word counts, since a resume may have ended them."""
-    for name, kept in sources.jobs().items():
-        registry = JobRegistry(shared, name, current=name == current.job)
-        ours = read_commit(registry)[0].recency
-        if kept.commit.recency > ours:
-            keys.clear_dismissed(registry, but=kept.dismissed)
-        if kept.commit.recency >= ours:
-            keys.add_dismissed(registry, kept.dismissed)
-    if latest:
-        keys.clear_dismissed(JobRegistry(shared, latest.job), but=latest.dismissed)
-        keys.add_dismissed(JobRegistry(shared, latest.job), latest.dismissed)
 
 
 def _restore_other_jobs(shared: Registry, others: Sequence[KeptJob]) -> None:
@@ -120,5 +85,4 @@ def _restore_other_jobs(shared: Registry, others: Sequence[KeptJob]) -> None:
         ended = JobRegistry(shared, kept.commit.job, current=False)
         if not ended.get(keys.JOB_KEY) or read_job(ended) != kept.job:
             ended.put(keys.JOB_KEY, msgspec.json.encode(kept.job))
-        if read_commit(ended)[0].recency < kept.commit.recency:
-            keep_ended(shared, kept.commit)
+        keep_ended(shared, kept.commit)

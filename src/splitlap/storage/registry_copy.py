@@ -6,13 +6,16 @@ With it a server can tell that the registry has gone back in time, and `recover`
 import hashlib
 from pathlib import Path
 
+import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from splitlap.job import Job
 from splitlap.storage.checkpoints import Reference
 from splitlap.storage.commit import Commit
 from splitlap.storage.files import encode_sealed, read_sealed, write_file
 from splitlap.storage.jobs import KeptJob
+from splitlap.storage.migration import OldCopy, from_copy
 from splitlap.storage.roster import Member
 
 REGISTRY_FILE = "registry.json"
@@ -23,7 +26,6 @@ class RegistryCopy(Struct, frozen=True, kw_only=True):
     commit: Commit
     job: Job
     members: dict[str, Member]
-    dismissed: frozenset[str] = frozenset()
     other_jobs: tuple[KeptJob, ...] = ()
     # In this folder, but of unknown origin or left behind by a recovery. Never used or removed.
     strays: tuple[Reference, ...] = ()
@@ -33,7 +35,7 @@ class RegistryCopy(Struct, frozen=True, kw_only=True):
 
     @property
     def jobs(self) -> tuple[KeptJob, ...]:
-        return *self.other_jobs, KeptJob(self.commit, self.job, self.dismissed)
+        return *self.other_jobs, KeptJob(self.commit, self.job)
 
 
 def cluster_id(root: str) -> str:
@@ -43,9 +45,17 @@ def cluster_id(root: str) -> str:
 def read_copy(folder: Path) -> RegistryCopy | None:
     """Raises `OSError`, or `ValueError` for damage."""
     try:
-        return read_sealed(folder / REGISTRY_FILE, RegistryCopy)
+        fields = read_sealed(folder / REGISTRY_FILE, dict)
     except FileNotFoundError:
         return None
+    copy = msgspec.convert(fields, RegistryCopy, str_keys=True)
+    old = msgspec.convert(fields, OldCopy)
+    others = zip(copy.other_jobs, old.other_jobs, strict=True)
+    return replace(
+        copy,
+        commit=from_copy(copy.commit, old),
+        other_jobs=tuple(replace(x, commit=from_copy(x.commit, was)) for x, was in others),
+    )
 
 
 def write_copy(folder: Path, copy: RegistryCopy) -> None:

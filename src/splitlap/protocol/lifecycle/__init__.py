@@ -1,6 +1,6 @@
 """The life cycle of a job: every rule of stop, resume, hold, recovery and pruning.
 
-- `state.py`: the commit record, and what is kept beside it.
+- `state.py`: the commit record, with the operator's `orders.py` in it.
 - `commands.py`: `apply(state, command)`, for the operator's commands and the leader's steps.
 - `witness.py`: when a server must not follow the registry.
 - `sources.py`, `recovery.py`: `plan_recovery(evidence)`. `backups.py`: what a backup holds.

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from splitlap.protocol.lifecycle.retention import Holding
 from splitlap.protocol.lifecycle.state import Commit, KeptJob, Reference
-from splitlap.protocol.lifecycle.witness import lacking_work
+from splitlap.protocol.lifecycle.witness import is_behind, lacking
 
 
 def needed(commit: Commit) -> list[Reference]:
@@ -17,12 +17,15 @@ def needed(commit: Commit) -> list[Reference]:
 def wanted(commit: Commit) -> list[Reference]:
     """Adds those that a verdict may hand over. In a job of release 0.1.0, the oldest may be one."""
     kept = [each.reference for each in commit.checkpoints]
+    if commit.verdict and commit.best is None:  # after a recovery, any may be the best
+        return kept
     return [*kept[:1], *(each for each in kept if each.number in commit.spared), *needed(commit)]
 
 
 def is_newer(backup: Sequence[KeptJob], commit: Commit, others: Sequence[KeptJob]) -> bool:
-    """Whether writing the registry's jobs over this backup would lose work."""
-    return commit.position < backup[-1].commit.position or bool(lacking_work(others, backup))
+    """Whether writing the registry's jobs over this backup would lose work or an order."""
+    stored = [*(each.commit for each in others), commit]
+    return is_behind(commit, backup[-1].commit) or bool(lacking(stored, backup))
 
 
 def holding(commit: Commit, strays: Collection[Reference]) -> Holding:

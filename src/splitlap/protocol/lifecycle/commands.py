@@ -15,7 +15,8 @@ from msgspec.structs import replace
 from splitlap.errors import UserError
 from splitlap.job import Job, job_number
 from splitlap.protocol.evaluation import History
-from splitlap.protocol.lifecycle.state import Commit, Kept, Reference, Verdict
+from splitlap.protocol.lifecycle.orders import Orders, merged
+from splitlap.protocol.lifecycle.state import Commit, Kept, Reference, Verdict, is_held
 from splitlap.protocol.status import Status
 
 MARKS_KEPT = 16
@@ -34,35 +35,36 @@ class State(Struct, frozen=True):
     servers: Collection[str] = ()
     offices: frozenset[str] = frozenset()
     is_current: bool = True  # an earlier job stays ended until `MoveOn`
-    dismissed: frozenset[str] = frozenset()
-    stop_asked_at: float | None = None
-    approved: Reference | None = None
 
 
 # The operator's commands.
 
 
-class Stop(Struct, frozen=True):
-    at: float
+class Order(Struct, frozen=True, kw_only=True):
+    serial: int = 0  # at least, since the operator may know of later orders than the registry
 
 
-class Resume(Struct, frozen=True):
-    """Follows the storing of the new settings. A stop that came after `asked_at` stands."""
+class Stop(Order, frozen=True):
+    pass
+
+
+class Resume(Order, frozen=True):
+    """Follows the storing of the new settings."""
 
     before: Job
     at: float
-    asked_at: float
+    keeps_stop: bool = False  # one came while this command was under way
 
 
-class Dismiss(Struct, frozen=True):
+class Dismiss(Order, frozen=True):
     offices: tuple[str, ...]
 
 
-class Approve(Struct, frozen=True):
+class Approve(Order, frozen=True):
     model: Reference
 
 
-class MoveOn(Struct, frozen=True):
+class MoveOn(Order, frozen=True):
     """Makes a new or an earlier job the current one."""
 
     to: Commit
@@ -134,50 +136,74 @@ class Lead(Struct, frozen=True):
     step: Step
 
 
-Command = Stop | Resume | Dismiss | Approve | MoveOn | Lead
+Command = Order | Lead
 
 
-def apply(state: State, command: Command) -> State:
-    """Returns the state after the command. Raises `UserError`, or for a leader `Superseded`."""
-    commit = state.commit
-    match command:
-        case Stop(at):
-            return replace(state, stop_asked_at=at)
-        case Resume(before, at, asked_at):
-            if (state.stop_asked_at or 0) < asked_at:
-                state = replace(state, stop_asked_at=None)
-            if commit.is_incomplete and state.job.train.epochs <= before.train.epochs:
-                state = replace(state, dismissed=frozenset())  # only they have anything left to do
-            commit = commit.resumed(at) if state.is_current else commit
-            return replace(state, commit=commit.asked_to_resume(min(at, asked_at)))
-        case Dismiss(offices):
-            for name in (name for name in offices if name not in state.offices):
-                raise UserError(
-                    f"this job has no office named {name!r}. `splitlap status --all` lists them."
-                )
-            return replace(state, dismissed=state.dismissed.union(offices))
-        case Approve(model):
-            return replace(state, approved=model)
-        case MoveOn(to, at):
-            turn, recovered_at = ended(state).turn + 1, commit.recovered_at
-            to = replace(to.resumed(at), turn=turn, recovered_at=recovered_at, resumed_at=at)
-            return replace(state, commit=to)
-        case Lead(base, step):
-            base = replace(base, resume_asked_at=commit.resume_asked_at)
-            stepped = _step(replace(state, commit=base), step).after(base)
-            if commit not in (base, stepped):  # the answer to its own write may have been lost
-                raise Superseded("another server has become the leader")
-            return replace(state, commit=stepped)
+def apply(state: State, command: Command) -> Commit:
+    """Returns the commit after the command. Raises `UserError`, or for a leader `Superseded`."""
+    return _led(state, command) if isinstance(command, Lead) else _ordered(state, command)
 
 
 def ended(state: State) -> Commit:
     """Returns the last commit of a job that the cluster is to move on from."""
     if state.commit.final is not None:
         return state.commit
-    if state.stop_asked_at is not None:  # as when no server could load its model
+    if state.commit.orders.is_stopping:  # as when no server could load its model
         return state.commit.stopped(state.job)
     number = job_number(state.commit.job)
     raise UserError(f"job {number} has not ended. Wait for it, or use `splitlap stop`.")
+
+
+def _ordered(state: State, order: Order) -> Commit:
+    commit, orders = state.commit, state.commit.orders
+    serial = max(order.serial, orders.serial + 1)
+    match order:
+        case Stop():
+            orders = replace(orders, stop=serial)
+        case Resume(at=at):
+            orders = _resumed(state, order, serial)
+            commit = commit.resumed(at) if state.is_current else commit
+        case Dismiss(offices):
+            for name in (name for name in offices if name not in state.offices):
+                raise UserError(
+                    f"this job has no office named {name!r}. `splitlap status --all` lists them."
+                )
+            orders = replace(orders, dismissals=orders.dismissals | dict.fromkeys(offices, serial))
+        case Approve(model):
+            orders = replace(orders, approval=(serial, model.digest))
+        case MoveOn(to, at):
+            turn, recovered_at = ended(state).turn + 1, commit.recovered_at
+            commit = replace(to.resumed(at), turn=turn, recovered_at=recovered_at, resumed_at=at)
+            orders = replace(to.orders, resume=max(serial, to.orders.serial + 1))
+    return replace(commit, orders=orders)
+
+
+def _resumed(state: State, resume: Resume, serial: int) -> Orders:
+    old, job, before = state.commit.orders, state.job, resume.before
+    # The orders count too, since a `resume` that was cut short has stored its settings already.
+    is_turned = is_held(job) != is_held(before) or is_held(job) != old.is_holding
+    # Without more epochs, only the dismissed offices have anything left to do.
+    recalls = state.commit.is_incomplete and job.train.epochs <= before.train.epochs
+    new = Orders(
+        stop=serial * (resume.keeps_stop and old.is_stopping),
+        resume=serial,
+        settings=serial * (job != before),
+        hold=serial * (is_turned and is_held(job)),
+        lift=serial * (is_turned and not is_held(job)),
+        recall=serial * recalls,
+    )
+    return merged([old, new])
+
+
+def _led(state: State, lead: Lead) -> Commit:
+    commit = state.commit
+    if commit.job == lead.base.job and commit.orders.lacks(lead.base.orders):
+        raise Superseded("the registry has lost a command")
+    base = replace(lead.base, orders=commit.orders)
+    stepped = _step(replace(state, commit=base), lead.step).after(base)
+    if commit not in (base, stepped):  # the answer to its own write may have been lost
+        raise Superseded("another server has become the leader")
+    return stepped
 
 
 def _step(state: State, step: Step) -> Commit:
@@ -237,7 +263,7 @@ def _saved(commit: Commit, save: Save) -> Commit:
 def _is_overruled(state: State, end: End) -> bool:
     ending = end.final.ending
     has_newcomers = ending in ("complete", "incomplete") and bool(state.offices - end.offices)
-    is_withdrawn = ending == "stopped" and state.stop_asked_at is None
+    is_withdrawn = ending == "stopped" and not state.commit.orders.is_stopping
     return state.job != end.job or has_newcomers or is_withdrawn
 
 

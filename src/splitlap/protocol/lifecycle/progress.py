@@ -21,6 +21,7 @@ from splitlap.protocol.status import Status
 
 Census = Mapping[str, frozenset[str]]  # the names of each server's copies
 
+PAST_ALL_DATES = 1e10  # since release 0.2.0 numbered each step back by the Unix time
 TAKEN_BACK = "A recovery took it back, and it shows no figures until it is resumed."
 MODEL_LEFT_OUT = "A recovery lacked the job's model, so it shows no figures until it is resumed."
 
@@ -58,10 +59,7 @@ class Progress:
     def require_newest(self) -> None:
         """Refuses to give up saved steps of any job."""
         for job in sorted(self._behind):
-            raise UserError(
-                f"a server has later work of job {job_number(job)} than these folders. Add its "
-                f"folder, or give that work up with --checkpoint N. Here: {self.here}."
-            )
+            raise self._later_work(job)
         if self.commit.newest and not self._sources.has(self.commit.newest):
             raise self._lacking(self.commit.checkpoints[-1])
         for ended in (each.commit for each in self.others):
@@ -69,9 +67,16 @@ class Progress:
             if ended.newest and not self._is_left(ended.newest) and self._whole(ended):
                 raise self._lacking(ended.checkpoints[-1], ended.job)
 
-    def go_back(self, number: int, now: float) -> None:
+    def require_past(self, saved: Kept) -> None:
+        """Refuses to pass over a checkpoint, as a mere try on an outdated registry would."""
+        kept = self.commit.checkpoints
+        if not any(x.reference == saved.reference or x.number > saved.number for x in kept):
+            raise self._later_work(self.commit.job)
+
+    def go_back(self, number: int, serial: int) -> None:
         """Goes to a checkpoint of the current job, or if none is here, to an earlier job's last."""
-        at = max(now, self.commit.recovered_at + 1)
+        earlier = [self.commit.recovered_at, *(x.recovered_at for _, x in self._reached)]
+        at = max(PAST_ALL_DATES + serial, 1 + max(earlier))
         self.others = [self._taken_back(each, at) for each in self.others]
         whole = self._whole(self.commit)
         lasts = [x.commit.newest for x in self.others if x.commit.newest]
@@ -98,6 +103,9 @@ class Progress:
                     return True
                 return kept.number in spared and self._sources.has(kept.reference)
 
+            # Another backup may have a pinned one, and keeps it only if it is marked as lost.
+            gone = (x for x in commit.checkpoints if x.number in commit.spared and not stays(x))
+            commit = commit.without([each.reference for each in gone])
             return replace(commit, checkpoints=tuple(filter(stays, commit.checkpoints)))
 
         self._change_each(unpruned)
@@ -142,9 +150,9 @@ class Progress:
         if now.newest != before.newest:
             mode, last = earlier.job.train.mode, now.gone_back_to[-1]
             final = Status(mode=mode, ending="stopped", checkpoint=last, notice=TAKEN_BACK)
-            now = replace(now, final=final, resumed_at=at)
-        elif (kept := final_after(before, now)) != now.final:
-            now = replace(now, final=kept, resumed_at=at)
+            now = replace(now, final=final)
+        else:
+            now = replace(now, final=final_after(before, now))
         return replace(earlier, commit=now)
 
     def _is_left(self, reference: Reference) -> bool:
@@ -158,6 +166,12 @@ class Progress:
                 if kept.number not in whole and self._sources.has(kept.reference):
                     whole[kept.number] = kept, history
         return whole
+
+    def _later_work(self, job: str) -> UserError:
+        return UserError(
+            f"a server has later work of job {job_number(job)} than these folders. Add its "
+            f"folder, or give that work up with --checkpoint N. Here: {self.here}."
+        )
 
     def _lacking(self, kept: Kept, earlier: str = "") -> UserError:
         which = f"{kept.number} of job {job_number(earlier)}" if earlier else kept.number

@@ -1,5 +1,7 @@
 """`plan_recovery`: what a rebuilt registry holds, from all that is left of the old one.
 
+It takes the latest orders and the furthest progress, each by itself.
+
 Only a checkpoint's number, given by the operator, gives anything up: what came after it, and in
 every job what is known neither to the folders nor to a running server. Without one, a server that
 was down and knows of later work still refuses to follow the registry.
@@ -7,16 +9,18 @@ was down and knows of later work still refuses to follow the registry.
 
 import itertools
 from collections.abc import Collection, Mapping, Sequence
+from contextlib import suppress
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from splitlap.errors import UserError
-from splitlap.job import Job, job_number
+from splitlap.job import Job, continued, job_number
+from splitlap.protocol.lifecycle.orders import Orders, merged
 from splitlap.protocol.lifecycle.progress import Census, Progress, final_after
 from splitlap.protocol.lifecycle.sources import Sources
 from splitlap.protocol.lifecycle.state import Commit, Kept, KeptJob, is_held
-from splitlap.protocol.lifecycle.witness import Ahead, still_ahead
+from splitlap.protocol.lifecycle.witness import Ahead, Seen, still_ahead
 
 
 class Evidence(Struct, frozen=True, kw_only=True):
@@ -29,6 +33,7 @@ class Evidence(Struct, frozen=True, kw_only=True):
     words: Mapping[str, Ahead]  # of servers that wait
     servers: Collection[str] = ()  # all in the roster
     census: Census = {}  # of those that answer
+    serial: int = 0  # of this command, if it goes back
     now: float = 0
     mark: int = 1  # random, and above 0
 
@@ -39,7 +44,6 @@ class Plan(Struct, frozen=True):
     rivals: Sequence[Commit]  # jobs that lose their numbers to those
     taken_back: Sequence[Commit]  # jobs that lose work
     given_up: Sequence[str]  # jobs of which only a running server knew
-    latest: Ahead | None
 
 
 class NoServerHas(Exception):
@@ -55,39 +59,36 @@ def plan_recovery(evidence: Evidence) -> Plan:
     known = sources.newest_commit(evidence.current)
     # Every source but a server's own word may be as old as the registry.
     said = still_ahead(evidence.words, known, evidence.ended).values()
-    words = sorted(said, key=lambda x: (x.position, x.resume_asked_at))
-    ahead = [each for each in words if not each.is_earlier and each.job == known.job]
+    words = sorted(said, key=lambda x: (x.position, x.orders.resume))
+    further = [x for x in words if not x.is_earlier and x.position > known.position]
+    ahead = [each for each in further if each.job == known.job]
     others, rivals = _other_jobs(evidence.stored, sources, known)
     told = [kept for each in ahead for kept in each.newest]
     safe = sources.safe(known, told)
-    reached = [each for x in words for each in [(x.job, x.position), *x.positions.items()]]
+    reached = [(x.job, x.position) for x in words]
+    reached += [(name, seen.position) for x in words for name, seen in x.jobs.items()]
     based = replace(known, checkpoints=(*safe,)).after(known)
     progress = Progress(sources, evidence.census, based, others, reached)
     if number is None:
-        _require_all_work(progress, known, words, rivals)
+        _require_all_work(progress, known, further, rivals)
     else:
-        progress.go_back(number, evidence.now)
+        progress.go_back(number, max(evidence.serial, known.orders.serial + 1))
     taken_back = _check_copies(evidence, progress, known, is_waiting=bool(words))
 
-    latest = ahead[-1] if ahead and ahead[-1].settings else None
-    job = (latest and latest.settings) or _settings(evidence, known, progress.commit)
-    job = _with_any_hold(evidence, job, known.job)
-    commit = _reopened(evidence, known, progress.commit, job, ahead, [*safe, *told])
+    current = _with_orders(evidence, progress.commit, _settings(evidence, known, progress.commit))
+    commit = _reopened(evidence, known, current.commit, current.job, ahead, [*safe, *told])
     others = [
-        KeptJob(x.commit.restored(evidence.mark), _with_any_hold(evidence, x.job, x.commit.job))
-        for x in progress.others
+        _with_orders(evidence, x.commit.restored(evidence.mark), x.job) for x in progress.others
     ]
     given_up = {name for name, _ in reached} - {known.job, *(x.commit.job for x in others)}
-    return Plan(
-        KeptJob(commit, job), others, rivals, taken_back, sorted(given_up, key=job_number), latest
-    )
+    current = replace(current, commit=commit)
+    return Plan(current, others, rivals, taken_back, sorted(given_up, key=job_number))
 
 
 def _require_all_work(
-    progress: Progress, known: Commit, words: Sequence[Ahead], rivals: Sequence[Commit]
+    progress: Progress, known: Commit, ahead: Sequence[Ahead], rivals: Sequence[Commit]
 ) -> None:
     """Refuses a recovery that would give up anything unasked."""
-    ahead = [each for each in words if not each.is_earlier]
     for each in ahead:
         if (each.job, each.position[:2]) != (known.job, known.position[:2]):
             raise UserError(
@@ -103,7 +104,9 @@ def _require_all_work(
             "servers. Both can be exported."
         )
     progress.require_newest()
-    if any(x.position > known.position and x.position.endings > known.endings for x in ahead):
+    for kept in (kept for each in ahead for kept in each.newest):
+        progress.require_past(kept)
+    if any(x.position.endings > known.endings for x in ahead):
         raise UserError(
             "a server has seen the job end or stop, and these folders have not. Add a new "
             "copy of a server's folder, or go on without that with --checkpoint N. Here: "
@@ -143,17 +146,16 @@ def _reopened(
     used += [(each.number + 1, each.reference.generation) for each in seen]
     used += [(current.next_checkpoint, current.generation)] * (current.job == known.job)
     endings = max(each.endings for each in (known.position, *positions))
-    has_ended_since = endings > known.endings
-    resume_asked_at = max([known.resume_asked_at, *(x.resume_asked_at for x in ahead)])
-    is_resumed = not has_ended_since and (
-        resume_asked_at > known.resume_asked_at
-        or any(x[1:] > known.position[1:] for x in positions)
-    )
+    since = [each for each in ahead if each.position.endings > known.endings]
+    has_ended_since = bool(since)
+    obeyed = (since[-1] if since else known).orders  # by the last ending
+    has_gone_on = not since and any(x[1:] > known.position[1:] for x in positions)
+    is_resumed = has_gone_on or based.orders.resume > obeyed.resume
     if is_resumed:
         based = based.resumed(now)  # nothing else takes a job past its ending
     ended = based.final and based.final.ending != "failed" and based.newest == known.newest
     is_last_word = has_ended_since or all(x.number < known.next_checkpoint for x in seen)
-    is_stopped = (based.is_stopped and is_last_word) or (has_ended_since and ahead[-1].is_stopped)
+    is_stopped = (based.is_stopped and is_last_word) or bool(since and since[-1].is_stopped)
     commit = replace(
         based,
         next_checkpoint=max(number for number, _ in used),
@@ -162,41 +164,59 @@ def _reopened(
         final=final_after(known, based) if ended else None,
         endings=endings,
         resumed_at=now,
-        resume_asked_at=resume_asked_at,
     ).restored(evidence.mark)
     if ended and has_ended_since:  # that ending was resumed, perhaps with more to do
         return commit.resumed(now).stopped(job)
-    if not ended and is_stopped:  # a step back undoes work, and a stop is no result of that
+    if is_stopped and not (ended or is_resumed):  # a step back undoes work, but no stop
         return commit.stopped(job)
-    return commit.asked_to_resume(now) if known.final and not ended else commit
+    return commit
+
+
+def _copies_of(evidence: Evidence, job: str) -> list[Seen]:
+    """Gathers every copy of a job: the servers' words first, then the registry's, then folders'."""
+    stored = [*evidence.stored]
+    if evidence.pending and all(each.commit.job != evidence.current.job for each in stored):
+        stored.append(KeptJob(evidence.current, evidence.pending))
+    kept = itertools.chain(stored, *evidence.sources.records)
+    said = [each.jobs[job] for each in evidence.words.values() if job in each.jobs]
+    return said + [Seen.of(each) for each in kept if each.commit.job == job]
 
 
 def _settings(evidence: Evidence, known: Commit, based: Commit) -> Job:
-    """Finds the job's settings as they were last set, which may be after the checkpoint."""
-    start = based.newest
-    if start is None or (known.newest and start.number <= known.newest.number):
-        stored = evidence.stored[-1:]
-        job = next((x.job for x in stored if x.commit.job == known.job), evidence.pending)
-        if job and evidence.current.recency == known.recency:
-            return job
-        for jobs in evidence.sources.records:
-            if jobs[-1].commit == known:
-                return jobs[-1].job
+    """Finds the settings that go with the job's furthest progress."""
+    copies, start = _copies_of(evidence, known.job), based.newest
+    best = max(copies, key=lambda each: (each.position, each.orders.resume), default=None)
+    if best and not (start and start.generation > best.position.generation):
+        return best.settings
     if job := evidence.sources.settings_in(start) if start else None:
         return job
     raise UserError("these folders hold neither a checkpoint nor a job. Give other servers'.")
 
 
-def _with_any_hold(evidence: Evidence, job: Job, name: str) -> Job:
-    """Holds the model if any source says so: one that has been fetched cannot be called back."""
-    kept = itertools.chain(evidence.stored, *evidence.sources.records)
-    said = [each.job for each in kept if each.commit.job == name]
-    said += [x.settings for x in evidence.words.values() if x.settings and x.job == name]
-    is_blind = evidence.sources.has_damaged_record and not said
-    # Even a server that has no later work may know of a later hold.
-    if is_blind or any(map(is_held, said)) or any(name in x.held for x in evidence.words.values()):
-        return replace(job, clients=replace(job.clients, fetch="approved"))
-    return job
+def _with_orders(evidence: Evidence, commit: Commit, job: Job) -> KeptJob:
+    """Gives a job the latest orders of all its copies, and the settings that those ask for."""
+    copies, stored = _copies_of(evidence, commit.job), evidence.current
+    orders = merged([commit.orders, *(each.orders for each in copies)])
+    if stored.orders.is_stopping and stored.turn < commit.turn:
+        # `stop` means the current job, which an outdated registry takes for an earlier one.
+        orders = merged([orders, Orders(stop=stored.orders.stop)])
+    latest = max(
+        copies, key=lambda x: (x.orders.settings, x.orders.resume, x.position), default=None
+    )
+    if latest and latest.orders.settings:
+        job = _continued(job, latest.settings) if commit.has_begun else latest.settings
+    # A model that has been fetched cannot be called back. So only a later `resume` lifts a hold.
+    holds = any(is_held(each.settings) and each.orders.lift == orders.lift for each in copies)
+    if holds or orders.is_holding or (evidence.sources.has_damaged_record and not copies):
+        job = replace(job, clients=replace(job.clients, fetch="approved"))
+    return KeptJob(replace(commit, orders=orders), job)
+
+
+def _continued(saved: Job, new: Job) -> Job:
+    """Leaves out settings that its work forbids, as a registry from before its start allows."""
+    with suppress(UserError):
+        return continued(saved, new)
+    return saved
 
 
 def _other_jobs(

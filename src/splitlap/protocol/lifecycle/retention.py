@@ -48,7 +48,7 @@ def is_newer(copy: Reference, commit: Commit) -> bool:
 
 
 def left_on_server(
-    found: Found, old: Sequence[KeptJob], new: Sequence[KeptJob], has_restarted: bool
+    found: Found, old: Sequence[KeptJob], new: Sequence[KeptJob], was_away: bool
 ) -> set[Reference]:
     """Finds what a server's new record may have left behind. The current job comes last in each."""
     if not old or old[-1].commit.recovered_at != new[-1].commit.recovered_at:
@@ -61,7 +61,7 @@ def left_on_server(
             left |= {kept.reference for kept in seen.checkpoints}
         if not descends:  # servers that knew no better have saved past it, on an outdated registry
             left |= {x for x in found.get(seen.job, ()) if x.number <= seen.next_checkpoint}
-        if has_restarted:
+        if was_away or commit.restores != seen.restores:
             left |= {x for x in found.get(seen.job, ()) if _may_be_lost(x, seen, commit)}
     return left
 
@@ -75,6 +75,8 @@ def left_in_backup(found: Found, old: Sequence[KeptJob], new: Sequence[KeptJob])
         for seen, commit in _then_and_now(old, new)
         for kept in seen.checkpoints
         if not commit.descends_from(seen, kept.reference)
+        # A step back may have left out the best, which no later one has then beaten.
+        or (commit.recovered_at != seen.recovered_at and kept.number in seen.spared)
     }
 
 
@@ -106,7 +108,7 @@ def _newly_lost(old: Sequence[KeptJob], new: Sequence[KeptJob]) -> set[Reference
 
 
 def _may_be_lost(copy: Reference, seen: Commit, commit: Commit) -> bool:
-    """A server may have died just after a commit, which a restored registry then forgot.
+    """A server may have lost sight of the registry just after a commit, which a restore undid.
 
     Nothing tells that from a copy that was never committed.
     """

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from splitlap.job import FIRST_JOB, Job, JobId
 from splitlap.protocol.evaluation import History
 from splitlap.protocol.ledger import Record
+from splitlap.protocol.lifecycle.orders import Orders, merged
 from splitlap.protocol.status import Status
 
 Number = Annotated[int, Meta(ge=0, le=2**63 - 1)]
@@ -67,6 +68,7 @@ class Commit(Struct, frozen=True, kw_only=True):
 
     job: JobId = FIRST_JOB
     turn: int = 0  # how often the cluster has moved to another job
+    orders: Orders = Orders()
     generation: int = 0
     leader: str = ""
     model: str = ""  # the base model's fingerprint
@@ -82,8 +84,7 @@ class Commit(Struct, frozen=True, kw_only=True):
     endings: int = 0  # so far, since one may come with no new checkpoint or generation
     # A restored backup uses generation and checkpoint numbers again, so offices go by this too.
     resumed_at: float = 0
-    resume_asked_at: float = 0  # also of a job that runs, whose leader carries on
-    recovered_at: float = 0  # when the operator last went back to a checkpoint
+    recovered_at: float = 0  # orders the operator's steps back to a checkpoint
     gathers: bool = False  # nothing has been saved since a resume
     renews_grace: bool = False  # the absences in `start` count no more
     gone_back_to: tuple[int, ...] = ()  # each such checkpoint of this job
@@ -149,6 +150,11 @@ class Commit(Struct, frozen=True, kw_only=True):
     @property
     def is_stopped(self) -> bool:
         return self.final is not None and self.final.ending == "stopped"
+
+    @property
+    def is_stopping(self) -> bool:
+        """Whether a stop has yet to be obeyed."""
+        return self.final is None and self.orders.is_stopping
 
     def stopped(self, job: Job) -> "Commit":
         """Ends it where it is, with no leader to give figures."""
@@ -244,24 +250,25 @@ class Commit(Struct, frozen=True, kw_only=True):
             self.recovered_at, self.turn, self.next_checkpoint, self.endings, self.generation
         )
 
-    def asked_to_resume(self, at: float) -> "Commit":
-        """The date goes up whatever the clock says, or the servers would wait for a recovery."""
-        return replace(self, resume_asked_at=max(at, self.resume_asked_at + 0.001))
-
     @property
-    def recency(self) -> tuple[Position, float, float, bool]:
+    def recency(self) -> tuple[Position, int, float, bool]:
         """It agrees with `is_behind`, or a recovery could choose what a server will not follow."""
-        return self.position, self.resume_asked_at, self.resumed_at, self.final is not None
+        return self.position, self.orders.resume, self.resumed_at, self.final is not None
 
 
 class KeptJob(Struct, frozen=True):
     commit: Commit
     job: Job
-    dismissed: frozenset[str] = frozenset()
 
 
 def copy_name(reference: Reference) -> str:
     return f"{reference.number:08}-{reference.generation}-{reference.digest[:16]}"
+
+
+def furthest(*commits: Commit) -> Commit:
+    """Takes the most recent of one job's commits, with the orders of them all."""
+    latest = max(commits, key=lambda each: each.recency)
+    return replace(latest, orders=merged(each.orders for each in commits))
 
 
 def having(census: Mapping[str, frozenset[str]], reference: Reference) -> list[str]:

@@ -1,6 +1,6 @@
 """When a server must not follow the registry, and the word by which it says so.
 
-A registry that was restored from a snapshot would undo saved steps, and have their copies pruned.
+A registry that was restored from a snapshot would undo commands and saved steps.
 So a server that has seen more publishes that, and all wait until a recovery has put it right.
 """
 
@@ -9,64 +9,65 @@ from collections.abc import Iterable, Mapping, Sequence
 from msgspec import Struct
 
 from splitlap.job import FIRST_JOB, Job, JobId
-from splitlap.protocol.lifecycle.state import Commit, Kept, KeptJob, Position, is_held
+from splitlap.protocol.lifecycle.orders import Orders
+from splitlap.protocol.lifecycle.state import Commit, Kept, KeptJob, Position
+
+
+class Seen(Struct, frozen=True):
+    """One copy of a job, without its checkpoints."""
+
+    position: Position
+    orders: Orders
+    settings: Job
+
+    @classmethod
+    def of(cls, kept: KeptJob) -> "Seen":
+        return cls(kept.commit.position, kept.commit.orders, kept.job)
 
 
 class Ahead(Struct, frozen=True):
-    """A server's word that it has seen a newer commit than the registry has."""
+    """A server's word that it has seen more than the registry has."""
 
     position: Position
     newest: tuple[Kept, ...]  # its last checkpoint, if any
     job: JobId = FIRST_JOB
-    settings: Job | None = None
-    dismissed: frozenset[str] = frozenset()
     is_earlier: bool = False  # the registry has moved on from that job
-    positions: dict[str, Position] = {}  # of every job that it knows
-    held: frozenset[str] = frozenset()  # the jobs whose models need approval
-    resume_asked_at: float = 0
     is_stopped: bool = False
+    jobs: dict[str, Seen] = {}  # all that it knows
     copies: frozenset[str] | None = None  # in its folder, since it may not listen yet
+
+    @property
+    def orders(self) -> Orders:
+        return self.jobs[self.job].orders if self.job in self.jobs else Orders()
 
 
 def word(
     seen: Commit, jobs: Sequence[KeptJob], copies: frozenset[str], is_earlier: bool = False
 ) -> Ahead:
     """Builds the word of a server that has seen this commit, and keeps these jobs and copies."""
-    own = next((each for each in jobs if each.commit.job == seen.job), None)
-    return Ahead(
-        seen.position,
-        seen.checkpoints[-1:],
-        seen.job,
-        settings=own.job if own else None,
-        dismissed=own.dismissed if own else frozenset(),
-        is_earlier=is_earlier,
-        positions={each.commit.job: each.commit.position for each in jobs},
-        held=frozenset(each.commit.job for each in jobs if is_held(each.job)),
-        resume_asked_at=seen.resume_asked_at,
-        is_stopped=seen.is_stopped,
-        copies=copies,
-    )
+    known, newest = {each.commit.job: Seen.of(each) for each in jobs}, seen.checkpoints[-1:]
+    return Ahead(seen.position, newest, seen.job, is_earlier, seen.is_stopped, known, copies)
 
 
 def is_behind(commit: Commit, seen: Commit | Ahead) -> bool:
-    """Whether the registry's record is older. A `resume` moves no position by itself."""
-    if (commit.job, commit.position) == (seen.job, seen.position):
-        return commit.resume_asked_at < seen.resume_asked_at
-    return commit.position < seen.position
+    """Whether the registry's record lacks work or an order that a server has seen."""
+    lacks_order = commit.job == seen.job and commit.orders.lacks(seen.orders)
+    return lacks_order or commit.position < seen.position
 
 
-def lacking_work(others: Iterable[KeptJob], seen: Iterable[KeptJob]) -> list[KeptJob]:
-    """Finds the jobs in `seen` of which the registry has moved on from less than was saved."""
-    ended = {each.commit.job: each.commit.position for each in others}
-    return [x for x in seen if x.commit.position > ended.get(x.commit.job, x.commit.position)]
+def lacking(commits: Iterable[Commit], seen: Iterable[KeptJob]) -> list[Commit]:
+    """Finds the jobs in `seen` that the registry has too, but has less of."""
+    stored = {each.job: each for each in commits}
+    return [x.commit for x in seen if is_behind(stored.get(x.commit.job, x.commit), x.commit)]
 
 
 def still_ahead(
     words: Mapping[str, Ahead], commit: Commit, ended: Mapping[str, Commit]
 ) -> dict[str, Ahead]:
     """Keeps the words that still hold. A lease outlives the recovery that it asked for."""
+    stored = {**ended, commit.job: commit}
     return {
         name: ahead
         for name, ahead in words.items()
-        if is_behind(ended.get(ahead.job, commit) if ahead.is_earlier else commit, ahead)
+        if is_behind(stored.get(ahead.job, commit) if ahead.is_earlier else commit, ahead)
     }

@@ -13,10 +13,9 @@ from splitlap.job import Job, Model
 from splitlap.lab.simulator.lifecycle.referee import Order, Referee
 from splitlap.lab.simulator.lifecycle.server import OFFICES, ROSTER, SERVERS, Server, check_orders
 from splitlap.lab.simulator.lifecycle.stores import Folder, MemoryRegistry, MemorySources
-from splitlap.protocol.lifecycle import backups, retention
+from splitlap.protocol.lifecycle import backups, commands, retention
 from splitlap.protocol.lifecycle.commands import (
     Approve,
-    Command,
     Dismiss,
     MoveOn,
     Resume,
@@ -25,8 +24,8 @@ from splitlap.protocol.lifecycle.commands import (
     ended,
 )
 from splitlap.protocol.lifecycle.recovery import plan_recovery
-from splitlap.protocol.lifecycle.state import Commit
-from splitlap.storage.changes import change, read_state
+from splitlap.protocol.lifecycle.state import Commit, copy_name
+from splitlap.storage.changes import change, newest_serial, read_state
 from splitlap.storage.commit import JOB_KEY, read_ahead, read_commit
 from splitlap.storage.jobs import JobRegistry, add_job
 from splitlap.storage.rebuilding import read_evidence, rebuild, stored_jobs
@@ -46,13 +45,13 @@ class Operator:
     def __init__(
         self, tier: Sequence[Server], registry: MemoryRegistry, referee: Referee, rng: Random
     ) -> None:
-        self.backup, self.tick = Folder(), 0
+        self.backup, self.tick, self._serial = Folder(), 0, 0
         self._tier, self._registry, self._referee, self._rng = tier, registry, referee, rng
         self._skew = rng.choice([0, 3600])  # between the machines that commands come from
 
     def stop(self) -> None:
         job = read_commit(self._registry)[0].job
-        self._give(JobRegistry(self._registry, job), Stop(self._now()), course="stopped")
+        self._give(JobRegistry(self._registry, job), Stop(), course="stopped")
 
     def dismiss(self) -> None:
         office = self._rng.choice(OFFICES)
@@ -61,7 +60,7 @@ class Operator:
     def approve(self) -> None:
         commit = self._state(registry := self._any_job()).commit
         if commit.final and commit.preferred:
-            self._give(registry, Approve(commit.preferred), approval=commit.preferred)
+            self._give(registry, Approve(commit.preferred), approval=commit.preferred.digest)
 
     def resume(self) -> None:
         current, registry, rng = self._current(), self._any_job(), self._rng
@@ -81,7 +80,7 @@ class Operator:
         if job.train.epochs == before.train.epochs:  # an incomplete job awaits them all again
             self._note(registry.job, **dict.fromkeys(OFFICES, False))
         _again_if_cut(lambda: registry.put(JOB_KEY, msgspec.json.encode(job)))
-        commit = self._give(registry, Resume(before, self._now(), float("inf")))
+        commit = self._give(registry, Resume(before, self._now()))
         if not registry.current:
             self._give(current, MoveOn(commit, self._now()))
         self._registry.knows |= noted
@@ -129,6 +128,7 @@ class Operator:
         evidence = replace(
             evidence, servers=SERVERS, census=census, now=self._now(), mark=self.tick
         )
+        evidence = replace(evidence, serial=self._next_serial())
         rebuild(registry, evidence, revision, plan := plan_recovery(evidence))
         referee.counts["recoveries" if number is None else "steps back"] += 1
         registry.knows = registry.knows.union(*(each.knows for each in heard))
@@ -136,8 +136,17 @@ class Operator:
         commit = plan.current.commit
         for folder in folders if number is None else ():
             referee.check_kept(folder.jobs[-1].commit, commit)
-        brought = (x.reference for x in commit.checkpoints if sources.has(x.reference))
-        referee.brought = {x for x in brought if not any(y.folder.has(x) for y in self._tier)}
+        listed = {each.reference for each in commit.checkpoints}
+        referee.saved |= listed
+        names = [x.copies or () for x in evidence.words.values()] + [
+            x.folder.names for x in self._tier
+        ]
+        missing = (x for x in listed if not any(copy_name(x) in each for each in names))
+        referee.brought = set(filter(sources.has, missing))
+
+    def _next_serial(self) -> int:
+        self._serial = 1 + max(self._serial, newest_serial(self._registry))
+        return self._serial
 
     def _now(self) -> float:
         return 1e6 + 10 * self.tick + self._rng.choice([0, self._skew])
@@ -160,8 +169,10 @@ class Operator:
     def _note(self, job: str, **sets: object) -> set[int]:
         return {self._referee.note(Order(job, *each, self.tick)) for each in sets.items()}
 
-    def _give(self, registry: JobRegistry, command: Command, **sets: object) -> Commit:
+    def _give(self, registry: JobRegistry, command: commands.Order, **sets: object) -> Commit:
+        command = replace(command, serial=self._next_serial())
         commit = _again_if_cut(lambda: change(registry, lambda: ROSTER, command)[0])
+        self._serial = max(self._serial, commit.orders.serial)
         self._registry.knows |= self._note(registry.job, **sets)
         self._referee.counts[type(command).__name__.lower()] += 1
         return commit

@@ -4,6 +4,7 @@
 2. No hold lifts itself.
 3. No pinned copy is deleted: one that is listed, or the last or the best of its history.
 4. No saved work is given up unasked, and no two leaders commit from one record.
+5. No checkpoint of another history is taken for one that was scored.
 """
 
 from collections import Counter
@@ -57,7 +58,9 @@ class Referee:
             since = [x for x in self.orders[index:] if x.job == job or x.value == "stopped"]
             allowed = [each.value for each in since if each.subject == subject]
             if subject == "course" and final:
-                is_kept = "stopped" in allowed or not 0 < final.time < order.tick
+                is_kept = "stopped" in allowed or not (
+                    state.is_current and 0 < final.time < order.tick
+                )
             else:
                 is_kept = found in allowed or (subject == "hold" and found is True)
             if not is_kept:
@@ -90,6 +93,13 @@ class Referee:
         if is_unasked or state.job != obeyed:
             raise Broken("a command was undone: the job ended by earlier orders")
 
+    def check_pins(self, commit: Commit, pinned: Collection[int]) -> None:
+        """Requires that the numbers in the scores mean the checkpoints that were scored."""
+        known = {*self._ancestry(commit.start), *self._ruined}
+        for each in commit.checkpoints:
+            if each.number in pinned and each.reference not in known:
+                raise Broken(f"two histories were mixed: {each.reference} was never scored")
+
     def check_save(self, new: Reference, before: Commit) -> None:
         """`before` is what the registry held as the leader began to commit."""
         if self.written[new].parent != before.start:
@@ -113,10 +123,11 @@ class Referee:
 
 
 def _found(state: State, subject: str) -> object:
+    orders = state.commit.orders
     values = {
-        "course": "running" if state.stop_asked_at is None else "stopped",
+        "course": "stopped" if orders.is_stopping else "running",
         "hold": state.job.clients.fetch == "approved",
         "epochs": state.job.train.epochs,
-        "approval": state.approved,
+        "approval": orders.approval[1],
     }
-    return values.get(subject, subject in state.dismissed)
+    return values.get(subject, subject in orders.dismissed)

@@ -56,11 +56,13 @@ class Server:
     ) -> None:
         self.name, self.folder, self.is_up = name, Folder(), True
         self.is_listening = False  # it has followed the registry since it started
+        self.was_away = True  # from the registry, since it last followed it
         self.own: Commit | None = None  # while it leads
         self._tier, self._registry, self._referee, self._rng = tier, registry, referee, rng
 
     def go_down(self) -> None:
         self.is_up, self.is_listening, self.own = False, False, None
+        self.was_away = True
         self._registry.leases.pop(AHEAD_LEASES + self.name, None)
 
     def look(self) -> bool:
@@ -83,7 +85,8 @@ class Server:
         for was in old.jobs:
             for now in jobs if seen.recovered_at == commit.recovered_at else ():
                 self._referee.check_kept(was.commit, now.commit)
-        left = retention.left_on_server(old.copies, old.jobs, jobs, not self.is_listening)
+        left = retention.left_on_server(old.copies, old.jobs, jobs, self.was_away)
+        self.was_away = False
         strays = retention.strays_after(old.copies, old.strays, left, jobs)
         self.folder, self.is_listening = Folder(old.copies, jobs, strays, {}, registry.knows), True
         for kept in commit.checkpoints:
@@ -98,9 +101,7 @@ class Server:
             if self.own is None:
                 self._open(tick)
             elif (
-                self._history.diverged
-                or self._view.stop_asked_at is not None
-                or self._rng.random() < 0.1
+                self._history.diverged or self._view.commit.is_stopping or self._rng.random() < 0.1
             ):
                 self._close(self.own, tick)
             else:
@@ -150,6 +151,7 @@ class Server:
             history = commit.verdict.history or history
         kept = (each.number for each in commit.checkpoints)
         self._history = history.among(kept, Candidate(start.number if start else 0))
+        self._referee.check_pins(commit, self._history.to_keep)
         self._score(start)
         commit = self._apply(commit, Open((self.name,), "m", (1, 1), True, tick, tick))
         for each in filter(self._can_get, commit.awaited):
@@ -189,7 +191,7 @@ class Server:
             close = Close(history.among(left, Candidate(last)), last, last, lost=lost)
         else:
             ending: Ending = self._rng.choice(["complete", "incomplete"])
-            ending = "stopped" if self._view.stop_asked_at is not None else ending
+            ending = "stopped" if self._view.commit.is_stopping else ending
             start, better = last, history.better_than(last)
             preferred = last if better is None else better
             if history.diverged:

@@ -125,6 +125,8 @@ class World:
     def lose_registry(self) -> None:
         self.registry.entries, self.registry.leases, self.registry.knows = {}, {}, frozenset()
         self.referee.brought = set()
+        for each in self.tier:
+            each.was_away = True
 
     def recover(self) -> None:
         rng = self.rng
