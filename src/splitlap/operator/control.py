@@ -459,7 +459,7 @@ def last_commit(folder: Path, job: int | None = None) -> Commit:
         commit = alone.newest_commit()
         if job is not None:
             commit = numbered([*(each.commit for each in alone.jobs().values()), commit], job)
-        return replace(commit, checkpoints=tuple(alone.safe(commit)))
+        return alone.safe(commit)
     with open_cluster(folder) as cluster:
         try:
             require_current(cluster)

@@ -9,6 +9,7 @@ from functools import partial
 from pathlib import Path
 from typing import cast
 
+import msgspec
 from msgspec.structs import replace
 
 from splitlap.errors import UserError
@@ -20,6 +21,7 @@ from splitlap.protocol.leader.effects import Finish, KeepScores, Persist, ToShar
 from splitlap.protocol.leader.overview import overview
 from splitlap.protocol.lifecycle.commands import Arrive, Close, End, Open, Save, Score
 from splitlap.protocol.lifecycle.retention import may_give_up
+from splitlap.protocol.lifecycle.state import TIMELINE_FILE, Timeline
 from splitlap.protocol.messages import Message
 from splitlap.protocol.status import Status
 from splitlap.server.copies import Copies, Files, without_tensors
@@ -220,7 +222,7 @@ class Committer:
         if len(effect.digests) != 1:
             raise GenerationOver("the servers' copies of the weights differ")
         saved = self._engine.at_cut(self.member, effect.record)
-        reference, files = await asyncio.to_thread(_seal, saved)
+        reference, files = await asyncio.to_thread(_seal, saved, self.watch.own_commit.timeline)
         files = self.copies.share(reference, files)
         for server in self.leader.servers:
             self._send(server, Sealed(reference, without_tensors(files)))
@@ -299,5 +301,6 @@ def _losses(commit: Commit) -> str:
     )
 
 
-def _seal(saved: Contents) -> tuple[Reference, dict[str, bytes]]:
-    return seal(saved.record.number, saved.record.generation, saved.to_files())
+def _seal(saved: Contents, timeline: Timeline) -> tuple[Reference, dict[str, bytes]]:
+    files = saved.to_files() | {TIMELINE_FILE: msgspec.json.encode(timeline)}
+    return seal(saved.record.number, saved.record.generation, files)

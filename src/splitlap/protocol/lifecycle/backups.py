@@ -17,7 +17,7 @@ def needed(commit: Commit) -> list[Reference]:
 def wanted(commit: Commit) -> list[Reference]:
     """Adds those that a verdict may hand over. In a job of release 0.1.0, the oldest may be one."""
     kept = [each.reference for each in commit.checkpoints]
-    if commit.verdict and commit.best is None:  # after a recovery, any may be the best
+    if commit.is_unjudged:
         return kept
     return [*kept[:1], *(each for each in kept if each.number in commit.spared), *needed(commit)]
 

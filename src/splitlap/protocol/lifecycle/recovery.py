@@ -64,10 +64,9 @@ def plan_recovery(evidence: Evidence) -> Plan:
     ahead = [each for each in further if each.job == known.job]
     others, rivals = _other_jobs(evidence.stored, sources, known)
     told = [kept for each in ahead for kept in each.newest]
-    safe = sources.safe(known, told)
+    based = sources.safe(known, told)
     reached = [(x.job, x.position) for x in words]
     reached += [(name, seen.position) for x in words for name, seen in x.jobs.items()]
-    based = replace(known, checkpoints=(*safe,)).after(known)
     progress = Progress(sources, evidence.census, based, others, reached)
     if number is None:
         _require_all_work(progress, known, further, rivals)
@@ -76,7 +75,9 @@ def plan_recovery(evidence: Evidence) -> Plan:
     taken_back = _check_copies(evidence, progress, known, is_waiting=bool(words))
 
     current = _with_orders(evidence, progress.commit, _settings(evidence, known, progress.commit))
-    commit = _reopened(evidence, known, current.commit, current.job, ahead, [*safe, *told])
+    commit = _reopened(
+        evidence, known, current.commit, current.job, ahead, [*based.checkpoints, *told]
+    )
     others = [
         _with_orders(evidence, x.commit.restored(evidence.mark), x.job) for x in progress.others
     ]
@@ -235,8 +236,10 @@ def _other_jobs(
         ids.setdefault(job_number(each.commit.job), each.commit.job)
     others = []
     for job in (ids[number] for number in sorted(ids) if ids[number] != known.job):
-        its = (each for each in (*stored, *recorded) if each.commit.job == job)
-        kept = max(its, key=lambda each: each.commit.recency)
+        its = [each for each in (*stored, *recorded) if each.commit.job == job]
+        turn = max(each.commit.turn for each in its)  # to have been current later is no progress
+        level = (replace(each, commit=replace(each.commit, turn=turn)) for each in its)
+        kept = max(level, key=lambda each: each.commit.recency)
         if kept.commit.final is None:  # it was current, in a history that ends here
             kept = replace(kept, commit=kept.commit.stopped(kept.job))
         others.append(kept)

@@ -75,8 +75,9 @@ def left_in_backup(found: Found, old: Sequence[KeptJob], new: Sequence[KeptJob])
         for seen, commit in _then_and_now(old, new)
         for kept in seen.checkpoints
         if not commit.descends_from(seen, kept.reference)
-        # A step back may have left out the best, which no later one has then beaten.
+        # A recovery may have left out the best, which no later one has then beaten.
         or (commit.recovered_at != seen.recovered_at and kept.number in seen.spared)
+        or (commit.restores != seen.restores and seen.is_unjudged)
     }
 
 

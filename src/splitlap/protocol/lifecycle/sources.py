@@ -17,7 +17,15 @@ from msgspec.structs import replace
 
 from splitlap.job import Job
 from splitlap.protocol.lifecycle.retention import Found, without
-from splitlap.protocol.lifecycle.state import JOB_FILE, Commit, Kept, KeptJob, Reference
+from splitlap.protocol.lifecycle.state import (
+    JOB_FILE,
+    TIMELINE_FILE,
+    Commit,
+    Kept,
+    KeptJob,
+    Reference,
+    Timeline,
+)
 from splitlap.protocol.status import Status
 
 
@@ -77,7 +85,7 @@ class Sources(ABC):
         known = [each for jobs in self.records for each in jobs]
         recorded = {each.commit.job for each in known}
         for commit in self._commits:  # of a folder with no record, so a checkpoint gives the job
-            kept = tuple(self.safe(commit)) if commit.job not in recorded else ()
+            kept = self.safe(commit).checkpoints if commit.job not in recorded else ()
             if kept and (job := self.settings_in(newest := kept[-1].reference)):
                 stopped = Status(mode=job.train.mode, ending="stopped", checkpoint=newest.number)
                 ended = replace(
@@ -94,8 +102,16 @@ class Sources(ABC):
             for name, each in latest.items()
         }
 
-    def safe(self, commit: Commit, told: Iterable[Kept] = ()) -> list[Kept]:
-        """Oldest first. Those that `commit` lists or servers have `told` of need not be here."""
+    def safe(self, commit: Commit, told: Iterable[Kept] = ()) -> Commit:
+        """Adds later checkpoints. Those that it lists or servers `told` of need not be here."""
+        later = self._later(commit, told)
+        files = (self.files(later[-1].reference) if later else None) or {}
+        if TIMELINE_FILE in files:
+            timeline = msgspec.json.decode(files[TIMELINE_FILE], type=Timeline)
+            return commit.adopting(later[-1], timeline)
+        return replace(commit, checkpoints=(*self.listed(commit), *later)).after(commit)
+
+    def _later(self, commit: Commit, told: Iterable[Kept]) -> list[Kept]:
         saved = {each.reference: each for each in told}
         found = {
             each
@@ -114,7 +130,7 @@ class Sources(ABC):
             is_before = not chain or each.number < chain[0].reference.number
             if is_before and (each in saved or self.has(each)):
                 chain.insert(0, saved.get(each) or Kept(each, ()))
-        return [*self.listed(commit), *chain]
+        return chain
 
     def histories(self, job: str) -> list[Commit]:
         """As each folder's record has it, the most recent first. Then any to a lost checkpoint."""

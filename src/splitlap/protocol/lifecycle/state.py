@@ -15,7 +15,7 @@ from splitlap.protocol.status import Status
 Number = Annotated[int, Meta(ge=0, le=2**63 - 1)]
 Digest = Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]
 
-JOB_FILE = "job.json"  # in a checkpoint
+JOB_FILE, TIMELINE_FILE = "job.json", "timeline.json"  # in a checkpoint
 LINEAGE_KEPT = 200
 
 
@@ -53,6 +53,13 @@ class Verdict(Struct, frozen=True):
     preferred: int
     history: History | None = None  # if that of `start` is outdated
     spared: tuple[int, ...] = ()  # from pruning, since a later verdict may hand them over
+
+
+class Timeline(Struct, frozen=True):
+    """Where a checkpoint comes from. Numbers cannot say, since a restore uses them again."""
+
+    checkpoints: tuple[Kept, ...]  # those that were kept when it was written
+    lineage: tuple[tuple[int, str], ...]
 
 
 class Restore(Struct, frozen=True):
@@ -116,6 +123,11 @@ class Commit(Struct, frozen=True, kw_only=True):
         return verdict.best if (verdict := self._verdict) else None
 
     @property
+    def is_unjudged(self) -> bool:
+        """Whether a recovery has outdated its verdict, so that any kept one may be the best."""
+        return self.verdict is not None and self._verdict is None
+
+    @property
     def spared(self) -> set[int]:
         """The best, and any others that a verdict may yet hand over."""
         if not (verdict := self._verdict):
@@ -177,10 +189,22 @@ class Commit(Struct, frozen=True, kw_only=True):
         lineage, last = base.lineage, base.newest
         for each in (kept.reference for kept in self.checkpoints):
             if each.number >= base.next_checkpoint:
-                if not (last and last.generation == each.generation):
+                has_gone_back = last and lineage and lineage[-1][0] > last.number
+                if has_gone_back or not (last and last.generation == each.generation):
                     lineage = (*lineage, (each.number, each.digest[:16]))
                 last = each
         return replace(self, lineage=lineage[-LINEAGE_KEPT:])
+
+    @property
+    def timeline(self) -> Timeline:
+        """That of the next checkpoint."""
+        return Timeline(self.checkpoints, self.lineage)
+
+    def adopting(self, kept: Kept, timeline: Timeline) -> "Commit":
+        """Takes up a later checkpoint, with the history that it was written in."""
+        base = Commit(checkpoints=timeline.checkpoints, lineage=timeline.lineage)
+        adopted = replace(self, checkpoints=(*timeline.checkpoints, kept))
+        return adopted.after(replace(base, next_checkpoint=kept.number))
 
     def gone_back(self, kept: Sequence[Kept], at: float) -> "Commit":
         """To the last of `kept`. No checkpoint of a later number is an ancestor any more."""

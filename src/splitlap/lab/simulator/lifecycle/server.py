@@ -20,7 +20,7 @@ from splitlap.protocol.lifecycle.commands import (
     Step,
     Superseded,
 )
-from splitlap.protocol.lifecycle.state import Commit, Kept, Reference
+from splitlap.protocol.lifecycle.state import JOB_FILE, TIMELINE_FILE, Commit, Kept, Reference
 from splitlap.protocol.lifecycle.witness import word
 from splitlap.protocol.status import Ending, Status
 from splitlap.storage.changes import change, read_state
@@ -40,7 +40,10 @@ BASE_LOSS, TOKENS = 9.0, 10_000
 
 def check_orders(registry: MemoryRegistry, referee: Referee) -> None:
     current = read_commit(registry)[0]
-    for job in (each.commit.job for each in stored_jobs(registry, current)):
+    jobs = [each.commit.job for each in stored_jobs(registry, current)]
+    # A job that the operator has given up takes its orders with it.
+    registry.knows = frozenset(x for x in registry.knows if referee.orders[x].job in jobs)
+    for job in jobs:
         state = read_state(JobRegistry(registry, job, job == current.job), lambda: ROSTER)[0]
         referee.check_orders(state, registry.knows)
 
@@ -163,8 +166,9 @@ class Server:
         new = Reference(commit.next_checkpoint, commit.generation, rng.randbytes(32).hex())
         before = referee.written[commit.start].loss if commit.start else BASE_LOSS / 2
         loss = min(BASE_LOSS - 1, before * rng.choice([0.9, 0.9, 1.02, 1.2]) - rng.random() / 1000)
-        settings = msgspec.json.encode(self._job)
-        referee.written[new] = Checkpoint(commit.job, commit.start, settings, history, loss)
+        files = {JOB_FILE: self._job, TIMELINE_FILE: commit.timeline}
+        encoded = {name: msgspec.json.encode(each) for name, each in files.items()}
+        referee.written[new] = Checkpoint(commit.start, encoded, history, loss)
         # Members have followed the registry into this generation.
         members = [x for x in self._tier if x is not self and x.is_listening and x._is_in(commit)]
         holders = [self, *rng.sample(members, min(2, len(members)))]

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field, replace
 
 from splitlap.protocol.evaluation import History
 from splitlap.protocol.lifecycle.sources import Source, Sources
-from splitlap.protocol.lifecycle.state import JOB_FILE, KeptJob, Reference, copy_name
+from splitlap.protocol.lifecycle.state import KeptJob, Reference, copy_name
 from splitlap.storage.registry import Entry, RegistryUnavailable
 
 
@@ -62,9 +62,8 @@ class MemoryRegistry:
 
 @dataclass(frozen=True)
 class Checkpoint:
-    job: str
     parent: Reference | None
-    settings: bytes
+    files: Mapping[str, bytes]
     history: History
     loss: float
 
@@ -101,4 +100,4 @@ class MemorySources(Sources):
 
     def files(self, reference: Reference) -> Mapping[str, bytes] | None:
         is_here = any(folder.has(reference) for folder in self._folders)
-        return {JOB_FILE: self._written[reference].settings} if is_here else None
+        return self._written[reference].files if is_here else None

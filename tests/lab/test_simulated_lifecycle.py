@@ -1,0 +1,87 @@
+"""The life cycle keeps its promises through seeded stories, and a broken rule does not."""
+
+import inspect
+import textwrap
+from collections import Counter
+
+import pytest
+
+from splitlap.lab.simulator.lifecycle.referee import Broken
+from splitlap.lab.simulator.lifecycle.world import simulate
+from splitlap.protocol.lifecycle import backups, commands, orders, recovery, retention, witness
+from splitlap.protocol.lifecycle.progress import Progress
+from splitlap.protocol.lifecycle.sources import Sources
+
+# Each has a function, a piece of its source, what takes its place, and the seed to search from.
+MUTATIONS = {
+    "a replaced leader commits": (commands._led, "commit not in (base, stepped)", "False", 0),
+    "a leader overwrites orders": (
+        commands._led,
+        "return stepped",
+        "return replace(stepped, orders=lead.base.orders)",
+        0,
+    ),
+    "an ending ignores new settings": (commands._is_overruled, "state.job != end.job", "False", 1),
+    "an ending ignores a resume": (commands._is_overruled, "or is_withdrawn", "", 83),
+    "a resume leaves the ending": (commands._ordered, "commit.resumed(at) if", "commit if", 2),
+    "a hold is no order": (commands._resumed, "hold=serial", "hold=0", 2308),
+    "a save drops the pinned": (commands._saved, "in save.pinned", "in ()", 2),
+    "a merge forgets a stop": (orders.merged, "stop=max", "stop=min", 0),
+    "a merge forgets an approval": (orders.merged, "approval=max", "approval=min", 5),
+    "a merge forgets dismissals": (orders.merged, "serial > recall", "False", 3),
+    "a server follows lost orders": (witness.is_behind, "lacks_order or", "", 11),
+    "a server follows lost work": (witness.is_behind, "or commit.position < seen.position", "", 2),
+    "earlier jobs have no witness": (witness.lacking, "for x in seen", "for x in ()", 110),
+    "a recovery keeps old settings": (recovery._with_orders, "if latest and", "if False and", 11),
+    "a recovery lifts a hold": (recovery._with_orders, "holds or orders.is_holding", "False", 32),
+    "a recovery ignores words": (recovery._copies_of, "return said +", "return", 13),
+    "a try outranks saved work": (Progress.require_past, "if not any", "if False and any", 48),
+    "a step back has no number": (
+        Progress.go_back,
+        "max(PAST_ALL_DATES + serial, 1 + max(earlier))",
+        "max(earlier)",
+        4,
+    ),
+    "nothing is awaited": (retention.may_give_up, "commit.awaited", "()", 2060),
+    "a dropped best is not lost": (Progress.leave_out_pruned, "in gone", "in ()", 2260),
+    "histories go by numbers": (Sources.safe, "TIMELINE_FILE in files", "False", 719),
+    "listed copies are deleted": (retention.may_delete, "in commit.checkpoints", "in ()", 0),
+    "strays are deleted": (retention.may_delete, "*state.strays", "", 2),
+    "a fork leaves no strays": (
+        retention.left_on_server,
+        "commit.descends_from(seen)",
+        "True",
+        719,
+    ),
+    "an absence leaves none": (retention.left_on_server, "if was_away or", "if", 255),
+    "a backup forgets a fork": (
+        retention.left_in_backup,
+        "not commit.descends_from(seen, kept.reference)",
+        "False",
+        172,
+    ),
+    "a backup guesses the best": (backups.wanted, "commit.is_unjudged", "False", 318),
+}
+
+
+def mutate(monkeypatch, function, old, new):
+    source, scope = textwrap.dedent(inspect.getsource(function)), {}
+    assert source.count(old) == 1
+    exec(source.replace(old, new), function.__globals__, scope)
+    monkeypatch.setattr(function, "__code__", scope[function.__name__].__code__)
+
+
+def test_every_promise_holds_through_stories_that_reach_every_rule():
+    counts = sum(map(simulate, range(300)), Counter())
+    reached = {"stop", "resume", "dismiss", "approve", "moveon", "recoveries", "steps back"}
+    assert reached | {"backups", "deletions", "losses", "arrive", "ended diverged"} <= counts.keys()
+
+
+@pytest.mark.parametrize("name", MUTATIONS)
+def test_breaking_a_rule_is_caught(monkeypatch, name):
+    *mutation, first = MUTATIONS[name]
+    with monkeypatch.context() as patch, pytest.raises(Broken):
+        mutate(patch, *mutation)
+        for seed in range(first, first + 5000):
+            simulate(seed)
+    assert simulate(seed)  # which holds with the rule as it is
