@@ -2,6 +2,7 @@
 
 import argparse
 import os
+import re
 import signal
 from pathlib import Path
 
@@ -57,14 +58,16 @@ def add_proxy_argument(parser: argparse.ArgumentParser) -> None:
 def use_proxy(arguments: argparse.Namespace) -> str | None:
     """Also for downloads, until the command ends. The hub's clients read only the environment."""
     proxy = None if arguments.proxy == "none" else str(arguments.proxy)
-    if proxy != ENVIRONMENT_PROXY:
-        names = [name for name in os.environ if name.lower().endswith("_proxy")]
-        arguments.cleanup.callback(os.environ.update, {x: os.environ.pop(x) for x in names})
-        if proxy is not None:
-            check_proxy(proxy)
-            for name in ("https_proxy", "http_proxy"):
-                os.environ[name] = proxy
-                arguments.cleanup.callback(os.environ.pop, name)
+    names = [name for name in os.environ if name.lower().endswith("_proxy")]
+    if proxy == ENVIRONMENT_PROXY:  # the hub's client fails on SOCKS even where it would not use it
+        others = (name for name in names if name.lower() in ("all_proxy", "http_proxy"))
+        names = [name for name in others if re.match(r"socks\w*://", os.environ[name], re.I)]
+    arguments.cleanup.callback(os.environ.update, {x: os.environ.pop(x) for x in names})
+    if proxy is not None and proxy != ENVIRONMENT_PROXY:
+        check_proxy(proxy)
+        for name in ("https_proxy", "http_proxy"):
+            os.environ[name] = proxy
+            arguments.cleanup.callback(os.environ.pop, name)
     return proxy
 
 

@@ -9,6 +9,8 @@ from functools import partial
 from huggingface_hub import constants, get_session, set_client_factory
 from huggingface_hub.utils import httpx  # type: ignore[attr-defined]
 
+from splitlap.errors import UserError
+
 
 class _Pacer:
     """For all the files that are downloaded at once."""
@@ -43,7 +45,12 @@ class _Paced(httpx.SyncByteStream):
 
 @contextmanager
 def downloading_at(mbps: float) -> Iterator[None]:
-    usual, had_no_xet = get_session(), constants.HF_HUB_DISABLE_XET
+    try:
+        usual, had_no_xet = get_session(), constants.HF_HUB_DISABLE_XET
+    except (ImportError, ValueError, httpx.InvalidURL) as error:  # its words may hold a password
+        raise UserError(
+            "a proxy variable is not usable. Give --proxy http://HOST:PORT, or --proxy none."
+        ) from error
     client = partial(httpx.Client, follow_redirects=usual.follow_redirects, timeout=usual.timeout)
     hooks = usual.event_hooks
     paced = hooks | {"response": [*hooks["response"], _Pacer(mbps * 1e6 / 8).hook]}

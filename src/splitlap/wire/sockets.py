@@ -99,6 +99,8 @@ async def open_socket(target: WebSocketURI, proxy_url: str | None) -> socket.soc
     if proxy_url == ENVIRONMENT_PROXY:
         is_direct = proxy_bypass(f"{target.host}:{target.port}")
         proxy_url = None if is_direct else getproxies().get("https")
+        if proxy_url and "://" not in proxy_url:  # as curl and the hub's client read it
+            proxy_url = f"http://{proxy_url}"
     if proxy_url is None:
         return await _connect(target.host, target.port)
     proxy = check_proxy(proxy_url)
