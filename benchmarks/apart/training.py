@@ -19,6 +19,7 @@ from splitlap.lab.faults.plan import FaultPlan
 from splitlap.lab.forked_steps import check_model, start_step
 from splitlap.lab.forkserver import Launch
 from splitlap.lab.launcher import Launcher
+from splitlap.lab.local_cluster import ANY_JOB
 from splitlap.lab.nodes import LOG, Node, Supervisor
 from splitlap.lab.outputs import FAULTS
 from splitlap.lab.run import CLIENT_EXIT_SECONDS, HEAVY_MODULES, NODE_MODULES
@@ -81,6 +82,7 @@ class Training:
             else:
                 cores = own if is_alone else shared
                 words += ["--data", str(data[name]), "--proxy", self._network.proxy(name) or "none"]
+                words += ["--policy", str(ANY_JOB)]
                 words += [] if job.local.pseudonymise else ["--keep-names"]
             share = min(OFFICE_CORES, max(1, len(cores) // neighbours))
             threads = str(len(cores) if is_alone else share)

@@ -29,6 +29,7 @@ from splitlap.operator import control
 from splitlap.operator.audit.folder import audit_folder
 from splitlap.operator.cluster import Cluster, init_cluster
 from splitlap.operator.monitoring.fleet import with_fleet
+from splitlap.records.snapshot import Snapshot
 from splitlap.storage import roster
 from splitlap.storage.events import read_events
 from splitlap.storage.registry import RegistrySettings
@@ -241,6 +242,98 @@ def test_status_says_what_stopped_an_office_and_nothing_of_its_files(site):
     assert "could not prepare its files" in unreadable.why
     assert "secret" in (site.folder / "unreadable.log").read_text()
     assert "secret" not in repr(whole(status))
+
+
+def whole_status_once(site, condition):
+    def whole(status):
+        return with_fleet(site.cluster, None, status)
+
+    return whole(site.status_once(lambda status: condition(whole(status))))
+
+
+def states(status):
+    return [each.state for each in status.clients]
+
+
+def test_offices_decline_a_job_that_shows_their_words_and_it_ends_without_them(site, capsys):
+    (site.folder / "open.toml").write_text("allow_revealing_merges = true")
+    site.run(
+        "init job.toml --out cluster --set=train.optimizer=sgd --set=clients.gather_seconds=9e9"
+    )
+    site.invite(["s0"], ["once", "stays", "willing"])
+    site.start("s0")
+    site.start("once", more=["--keep-names"])
+    site.start("stays", more=["--keep-names", "--stay"])
+    site.start("willing", more=["--keep-names", f"--policy={site.folder}/open.toml"])
+    done = whole_status_once(site, lambda status: status.ending)
+    assert (done.ending, states(done)) == ("incomplete", ["declined", "declined", "done"])
+    assert [site.nodes[name].exit_code.result() for name in ("once", "willing")] == [2, 0]
+    for name in "once", "stays":
+        assert "allow_revealing_merges" in (site.folder / f"{name}.log").read_text()
+    assert {each["client"] for each in site.events("s0", "apply")} == {"willing"}
+    site.run("status cluster")
+    shown = " ".join(capsys.readouterr().out.split())
+    assert "2 offices declined" in shown and "may show its words" in shown
+
+    site.run("revoke cluster once")
+    site.run("revoke cluster willing")
+    site.run("submit cluster job.toml")
+    done = whole_status_once(site, lambda status: status.ending == "complete")
+    assert states(done)[1] == "done" and done.clients[1].saved
+
+
+def test_an_office_consents_to_a_job_and_again_when_it_asks_for_more(site):
+    (site.folder / "policy.toml").write_text("require_consent = true\nmax_epochs = 2")
+    accept = "accept a.invite --dir cluster/nodes/a --proxy none"
+    site.run("init job.toml --out cluster")
+    site.invite(["s0"], ["a"])
+    site.start("s0")
+    site.start("a", more=["--keep-names", "--stay", f"--policy={site.folder}/policy.toml"])
+    while "consent" not in with_fleet(site.cluster, None, None).clients[0].why:
+        time.sleep(0.1)
+    site.run(accept)
+    first = whole_status_once(site, lambda status: status.ending == "complete")
+
+    site.run("resume cluster --set train.epochs=3")
+    ended = whole_status_once(site, lambda status: status.ending == "incomplete")
+    assert "more epochs" in ended.clients[0].why and ended.saved == first.saved
+    site.run("resume cluster --set train.epochs=2")
+    ended = whole_status_once(site, lambda x: x.ending and "consent" in x.clients[0].why)
+    assert ended.saved == first.saved
+    site.run(accept)
+    whole_status_once(site, lambda status: states(status) != ["declined"])
+    site.run("resume cluster")
+    assert site.status_once(lambda status: status.ending == "complete").saved == 2 * first.saved
+    site.run("audit cluster")
+
+
+def test_a_folder_that_is_excluded_during_a_job_is_withdrawn(site):
+    site.run("init job.toml --out cluster --set train.epochs=1000")
+    site.invite(["s0"], ["a"])
+    data, node = site.data["a"], site.cluster / "nodes/a"
+
+    def text():
+        return "".join(each.text for each in Snapshot.load(node).sequences(site.folder / "model"))
+
+    (data / "SEALED").mkdir()
+    (data / "SEALED/order.txt").write_text("".join(f"Gagged {n}. " for n in range(300)))
+    (data / "draft.txt").write_text("Unsent. " * 20)
+    site.start("s0")
+    site.start("a", more=["--keep-names", "--exclude=draft.*"])
+    site.status_once(lambda status: status.saved)
+    assert "Gagged" in text() and "Unsent" not in text()
+    (data / "new.txt").write_text("Latest. " * 20)
+    (data / ".splitlapignore").write_text("SEALED/\n")
+    then = site.status_once(lambda status: "withdrawn" in status.notice)
+    assert not any(word in text() for word in ("Gagged", "Unsent", "Latest"))
+    site.status_once(lambda status: status.saved > then.saved)
+
+    (data / ".splitlapignore").write_text("SEALED/\n", "utf-16")
+    assert site.nodes["a"].exit_code.result() == 2
+    assert "not UTF-8" in (site.folder / "a.log").read_text()
+    site.run("stop cluster")
+    site.status_once(lambda status: status.ending)
+    site.run("audit cluster")
 
 
 def test_init_finds_that_etcd_is_down_before_it_looks_for_the_model(site, capsys):

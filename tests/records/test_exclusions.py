@@ -47,7 +47,9 @@ def test_random_ignore_files_exclude_what_git_does(tmp_path):
     subprocess.run([*git, "init", "-q"], check=True)
 
     def pattern():
-        parts = rng.choices(["a", "b", "c", "*", "**", "*.txt", "y.md", "[ab]"], k=rng.randint(1, 2))
+        parts = rng.choices(
+            ["a", "b", "c", "*", "**", "*.txt", "y.md", "[ab]"], k=rng.randint(1, 2)
+        )
         return rng.choice(["", "", "!", "/", "!/"]) + "/".join(parts) + rng.choice(["", "", "/"])
 
     for _ in range(400):

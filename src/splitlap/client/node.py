@@ -24,6 +24,7 @@ from splitlap.client.dialler import (
 )
 from splitlap.client.introduction import introduce
 from splitlap.client.learner import Learner
+from splitlap.client.policy import JobDeclined, note_joined, objection_to
 from splitlap.client.preparation import (
     OutOfHours,
     end_early_reading,
@@ -33,7 +34,7 @@ from splitlap.client.preparation import (
 )
 from splitlap.client.requests import LEDGER_BYTES, LEFT_FILE
 from splitlap.client.tracing import STAGES, Tracer
-from splitlap.client.trouble import report
+from splitlap.client.trouble import CALL_SECONDS, blaming, report
 from splitlap.errors import RunError, UserError
 from splitlap.job import job_number
 from splitlap.learning.threads import SpareCores, executor, use_cores
@@ -43,6 +44,8 @@ from splitlap.protocol.effects import Effect, Log, Send
 from splitlap.protocol.leader.directory import SUPERSEDED
 from splitlap.protocol.ledger import Account, place
 from splitlap.protocol.status import ClientLoad, Ending
+from splitlap.protocol.terms import Objection
+from splitlap.records.excluded_later import ExclusionWatch
 from splitlap.records.snapshot import SNAPSHOT
 from splitlap.storage.events import LOG_NAME, EventLog, read_events
 from splitlap.storage.folder import occupy
@@ -54,6 +57,7 @@ LOAD_SECONDS = 2.0
 WAIT_SECONDS = 15.0  # while the job is stopped, or has ended
 IDLE_NEWS_SECONDS = 24 * 3600.0
 RETRY_SECONDS = 600.0
+DECLINING_CALLS = 5  # before an office exits though no server has recorded why
 LAST_ENDINGS = ("complete", "incomplete", "limit")
 BAD_PAYLOAD_SECONDS = 5.0
 STUCK_SECONDS = 60.0
@@ -74,6 +78,10 @@ OVERTAKEN = (
 )
 
 _log = logging.getLogger(__name__)
+
+
+class FilesExcluded(Exception):
+    """The snapshot holds text of a file that has since been excluded."""
 
 
 async def run_client(options: OfficeOptions) -> Ending:
@@ -121,8 +129,11 @@ def _end_unless_rereading(options: OfficeOptions) -> None:
 
 
 async def _connect(dialler: Dialler, to_train: bool = True) -> tuple[Channel, m.Settings]:
-    """Outside its hours it calls only to say so, or it would look broken."""
-    hours = dialler.options.hours
+    """Connects, and `to_train` only for a job that the office's policy allows.
+
+    Outside its hours it calls only to say so, or it would look broken.
+    """
+    hours, calls = dialler.options.hours, 0
     while True:
         channel, settings = await dialler.connect()
         if not settings.is_current and (settings.ending or settings.id != dialler.joined):
@@ -131,12 +142,43 @@ async def _connect(dialler: Dialler, to_train: bool = True) -> tuple[Channel, m.
             channel.close()
             dialler.avoid()
             continue
+        if to_train and (objection := _objection(dialler.options, settings)):
+            declined, calls = JobDeclined(settings, objection), calls + 1
+            is_recorded = await _decline(channel, objection)
+            if not dialler.options.stay and (is_recorded or calls == DECLINING_CALLS):
+                raise declined
+            dialler.commentary.say(f"For now, {declined}", gap=IDLE_NEWS_SECONDS)
+            if is_recorded:
+                dialler.worked()
+                await _wait_for_consent(dialler.options, settings)
+            continue
         if to_train:
             channel.send(m.Arrive(hours.minutes, time.localtime().tm_gmtoff))
         if hours.are_now():
             return channel, settings
         await channel.finish()
         await _wait_for_hours(dialler.options)
+
+
+def _objection(options: OfficeOptions, settings: m.Settings) -> Objection | None:
+    return objection_to(settings, options.policy, options.folder)
+
+
+async def _decline(channel: Channel, objection: Objection) -> bool:
+    """Tells the server, and returns whether it has recorded that."""
+    with closing(channel), suppress(ChannelClosed, TimeoutError):
+        channel.send(m.Trouble("other", objection))
+        async with asyncio.timeout(CALL_SECONDS):
+            return isinstance(await channel.receive(FROM_SERVER), m.Refused)
+    return False
+
+
+async def _wait_for_consent(options: OfficeOptions, settings: m.Settings) -> None:
+    """Waits for `accept`, or until it is time to ask whether the job has changed."""
+    _end_unless_rereading(options)  # a later job takes the folder as it then is
+    until = time.monotonic() + WAIT_SECONDS
+    while time.monotonic() < until and _objection(options, settings):
+        await asyncio.sleep(min(1, WAIT_SECONDS))
 
 
 async def _stand_by(dialler: Dialler, channel: Channel, why: str) -> None:
@@ -177,11 +219,13 @@ async def _train(dialler: Dialler, compute: Executor, log: EventLog) -> Ending:
         try:
             if not settings.resolved:
                 office, resolved = None, await introduce(dialler, channel, settings, compute)
-                if resolved is None:
+                if resolved is None or _objection(options, resolved):
+                    channel.close()
                     continue
                 settings = resolved
             if office is None or office.is_astray or office.settings != _lasting(settings):
                 office = None  # its memory is needed for the new one
+                gc.collect()  # an error that ended its session refers to it
                 office = await _set_up(dialler, settings, compute, log)
                 on_trial = on_trial or office.learner.snapshot.is_fresh  # after a damaged one
         except OutOfHours:
@@ -195,6 +239,10 @@ async def _train(dialler: Dialler, compute: Executor, log: EventLog) -> Ending:
             if on_trial and not office.core.generation:  # or it would hide the right --data
                 snapshot.unlink(missing_ok=True)
             raise
+        except FilesExcluded:
+            on_trial = on_trial and not office.core.generation
+            incarnation = office.core.incarnation
+            office, ending = None, None  # setting up again withdraws them
         except CodecError as error:
             on_trial = on_trial and not office.core.generation
             _log.warning(
@@ -296,6 +344,9 @@ class Office:
         self._largest_message = LEDGER_BYTES + 4 * max(values, learner.size)
         self._loop = asyncio.get_running_loop()
         self._tracer = Tracer()
+        data, patterns = dialler.options.data, dialler.options.privacy.exclude
+        assert data is not None
+        self._exclusions = ExclusionWatch(snapshot.manifest, data, patterns)
         self._failure: BaseException | None = None
         self._results = self._output_bytes = 0
         self._job_progress: float | None = None
@@ -428,6 +479,7 @@ class Office:
     def _note_accepted(self) -> None:
         """The office asked for one reread. It is not done again when the job is resumed."""
         options = self.dialler.options
+        note_joined(self.settings, options.folder)
         self.learner.snapshot.note_accepted(options.job_folder)
         end_early_reading(options)
         self.dialler.options = dataclasses.replace(options, reread="")
@@ -462,10 +514,17 @@ class Office:
                         tell_score(self._evaluation, message)
                     on_flushed = self._trace(each, (began, time.time()))
                     if message is not None:
+                        self._require_none_excluded()
                         self._loop.call_soon_threadsafe(channel.send, message, on_flushed)
         except Exception as error:
             self._failure = error
-            self._loop.call_soon_threadsafe(channel.close, "the office has failed")
+            why = "is withdrawing text" if isinstance(error, FilesExcluded) else "has failed"
+            self._loop.call_soon_threadsafe(channel.close, f"the office {why}")
+
+    @blaming("files")
+    def _require_none_excluded(self) -> None:
+        if self._exclusions.finds_any():
+            raise FilesExcluded
 
     def _trace(self, work: Any, span: tuple[float, float]) -> Callable[[], None] | None:
         """Returns what notes the sending of this work's message, if its trip is traced."""

@@ -68,27 +68,26 @@ def load_policy(path: Path | None) -> Policy:
 def objection_to(settings: Settings, policy: Policy, node: Path) -> Objection | None:
     """Finds why the office declines the job. One that it has begun goes on, unless it asks more."""
     asked, folder = _terms(settings), job_folder(node, settings.id)
-    objection: Objection
-    if not (asked.has_cover or policy.allow_revealing_merges):
-        objection = "cover"
-    elif not (policy.models is None or {settings.job.model.name, asked.model} & {*policy.models}):
-        objection = "model"
-    elif policy.max_epochs and asked.epochs > policy.max_epochs:
-        objection = "epochs"
-    elif policy.require_consent and not _has_agreed(folder / CONSENT, asked):
-        objection = "consent"
-    else:
-        return None
     if _began_before_policies(folder):
         note_joined(settings, node)
         return None
-    return None if _has_agreed(folder / JOINED, asked) else objection
+    joined, consent = _read_terms(folder / JOINED), _read_terms(folder / CONSENT)
+    is_listed = policy.models is None or {settings.job.model.name, asked.model} & {*policy.models}
+    if joined.has_cover and not (asked.has_cover or policy.allow_revealing_merges):
+        return "cover"
+    if asked.model != joined.model and not is_listed:
+        return "model"
+    if policy.max_epochs and asked.epochs > max(policy.max_epochs, joined.epochs):
+        return "epochs"
+    if policy.require_consent and not (joined.include(asked) or consent.include(asked)):
+        return "consent"
+    return None
 
 
 def note_joined(settings: Settings, node: Path) -> None:
     """Records the terms on which the office trains. A full disk must not stop it."""
     path, terms = job_folder(node, settings.id) / JOINED, _terms(settings)
-    if not _has_agreed(path, terms):
+    if not _read_terms(path).include(terms):
         with suppress(OSError):
             write_file(path, encode_sealed(terms))
 
@@ -115,11 +114,12 @@ def _terms(settings: Settings) -> Terms:
     return Terms(settings.model, settings.job.train.epochs, has_cover(settings.job))
 
 
-def _has_agreed(path: Path, asked: Terms) -> bool:
+def _read_terms(path: Path) -> Terms:
+    """A missing or damaged record agrees to nothing."""
     try:
-        return read_sealed(path, Terms).include(asked)
+        return read_sealed(path, Terms)
     except (OSError, ValueError):
-        return False
+        return Terms("no model", 0, has_cover=True)
 
 
 def _began_before_policies(folder: Path) -> bool:

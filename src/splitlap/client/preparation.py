@@ -55,7 +55,8 @@ def require_data(options: OfficeOptions) -> None:
     """Finds a wrong folder, or no detector, before anything is dialled. Only at the first start."""
     assert options.data is not None
     if _is_first_start(options):
-        next(read_documents(options.data, Report(), bool, options.folder, options.columns, 1))
+        columns, exclude = options.columns, options.privacy.exclude
+        next(read_documents(options.data, Report(), bool, options.folder, columns, 1, exclude))
         require_detector(options)
 
 
@@ -66,7 +67,9 @@ def reading_at_once(options: OfficeOptions) -> Iterator[OfficeOptions]:
     if not (options.reread or _is_first_start(options)):
         yield options
         return
-    early = EarlyReading(options.data, options.folder, options.columns, options.cores)
+    early = EarlyReading(
+        options.data, options.folder, options.columns, options.cores, options.privacy.exclude
+    )
     with closing(early):
         yield replace(options, early=early)
 
@@ -110,12 +113,19 @@ def base_model(options: OfficeOptions, settings: Settings) -> Path:
                 f"{options.model} is another base model than the servers have. Leave out --model, "
                 "and this box gets theirs."
             )
-    if is_right(kept):
+    needs_hub = options.policy.lists_only_name(settings)
+    if not needs_hub and is_right(kept):
         return kept
     if _is_hub_name(model.name):
         with suppress(UserError, RunError):
             if is_right(folder := resolve_model(model.name, model.revision, patient=False)):
                 return folder
+    if needs_hub:
+        raise RunError(
+            f"the policy lists {model.name}, but the hub did not supply the servers' model under "
+            "that name. Give your own copy with --model. Or, to take the servers' word, add "
+            f"its fingerprint to `models`: {settings.model}."
+        )
     _log.warning("Getting the base model from the servers.")
     try:
         asyncio.run(ask_folder(options, settings.model, kept, is_right, SERVERS_SECONDS))
@@ -166,7 +176,7 @@ def office_snapshot(
 def outdated(options: OfficeOptions, snapshot: Snapshot) -> str:
     """What to tell an office whose folder has changed since it was read. Otherwise empty."""
     assert options.data is not None
-    changes = snapshot.differences(options.data, options.folder)
+    changes = snapshot.differences(options.data, options.folder, options.privacy.exclude)
     cure = (
         "To withdraw what is gone and add what is new"
         if snapshot.manifest.contents

@@ -21,6 +21,8 @@ from splitlap.job import Job
 from splitlap.lab.outputs import is_for_runs, require_apart
 from splitlap.records.contents import Stamp, differences, stamps
 from splitlap.records.documents import Text
+from splitlap.records.excluded_later import excluded_among
+from splitlap.records.exclusions import Exclusions
 from splitlap.records.families import Families
 from splitlap.records.folder import is_clutter, read_documents
 from splitlap.records.lines import lines_of
@@ -144,6 +146,8 @@ def _sort_out(data: Path, out: Path) -> tuple[dict[str, Path], Path, list[Path]]
     """The offices' folders, the folder of runs that is not to be read, and the loose files."""
     require_apart(str(data), out)
     entries = [x for x in sorted(data.iterdir()) if not is_clutter(x)] if data.is_dir() else []
+    exclusions = Exclusions(data)
+    entries = [path for path in entries if not exclusions.excludes(path)]
     runs = [path for path in entries if path.is_dir() and is_for_runs(path, out)]
     offices = {path.name: path for path in entries if path.is_dir() and path not in runs}
     if len(runs) > 1 and not offices:
@@ -168,6 +172,13 @@ def _dealt_folders(deal: Deal, out: Path, ignore: Path) -> dict[str, Path]:
             f"the run in {out} began with {stamp.read_text()}, and local.clients and local.skew "
             "cannot change. Change them back, or use a new folder."
         )
+    elif (dealt / FILES).exists():
+        read = msgspec.json.decode((dealt / FILES).read_bytes(), type=dict[str, Stamp])
+        if excluded := excluded_among({**read}, Path(deal.data), ()):
+            raise UserError(
+                f"{min(excluded)} is excluded, but the run in {out} has dealt its text among the "
+                "clients. Use a new folder."
+            )
     names = [f"client-{number}" for number in range(len(list(dealt.glob(f"client-*/{SHARE}"))))]
     return {name: dealt / name for name in names}
 

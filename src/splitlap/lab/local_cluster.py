@@ -24,6 +24,7 @@ from splitlap.wire.sockets import split_address
 
 FIRST_PORT = 7443
 ETCD_MEMBERS = 3
+ANY_JOB = Path(__file__).with_name("any_job.toml")
 LISTEN_SECONDS = 2
 RESERVED_NAME = re.compile(r"(server|etcd)(-\d+)?|client|leader")
 
@@ -114,6 +115,7 @@ class LocalCluster:
             cores, threads = self._cores.others, self._cores.client_threads(len(self._offices))
             words = ["client", str(self._invite_file(name)), "--data", str(self._offices[name])]
             words += ["--proxy", self.network.proxy(name) or "none"]
+            words += ["--policy", str(ANY_JOB)]
             words += ["--keep-names"] * self._privacy.keep_names
             words += ["--detector", str(self._privacy.detector)] * bool(self._privacy.detector)
         else:

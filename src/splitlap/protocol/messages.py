@@ -15,6 +15,7 @@ from splitlap.profiles import OfficeProfile
 from splitlap.protocol.ledger import Account, BlockId, Rereads
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.status import ClientLoad, Ending, Seconds
+from splitlap.protocol.terms import Objection
 
 Number = Annotated[int, Meta(ge=0, le=2**56)]
 Digest = Annotated[str, Meta(max_length=128)]
@@ -130,6 +131,7 @@ class Trouble(Message, frozen=True):
     """The office has stopped by itself. One word of a fixed few cannot hold its text."""
 
     kind: TroubleKind
+    objection: Objection | None = None  # it declines the job. Refused says that this is on record
 
 
 class AskAccount(Message, frozen=True):

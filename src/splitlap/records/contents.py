@@ -117,6 +117,11 @@ class Contents(msgspec.Struct):
                 source.pieces.append(piece._replace(digest=digest, setting=b"", lead=lead))
         self.versions = []
 
+    def forget(self, names: Collection[str]) -> None:
+        """Takes these files to be gone, and all others to be as they were."""
+        self.held = {name: each for name, each in self.held.items() if name not in names}
+        self.files = {name: each for name, each in self.files.items() if name not in names}
+
     def take_reading(
         self,
         files: dict[str, Stamp],
@@ -168,10 +173,12 @@ def _folders(name: str) -> list[str]:
     return [str(folder) for folder in Path(name).parents[:-1]]
 
 
-def stamps(data: Path, ignore: Path, known: dict[str, Stamp]) -> dict[str, Stamp]:
+def stamps(
+    data: Path, ignore: Path, known: dict[str, Stamp], exclude: Sequence[str] = ()
+) -> dict[str, Stamp]:
     """Only a file whose size or time has changed is read."""
     stamped = {}
-    for name, path in list_files(data, Report(), ignore):
+    for name, path in list_files(data, Report(), ignore, exclude):
         with suppress(OSError):
             if reader(path.name) and path.is_file():
                 seen, stamp = path.stat(), known.get(name)

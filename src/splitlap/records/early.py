@@ -25,28 +25,40 @@ Reading = tuple[dict[str, Stamp], Report, Iterator[Placed]]
 
 
 def read_now(
-    data: Path, node_dir: Path, columns: Sequence[str], cores: int, known: dict[str, Stamp]
+    data: Path,
+    node_dir: Path,
+    columns: Sequence[str],
+    cores: int,
+    known: dict[str, Stamp],
+    exclude: Sequence[str] = (),
 ) -> Reading:
     """The report fills as the documents are taken."""
     # First, so that a file that changes while it is read is seen to have changed.
-    files, report = stamps(data, node_dir, known), Report()
-    return files, report, read_with_skipped_rows(data, report, node_dir, columns, cores)
+    files, report = stamps(data, node_dir, known, exclude), Report()
+    return files, report, read_with_skipped_rows(data, report, node_dir, columns, cores, exclude)
 
 
-def changes_since_reading(data: Path, node_dir: Path) -> str:
+def changes_since_reading(data: Path, node_dir: Path, exclude: Sequence[str] = ()) -> str:
     """Of the client that runs there. Older stamps were left by one that was killed."""
     with suppress(OSError, msgspec.DecodeError):
         if (node_dir / STAMPS).stat().st_mtime >= (node_dir / "pid").stat().st_mtime:
             read = msgspec.msgpack.decode((node_dir / STAMPS).read_bytes(), type=dict[str, Stamp])
-            return differences(read, stamps(data, node_dir, read))
+            return differences(read, stamps(data, node_dir, read, exclude))
     return ""
 
 
 class EarlyReading:
-    def __init__(self, data: Path, node_dir: Path, columns: Sequence[str], cores: int) -> None:
+    def __init__(
+        self,
+        data: Path,
+        node_dir: Path,
+        columns: Sequence[str],
+        cores: int,
+        exclude: Sequence[str] = (),
+    ) -> None:
         self._closed, self._open = threading.Event(), ExitStack()
         thread = ThreadPoolExecutor(1, "reading")
-        self._read = thread.submit(self._spool, data, node_dir, columns, cores)
+        self._read = thread.submit(self._spool, data, node_dir, columns, cores, exclude)
         thread.shutdown(wait=False)
 
     def take(self) -> Reading | None:
@@ -66,10 +78,10 @@ class EarlyReading:
             self._open.close()
 
     def _spool(
-        self, data: Path, node_dir: Path, columns: Sequence[str], cores: int
+        self, data: Path, node_dir: Path, columns: Sequence[str], cores: int, exclude: Sequence[str]
     ) -> tuple[dict[str, Stamp], Report, IO[bytes], int]:
         file = self._open.enter_context(TemporaryFile(dir=node_dir))  # noqa: SIM115
-        files, report, found = read_now(data, node_dir, columns, cores, {})
+        files, report, found = read_now(data, node_dir, columns, cores, {}, exclude)
         count = 0
         for each in takewhile(lambda _: not self._closed.is_set(), found):
             pickle.dump(each, file)

@@ -1,6 +1,7 @@
 """Finds the files that were excluded after a snapshot took their text. It opens none of them."""
 
 import os
+import re
 import time
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
@@ -14,6 +15,7 @@ from splitlap.records.snapshot_file import Manifest
 
 QUICK_SECONDS = 0.005  # a look at every folder that is this quick is made before each trip
 REST_A_LOOK = 50  # a slower one takes a fiftieth of the time
+ESCAPE = re.compile(r"\\(?:[nrt]|x[0-9a-f]{2}|u[0-9a-f]{4}|U00(?:0[0-9a-f]|10)[0-9a-f]{4})")
 
 Files = dict[str, Stamp | None]  # release 0.1.0 kept no stamps
 Signature = tuple[int, ...]
@@ -50,7 +52,9 @@ class ExclusionWatch:
         near = {os.path.dirname(f(x)) for x in paths for f in (os.path.abspath, os.path.realpath)}
         folders = {each for x in map(Path, near) for each in (x, *x.parents)}
         top = Path(os.path.abspath(data))
-        self._all = [x / IGNORE_FILE for x in folders] + [x for x in folders if x.is_relative_to(top)]
+        self._all = [x / IGNORE_FILE for x in folders] + [
+            x for x in folders if x.is_relative_to(top)
+        ]
         self._likely = {top / IGNORE_FILE}  # and the ignore files that exist
         self._seen: dict[Path, Signature] = {}
         self._rests_until = 0.0
@@ -70,8 +74,13 @@ class ExclusionWatch:
 
 
 def _paths(names: Iterable[str], data: Path) -> dict[str, Path]:
-    is_one_file = os.path.isfile(data)
-    return {name: data if is_one_file else data / name for name in names}
+    """Finds the file of each name, in which `printable` has spelt out the odd characters."""
+
+    def path(name: str) -> Path:
+        plain = ESCAPE.sub(lambda found: found[0].encode().decode("unicode_escape"), name)
+        return data / (name if plain == name or os.path.lexists(data / name) else plain)
+
+    return dict.fromkeys(names, data) if os.path.isfile(data) else {x: path(x) for x in names}
 
 
 def _signature(path: Path) -> Signature:

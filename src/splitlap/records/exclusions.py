@@ -13,7 +13,7 @@ from collections.abc import Iterable, Sequence
 from functools import cache
 from pathlib import Path
 
-from pathspec import GitIgnoreSpec
+from pathspec.patterns.gitignore.spec import GitIgnoreSpecPattern as Pattern
 
 from splitlap.errors import UserError
 from splitlap.text import printable
@@ -31,32 +31,44 @@ class Exclusions:
         self._roots = {Path(os.path.abspath(data)), Path(os.path.realpath(data))}
         self._given = _parse(patterns, "--exclude", [data, *self._roots])
         self._rules, self._covers = cache(self._find_rules), cache(self._covers_folder)
+        for root in self._roots:
+            self._rules(root)
 
     def excludes(self, path: Path) -> bool:
         """The path need not exist, and is never opened."""
         is_folder = os.path.isdir(path)
         places = map(Path, dict.fromkeys([os.path.abspath(path), os.path.realpath(path)]))
-        return any(self._covers(x) if is_folder else self._matches(x, "") for x in places)
+        return any(self._matches(x, is_folder) for x in places)
 
     def _covers_folder(self, folder: Path) -> bool:
-        return folder != folder.parent and self._matches(folder, "/")
+        return folder != folder.parent and self._matches(folder, True)
 
-    def _matches(self, path: Path, ending: str) -> bool:
+    def _matches(self, path: Path, is_folder: bool) -> bool:
         if self._covers(path.parent):
             return True
-        given = [(root, self._given) for root in self._roots if self._given and root in path.parents]
+        given = [
+            (root, self._given) for root in self._roots if self._given and root in path.parents
+        ]
         for folder, rules in (*given, *self._rules(path.parent)):
             name = unicodedata.normalize("NFC", "/".join(path.parts[len(folder.parts) :]))
-            if (verdict := rules.check_file(name + ending).include) is not None:
-                return verdict
+            for rule in reversed(rules):
+                if _names(rule, name, is_folder):
+                    return bool(rule.include)
         return False
 
-    def _find_rules(self, folder: Path) -> list[tuple[Path, GitIgnoreSpec]]:
+    def _find_rules(self, folder: Path) -> list[tuple[Path, list[Pattern]]]:
         """Lists the ignore files that govern a folder's entries, the nearest first."""
         above = self._rules(folder.parent) if folder != folder.parent else []
         path = folder / IGNORE_FILE
         own = _parse(_read_lines(path), printable(str(path)), [folder])
         return [(folder, own), *above] if own else above
+
+
+def _names(rule: Pattern, name: str, is_folder: bool) -> bool:
+    """Tells whether a rule matches the entry itself. The library also matches all inside it."""
+    name += "/" * (is_folder and str(rule.pattern).rstrip().endswith("/"))
+    found = rule.regex.finditer(name) if rule.regex else ()
+    return any(each.lastgroup is None or each.end() == len(name) for each in found)
 
 
 def _read_lines(path: Path) -> list[str]:
@@ -81,9 +93,9 @@ def _read_lines(path: Path) -> list[str]:
     return text.split("\n")
 
 
-def _parse(lines: Sequence[str], source: str, folders: Iterable[Path]) -> GitIgnoreSpec:
+def _parse(lines: Sequence[str], source: str, folders: Iterable[Path]) -> list[Pattern]:
     """`folders` are the names of the folder at which the patterns start."""
-    rules = GitIgnoreSpec([])
+    rules = []
     for line in (each for each in lines if each.strip() and not each.lstrip().startswith("#")):
         where = f"{source} has the pattern `{printable(line)}`"
         if MISTYPED.search(line):
@@ -91,7 +103,10 @@ def _parse(lines: Sequence[str], source: str, folders: Iterable[Path]) -> GitIgn
         if any(line.startswith(f"{x}/") and not os.path.exists(f"{x}/{x}") for x in folders):
             raise UserError(f"{where}. Leave out the path of the folder in which it starts.")
         try:
-            rules += GitIgnoreSpec.from_lines([unicodedata.normalize("NFC", line)])
+            inner = re.sub(r"/\*\*/ *$", "/**/*/", line)  # or the library takes a/**/ for a/
+            rules.append(Pattern(unicodedata.normalize("NFC", inner)))
+            if rules[-1].include is None:
+                raise ValueError("it can match nothing")
         except (ValueError, re.error) as error:
             raise UserError(f"{where}, which is not in gitignore's syntax. Correct it.") from error
     return rules

@@ -10,6 +10,7 @@ from typing import TypeVar
 
 from splitlap.errors import UserError
 from splitlap.records.documents import LONGEST_DOCUMENT, Document, Text, Unusable, cut_text
+from splitlap.records.exclusions import Exclusions
 from splitlap.records.formats.found import Mail, damage
 from splitlap.records.formats.readers import FORMATS
 from splitlap.records.formats.threads import Threads
@@ -47,14 +48,18 @@ def read_documents(
     ignore: Path | None = None,
     columns: Sequence[str] = (),
     cores: int | None = None,
+    exclude: Sequence[str] = (),
 ) -> Iterator[T]:
     """Yields `prepare(document)` for each document in a file or folder, and fills the report.
 
     `prepare` may raise `Unusable` to skip a document. The folder `ignore` is not entered.
     `columns` are the office's choice for its tables. The order does not depend on `cores`.
+    `exclude` adds patterns to those of the ignore files.
     Raises `UserError` if there is no usable document at all.
     """
-    return _read(data, report, lambda _name, _place, found: prepare(found), ignore, columns, cores)
+    return _read(
+        data, report, lambda _name, _place, found: prepare(found), ignore, columns, cores, exclude
+    )
 
 
 def read_with_places(
@@ -63,20 +68,26 @@ def read_with_places(
     ignore: Path | None = None,
     columns: Sequence[str] = (),
     cores: int | None = None,
+    exclude: Sequence[str] = (),
 ) -> Iterator[tuple[str, str | None, Document]]:
     """Like `read_documents`, but yields each document after its file's name and its place there."""
-    return _read(data, report, lambda *placed: placed, ignore, columns, cores)
+    return _read(data, report, lambda *placed: placed, ignore, columns, cores, exclude)
 
 
 def read_with_skipped_rows(
-    data: Path, report: Report, ignore: Path, columns: Sequence[str], cores: int
+    data: Path,
+    report: Report,
+    ignore: Path,
+    columns: Sequence[str],
+    cores: int,
+    exclude: Sequence[str] = (),
 ) -> Iterator[Placed]:
     """Like `read_with_places`, but also yields why rows were skipped, with their cells."""
 
     def placed(name: str, place: str | None, found: Document | Unusable) -> Placed:
         return name, place, found
 
-    return _read(data, report, placed, ignore, columns, cores, placed)
+    return _read(data, report, placed, ignore, columns, cores, exclude, placed)
 
 
 def _read(
@@ -86,6 +97,7 @@ def _read(
     ignore: Path | None,
     columns: Sequence[str],
     cores: int | None,
+    exclude: Sequence[str],
     skipped: Callable[[str, str | None, Unusable], T] | None = None,
 ) -> Iterator[T]:
     threads = Threads()
@@ -103,7 +115,7 @@ def _read(
             if skipped and problem.cells:
                 yield skipped(name, place, problem)
 
-    with closing(Workers(columns, cores).read(list_files(data, report, ignore))) as files:
+    with closing(Workers(columns, cores).read(list_files(data, report, ignore, exclude))) as files:
         for name, results in files:
             names[name] = None
             for place, found in results:
@@ -132,11 +144,22 @@ def _within_limit(found: Document | Unusable) -> Iterator[Document]:
         yield found
 
 
-def list_files(data: Path, report: Report, ignore: Path | None) -> Iterator[tuple[str, Path]]:
+def list_files(
+    data: Path,
+    report: Report,
+    ignore: Path | None,
+    exclude: Sequence[str] = (),
+    on_excluded: Callable[[Path], object] = lambda _: None,
+) -> Iterator[tuple[str, Path]]:
+    """Yields the name and path of each file that may be opened. All readers get theirs here."""
+    exclusions = Exclusions(data, exclude)
     try:
         data.stat()
     except OSError as error:
         raise UserError(f"cannot read the data {data}: {error.strerror}. Check the path.") from None
+    if exclusions.excludes(data):
+        report.excluded.append(printable(str(data)))
+        return
     if not data.is_dir():
         yield printable(data.name), data
         return
@@ -154,6 +177,9 @@ def list_files(data: Path, report: Report, ignore: Path | None) -> Iterator[tupl
             try:
                 if is_clutter(path):
                     report.passed_over.append(name + "/" * os.path.isdir(path))
+                elif exclusions.excludes(path):
+                    report.excluded.append(name + "/" * os.path.isdir(path))
+                    on_excluded(path)
                 elif not path.is_dir():
                     yield name, path
                 elif depth == DEEPEST_FOLDER:

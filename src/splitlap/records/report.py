@@ -26,6 +26,7 @@ class Report(msgspec.Struct):
     read: dict[str, int] = field(default_factory=dict)  # documents in each file
     skipped: dict[str, dict[str, Skipped]] = field(default_factory=dict)  # by file, then reason
     passed_over: list[str] = field(default_factory=list)  # a folder's name ends in a slash
+    excluded: list[str] = field(default_factory=list)  # likewise
     mounts: list[str] = field(default_factory=list)  # folders, as they were when they were read
     bare_folders: list[str] = field(default_factory=list)  # empty, with nothing mounted there
     repeats: int = 0  # passages and documents dropped as repeats
@@ -53,6 +54,9 @@ class Report(msgspec.Struct):
         if folders:
             lines.append(f"Passed over {counted(len(folders), 'folder')} (hidden, bin or system):")
             lines += _listed(folders, most_names)
+        if self.excluded:
+            lines.append("Excluded by .splitlapignore or --exclude:")
+            lines += _listed(self.excluded, most_names)
         by_reason = self._names_by_reason()
         if left := {
             x for x, why in self.skipped.items() if not all(y.endswith(CHECK) for y in why)

@@ -14,7 +14,7 @@ been learnt, even one that is not in the folder today, so it adds nothing for th
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Container, Iterable, Iterator
+from collections.abc import Collection, Container, Iterable, Iterator
 from dataclasses import dataclass
 from itertools import chain
 
@@ -99,6 +99,24 @@ class Earlier:
             later=(*copied.later, new.training) if new.training.sequences else copied.later,
             rereads=(*old.rereads, new.digest[:16]) if changed else old.rereads,
         )
+
+    def write_without(self, files: Collection[str], writer: Writer, tokeniser: Tokeniser) -> None:
+        """Writes the snapshot as a reread would if only these files had gone."""
+        old, report = self.manifest, self.manifest.report
+        self.contents.forget(files)
+        copied = self.copy(self.contents.present, writer, tokeniser, ())
+        report = replace(
+            report,
+            read={name: each for name, each in report.read.items() if name not in files},
+            skipped={name: each for name, each in report.skipped.items() if name not in files},
+            excluded=[*report.excluded, *sorted(files)],
+            replaced=report.replaced and {},
+        )
+        nothing = Part(0, 0, 0)
+        new = replace(
+            old, digest=writer.digest(old.recipe, nothing), training=nothing, report=report
+        )
+        writer.finish(self.joined(copied, new), self.contents)
 
     def _withdraw(
         self, source: Source, tokens: Tokens, present: Container[bytes], prose: ProseTokens

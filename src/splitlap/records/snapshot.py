@@ -11,7 +11,7 @@ from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 from tempfile import TemporaryFile
-from typing import IO, Literal, NamedTuple
+from typing import IO, Literal, NamedTuple, TypeVar
 
 import msgspec
 import numpy as np
@@ -26,6 +26,7 @@ from splitlap.records.contents import Contents, Source, Stamp, differences, stam
 from splitlap.records.documents import Document, Unusable
 from splitlap.records.earlier_jobs import History, history_of
 from splitlap.records.early import EarlyReading, read_now
+from splitlap.records.excluded_later import excluded_among, files_in
 from splitlap.records.folder import read_with_skipped_rows
 from splitlap.records.formats.found import NEEDS
 from splitlap.records.formats.readers import reader
@@ -33,7 +34,7 @@ from splitlap.records.held_out import choice_in, split, with_choice
 from splitlap.records.lines import Piece
 from splitlap.records.prose_tokens import ProseTokens
 from splitlap.records.pseudonyms.options import PSEUDONYMS, Privacy, listed_names
-from splitlap.records.report import NoUsableText, Report
+from splitlap.records.report import PLACES_NAMED, NoUsableText, Report
 from splitlap.records.rereading import Earlier, lost
 from splitlap.records.segment import BYTES_A_TOKEN, Entry, Segment
 from splitlap.records.snapshot_file import ACCEPTED as ACCEPTED
@@ -59,6 +60,7 @@ from splitlap.storage.files import (
 )
 from splitlap.text import counted, printable
 
+T = TypeVar("T")
 Reread = Literal["", "changes", "all"]  # "all": none of the folder was learnt under this name
 Batch = tuple[NDArray[np.int64], NDArray[np.int64]]
 
@@ -73,6 +75,10 @@ BLIND = (
     "This office has lost its record of what it taught in this job, so it teaches nothing more "
     "until the next. To add the whole folder now, though some of it may then be learnt twice, "
     "start `client` with --reread-all."
+)
+ONLY_WHOLE = (
+    "{} is excluded, but release 0.1.0 made this job's snapshot, so it can only be withdrawn "
+    "whole. To do that, start `client` with --reread."
 )
 NO_HISTORY = (
     "This office has no record of an earlier job, so it cannot tell what the starting model has "
@@ -176,13 +182,13 @@ class Snapshot:
         places = np.resize(rows, self.recipe.micro_batch)[:, None] * width + np.arange(1, width)
         return np.take(spans[:, 0], np.searchsorted(spans[:, 1], places, "right") - 1)
 
-    def differences(self, data: Path, node_dir: Path) -> str:
+    def differences(self, data: Path, node_dir: Path, exclude: Sequence[str] = ()) -> str:
         """How the folder has changed since it was last read. Empty if that changes nothing."""
         if self.manifest.is_blind:
             return ""
         known = self.manifest.read_contents().files if self.manifest.contents else {}
         try:
-            now = stamps(data, node_dir, known)
+            now = stamps(data, node_dir, known, exclude)
         except UserError:
             return f"{printable(str(data))} cannot be read"
         if not self.manifest.contents:  # release 0.1.0 kept only names
@@ -191,11 +197,13 @@ class Snapshot:
             known = {name: older.get(name, Stamp(0, 0, b"")) for name in names}
         return differences(known, now)
 
-    def is_outdated(self, data: Path, node_dir: Path, columns: Sequence[str]) -> bool:
+    def is_outdated(
+        self, data: Path, node_dir: Path, columns: Sequence[str], exclude: Sequence[str] = ()
+    ) -> bool:
         if any(why.startswith(NEEDS) for each in self.report.skipped.values() for why in each):
             return True  # that program may have been installed since
         chosen = self.manifest.read_contents().columns if self.manifest.contents else columns
-        return tuple(chosen) != tuple(columns) or bool(self.differences(data, node_dir))
+        return tuple(chosen) != tuple(columns) or bool(self.differences(data, node_dir, exclude))
 
     def note_accepted(self, job_dir: Path) -> None:
         """A copy of the manifest, which tells what was learnt if the snapshot is lost."""
@@ -318,15 +326,23 @@ def open_snapshot(
             choice = None
         if kept:
             _require_privacy(kept, privacy, path)
+            if excluded := excluded_among(files_in(kept.manifest), data, privacy.exclude):
+                if kept.manifest.contents:
+                    tokeniser = tokeniser or Tokeniser(model_folder)
+                    kept = _without_files(kept, excluded, path, tokeniser, keep)
+                elif not reread:
+                    raise UserError(ONLY_WHOLE.format(min(excluded)))
             if kept.manifest.is_blind and reread == "all":
                 other = other or kept.account(train.epochs)
-            if not (other or (reread and kept.is_outdated(data, node_dir, columns))):
+            if not (
+                other or (reread and kept.is_outdated(data, node_dir, columns, privacy.exclude))
+            ):
                 return kept
             if kept.manifest.contents:  # one of release 0.1.0 can only be given up
                 earlier = Earlier(kept.manifest, kept.manifest.read_contents(), kept.rows)
         if other:
             earlier = lost(other, train.epochs, read_accepted(job_dir), recipe, reread == "all")
-        cores, partial = cores or len(os.sched_getaffinity(0)), path.with_suffix(".partial")
+        cores = cores or len(os.sched_getaffinity(0))
         tokeniser = tokeniser or Tokeniser(model_folder)
         goes_on = job.model.start_from or job.model.start_digest
         history = history_of(node_dir, job_dir) if goes_on else History()
@@ -334,19 +350,41 @@ def open_snapshot(
         reading = _Reading(
             data, node_dir, recipe, tokeniser, cores, privacy, columns, early, history, choice
         )
-        try:
-            with _private_file(partial) as file:
-                replaced = reading.write(
-                    Writer(file), path.parent, earlier, on_estimate, on_progress
-                )
-            snapshot = Snapshot(partial)
-            snapshot.replaced, snapshot.is_fresh = replaced, not kept
-            if keep:
-                partial.replace(path)
-                sync_folder(path.parent)
-            return snapshot
-        finally:
-            partial.unlink(missing_ok=True)
+        snapshot, replaced = _written(
+            path, keep, lambda to: reading.write(to, path.parent, earlier, on_estimate, on_progress)
+        )
+        snapshot.replaced, snapshot.is_fresh = replaced, not kept
+        return snapshot
+
+
+def _written(path: Path, keep: bool, write: Callable[[Writer], T]) -> tuple[Snapshot, T]:
+    """Opens what `write` writes, and with `keep` puts it in the place of the one at `path`."""
+    partial = path.with_suffix(".partial")
+    try:
+        with _private_file(partial) as file:
+            result = write(Writer(file))
+        snapshot = Snapshot(partial)
+        if keep:
+            partial.replace(path)
+            sync_folder(path.parent)
+        return snapshot, result
+    finally:
+        partial.unlink(missing_ok=True)
+
+
+def _without_files(
+    kept: Snapshot, files: set[str], path: Path, tokeniser: Tokeniser, keep: bool
+) -> Snapshot:
+    if keep:
+        named = ", ".join(sorted(files)[:PLACES_NAMED]) + ", ..." * (len(files) > PLACES_NAMED)
+        log.warning(
+            "Withdrawing %s (%s). Lines that other files also hold stay, and so does what the "
+            "model has learnt.",
+            counted(len(files), "excluded file"),
+            named,
+        )
+    earlier = Earlier(kept.manifest, kept.manifest.read_contents(), kept.rows)
+    return _written(path, keep, lambda to: earlier.write_without(files, to, tokeniser))[0]
 
 
 def find_names_ahead(
@@ -355,7 +393,7 @@ def find_names_ahead(
     """Does the slow part of `open_snapshot`, which needs no job and does not pin the text."""
     cores, report = cores or len(os.sched_getaffinity(0)), Report()
     with _writing_in(node_dir), TemporaryFile(dir=node_dir / SNAPSHOT.parent) as texts:
-        found = read_with_skipped_rows(data, report, node_dir, columns, cores)
+        found = read_with_skipped_rows(data, report, node_dir, columns, cores, privacy.exclude)
         segment = Segment(texts, found, report, Contents(), privacy)
         with closing(segment.documents(node_dir / TAGS, cores)) as documents:
             if next(documents, None) is None:  # the first comes when all have been searched
@@ -390,7 +428,7 @@ class _Reading:
         """Returns what was replaced."""
         recipe, contents = self.recipe, earlier.contents if earlier else Contents()
         files, report, found = (self.early and self.early.take()) or read_now(
-            self.data, self.node_dir, self.columns, self.cores, contents.files
+            self.data, self.node_dir, self.columns, self.cores, contents.files, self.privacy.exclude
         )
         if earlier:
             self.history.add(earlier.manifest, contents)

@@ -5,7 +5,7 @@ import gc
 import logging
 import random
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import closing, suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -23,6 +23,7 @@ from splitlap.protocol import messages as m
 from splitlap.protocol.generation import LEAVE_SECONDS
 from splitlap.protocol.ledger import Record, unsent
 from splitlap.protocol.status import ServerLoad
+from splitlap.protocol.terms import Decline
 from splitlap.recipe import trip_tokens
 from splitlap.server import peers
 from splitlap.server.absentees import keep_telling, keep_word, overhear
@@ -50,6 +51,7 @@ from splitlap.storage.commit import (
     is_approved,
 )
 from splitlap.storage.contents import WEIGHTS_FILE
+from splitlap.storage.declines import add_decline, remove_decline
 from splitlap.storage.events import LOG_NAME, BackgroundLog
 from splitlap.storage.folder import occupy
 from splitlap.storage.jobs import JobRegistry, job_path
@@ -308,6 +310,8 @@ class Node:
         self._greet(channel, job, commit, resolved)
         while isinstance(request := await after_probes(channel, FROM_CLIENT), m.Arrive):
             self._note_arrival(channel, request)
+            if channel.peer.name in self.watch.declines:
+                await self._record(remove_decline, channel.peer.name)
         if channel in self._arrived:
             self._arrived[channel] = ""
         match request:
@@ -324,6 +328,12 @@ class Node:
             case m.AskAccount():
                 with suppress(RegistryUnavailable):
                     await self._send_account(channel)
+            case m.Trouble(_, objection) if objection:
+                name, epochs = channel.peer.name, job.train.epochs
+                self._sightings.note(name)
+                is_known = self.watch.declines.get(name) == objection
+                if is_known or await self._record(add_decline, name, Decline(objection, epochs)):
+                    channel.send(m.Refused("this office has declined the job."))
             case m.Trouble(kind):
                 # With no process, a late word of its departure from another server is passed over.
                 fields = {"event": "failed", "reason": TROUBLES[kind], "process": ""}
@@ -333,6 +343,15 @@ class Node:
                     await asyncio.to_thread(self.watch.server.roster.leave, channel.peer.name)
                     self._channels.pop(channel, None)  # so that the answer is not cut off
                     channel.send(m.Refused("this office has left the job."))
+
+    async def _record(self, write: Callable[..., None], *arguments: object) -> bool:
+        """Writes to the job's keys and reads them again. Returns whether the registry answered."""
+        try:
+            await asyncio.to_thread(write, self.watch.registry, *arguments)
+            await self.watch.look()
+        except (RegistryUnavailable, JobChanged):
+            return False
+        return True
 
     async def _take_on(self, channel: Channel, hello: m.Hello, job: Job, resumed_at: float) -> None:
         """With no answer, the office tries another server."""

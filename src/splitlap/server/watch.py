@@ -35,6 +35,7 @@ from splitlap.storage.commit import (
     RegistryLost,
     read_job,
 )
+from splitlap.storage.declines import read_declines
 from splitlap.storage.files import encode_sealed, write_file
 from splitlap.storage.jobs import (
     JobRegistry,
@@ -454,7 +455,8 @@ class Watch:
                 raise NameTaken(f"{name!r} also runs in {printable(place)}. Stop one of the two.")
             self.job, self.roster = self._witness.read_job(), self.server.roster.read()
             self._settings_serial, self.dismissed = commit.orders.settings, commit.orders.dismissed
-            self.not_awaited = self.dismissed | self._expired()
+            self.declines = read_declines(self.registry, self.job)
+            self.not_awaited = self.dismissed.union(self._expired(), self.declines)
             self.stop_requested = commit.is_stopping
             leases = self.registry.holders(keys.ALIVE_LEASES)
             self.alive_names = {key.removeprefix(keys.ALIVE_LEASES) for key in leases}

@@ -37,9 +37,10 @@ def tokenizer_if_better(
     columns: Sequence[str],
     job: Job,
     scratch: Path,
+    exclude: Sequence[str] = (),
 ) -> ModelTokenizer | None:
     """One that lays pairs out bare, if the model then has the lower loss on the folder's own."""
-    documents = (each for _, _, each in read_with_places(data, Report(), scratch, columns))
+    documents = (x for *_, x in read_with_places(data, Report(), scratch, columns, None, exclude))
     pairs = list(islice(filter(_is_pair, documents), TRIED))
     documents.close()
     if not pairs:

@@ -25,7 +25,7 @@ from splitlap.learning.tokenizer import ModelTokenizer, Refused, is_assistant
 from splitlap.operator.evaluate import bare_pairs, gain, recall, split
 from splitlap.operator.evaluate.instructions import ANSWER_TOKENS, instructions
 from splitlap.operator.pages import require_own_report
-from splitlap.records.pseudonyms.options import KEEP_NAMES, PSEUDONYMS, Privacy
+from splitlap.records.pseudonyms.options import PSEUDONYMS, Privacy
 from splitlap.records.snapshot import Snapshot, open_snapshot
 
 RESULTS_FILE, REPORT_FILE = "evaluation.json", "report.html"
@@ -138,7 +138,13 @@ def evaluate(request: Request, say: Callable[[str], object] = lambda _: None) ->
         if facts is None or facts.older_split:
             with stock.quiet():
                 bare = bare_pairs.tokenizer_if_better(
-                    tokenizer, load_export, request.data, request.columns, job, Path(scratch.name)
+                    tokenizer,
+                    load_export,
+                    request.data,
+                    request.columns,
+                    job,
+                    Path(scratch.name),
+                    request.privacy.exclude,
                 )
             gc.collect()
         taught = bare or tokenizer
@@ -147,7 +153,7 @@ def evaluate(request: Request, say: Callable[[str], object] = lambda _: None) ->
             Path(scratch.name),
             taught.folder,
             job,
-            privacy=KEEP_NAMES,
+            privacy=request.privacy.with_names,
             columns=request.columns,
         )
         knows_split = split.is_an_offices(

@@ -11,15 +11,15 @@ import msgspec
 
 from splitlap.job import Job, Model, Train
 from splitlap.learning.card import Provenance
-from splitlap.records.pseudonyms.options import KEEP_NAMES, Privacy
+from splitlap.records.pseudonyms.options import Privacy
 from splitlap.records.report import NoUsableText
 from splitlap.records.snapshot import Snapshot, open_snapshot
 from splitlap.records.snapshot_file import Part
 
 NOTE = (
     "No document is called held out, since any may have been trained on. That takes an office's "
-    "folder as the job first read it, never reread, with the same --names, --keep-names and "
-    "--column, and a job with no model.start_from."
+    "folder as the job first read it, never reread, with the same --names, --keep-names, "
+    "--exclude and --column, and a job with no model.start_from."
 )
 
 
@@ -39,7 +39,7 @@ def is_an_offices(
     shape = {key: facts.settings[f"train.{key}"] for key in ("sequence_length", "micro_batch")}
     train = msgspec.convert(shape, Train)
     job = Job(Model(facts.base_model), train=train, seed=facts.settings["seed"])
-    for each in [KEEP_NAMES] + [privacy] * (not privacy.keep_names):  # the quick one first
+    for each in dict.fromkeys([privacy.with_names, privacy]):  # the quick one first
         try:
             theirs = open_snapshot(
                 data, scratch / "office", base, job, privacy=each, columns=columns, keep=False

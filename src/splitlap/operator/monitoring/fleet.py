@@ -20,14 +20,18 @@ from splitlap.protocol.status import (
     Sighting,
     Status,
 )
+from splitlap.protocol.terms import OBJECTIONS, Objection
 from splitlap.server import peers
 from splitlap.storage.commit import ALIVE_LEASES, UNWRITABLE, read_job
+from splitlap.storage.declines import read_declines
 from splitlap.storage.registry import RegistryUnavailable
 from splitlap.storage.roster import Member
 from splitlap.storage.sightings import expiry, read_sightings
+from splitlap.text import counted
 
 LONGEST_START_SECONDS = 3600  # a server holds no lease while it downloads the base model
 AWAY = ("invited", "absent", "departed")
+OWING_NOTHING = ("done", "revoked", "left", "removed")
 
 
 def with_fleet(folder: Path, job: int | None, status: Status | None) -> Status | None:
@@ -39,8 +43,9 @@ def with_fleet(folder: Path, job: int | None, status: Status | None) -> Status |
             status = Status(mode=read_job(cluster.registry).train.mode, notice=_why_none(cluster))
         if not is_run(folder):
             status = replace(status, data="")  # the job file's is for trials
+        declines = read_declines(cluster.registry, read_job(cluster.registry))
         if not cluster.registry.current:
-            return status
+            return _with_declines(status, declines)
         roster, seen = cluster.roster.read(), read_sightings(cluster.shared)
         leases = cluster.shared.holders(ALIVE_LEASES)
         alive = {key.removeprefix(ALIVE_LEASES) for key in leases}
@@ -50,7 +55,24 @@ def with_fleet(folder: Path, job: int | None, status: Status | None) -> Status |
             status = replace(status, notice=max(up.values()))
         if not is_run(folder) and (notice := shortage(cluster, roster.servers, {*alive, *up})):
             status = replace(status, notice=f"{status.notice} {notice}".strip())
-    return joined(status, roster.members, seen, alive, time.time())
+    return _with_declines(joined(status, roster.members, seen, alive, time.time()), declines)
+
+
+def _with_declines(status: Status, declines: dict[str, Objection]) -> Status:
+    """Marks the offices that have declined the job with some of their text still unlearnt."""
+
+    def marked(office: ClientStatus) -> ClientStatus:
+        if office.name not in declines or office.server or office.state in OWING_NOTHING:
+            return office
+        why = f"It declines this job, because {OBJECTIONS[declines[office.name]]}."
+        return replace(office, state="declined", why=why, grace_seconds_left=0, returns_at=None)
+
+    offices, notice = [*map(marked, status.clients)], status.notice
+    if count := sum(each.state == "declined" for each in offices):
+        notice += (
+            f" {counted(count, 'office')} declined this job, which does not wait for that text."
+        )
+    return replace(status, clients=offices, notice=notice.strip())
 
 
 def _why_none(cluster: Cluster) -> str:
