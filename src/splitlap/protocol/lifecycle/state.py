@@ -9,12 +9,13 @@ from msgspec.structs import replace
 from splitlap.job import FIRST_JOB, Job, JobId
 from splitlap.protocol.evaluation import History
 from splitlap.protocol.ledger import Record
+from splitlap.protocol.lifecycle.orders import Orders, merged
 from splitlap.protocol.status import Status
 
 Number = Annotated[int, Meta(ge=0, le=2**63 - 1)]
 Digest = Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]
 
-JOB_FILE = "job.json"  # in a checkpoint
+JOB_FILE, TIMELINE_FILE = "job.json", "timeline.json"  # in a checkpoint
 LINEAGE_KEPT = 200
 
 
@@ -54,6 +55,13 @@ class Verdict(Struct, frozen=True):
     spared: tuple[int, ...] = ()  # from pruning, since a later verdict may hand them over
 
 
+class Timeline(Struct, frozen=True):
+    """Where a checkpoint comes from. Numbers cannot say, since a restore uses them again."""
+
+    checkpoints: tuple[Kept, ...]  # those that were kept when it was written
+    lineage: tuple[tuple[int, str], ...]
+
+
 class Restore(Struct, frozen=True):
     """Where a recovery put the job. Any later work that it did not know of has the same numbers."""
 
@@ -67,6 +75,7 @@ class Commit(Struct, frozen=True, kw_only=True):
 
     job: JobId = FIRST_JOB
     turn: int = 0  # how often the cluster has moved to another job
+    orders: Orders = Orders()
     generation: int = 0
     leader: str = ""
     model: str = ""  # the base model's fingerprint
@@ -82,8 +91,7 @@ class Commit(Struct, frozen=True, kw_only=True):
     endings: int = 0  # so far, since one may come with no new checkpoint or generation
     # A restored backup uses generation and checkpoint numbers again, so offices go by this too.
     resumed_at: float = 0
-    resume_asked_at: float = 0  # also of a job that runs, whose leader carries on
-    recovered_at: float = 0  # when the operator last went back to a checkpoint
+    recovered_at: float = 0  # orders the operator's steps back to a checkpoint
     gathers: bool = False  # nothing has been saved since a resume
     renews_grace: bool = False  # the absences in `start` count no more
     gone_back_to: tuple[int, ...] = ()  # each such checkpoint of this job
@@ -113,6 +121,11 @@ class Commit(Struct, frozen=True, kw_only=True):
     def best(self) -> int | None:
         """None if it is not known."""
         return verdict.best if (verdict := self._verdict) else None
+
+    @property
+    def is_unjudged(self) -> bool:
+        """Whether a recovery has outdated its verdict, so that any kept one may be the best."""
+        return self.verdict is not None and self._verdict is None
 
     @property
     def spared(self) -> set[int]:
@@ -150,6 +163,11 @@ class Commit(Struct, frozen=True, kw_only=True):
     def is_stopped(self) -> bool:
         return self.final is not None and self.final.ending == "stopped"
 
+    @property
+    def is_stopping(self) -> bool:
+        """Whether a stop has yet to be obeyed."""
+        return self.final is None and self.orders.is_stopping
+
     def stopped(self, job: Job) -> "Commit":
         """Ends it where it is, with no leader to give figures."""
         last = self.start.number if self.start else 0
@@ -171,10 +189,22 @@ class Commit(Struct, frozen=True, kw_only=True):
         lineage, last = base.lineage, base.newest
         for each in (kept.reference for kept in self.checkpoints):
             if each.number >= base.next_checkpoint:
-                if not (last and last.generation == each.generation):
+                has_gone_back = last and lineage and lineage[-1][0] > last.number
+                if has_gone_back or not (last and last.generation == each.generation):
                     lineage = (*lineage, (each.number, each.digest[:16]))
                 last = each
         return replace(self, lineage=lineage[-LINEAGE_KEPT:])
+
+    @property
+    def timeline(self) -> Timeline:
+        """That of the next checkpoint."""
+        return Timeline(self.checkpoints, self.lineage)
+
+    def adopting(self, kept: Kept, timeline: Timeline) -> "Commit":
+        """Takes up a later checkpoint, with the history that it was written in."""
+        base = Commit(checkpoints=timeline.checkpoints, lineage=timeline.lineage)
+        adopted = replace(self, checkpoints=(*timeline.checkpoints, kept))
+        return adopted.after(replace(base, next_checkpoint=kept.number))
 
     def gone_back(self, kept: Sequence[Kept], at: float) -> "Commit":
         """To the last of `kept`. No checkpoint of a later number is an ancestor any more."""
@@ -244,24 +274,25 @@ class Commit(Struct, frozen=True, kw_only=True):
             self.recovered_at, self.turn, self.next_checkpoint, self.endings, self.generation
         )
 
-    def asked_to_resume(self, at: float) -> "Commit":
-        """The date goes up whatever the clock says, or the servers would wait for a recovery."""
-        return replace(self, resume_asked_at=max(at, self.resume_asked_at + 0.001))
-
     @property
-    def recency(self) -> tuple[Position, float, float, bool]:
+    def recency(self) -> tuple[Position, int, float, bool]:
         """It agrees with `is_behind`, or a recovery could choose what a server will not follow."""
-        return self.position, self.resume_asked_at, self.resumed_at, self.final is not None
+        return self.position, self.orders.resume, self.resumed_at, self.final is not None
 
 
 class KeptJob(Struct, frozen=True):
     commit: Commit
     job: Job
-    dismissed: frozenset[str] = frozenset()
 
 
 def copy_name(reference: Reference) -> str:
     return f"{reference.number:08}-{reference.generation}-{reference.digest[:16]}"
+
+
+def furthest(*commits: Commit) -> Commit:
+    """Takes the most recent of one job's commits, with the orders of them all."""
+    latest = max(commits, key=lambda each: each.recency)
+    return replace(latest, orders=merged(each.orders for each in commits))
 
 
 def having(census: Mapping[str, frozenset[str]], reference: Reference) -> list[str]:
