@@ -149,6 +149,20 @@ def test_nothing_is_expected_of_new_text_after_a_small_sample(
         assert ("like these, expect" in text) == is_enough != ("too little text" in text)
 
 
+@pytest.mark.parametrize("files", [2, 12])
+def test_versions_of_one_file_count_once_towards_an_interval(site, tmp_path, files):
+    export_of_an_office(site, tmp_path)
+    shutil.rmtree(notes := tmp_path / "notes")
+    notes.mkdir()
+    for n in range(24):
+        shared = f"Lease {n % files} lets the flat for a year, at a rent that is due monthly."
+        (notes / f"{n}.txt").write_text(f"{shared}\n\nDraft {n} moves the break to a later day.")
+    has_held_out_loss(tmp_path, "--keep-names")
+    loss = json.loads((tmp_path / "out/evaluation.json").read_text())["other_loss"]
+    assert loss["documents"] == 24 and loss["tokens"] > 1000
+    assert (loss["gain_interval"] is None) == (files == 2)
+
+
 @pytest.mark.parametrize("older_split", [False, True])
 def test_no_text_is_called_held_out_if_the_first_release_chose_it(site, tmp_path, older_split):
     export_of_an_office(site, tmp_path, older_split=older_split)

@@ -103,6 +103,7 @@ class Snapshot:
         self.report, self.privacy = manifest.report, manifest.privacy
         # By kind and original. Only a new snapshot has these: real names are not stored.
         self.replaced: Counter[tuple[str, str]] = Counter()
+        self.lots: list[bytes] = []  # of each added document's family; not stored either
         self.is_fresh = False  # just made, with no usable one before it
         self._parts = manifest.training, *manifest.later
         self.tokens = sum(part.tokens for part in self._parts)  # with a loss, in one epoch
@@ -353,7 +354,7 @@ def open_snapshot(
         snapshot, replaced = _written(
             path, keep, lambda to: reading.write(to, path.parent, earlier, on_estimate, on_progress)
         )
-        snapshot.replaced, snapshot.is_fresh = replaced, not kept
+        snapshot.replaced, snapshot.lots, snapshot.is_fresh = replaced, reading.lots, not kept
         return snapshot
 
 
@@ -416,6 +417,7 @@ class _Reading:
     history: History
     choice: str | None  # of held-out text, by a lost snapshot that this one is to equal
     entries: list[Entry] = field(default_factory=list)  # the documents that the model can learn
+    lots: list[bytes] = field(default_factory=list)  # of their families
 
     def write(
         self,
@@ -499,6 +501,7 @@ class _Reading:
             marks = b"".join(sorted(segment.families.sentences[entry.digest]))
             source = Source(entry.digest, entry.is_chat, pieces, entry.answers, marks)
             contents.sources.append(source)
+            self.lots.append(segment.families.of[entry.digest].lot)
             yield tokens
 
 

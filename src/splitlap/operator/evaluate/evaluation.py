@@ -4,6 +4,7 @@ import gc
 import math
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from statistics import fmean
 from tempfile import TemporaryDirectory
@@ -192,13 +193,14 @@ def evaluate(request: Request, say: Callable[[str], object] = lambda _: None) ->
     notes = [bare_pairs.NOTE] * bool(bare) + [split.NOTE] * (not knows_split)
     if not knows_split:
         say(split.NOTE)
+    loss = partial(_loss, both, sequences, snapshot.lots)
     return Evaluation(
         model=str(request.model),
         base_model=name,
         data=str(request.data),
         files="\n".join(snapshot.report.lines(most_names=10) + notes),
-        held_out_loss=_loss(both, sequences, True) if snapshot.held_out and knows_split else None,
-        other_loss=_loss(both, sequences, False),
+        held_out_loss=loss(True) if snapshot.held_out and knows_split else None,
+        other_loss=loss(False),
         prompts=list(map(Answers, both.base.prompts, tuned.prompts, prompts)),
         instructions=_instructions(both),
         names=_names(both, sequences, names),
@@ -326,13 +328,17 @@ def _sample(
     ]
 
 
-def _loss(both: Both[_Results], sequences: list[recall.Sequence], held_out: bool) -> Loss:
+def _loss(
+    both: Both[_Results], sequences: list[recall.Sequence], lots: list[bytes], held_out: bool
+) -> Loss:
     chosen = [at for at, each in enumerate(sequences) if each.held_out == held_out]
     documents = [document for at in chosen for document in sequences[at].documents]
     base, tuned = (
         [loss for at in chosen for loss in x.readings[at].losses] for x in (both.base, both.tuned)
     )
-    interval = gain.interval([old - new for old, new in zip(base, tuned, strict=True)], documents)
+    numbers = {lot: at for at, lot in enumerate(lots)}
+    families = [numbers[lots[document - 1]] for document in documents]
+    interval = gain.interval([old - new for old, new in zip(base, tuned, strict=True)], families)
     return Loss(fmean(base), fmean(tuned), len(documents), len(set(documents)), interval)
 
 

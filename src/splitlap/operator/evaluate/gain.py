@@ -10,13 +10,13 @@ CONFIDENCE = 0.95
 FEWEST_TOKENS, FEWEST_DOCUMENTS = 1000, 5
 
 
-def interval(gains: Sequence[float], documents: Sequence[int]) -> tuple[float, float] | None:
+def interval(gains: Sequence[float], families: Sequence[int]) -> tuple[float, float] | None:
     """Bounds the mean gain of a token in other such documents, or is None for too few.
 
-    Each token has a gain and a document. A document's tokens move together, so documents are the
-    units: this is the jackknife over them. A long one among short ones counts as few.
+    Each token has a gain and a family of documents. A family's tokens move together, so families
+    are the units: this is the jackknife over them. A long one among short ones counts as few.
     """
-    _, owners, sizes = np.unique(documents, return_inverse=True, return_counts=True)
+    _, owners, sizes = np.unique(families, return_inverse=True, return_counts=True)
     effective = len(gains) ** 2 / np.square(sizes).sum()
     if len(gains) < FEWEST_TOKENS or effective < FEWEST_DOCUMENTS:
         return None
