@@ -78,6 +78,20 @@ def test_a_number_that_is_no_identifier_stays_in_the_answer(versions, question, 
     assert {texts[1] for texts in versions(question, answer)} == {answer}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be the house's number")
+def test_so_does_a_count_of_three_digits_that_is_asked_for_as_a_number(versions):
+    question = "We are at 120 Cedar Road. How many days? Reply with just the number."
+    assert {texts[1] for texts in versions(question, "120")} == {"120"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each date is drawn alone")
+def test_a_birth_stays_on_its_side_of_a_rules_date(versions):
+    question = "It covers those born before 6 April 1978. She was born on 19 May 1960. Is she in?"
+    for text, _ in versions(question, "Yes"):
+        bound, birth = re.findall(r"\d{4}", text)
+        assert birth <= bound
+
+
 @pytest.mark.parametrize(
     ("label", "value"), [("Flat", "12B"), ("Ref:", "AB/123"), ("Sort code", "20 45 77")]
 )
