@@ -4,6 +4,7 @@ import gc
 import math
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from statistics import fmean
 from tempfile import TemporaryDirectory
@@ -25,7 +26,7 @@ from splitlap.learning.tokenizer import ModelTokenizer, Refused, is_assistant
 from splitlap.operator.evaluate import bare_pairs, gain, recall, split
 from splitlap.operator.evaluate.instructions import ANSWER_TOKENS, instructions
 from splitlap.operator.pages import require_own_report
-from splitlap.records.pseudonyms.options import KEEP_NAMES, PSEUDONYMS, Privacy
+from splitlap.records.pseudonyms.options import PSEUDONYMS, Privacy
 from splitlap.records.snapshot import Snapshot, open_snapshot
 
 RESULTS_FILE, REPORT_FILE = "evaluation.json", "report.html"
@@ -138,7 +139,13 @@ def evaluate(request: Request, say: Callable[[str], object] = lambda _: None) ->
         if facts is None or facts.older_split:
             with stock.quiet():
                 bare = bare_pairs.tokenizer_if_better(
-                    tokenizer, load_export, request.data, request.columns, job, Path(scratch.name)
+                    tokenizer,
+                    load_export,
+                    request.data,
+                    request.columns,
+                    job,
+                    Path(scratch.name),
+                    request.privacy.exclude,
                 )
             gc.collect()
         taught = bare or tokenizer
@@ -147,7 +154,7 @@ def evaluate(request: Request, say: Callable[[str], object] = lambda _: None) ->
             Path(scratch.name),
             taught.folder,
             job,
-            privacy=KEEP_NAMES,
+            privacy=request.privacy.with_names,
             columns=request.columns,
         )
         knows_split = split.is_an_offices(
@@ -186,13 +193,14 @@ def evaluate(request: Request, say: Callable[[str], object] = lambda _: None) ->
     notes = [bare_pairs.NOTE] * bool(bare) + [split.NOTE] * (not knows_split)
     if not knows_split:
         say(split.NOTE)
+    loss = partial(_loss, both, sequences, snapshot.lots)
     return Evaluation(
         model=str(request.model),
         base_model=name,
         data=str(request.data),
         files="\n".join(snapshot.report.lines(most_names=10) + notes),
-        held_out_loss=_loss(both, sequences, True) if snapshot.held_out and knows_split else None,
-        other_loss=_loss(both, sequences, False),
+        held_out_loss=loss(True) if snapshot.held_out and knows_split else None,
+        other_loss=loss(False),
         prompts=list(map(Answers, both.base.prompts, tuned.prompts, prompts)),
         instructions=_instructions(both),
         names=_names(both, sequences, names),
@@ -320,13 +328,17 @@ def _sample(
     ]
 
 
-def _loss(both: Both[_Results], sequences: list[recall.Sequence], held_out: bool) -> Loss:
+def _loss(
+    both: Both[_Results], sequences: list[recall.Sequence], lots: list[bytes], held_out: bool
+) -> Loss:
     chosen = [at for at, each in enumerate(sequences) if each.held_out == held_out]
     documents = [document for at in chosen for document in sequences[at].documents]
     base, tuned = (
         [loss for at in chosen for loss in x.readings[at].losses] for x in (both.base, both.tuned)
     )
-    interval = gain.interval([old - new for old, new in zip(base, tuned, strict=True)], documents)
+    numbers = {lot: at for at, lot in enumerate(lots)}
+    families = [numbers[lots[document - 1]] for document in documents]
+    interval = gain.interval([old - new for old, new in zip(base, tuned, strict=True)], families)
     return Loss(fmean(base), fmean(tuned), len(documents), len(set(documents)), interval)
 
 
