@@ -4,7 +4,7 @@ import io
 
 import pypdf
 import pytest
-from making_files import pdf, read_back, saved, words
+from making_files import needs_tesseract, pdf, picture, read_back, saved, words
 from pypdf.generic import DecodedStreamObject, DictionaryObject, NameObject
 
 from splitlap.records.formats.found import CONCEALED
@@ -19,7 +19,7 @@ def image(width, height, pixels):
     return b"BI /W %d /H %d /BPC 8 /CS /G ID %b EI Q " % (width, height, pixels)
 
 
-SCAN = b"q 612 0 0 792 0 0 cm " + image(200, 1, b"\x00\xff" * 100) + b"3 Tr " + LINE + b"0 Tr "
+SCAN = pytest.param(picture(LINE) + b"3 Tr " + LINE + b"0 Tr ", marks=needs_tesseract)
 PAGES = pytest.mark.parametrize("page", [LINE, SCAN], ids=["typed", "scanned"])
 LABEL = image(24, 1, b"\x10\xf0" * 12)
 
@@ -105,6 +105,7 @@ def test_text_beside_a_tilted_box_stays():
 
 
 @PAGES
+@needs_tesseract
 def test_text_under_a_patch_of_a_see_through_layer_is_left_out(page):
     clear = b"\xff" * 306
     patch = clear[:49] + b"\x10\xf0" * 12 + clear[73:]

@@ -42,7 +42,8 @@ def prepare_texts(
 
 
 def _prepare(request_json: bytes) -> None:
-    from splitlap.records.earlier_jobs import inherit  # `run` never imports torch
+    from splitlap.learning.start import with_start  # `run` never imports torch
+    from splitlap.records.earlier_jobs import inherit
     from splitlap.records.snapshot import SNAPSHOT, open_snapshot
     from splitlap.records.tokenising import Tokeniser
 
@@ -51,6 +52,7 @@ def _prepare(request_json: bytes) -> None:
     for node, data in request.offices:
         if job.model.start_from and not (node / SNAPSHOT).exists():
             inherit(Path(job.model.start_from).parent / "nodes" / Path(node).name, Path(node))
+            job = job if job.model.start_digest else with_start(job)
         if tokeniser is None and not (node / SNAPSHOT).exists():
             tokeniser = Tokeniser(model)
         privacy = local_privacy(job)

@@ -1,13 +1,13 @@
 """What CSV, Excel and JSON files share: finding a header, and making a document of each row."""
 
 import re
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import chain, islice
 from statistics import median_high
 
 from splitlap.records import layouts
-from splitlap.records.documents import Unusable, field_name
-from splitlap.records.formats.found import Found, damage
+from splitlap.records.documents import Chat, Unusable, field_name
+from splitlap.records.formats.found import CHECK, Found, damage
 
 HEADER_WITHIN = 50  # rows
 LONGEST_NAME = 60  # characters
@@ -15,6 +15,8 @@ SAMPLE_SIZE = 2**21  # characters, since a column may be empty in the first rows
 NUMBER_SIGN = re.compile(r"(?<=\bno)\.$", re.I)  # "Matter No." ends no sentence
 NO_HEADER = "has no row of column names; add one, and call the column of prose `text`"
 TOO_WIDE = "has more cells than the header; put text with delimiters in quotes"
+REMARKS = "has a few remarks beside its notes, which are left out; choose columns with --column"
+REJECTED = "has a `rejected` answer, which is left out; the chosen one is learnt as a plain answer"
 
 Placed = tuple[str, layouts.Row | Unusable]
 
@@ -22,20 +24,33 @@ Placed = tuple[str, layouts.Row | Unusable]
 def documents(rows: Iterable[Placed], columns: Sequence[str]) -> Iterator[Found]:
     rows = iter(rows)
     first = list(islice(rows, layouts.SAMPLE_ROWS))
+    remarks: list[str] = []
     if not layouts.is_named(_usable(first), columns):
         first += _more(rows, first)
+        _, remarks = layouts.prose_columns(_usable(first))
     try:
         read = layouts.for_table(_usable(first), columns)
     except Unusable as problem:
         # A reread must tell a table whose notes were cleared from one that it cannot read.
-        if any(isinstance(x, Unusable) or layouts.has_prose(x) for _, x in chain(first, rows)):
-            raise
-        raise Unusable(str(problem).replace(layouts.NO_PROSE, layouts.NO_NOTES, 1)) from None
+        cells = []
+        for _, row in chain(first, rows):
+            if isinstance(row, Unusable) and str(row).endswith(CHECK):
+                continue
+            if isinstance(row, Unusable) or layouts.has_prose(row):
+                raise
+            cells.append(row)
+        cleared = Unusable(str(problem).replace(layouts.NO_PROSE, layouts.NO_NOTES, 1))
+        cleared.cells = cells
+        raise cleared from None
+    yield from ((f"column `{name[:30]}`", Unusable(REMARKS)) for name in remarks)
     for place, row in chain(first, rows):
         try:
             if found := row if isinstance(row, Unusable) else read(row):
                 yield place, found
+            if isinstance(found, Chat) and isinstance(row, Mapping) and layouts.has_rejected(row):
+                yield place, Unusable(REJECTED)
         except Unusable as problem:
+            problem.cells = row
             yield place, problem
 
 
@@ -100,7 +115,9 @@ def under(header: list[str], rows: Iterable[tuple[str, list[str] | Unusable]]) -
         elif _filled(row[len(header) :]):
             yield place, Unusable(TOO_WIDE)
         elif _filled(row) and not (len(row) == len(header) and names(row) == header):
-            yield place, layouts.by_name(zip(keys, map(str.strip, row), strict=False))
+            # Spaces before one line are padding, and before several an indent.
+            cells = (x.rstrip() if "\n" in x.strip() else x.strip() for x in row)
+            yield place, layouts.by_name(zip(keys, cells, strict=False))
 
 
 def names(row: Sequence[str]) -> list[str]:
