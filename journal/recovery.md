@@ -20,7 +20,7 @@ measurement. Those marked have a test in `tests/operator/test_recovery.py`.
 | The highest number on disk | A leader dies with copy 3 uncommitted, and the next generation commits a different 2 (test). |
 | The highest generation, then number | A job that diverged drops its last checkpoints from the commit, and their copies stay (test). A folder that served an earlier cluster has higher numbers (test). |
 | Only what a `head.json` lists | Only leaders wrote it, unsynced. A follower's folder from the first release has none (test). |
-| **What the newest known commit lists, and what came after it** | Nothing found. |
+| **What the newest known commit lists, and what came after it** | Two histories with the same numbers, in 5 seeds of 5,000. See [life-cycle.md](life-cycle.md). |
 
 The first guess was that an uncommitted copy must never be used. It may be: every generation starts from
 the newest commit, so a later copy holds all that was saved.
