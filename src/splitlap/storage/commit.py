@@ -15,7 +15,7 @@ from splitlap.protocol.lifecycle.state import restore_mark as restore_mark
 from splitlap.protocol.lifecycle.witness import Ahead as Ahead
 from splitlap.protocol.lifecycle.witness import still_ahead
 from splitlap.storage import migration
-from splitlap.storage.registry import Entry, Registry, RegistryUnavailable
+from splitlap.storage.interface import Entry, Registry, RegistryUnavailable
 
 OWNER_KEY = "cluster"  # its id
 HEAD_KEY = "head"

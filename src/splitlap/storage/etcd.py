@@ -15,7 +15,7 @@ from msgspec import Struct
 
 from splitlap.storage.commit import JOB_KEY, OWNER_KEY
 from splitlap.storage.etcd_gateway import MEMBER_LIST, Gateway
-from splitlap.storage.registry import Entry, RegistrySettings, RegistryUnavailable
+from splitlap.storage.interface import Entry, RegistrySettings, RegistryUnavailable
 
 RECEIPT_SECONDS = 60
 LEASE_TRIES = 5

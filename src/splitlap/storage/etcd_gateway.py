@@ -17,7 +17,7 @@ from urllib.parse import urlsplit
 import msgspec
 
 from splitlap.errors import UserError
-from splitlap.storage.registry import RegistrySettings, RegistryUnavailable
+from splitlap.storage.interface import RegistrySettings, RegistryUnavailable
 from splitlap.wire.credentials import load_key_pair
 
 Answer = TypeVar("Answer")

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from splitlap.protocol.lifecycle.orders import Orders
 from splitlap.protocol.lifecycle.state import Commit, Reference
-from splitlap.storage.registry import Registry
+from splitlap.storage.interface import Registry
 
 _STOP, _APPROVED, _DISMISSED = "stop", "approved", "dismissed/"
 

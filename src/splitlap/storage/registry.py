@@ -1,71 +1,16 @@
-"""The small, strongly consistent store for membership, leases, the generation and the commit."""
-
-from collections.abc import Sequence
-from typing import Protocol
-
-from msgspec import Struct
+"""Opens the registry, which holds the membership, leases, the generation and the commit."""
 
 from splitlap.errors import UserError
-
-
-class RegistryUnavailable(Exception):
-    """No answer. A write that raised this may or may not have happened."""
-
-
-class Entry(Struct, frozen=True):
-    value: bytes
-    revision: int  # above 0, and never used again for this key
-
-
-class RegistrySettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """An SQLite file's `path`, or etcd's `endpoints`. TLS material is PEM text, so it travels."""
-
-    path: str | None = None
-    endpoints: tuple[str, ...] = ()
-    prefix: str = "splitlap/"
-    ca: str | None = None
-    certificate: str | None = None
-    key: str | None = None
-
-    def __repr__(self) -> str:
-        return f"RegistrySettings({self.path or ', '.join(self.endpoints)})"  # never the key
-
-
-class Registry(Protocol):
-    """Calls block, are safe across threads and forks, and may raise `RegistryUnavailable`.
-
-    Entries are durable. Leases have their own keys, and are seen only through the last three.
-    """
-
-    def get(self, key: str) -> Entry | None: ...
-
-    def scan(self, prefix: str) -> dict[str, Entry]:
-        """Every entry whose key starts with `prefix`, by whole key, at one instant."""
-
-    def put(self, key: str, value: bytes) -> None: ...
-
-    def delete(self, key: str) -> None: ...
-
-    def swap(self, key: str, revision: int, value: bytes) -> int | None:
-        """Writes only if `key` is at `revision` (0: absent). The new revision, or None if not."""
-
-    def hold(self, key: str, holder: str, ttl: float) -> str:
-        """Takes or renews a lease for at least `ttl` seconds. Returns who holds it now."""
-
-    def holders(self, prefix: str) -> dict[str, str]:
-        """The holder of each live lease whose key starts with `prefix`, by whole key."""
-
-    def release(self, key: str, holder: str) -> None:
-        """Ends the lease if `holder` has it."""
-
-    def learn_endpoints(self, known: Sequence[str] = ()) -> tuple[str, ...]:
-        """Asks etcd for its members, at `known` too, and uses them from now on. Never raises."""
+from splitlap.storage.interface import Entry as Entry
+from splitlap.storage.interface import Registry as Registry
+from splitlap.storage.interface import RegistrySettings as RegistrySettings
+from splitlap.storage.interface import RegistryUnavailable as RegistryUnavailable
 
 
 def open_registry(settings: RegistrySettings) -> Registry:
     if bool(settings.path) == bool(settings.endpoints):
         raise UserError("a registry is an SQLite file or a list of etcd endpoints. Give one.")
-    # Imported here because both back ends import this module.
+    # Imported here so that an office loads neither back end.
     if settings.path:
         from splitlap.storage.sqlite import SqliteRegistry
 

@@ -16,7 +16,7 @@ import msgspec
 import psutil
 
 from splitlap.storage.files import make_folder
-from splitlap.storage.registry import Entry, RegistryUnavailable
+from splitlap.storage.interface import Entry, RegistryUnavailable
 
 Row = TypeVar("Row")
 
