@@ -10,6 +10,7 @@
 
 **Test.** `test_a_slow_disk_is_given_as_long_as_its_last_read_took`.
 
-**Cost.** A command can fail once if the disk has only just turned slow, or the server has just started. `test_a_disk_that_has_just_turned_slow_serves_its_first_request` is expected to fail.
+**Then.** A command could still fail once if the disk had only just turned slow, or the server had just started. Asking again with twice the patience never ends if the disk has really hung, and any bound on it only moves the limit.
+What tells the two apart is whether bytes arrive. So a read that somebody waits for goes a MiB at a time, and is given up only when a whole limit passes with none. A disk that hangs midway is noticed after up to two limits.
 
-**Considered again, and not run.** The base model's cure, asking again with twice the patience, never ends if the disk has really hung. That suits a node, but a nightly `backup` must fail. Any bound on it only moves the limit.
+The old test of that case blocked the whole read, which no rule could tell from a hang. `test_a_disk_that_has_just_turned_slow_serves_its_first_request` now lets a limit pass for each piece.

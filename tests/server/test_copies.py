@@ -7,8 +7,9 @@ import math
 import socket
 import threading
 import weakref
-from contextlib import asynccontextmanager, closing
+from contextlib import asynccontextmanager, closing, nullcontext
 from functools import partial
+from queue import Queue
 from types import SimpleNamespace
 
 import pytest
@@ -147,7 +148,7 @@ def test_a_server_at_anothers_address_does_not_speak_for_it(here, tmp_path):
 
 def test_a_source_is_tried_again_while_the_own_disk_hangs(here, there, monkeypatch):
     working, real_download, failures = threading.Event(), peers.download, [ChannelClosed("cut")] * 2
-    monkeypatch.setattr(here.store, "read", lambda _: working.wait() and FILES)
+    monkeypatch.setattr(here.store, "read", lambda *_: working.wait() and FILES)
 
     async def download(*arguments):
         if failures:
@@ -167,7 +168,7 @@ def test_a_source_is_tried_again_while_the_own_disk_hangs(here, there, monkeypat
 
 def test_a_disk_that_hangs_holds_up_only_its_own_copy(here, there, monkeypatch):
     mended, written = threading.Event(), []
-    monkeypatch.setattr(here.store, "read", lambda _: mended.wait() and FILES)
+    monkeypatch.setattr(here.store, "read", lambda *_: mended.wait() and FILES)
     monkeypatch.setattr(here.store, "write", lambda it, _: mended.wait() and written.append(it))
 
     async def keep_several():
@@ -199,7 +200,7 @@ def test_a_server_whose_disk_hangs_on_reads_sends_the_asker_to_another(there, mo
             asking = partial(peers.download, source["there"], credentials_of("here"), REFERENCE)
             with monkeypatch.context() as patch, pytest.raises(ChannelClosed):
                 patch.setattr(copies_module, "HUNG_SECONDS", 0.01)
-                patch.setattr(there.store, call, lambda _: mended.wait())
+                patch.setattr(there.store, call, lambda *_: mended.wait())
                 await asking()
             assert (await asking()).files == FILES
 
@@ -221,7 +222,7 @@ def test_a_slow_disk_is_given_as_long_as_its_last_read_took(there, monkeypatch):
         gc.collect()
         loop = asyncio.get_running_loop()
 
-        def late(reference):
+        def late(reference, _):
             asyncio.run_coroutine_threadsafe(asyncio.sleep(0.001), loop).result()
             return read(reference)
 
@@ -231,21 +232,37 @@ def test_a_slow_disk_is_given_as_long_as_its_last_read_took(there, monkeypatch):
     assert asyncio.run(ask()) == FILES
 
 
-@pytest.mark.xfail(strict=True, raises=ChannelClosed, reason="it looks like a hung one")
-def test_a_disk_that_has_just_turned_slow_serves_its_first_request(there, monkeypatch):
-    read, ended = there.store.read, threading.Event()
-    monkeypatch.setattr(copies_module, "HUNG_SECONDS", 0)
-    monkeypatch.setattr(copies_module, "SLOWEST_BYTES_A_SECOND", math.inf)
-    monkeypatch.setattr(there.store, "read", lambda it: ended.wait() and read(it))
+@pytest.mark.parametrize("then_hangs", [False, True])
+def test_a_disk_that_has_just_turned_slow_serves_its_first_request(there, monkeypatch, then_hangs):
+    """The whole limit passes for each piece that the disk gives."""
+    read, wait, allowed, given = there.store.read, asyncio.wait, threading.Semaphore(0), Queue()
 
-    async def ask():
-        lending = asyncio.create_task(there.lend(REFERENCE))
-        for _ in range(100):
-            await asyncio.sleep(0)
-        ended.set()
-        return await lending
+    def slowly(reference, on_piece):
+        def piece():
+            allowed.acquire(), on_piece(), given.put(True)
 
-    assert asyncio.run(ask()) == FILES
+        files = read(reference, piece)
+        given.put(False)
+        return files
+
+    async def limit_passes(tasks, timeout):
+        limits.append(timeout)
+        if then_hangs and len(limits) > 1:
+            return set(), tasks
+        allowed.release()
+        return (set(), tasks) if await asyncio.to_thread(given.get) else await wait(tasks)
+
+    limits = []
+    monkeypatch.setattr(
+        "splitlap.storage.checkpoints.PIECE_BYTES", max(map(len, FILES.values())) // 4
+    )
+    monkeypatch.setattr(there.store, "read", slowly)
+    monkeypatch.setattr(asyncio, "wait", limit_passes)
+    try:
+        with pytest.raises(ChannelClosed) if then_hangs else nullcontext():
+            assert asyncio.run(there.lend(REFERENCE)) == FILES and len(limits) > 4
+    finally:
+        allowed.release(1000)
 
 
 def test_a_holder_repairs_its_damaged_copy(here, there):

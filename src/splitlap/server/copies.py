@@ -10,6 +10,7 @@
 
 import asyncio
 import hashlib
+import threading
 import time
 from collections import deque
 from collections.abc import Callable, Collection, Coroutine, Mapping
@@ -118,8 +119,9 @@ class Copies:
                     size = await asyncio.wrap_future(
                         self._lenders.submit(self.store.size, reference)
                     )
-                async with asyncio.timeout(patience + size / SLOWEST_BYTES_A_SECOND):
-                    return await self._read(reference, self._lenders)
+                return await self._read_unless_hung(
+                    reference, patience + size / SLOWEST_BYTES_A_SECOND
+                )
             raise ChannelClosed("this server's disk does not answer")
 
         return await _joined(self._loads, reference, load)
@@ -231,12 +233,28 @@ class Copies:
         had, whole = await asyncio.to_thread(rebuild, self._remembered[reference])
         return Search(self.share(reference, had)) if whole else Search(had=had)
 
-    async def _read(self, reference: Reference, threads: Executor | None = None) -> Files | None:
+    async def _read_unless_hung(self, reference: Reference, seconds: float) -> Files | None:
+        """Raises `TimeoutError` only if the disk gives nothing at all for that long."""
+        moved = threading.Event()
+        reading = asyncio.create_task(self._read(reference, self._lenders, moved.set))
+        while not (await asyncio.wait([reading], timeout=seconds))[0]:
+            if not moved.is_set():
+                reading.cancel()
+                raise TimeoutError
+            moved.clear()
+        return reading.result()
+
+    async def _read(
+        self,
+        reference: Reference,
+        threads: Executor | None = None,
+        on_piece: Callable[[], object] | None = None,
+    ) -> Files | None:
         def read() -> dict[str, bytes] | None:
             name, began = copy_name(reference), time.monotonic()
             is_there = name in self.store.names()
             try:
-                files = self.store.read(reference)
+                files = self.store.read(reference, on_piece)
             except BadCopy:
                 if is_there:
                     self._damaged.add(name)

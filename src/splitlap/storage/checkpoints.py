@@ -5,12 +5,13 @@ covers every file, so any server's copy can be checked against the commit alone.
 """
 
 import hashlib
+import io
 import os
 import re
 import shutil
 import tempfile
 import threading
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from pathlib import Path
 from typing import Annotated
@@ -30,6 +31,7 @@ FORMAT = 2  # the one that is written; every earlier one is read
 MANIFEST = "manifest.json"
 RECORD_FILE = "record.json"  # the audit reads it without torch
 MANIFEST_LIMIT = 1 << 20
+PIECE_BYTES = 1 << 20
 COPY_NAME = re.compile(r"(\d+)-(\d+)-([0-9a-f]{16})")
 PARTIAL = ".draft-"
 
@@ -108,12 +110,15 @@ class CheckpointStore:
                 source.path(reference).rename(self.path(reference))
                 sync_folder(self.folder)
 
-    def read(self, reference: Reference) -> dict[str, bytes]:
+    def read(
+        self, reference: Reference, on_piece: Callable[[], object] | None = None
+    ) -> dict[str, bytes]:
+        """Reads and verifies a copy. It calls `on_piece` whenever the disk has given some more."""
         copy = self.path(reference)
         try:
             files = {MANIFEST: _read_at_most(copy / MANIFEST, MANIFEST_LIMIT)}
             for name, listing in _read_manifest(reference, files[MANIFEST]).files.items():
-                files[name] = _read_at_most(copy / name, listing.size)
+                files[name] = _read_at_most(copy / name, listing.size, on_piece)
         except OSError as error:
             raise BadCopy(f"cannot read checkpoint {reference.number}: {error}") from error
         verify(reference, files)
@@ -183,11 +188,16 @@ def _listing(data: bytes) -> Listing:
     return Listing(len(data), hashlib.sha256(data).hexdigest())
 
 
-def _read_at_most(path: Path, limit: int) -> bytes:
+def _read_at_most(path: Path, limit: int, on_piece: Callable[[], object] | None = None) -> bytes:
     with path.open("rb") as file:
         if os.fstat(file.fileno()).st_size > limit:
             raise BadCopy(f"{path} is longer than it should be")
-        return file.read()
+        if on_piece is None:
+            return file.read()
+        whole = io.BytesIO()
+        while whole.write(file.read(PIECE_BYTES)):
+            on_piece()
+        return whole.getvalue()
 
 
 def _read_manifest(reference: Reference, data: bytes) -> Manifest:
