@@ -7,6 +7,7 @@ import threading
 import time
 from contextlib import ExitStack
 from pathlib import Path
+from typing import NamedTuple
 
 from splitlap.errors import UserError
 from splitlap.job import Job, keeping_length
@@ -44,6 +45,11 @@ STATUS_SECONDS = 0.2
 CLIENT_EXIT_SECONDS = 1  # they exit by themselves once they hear that the job has ended
 
 
+class _Start(NamedTuple):
+    at: float
+    serial: int  # of the last command before it
+
+
 def run_job(
     job: Job,
     out: Path,
@@ -58,7 +64,7 @@ def run_job(
     forked from a new interpreter, so the caller may have used threads and torch. `stop`
     tells a caller with more to do of a signal that came too late to change the ending.
     """
-    started, serial = time.time(), last_serial(control.cluster_folder(out))
+    started = _Start(time.time(), last_serial(control.cluster_folder(out)))
     with stop or StopRequest() as stop, claim_folder(out.resolve()) as folder:
         job = keeping_length(folder.record.job, job) if folder.record else job
         if folder.record:
@@ -68,9 +74,7 @@ def run_job(
         folder.require_same_job(job)
         with ExitStack() as cleanup:
             display = cleanup.enter_context(Progress(sys.stderr if progress else None))
-            summary = _run(
-                cleanup, job, folder, faults or FaultPlan(), display, stop, started, serial
-            )
+            summary = _run(cleanup, job, folder, faults or FaultPlan(), display, stop, started)
         folder.end(summary)
         return summary
 
@@ -82,8 +86,7 @@ def _run(
     faults: FaultPlan,
     display: Progress,
     stop: StopRequest,
-    started: float,
-    serial: int,
+    started: _Start,
 ) -> Summary:
     out = folder.path
     cores = plan_cores(job.local, usable_cores())
@@ -118,16 +121,16 @@ def _run(
     verb = "Resuming" if resuming else "Starting"
     display.say(f"{verb} {job.train.mode}: servers {job.local.servers}, clients {len(offices)}.")
     if not resuming:
-        record = folder.begin(job, names, started, model.revision)
+        record = folder.begin(job, names, started.at, model.revision)
     try:
         prepare_texts(launcher, job, model.folder, offices, out / "nodes")
     except UserError:
         if not resuming:
             folder.unbegin()
         raise
-    control.resume(out, at_revision(job, model.revision), since=serial)
+    control.resume(out, at_revision(job, model.revision), since=started.serial)
     if resuming:  # only now, so that a refusal above leaves the job as it was
-        record = folder.begin(job, names, started, model.revision)
+        record = folder.begin(job, names, started.at, model.revision)
         cluster.invite_all()
     control.note_checked(out, model.fingerprint)
     cluster.start_servers()
