@@ -20,14 +20,13 @@ from splitlap.errors import UserError
 from splitlap.job import Job
 from splitlap.learning.model_files import resolve_model
 from splitlap.learning.stock import loss_sum, quiet
-from splitlap.records.pseudonyms.options import KEEP_NAMES
-from splitlap.records.snapshot import open_snapshot
 
 KINDS = ("prose", "code", "german")
 QUOTATIONS = Path("/usr/share/games/fortunes/de/zitate")
 CHARACTERS = 3000  # of each document, so that the smallest client has several
 QUOTATIONS_IN_A_DOCUMENT = 15
 TRAINING_TOKENS, TEST_TOKENS = 500_000, 16_000
+SCORED_ROWS = 2  # at a time, so that their logits stay near the cache
 
 
 def shares(job: Job) -> list[tuple[str, float]]:
@@ -38,8 +37,13 @@ def shares(job: Job) -> list[tuple[str, float]]:
     return [(kind, size / sum(sizes)) for kind, size in zip(kinds, sizes, strict=True)]
 
 
-def write_kinds(job: Job, corpus: Path, out: Path, held: Sequence[tuple[str, float]] = ()) -> None:
-    """Fills `out`/offices, and `out`/test with whole documents that no office has."""
+def write_kinds(
+    job: Job, corpus: Path, out: Path, held: Sequence[tuple[str, float]] = (), more_prose: int = 0
+) -> None:
+    """Fills `out`/offices, and `out`/test with whole documents that no office has.
+
+    `more_prose` adds that many tokens to the test, and leaves the offices' text as it is.
+    """
     tokenizer = Tokenizer.from_file(str(resolve_model(job.model.name) / "tokenizer.json"))
     sources = {"prose": texts(corpus), "code": _code(), "german": _german()}
     documents = {kind: _shuffled_middles(source) for kind, source in sources.items()}
@@ -52,31 +56,39 @@ def write_kinds(job: Job, corpus: Path, out: Path, held: Sequence[tuple[str, flo
             tokens -= len(tokenizer.encode(text))
             yield text
 
-    for kind in KINDS:
-        write_texts(out / "test" / f"{kind}.jsonl", take(kind, TEST_TOKENS))
+    tests = {kind: list(take(kind, TEST_TOKENS)) for kind in KINDS}
     for number, (kind, share) in enumerate(held or shares(job)):
         file = out / "offices" / f"client-{number}" / f"{kind}.jsonl"
         write_texts(file, take(kind, share * TRAINING_TOKENS))
+    tests["prose"] += take("prose", more_prose)
+    for kind, test in tests.items():
+        write_texts(out / "test" / f"{kind}.jsonl", test)
 
 
 @torch.no_grad()
-def gains(
-    job: Job, folder: Path, test: Path, adapter: Path, kinds: Sequence[str] = KINDS
-) -> dict[str, float]:
-    """Of an exported adapter, on each kind of text."""
-    source = resolve_model(job.model.name)
+def gains(job: Job, test: Path, adapter: Path, kinds: Sequence[str] = KINDS) -> dict[str, float]:
+    """Scores an exported adapter against its base model, on each kind of text.
+
+    The text is cut into rows here and not by an office's reader, or a change to that reader would
+    move the measure (journal/bug-crowd-measure-moved.md).
+    """
+    source, length = resolve_model(job.model.name), job.train.sequence_length
+    tokenizer = Tokenizer.from_file(str(source / "tokenizer.json"))
     with quiet():
         base = AutoModelForCausalLM.from_pretrained(source, dtype=torch.float32)
     model, found = PeftModel.from_pretrained(base, adapter).eval(), {}
+
+    def loss(rows: torch.Tensor) -> float:
+        sums = (loss_sum(model, part[:, :-1], part[:, 1:]) for part in rows.split(SCORED_ROWS))
+        return sum(map(float, sums)) / (len(rows) * length)
+
     for kind in kinds:
-        text = open_snapshot(
-            test / f"{kind}.jsonl", folder / "test" / kind, source, job, privacy=KEEP_NAMES
-        )
-        batches = [[*map(torch.tensor, text.batch(0, index))] for index in range(text.per_epoch)]
+        documents = tokenizer.encode_batch(list(texts(test / f"{kind}.jsonl")))
+        ids = [token for each in documents for token in (*each.ids, base.config.eos_token_id)]
+        rows = torch.tensor(ids).unfold(0, length + 1, length)
         with model.disable_adapter():
-            before = sum(float(loss_sum(model, *batch)) for batch in batches)
-        after = sum(float(loss_sum(model, *batch)) for batch in batches)
-        found[kind] = (before - after) / text.tokens
+            before = loss(rows)
+        found[kind] = before - loss(rows)
     return found
 
 

@@ -19,6 +19,7 @@ from splitlap.protocol.ranges import Ranges
 
 SEEDS = (1, 2, 3)
 MODES = {"async": (), "sync": LOCKSTEP}
+MORE_PROSE = 112_000  # test tokens: with the usual 16,000, a share of the gain is a point off
 
 # `quillmark`'s 5, 9 and 20 layers of 24, in a model of 6.
 QUILLMARK_CUTS = (
@@ -32,7 +33,7 @@ QUILLMARK_CUTS = (
 def measure(bench: Bench) -> Iterator[Measure]:
     cases = {
         "16": (16, (), 0.95),
-        "100": (100, (), 0.95),
+        "100": (100, (), 0.97),
         "400": (400, (), 0.91),
         "100-frozen": (100, ("train.server_learning_rate=0",), 0.9),
         "100-cuts": (100, QUILLMARK_CUTS, None),
@@ -42,7 +43,7 @@ def measure(bench: Bench) -> Iterator[Measure]:
         settings = [f"local.clients={offices}", *changes]
         job = bench.job_for(case, *settings)
         held = [("prose", share) for _, share in shares(job)]
-        write = partial(write_kinds, job, bench.request.corpus, held=held)
+        write = partial(write_kinds, job, bench.request.corpus, held=held, more_prose=MORE_PROSE)
         text = made(bench.request.out / f"text-{case.removesuffix('-frozen')}", write)
         settings.append(path_setting("local.data", text / "offices"))
         for mode, own in MODES.items():
@@ -80,7 +81,7 @@ def _whole_command(job: Job, folder: Path, test: str, release: bool) -> dict[str
 
 
 def _gain(job: Job, folder: Path, test: str) -> dict[str, float]:
-    return gains(job, folder, Path(test), folder / "model", ["prose"])
+    return gains(job, Path(test), folder / "model", ["prose"])
 
 
 def _lateness(folder: Path) -> float:

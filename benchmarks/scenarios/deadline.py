@@ -52,7 +52,7 @@ def _arm(
 
 
 def _train(job: Job, folder: Path, test: str) -> dict[str, Any]:
-    figures = train(job, folder) | gains(job, folder, Path(test), folder / "model")
+    figures = train(job, folder) | gains(job, Path(test), folder / "model")
     status = read_status(folder)
     assert status is not None
     return figures | {"covered": min(each.saved / each.micro_batches for each in status.clients)}

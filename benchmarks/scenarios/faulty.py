@@ -117,7 +117,7 @@ def _train(
     }
     if not (test and figures["checkpoint"]):  # a job that diverges at once keeps the base model
         return figures | {"prose": 0}
-    return figures | gains(job, folder, Path(test), folder / "model", ["prose"])
+    return figures | gains(job, Path(test), folder / "model", ["prose"])
 
 
 def _is_refusal(event: dict[str, Any]) -> bool:

@@ -115,9 +115,9 @@ def _time_to(run: Figures, target: float) -> float:
 
 def _train(job: Job, folder: Path, test: str, faults: list[Fault] | None = None) -> dict[str, Any]:
     figures = train(job, folder, FaultPlan(fault=tuple(faults or ())))
-    figures |= gains(job, folder, Path(test), folder / "model")
+    figures |= gains(job, Path(test), folder / "model")
     if job.local.clients == 100:
-        figures["curve"] = list(_last_gains(job, folder, Path(test), figures))
+        figures["curve"] = list(_last_gains(job, Path(test), figures))
     return figures
 
 
@@ -129,5 +129,5 @@ def _last_gains(
     for commit in commits:
         if commit["merged"] and commit["saved"] > 0.8 * figures["saved"]:
             export_checkpoint(folder, folder / "earlier", commit["checkpoint"])
-            gain = gains(job, folder, test, folder / "earlier", ("prose",))["prose"]
+            gain = gains(job, test, folder / "earlier", ("prose",))["prose"]
             yield commit["time"] - figures["started"], gain

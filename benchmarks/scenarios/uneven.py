@@ -50,10 +50,10 @@ def measure(bench: Bench) -> Iterator[Measure]:
 
 def _pooled(job: Job, folder: Path, test: str, recipe: dict[str, Any]) -> dict[str, Any]:
     return {"tokens_saved": train_pooled(job, folder, recipe)} | gains(
-        job, folder, Path(test), folder / "model"
+        job, Path(test), folder / "model"
     )
 
 
 def _split(job: Job, folder: Path, test: str) -> dict[str, Any]:
-    figures = train(job, folder) | gains(job, folder, Path(test), folder / "model")
+    figures = train(job, folder) | gains(job, Path(test), folder / "model")
     return figures | {"recipe": recipe_of(folder)}
