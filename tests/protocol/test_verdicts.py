@@ -1,6 +1,5 @@
 """Which checkpoint is best, and who may say that a job has diverged."""
 
-from itertools import groupby
 from random import Random
 
 import pytest
@@ -327,7 +326,7 @@ def evaluate(leader, number, kept=None, **losses):
     """Only these offices are there. `kept` has their losses on earlier checkpoints, if asked."""
     leader.directory.owners = dict.fromkeys(losses, "server")
     leader.directory.scorers.update(losses)
-    leader.measures.count_absence(losses, 1)
+    leader.measures.count_absence(set(losses), set(), 1)
     leader.measures.record = replace(leader.measures.record, number=number)
     assert leader.evaluator.score(leader.measures.record, 0)
     while leader.evaluator.scoring:
@@ -620,16 +619,6 @@ def test_an_office_that_ends_a_job_alone_compares_it_with_the_others_best():
     leader = leader_with(history, 1, "abcd")
     evaluate(leader, 2, {1: {"a": 4}}, a=6)
     assert leader.history.better_than(2) == 1
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="their text is never mixed")
-def test_offices_that_take_turns_do_not_end_the_job_on_one_groups_text():
-    night = [Fault("crash", at, 60, number) for at in (1, 121, 241) for number in (1, 2, 3)]
-    day = [Fault("crash", at, 60, 0) for at in (58, 178, 298)]
-    result = simulate(Scenario(make_job(train()), offices(*[200] * 4), 1, (*night, *day)))
-    applied = [x["client"] for x in events(result, "apply") if x["side"] == "server"]
-    turns = [len([*turn]) for _, turn in groupby(applied, "client-0".__eq__)]
-    assert max(turns[-3:]) < len(applied) / 20
 
 
 def test_an_absent_newcomer_does_not_hide_the_ruin_of_a_finished_model():

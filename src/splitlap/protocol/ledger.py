@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from splitlap.protocol.evaluation import Candidate, History
 from splitlap.protocol.ranges import Ranges
+from splitlap.protocol.shifts import Balance, Shifts
 
 BlockId = tuple[int, int]  # a shared client block: the generation that made it, and its merges
 UNTRAINED: BlockId = (0, 0)
@@ -101,6 +102,8 @@ class Record(Struct, frozen=True, kw_only=True):
     absent_seconds: dict[str, float] = {}
     same_as: int = 0  # the checkpoint that first had these weights, if this one took in no work
     history: History = field(default_factory=History)
+    shifts: Shifts = field(default_factory=Shifts)
+    balance: Balance = field(default_factory=Balance)
 
     @property
     def block(self) -> BlockId:

@@ -8,6 +8,7 @@ from msgspec import field
 from splitlap.protocol.evaluation import Scores
 from splitlap.protocol.ledger import Account
 from splitlap.protocol.messages import Hello, Message
+from splitlap.protocol.shifts import Blend
 from splitlap.protocol.status import ClientLoad, ServerLoad
 
 Sketch = tuple[float, ...]  # a few channels of a trip's mean output, if the job has a limit
@@ -153,6 +154,8 @@ class Close(Message, frozen=True):
     merge: bool  # step the shared client block too
     cut: int | None  # and write both blocks as the checkpoint of this number
     share: float = 1  # of the rate
+    shift: int | None = None  # whose turn it is, if there are two
+    blend: Blend | None = None  # applied to both blocks first
 
 
 class Committed(Message, frozen=True):
@@ -166,6 +169,7 @@ class StartEvaluation(Message, frozen=True):
     latecomers: tuple[str, ...] = ()  # if any, only they score, and the weights before training
     kept: int = 0  # or those of this kept checkpoint
     done: frozenset[str] = frozenset()  # clients whose scores an earlier generation has kept
+    blend: Blend | None = None  # of the weights of `kept`, which is then the newest
 
 
 ToLeaderMessage = Claim | Confirm | Release | Tally | Closed | Copied | BlownUp | Scored | Report

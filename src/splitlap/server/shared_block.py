@@ -7,9 +7,11 @@ from torch import Tensor
 
 from splitlap.job import Job
 from splitlap.learning.layout import Learnt
+from splitlap.protocol.shifts import Blend
 from splitlap.protocol.tier_messages import Close
 from splitlap.server.collective import Collective
 from splitlap.server.replica import Replica, no_layer_counts
+from splitlap.server.turns import Turns
 from splitlap.storage.contents import Contents
 from splitlap.wire.codec import Codec, encode_news
 from splitlap.wire.quantiser import LARGEST
@@ -59,13 +61,18 @@ class SharedBlock:
         self.replica = Replica(learnt.layout, job, collective, weights, state, shared_width=width)
         # As the coded news leave it at the offices. The rounding joins the next news.
         self.held, self._layers = start.client, job.model.cut
-        self.has_blown_up = False
+        self.has_blown_up, self.turns = False, Turns(state)
         # Every server draws the same signs, so an office may follow any server's news.
         self._codec = Codec(job, width, seed=start.record.merges)
+
+    def blended(self, blend: Blend) -> Tensor:
+        """Returns the whole block as this blend would leave it, but for the news' rounding."""
+        return self._learnt.put(self.held, self.turns.blended(blend, self.replica.weights).cpu())
 
     def merge(self, part: PartialMerge, ages: int, close: Close) -> tuple[bytes, bytes]:
         """Steps it with the other servers. Returns it coded whole, and as news."""
         learnt, codec = self._learnt, self._codec
+        self.replica.weights = self.turns.before_step(close, self.replica.weights)
         self.replica.accumulate(
             part.gradient, part.tokens, part.count, ages, part.layers, part.rehearsed, part.padding
         )

@@ -27,7 +27,8 @@ CHECKPOINTS_MOVED = 8  # whose time on the network each may take besides
 
 def _is_draining(leader: Leader) -> bool:
     """The last evaluation stops no training."""
-    is_last_evaluation = leader.measures.ending() and leader.evaluator.scoring
+    awaits_scores = leader.evaluator.scoring or leader.balancer.is_due
+    is_last_evaluation = leader.measures.ending() and awaits_scores
     return not (leader.plan.admitting or leader.measures.started_at is None or is_last_evaluation)
 
 

@@ -9,6 +9,8 @@ mixed with the others', and nothing else repairs the harm in both directions.
    quickly with the text of those that are as far behind: some small office is always away, cannot
    take over at its share of the rate, and must not keep the model from its last, gentlest steps.
 3. The rate is cut to the share of the text that is being trained on.
+
+Offices that are never there together cannot be mixed: see `protocol/shifts.py`.
 """
 
 from collections.abc import Collection, Mapping
@@ -28,8 +30,10 @@ class Attendance:
         self.away_seconds = dict(start.absent_seconds)
         self.dismissed: Collection[str] = ()
         self.given_up: Collection[str] = ()  # paused as faulty, and not mended in time
-        self.absent: set[str] = set()  # and with work left
+        self.absent: set[str] = set()  # and with work left, or scores to give
+        self.present: set[str] = set()
         self.keep, self.share = 0.0, 1.0
+        self.shifts = start.shifts
         self._saved_seconds = self._waited_seconds = 0.0  # in this generation
 
     def grace_left(self, client: str) -> float:
@@ -86,8 +90,11 @@ class Attendance:
         if any(left / size >= NEARLY_DONE for left, size in here.values()):
             # Otherwise all are ending together, and it is chance who is first.
             here = {client: (left, size) for client, (left, size) in here.items() if left}
+        share = sum(size for _, size in here.values()) / total
+        if limit_left:  # one that comes only to score takes no turn
+            self.shifts = self.shifts.observe(known, self.present, unknown)
         # With nobody here, what is still to be applied is from those who were.
-        self.share = sum(size for _, size in here.values()) / total or self.share
+        self.share = self.shifts.share_of_rate(share, known, self.present) or self.share
 
     def is_away(self, client: str) -> bool:
         return client in self.absent and self.away_seconds.get(client, 0) > BRIEF_ABSENCE_SECONDS

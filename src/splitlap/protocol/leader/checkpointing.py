@@ -9,6 +9,7 @@ from splitlap.job import MOST_KEPT, Checkpoint
 from splitlap.protocol.evaluation import History
 from splitlap.protocol.leader.measures import Measures
 from splitlap.protocol.ledger import Account, Record
+from splitlap.protocol.shifts import Shifts
 
 USUAL_CHECKPOINT_SECONDS = 30
 SHORTEST_CURVE_SECONDS, CURVE_STEP = 1, 0.1  # the second is a share of the time so far
@@ -28,6 +29,7 @@ class OpenCheckpoint:
     cut_at: float
     accounts: dict[str, Account]
     tokens: int  # grows as the servers answer the cut
+    shifts: Shifts = field(default_factory=Shifts)
     digests: dict[str, str] = field(default_factory=dict)
     record: Record | None = None
 
@@ -51,8 +53,11 @@ class OpenCheckpoint:
             merged=merged,
             absent_seconds=measures.attendance.save(merged),
             history=history,
+            shifts=self.shifts,
+            balance=measures.balance,
         )
-        if self.record.work == measures.record.work:
+        is_blended = measures.balance.is_applied and measures.balance != measures.record.balance
+        if self.record.work == measures.record.work and not is_blended:
             self.record = replace(self.record, same_as=measures.record.weights_from)
         return self.record
 

@@ -23,6 +23,7 @@ from splitlap.job import Job
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Core, Effect
 from splitlap.protocol.evaluation import History
+from splitlap.protocol.leader.balancer import Balancer
 from splitlap.protocol.leader.batching import Batching
 from splitlap.protocol.leader.checkpointing import Cadence, OpenCheckpoint
 from splitlap.protocol.leader.directory import Directory
@@ -38,6 +39,7 @@ from splitlap.protocol.leader.weighting import Weighting
 from splitlap.protocol.ledger import Account, Record, oldest_before_merge
 from splitlap.protocol.messages import Message
 from splitlap.protocol.shard.session import LARGE_SHARE
+from splitlap.protocol.shifts import Blend
 from splitlap.protocol.status import Ending
 
 PLAN_GAP_SECONDS = 0.01  # for each server
@@ -76,6 +78,7 @@ class Leader(Core):
         self.measures = Measures(job, record, self.batching, self.directory.accounts, now)
         self.cadence = Cadence(job.checkpoint, now, record.version, now, now)
         self.evaluator = Evaluator(self, servers, self.directory, self.measures)
+        self.balancer = Balancer(self.evaluator)
         self.plan, self.weights, self._weighting = t.Plan(), t.Weigh(), Weighting()
         self._shut: set[str] = set()  # servers whose plan has no credit
         self.open: OpenCheckpoint | None = None
@@ -156,6 +159,7 @@ class Leader(Core):
             case t.Release(client, account):
                 self._note_accounts(server, {client: account})
                 self.evaluator.note_release(client, now)
+                self.balancer.note_release(client)
                 self.directory.release(message, now)
             case t.Copied(digest) if self.open is not None:
                 digests = self.open.digests
@@ -167,6 +171,8 @@ class Leader(Core):
                 self._block_blew_up = True
                 if self.open is not None and self.open.record is None:
                     self.open = None  # its ledger may have steps that its block lacks
+            case t.Scored() if self.balancer.asked:
+                self.balancer.take(server, message)
             case t.Scored():
                 self.evaluator.take(server, message, now)
             case t.Report():
@@ -228,7 +234,8 @@ class Leader(Core):
     def poll(self, now: float) -> list[Effect]:
         self.now = self.measures.now = now
         while self.directory.reread:
-            self.evaluator.forget(self.directory.reread.pop())
+            self.evaluator.forget(client := self.directory.reread.pop())
+            self.balancer.forget(client)
             self._start_unscored |= self.evaluator.is_at_scored_start
             self.measures.count_work()  # or the job might end without the new text
         if now - self._swept_at >= 1:
@@ -238,7 +245,7 @@ class Leader(Core):
         if not self._has_results and self.batching.total("results"):
             self._has_results = True
             self._sweep()
-        if not self.finished:
+        if not (self.finished or self.balancer.asked):
             self.evaluator.advance(now)
             self._advance()
         return self.take_effects()
@@ -265,7 +272,8 @@ class Leader(Core):
             self._move_clients()
 
     def _take_attendance(self, elapsed: float) -> None:
-        self.measures.count_absence({*self.directory.owners, *self._moving()}, elapsed)
+        present = {*self.directory.owners, *self._moving()}
+        self.measures.count_absence(present, self.balancer.owing(), elapsed)
         self.measures.count_work()
 
     def _move_clients(self) -> None:
@@ -437,7 +445,7 @@ class Leader(Core):
         trips = (train.max_tokens - measures.tokens) / measures.tokens_a_trip
         return max(1, ceil((trips - self.batching.total("open_trips")) / len(self.servers)))
 
-    def _close(self, merge: bool, cut: bool = False) -> None:
+    def _close(self, merge: bool, cut: bool = False, blend: Blend | None = None) -> None:
         if not self.measures.attendance.absent.isdisjoint(self.directory.owners):
             self._take_attendance(0)  # or the first steps of one that is back would lack its share
         self.version += 1
@@ -446,14 +454,15 @@ class Leader(Core):
         self._version_seconds = self.now - self.cadence.closed_at
         self.cadence.closed_at = self.now
         number = self._next_checkpoint if cut else None
+        share, shifts = self.measures.attendance.share, self.measures.attendance.shifts
         self._broadcast(
-            t.Close(self.batch, self.progress, merge, number, self.measures.attendance.share)
+            t.Close(self.batch, self.progress, merge, number, share, shifts.at_work, blend)
         )
         self.batching.closing = set(self.servers)
         if number is not None:
-            accounts = dict(self.directory.accounts)
+            accounts, tokens = dict(self.directory.accounts), self.measures.tokens_before
             self.open = OpenCheckpoint(
-                number, self.version, self.merges, self.now, accounts, self.measures.tokens_before
+                number, self.version, self.merges, self.now, accounts, tokens, shifts
             )
             self._next_checkpoint += 1
             self._start_unscored &= self.measures.started_at is None
@@ -463,6 +472,11 @@ class Leader(Core):
 
     def _wrap_up(self, ending: Ending | Literal["regroup"]) -> None:
         record = self.measures.record
+        if self.balancer.is_due:
+            if not self._request:
+                self._balance()
+                return
+            ending = self._request
         if ending == "regroup" or not (
             self._awaits_offices() or self.evaluator.score_last(record, self.now)
         ):
@@ -470,6 +484,14 @@ class Leader(Core):
             if is_bad and ending not in ("regroup", "stopped"):
                 self.evaluator.loss_rose, ending = True, "diverged"
             self._finish(ending)
+
+    def _balance(self) -> None:
+        """Has the blends scored, saves those scores while it waits for more, and cuts the best."""
+        balancer = self.balancer
+        if not balancer.owing():
+            self._close(merge=True, cut=True, blend=balancer.choose(self._next_checkpoint))
+        elif not balancer.ask() and (balancer.is_unsaved or self.measures.attendance.needs_saving):
+            self._close(merge=True, cut=True)
 
     def _finish(self, ending: Ending | Literal["regroup"]) -> None:
         self.finished = True

@@ -23,6 +23,7 @@ class Measures:
         self.roster: frozenset[str] = frozenset()
         self.started_at: float | None = None
         self.attendance = Attendance(job.clients.grace_seconds, record)
+        self.balance = record.balance
         self._running_since: float | None = None
         self.tokens_before, self._saved_before = record.tokens_saved, record.saved
         self._seconds_before = record.seconds
@@ -104,8 +105,9 @@ class Measures:
         running = is_training and (self.record.number or self.batching.total("results"))
         self._seconds_before, self._running_since = self.seconds, self.now if running else None
 
-    def count_absence(self, present: Container[str], seconds: float) -> None:
-        self.attendance.count({each for each in self.unfinished if each not in present}, seconds)
+    def count_absence(self, present: set[str], owing_scores: set[str], seconds: float) -> None:
+        self.attendance.present = present
+        self.attendance.count((self.unfinished | owing_scores) - present, seconds)
 
     def count_work(self) -> None:
         epochs, saved = self.job.train.epochs, self.record.accounts

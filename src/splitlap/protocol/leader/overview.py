@@ -111,6 +111,18 @@ def _client(leader: Leader, name: str, has_work: bool, ended: bool) -> ClientSta
     return status
 
 
+def _balancing(leader: Leader) -> str:
+    measures = leader.measures
+    if measures.attendance.shifts.are_two and leader.finished and not leader.balancer.is_done:
+        return "Two shifts of offices took turns, and the model has not been balanced between them."
+    if owing := sorted(leader.balancer.owing()):
+        return (
+            "Training is over. To balance the model between two shifts of offices, the job waits "
+            f"for held-out scores from {_some(owing)}. `splitlap dismiss` ends the wait."
+        )
+    return ""
+
+
 def _notice(leader: Leader) -> str:
     if leader.has_diverged:
         rose = leader.evaluator.loss_rose
@@ -130,6 +142,7 @@ def _notice(leader: Leader) -> str:
     gone = {name: len(each.rereads.withdrawn) for name, each in accounts}
     withdrawn = [f"{count} of {name}" for name, count in gone.items() if count]
     parts = [
+        _balancing(leader),
         f"Paused as faulty: {_some(sorted(paused))}." if paused else "",
         f"Micro-batches retired: {_some(sorted(retired))}." if retired else "",
         f"Micro-batches withdrawn: {_some(sorted(withdrawn))}." if withdrawn else "",

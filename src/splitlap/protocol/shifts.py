@@ -1,0 +1,98 @@
+"""Sorts offices whose hours never overlap into two shifts, from who is there while they train.
+
+1. An office joins the shift that is at work when it has saved a tenth of its micro-batches. Where
+   all share some hours, all are in shift 0, and nothing here has any effect.
+2. Offices that come while neither shift is at work join the one with less text. The job's first
+   offices take shift 1 if they are a minority, so shift 1 is usually the smaller.
+3. Both shifts train at the larger one's share of the rate, so every micro-batch counts alike.
+4. Shifts that do a third of their work together are mixed well enough, and become one.
+
+Each turn still pulls the model toward its own text. `leader/balancer.py` mends that at the end.
+"""
+
+from collections.abc import Collection, Mapping
+
+from msgspec import Struct
+
+SETTLED = 0.1  # of an office's work
+MIXED = 1 / 3  # of shift 1's work
+
+
+class Shifts(Struct, frozen=True):
+    """What a checkpoint records of them."""
+
+    of: dict[str, int] = {}  # by office
+    current: int = 0  # the one at work, or the last that was
+    done: float = 0  # the share of shift 1's work
+    together: float = 0  # how much of that was done beside shift 0
+
+    @property
+    def at_work(self) -> int | None:
+        """None while there is only one."""
+        return self.current if self.current or any(self.of.values()) else None
+
+    @property
+    def are_two(self) -> bool:
+        return len(set(self.of.values())) == 2
+
+    def members(self, shift: int) -> set[str]:
+        return {office for office, own in self.of.items() if own == shift}
+
+    def observe(
+        self, work: Mapping[str, tuple[int, int]], present: Collection[str], unknown: float
+    ) -> "Shifts":
+        """Applies rules 1, 2 and 4.
+
+        `work` has each office's micro-batches, left and in all. `unknown` is a guess at those of
+        the offices that have never come.
+        """
+        here = {office for office in work.keys() & present if work[office][0]}
+        members = [self.members(shift) & work.keys() for shift in (0, 1)]
+        texts = [_text(work, each) for each in members]
+        there = [_text(work, each & here) for each in members]
+        working = [shift for shift in (0, 1) if 2 * there[shift] > texts[shift]]
+        half = (_text(work, work) + unknown) / 2
+        if not here:
+            current = self.current
+        elif working or 2 * sum(there) > _text(work, here):
+            current = max(working or (0, 1), key=there.__getitem__)
+        elif any(texts):
+            current = int(texts[1] < texts[0])
+        else:
+            current = int(_text(work, here) < half)
+        settled = (x for x in sorted(work.keys() & present) if work[x][0] <= (1 - SETTLED) * work[x][1])
+        of = dict.fromkeys(settled, current) | self.of
+        done = 1 - sum(work[x][0] for x in members[1]) / texts[1] if texts[1] else 0
+        together = self.together + max(0, done - self.done) * (len(working) == 2)
+        if together >= MIXED or (not texts[0] and texts[1] > half):
+            return Shifts(dict.fromkeys(of, 0))
+        return Shifts(of, current, done, together)
+
+    def share_of_rate(
+        self, share: float, work: Mapping[str, tuple[int, int]], present: Collection[str]
+    ) -> float:
+        """Applies rule 3 to `share`, that of the text which is being trained on."""
+        newcomers = (work.keys() & present) - self.of.keys()
+        own = _text(work, self.members(self.current) | newcomers)
+        other = _text(work, self.members(1 - self.current))
+        return max(share, other * min(1 / _text(work, work), share / max(1, own)))
+
+
+def _text(work: Mapping[str, tuple[int, int]], offices: Collection[str]) -> int:
+    return sum(work[office][1] for office in offices if office in work)
+
+
+class Blend(Struct, frozen=True, array_like=True):
+    """A change to the last weights, which gives the shifts another balance."""
+
+    boost: float = 0  # times the sum of all shift 1's steps
+    undo: float = 0  # of the last turn's steps: a half gives the mean of both shifts' last weights
+
+
+class Balance(Struct, frozen=True):
+    """How far the search for the best `Blend` has come."""
+
+    saved: int = 0  # micro-batches in the weights that it is for
+    kept: tuple[int, ...] = ()  # checkpoints that are scored after the blends
+    losses: dict[str, tuple[float, ...]] = {}  # by office, of all those
+    is_applied: bool = False

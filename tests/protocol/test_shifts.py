@@ -1,0 +1,165 @@
+"""Offices whose hours never overlap: the simulator's real rules, on weights whose loss is known."""
+
+from random import Random
+
+import pytest
+import torch
+from msgspec.structs import replace
+from test_protocol_scenarios import events, offices, train
+
+from splitlap.lab.simulator.office import Learner
+from splitlap.lab.simulator.scenario import TOKENS, Fault, Scenario, make_job
+from splitlap.lab.simulator.world import simulate
+from splitlap.protocol.leader.attendance import Attendance
+from splitlap.protocol.leader.core import Leader
+from splitlap.protocol.leader.effects import Finish, ToShard
+from splitlap.protocol.ledger import Record
+from splitlap.protocol.messages import Score
+from splitlap.protocol.tier_messages import Close, StartEvaluation
+from splitlap.server.turns import Turns
+from splitlap.storage.contents import read_sealed, to_file
+
+TURN_SECONDS = 80
+
+
+class Bowls:
+    """Each office's loss is the squared distance to its own point, and a step moves toward those.
+
+    It follows the leader's orders as a server's block does, through checkpoints and rollbacks.
+    """
+
+    def __init__(self, monkeypatch, sizes, day, draws):
+        self.sizes = {f"client-{number}": size for number, size in enumerate(sizes)}
+        self.day, self.finishes = {f"client-{number}" for number in day}, []
+        self.points = {
+            name: torch.tensor([3, name in self.day, draws.gauss(0, 0.05)]) * 0.6
+            for name in self.sizes
+        }
+        self.saved, self.leader = {0: (torch.zeros(3), to_file({}), {})}, None
+        carry_out, emit = Learner.carry_out, Leader.emit
+
+        def score(learner, work):
+            if isinstance(answer := carry_out(learner, work), Score):
+                loss = self.loss_at(learner.spec.name, self.scored)
+                return replace(answer, loss=loss * 500 * TOKENS, tokens=500 * TOKENS)
+            return answer
+
+        def follow(leader, effect):
+            self.follow(leader, effect)
+            emit(leader, effect)
+
+        monkeypatch.setattr(Learner, "carry_out", score)
+        monkeypatch.setattr(Leader, "emit", follow)
+
+    def follow(self, leader, effect):
+        if self.leader is None or leader.generation > self.leader.generation:
+            self.weights, state, self.ends = self.saved[leader.measures.record.number]
+            self.leader, self.turns = leader, Turns(read_sealed(state))
+        match effect:
+            case Finish():
+                self.finishes.append(effect)
+            case ToShard(server, _) if server != leader.servers[0] or leader is not self.leader:
+                pass
+            case ToShard(_, Close() as close):
+                self.step(close, set(leader.directory.owners), leader.batching.total("done"))
+            case ToShard(_, StartEvaluation() as order) if order.blend:
+                self.scored = self.turns.blended(order.blend, self.weights)
+            case ToShard(_, StartEvaluation() as order):
+                number = order.kept if order.latecomers else leader.measures.record.number
+                self.scored = self.saved[number][0]
+
+    def step(self, close, present, trips):
+        self.weights = self.turns.before_step(close, self.weights)
+        if present and trips:
+            goal = sum(self.points[name] for name in present) / len(present)
+            self.weights = self.weights.lerp(goal, 0.05 * trips * close.share)
+            self.ends = self.ends | {present <= self.day: self.weights}
+        if close.cut:
+            self.saved[close.cut] = self.weights, to_file(self.turns.state), self.ends
+
+    def loss_at(self, name, weights):
+        return float((weights - self.points[name]).square().sum())
+
+    def loss(self, weights):
+        each = (size * self.loss_at(name, weights) for name, size in self.sizes.items())
+        return sum(each) / sum(self.sizes.values())
+
+
+def taking_turns(count, first, turns=16):
+    """The offices `first` have the even turns, and the others the odd ones."""
+    for number in range(count):
+        if number not in first:
+            yield Fault("join_late", TURN_SECONDS, target=number)
+        for turn in range(1 + (number not in first), turns, 2):
+            yield Fault("crash", turn * TURN_SECONDS - 2, TURN_SECONDS + 2, number)
+
+
+def run(sizes, *faults, seed=0, **keys):
+    job = make_job(train(batch=2, **keys))
+    return simulate(Scenario(job, offices(*sizes), 2, faults, seed=seed))
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_what_is_handed_over_is_no_worse_than_the_mean_of_the_groups_last_weights(
+    monkeypatch, seed
+):
+    draws = Random(seed)
+    sizes = [draws.randint(30, 60) for _ in range(draws.randint(2, 5))]
+    day = draws.sample(range(len(sizes)), draws.randrange(1, len(sizes)))
+    faults = [
+        Fault(kind, TURN_SECONDS * draws.randint(1, 5) + draws.uniform(0, 30), 3, seed)
+        for kind in draws.sample(["crash_server", "regroup", "stop"], seed % 4)
+    ]
+    bowls = Bowls(monkeypatch, sizes, day, draws)
+    result = run(sizes, *taking_turns(len(sizes), day), *faults, seed=seed)
+
+    assert result.status.state == "complete"
+    handed_over = bowls.loss(bowls.saved[bowls.finishes[-1].preferred][0])
+    by_day, by_night = bowls.ends.values()
+    assert handed_over <= min(map(bowls.loss, [by_day, by_night, (by_day + by_night) / 2])) + 1e-6
+
+
+def test_a_shift_that_never_comes_back_is_awaited_for_its_grace_and_the_ending_says_so():
+    sizes = [40] * 4
+    faults = list(taking_turns(4, [0]))
+    last = {x["client"]: x["time"] for x in events(run(sizes, *faults), "apply") if "client" in x}
+    assert last["client-1"] < last["client-0"]
+    gone = [Fault("vanish", last["client-1"] + 20, target=number) for number in (1, 2, 3)]
+    result = run(sizes, *faults, *gone)
+    assert (result.status.state, events(result, "balance")) == ("complete", [])
+    assert "has not been balanced" in result.status.notice
+
+
+def attend(sizes, *turns):
+    """In each turn, these offices do a tenth of their work. Also returns its share of the rate."""
+    attendance, left, shares = Attendance(1e9, Record()), dict(sizes), []
+    for present in turns:
+        attendance.present = set(present)
+        attendance.count(sizes.keys() - set(present), 60)
+        for done in 0, 10:
+            left |= {name: left[name] - done * sizes[name] // 100 for name in present}
+            attendance.weigh({name: (left[name], sizes[name]) for name in sizes}, 1)
+        shares.append(attendance.share)
+    return attendance.shifts, shares
+
+
+SIZES = dict.fromkeys("abcd", 100)
+
+
+def test_the_smaller_shift_trains_at_the_larger_ones_rate():
+    shifts, shares = attend(SIZES, "bcd", "a", "bcd", "a", "b")
+    assert (shifts.members(1), shares) == ({"a"}, [0.75, 0.75, 0.75, 0.75, 0.25])
+
+
+@pytest.mark.parametrize(
+    "turns",
+    [
+        ["abcd", "a", "bcd"],
+        ["bcd", "bcd", "abcd"],
+        ["a", "abcd", "abcd"],
+        ["a", "bcd", *["abcd"] * 4],
+    ],
+)
+def test_offices_that_share_hours_are_one_shift(turns):
+    shifts, shares = attend(SIZES, *turns, "a")
+    assert (shifts.at_work, shares[-1]) == (None, 0.25)
