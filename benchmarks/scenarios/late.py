@@ -10,6 +10,7 @@ from typing import Any
 from benchmarks.bench import Bench, Figures, path_setting
 from benchmarks.corpora import made
 from benchmarks.kinds import gains, shares, write_kinds
+from benchmarks.lone_answer import right_answers, write_offices
 from benchmarks.results import Measure, ratio
 from benchmarks.runs import events, train
 from splitlap.job import Job
@@ -30,6 +31,7 @@ def measure(bench: Bench) -> Iterator[Measure]:
     yield from _case(bench, "largest", shares(job), _largest_sleeps, 0.97)
     groups = [(("prose", "german")[number % 2], 1 / len(sizes)) for number in range(len(sizes))]
     yield from _case(bench, "groups", groups, _groups_take_turns, 0.9)
+    yield from _lone_office(bench)
     yield from _tenth_asleep(bench)
 
 
@@ -42,15 +44,37 @@ def _largest_sleeps(_: int, seconds: float) -> list[Fault]:
 
 
 def _groups_take_turns(offices: int, seconds: float) -> list[Fault]:
-    """Each has two turns, of which the first would be enough for all of its text."""
-    turn, faults = 0.7 * seconds, []
-    for number in range(offices):
-        sleep = partial(Fault, kind="kill", target=f"client-{number}", seconds=turn)
-        if number % 2:
-            faults += [Fault(kind="absent", target=f"client-{number}", at=turn), sleep(at=2 * turn)]
-        else:
-            faults += [sleep(at=turn), sleep(at=3 * turn)]
+    """A turn would be enough for all of a group's text."""
+    return _taking_turns([number % 2 == 0 for number in range(offices)], 0.7 * seconds)
+
+
+def _taking_turns(goes_first: list[bool], turn: float) -> list[Fault]:
+    faults = []
+    for number, is_first in enumerate(goes_first):
+        office, bedtime = f"client-{number}", turn if is_first else 2 * turn
+        faults.append(Fault(kind="kill", target=office, at=bedtime, every=2 * turn, seconds=turn))
+        if not is_first:
+            faults.append(Fault(kind="absent", target=office, at=turn))
     return faults
+
+
+def _lone_office(bench: Bench) -> Iterator[Measure]:
+    """One office works by day and three by night, and each teaches its own answer."""
+    data = path_setting("local.data", made(bench.request.out / "lone", write_offices))
+    settings = data, "local.clients=4", "train.sequence_length=16", "train.batch=8"
+    present = bench.arm("lone-present", _answer, *settings)
+    for first in "day", "night":
+        goes_first = [(number == 0) == (first == "day") for number in range(4)]
+        faults = _taking_turns(goes_first, 0.7 * present["training_seconds"])
+        run = bench.arm(f"lone-{first}-first", partial(_answer, faults=faults), *settings)
+        yield Measure(f"lone, {first} first: its right answers", run["lone"], "%", 0.9)
+        yield Measure(f"lone, {first} first: the others' fewest", run["others"], "%", 0.9)
+
+
+def _answer(job: Job, folder: Path, faults: list[Fault] | None = None) -> dict[str, Any]:
+    figures = train(job, folder, FaultPlan(fault=tuple(faults or ())))
+    lone, *others = right_answers(folder / "model")
+    return figures | {"lone": lone, "others": min(others)}
 
 
 def _case(

@@ -113,7 +113,7 @@ def test_what_is_handed_over_is_no_worse_than_the_mean_of_the_groups_last_weight
     bowls = Bowls(monkeypatch, sizes, day, draws)
     result = run(sizes, *taking_turns(len(sizes), day), *faults, seed=seed)
 
-    assert result.status.state == "complete"
+    assert result.status.ending == "complete"
     handed_over = bowls.loss(bowls.saved[bowls.finishes[-1].preferred][0])
     by_day, by_night = bowls.ends.values()
     assert handed_over <= min(map(bowls.loss, [by_day, by_night, (by_day + by_night) / 2])) + 1e-6
@@ -126,7 +126,7 @@ def test_a_shift_that_never_comes_back_is_awaited_for_its_grace_and_the_ending_s
     assert last["client-1"] < last["client-0"]
     gone = [Fault("vanish", last["client-1"] + 20, target=number) for number in (1, 2, 3)]
     result = run(sizes, *faults, *gone)
-    assert (result.status.state, events(result, "balance")) == ("complete", [])
+    assert (result.status.ending, events(result, "balance")) == ("complete", [])
     assert "has not been balanced" in result.status.notice
 
 

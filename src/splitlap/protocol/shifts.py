@@ -60,7 +60,9 @@ class Shifts(Struct, frozen=True):
             current = int(texts[1] < texts[0])
         else:
             current = int(_text(work, here) < half)
-        settled = (x for x in sorted(work.keys() & present) if work[x][0] <= (1 - SETTLED) * work[x][1])
+        settled = (
+            x for x in sorted(work.keys() & present) if work[x][0] <= (1 - SETTLED) * work[x][1]
+        )
         of = dict.fromkeys(settled, current) | self.of
         done = 1 - sum(work[x][0] for x in members[1]) / texts[1] if texts[1] else 0
         together = self.together + max(0, done - self.done) * (len(working) == 2)

@@ -28,6 +28,7 @@ from splitlap.protocol.shard.conduct import OVERFLOW, WRONG_ANSWER
 from splitlap.protocol.shard.core import Shard
 from splitlap.protocol.shard.pipeline import Pass
 from splitlap.protocol.shard.session import Session
+from splitlap.protocol.shifts import Blend
 from splitlap.protocol.status import ServerLoad
 from splitlap.server.checksums import Term, change, checksum, step_event
 from splitlap.server.lanes import Lanes
@@ -36,6 +37,7 @@ from splitlap.server.peers import Begin
 from splitlap.server.poller import Poller
 from splitlap.server.replica import Replica
 from splitlap.server.shared_block import PartialMerge, SharedBlock
+from splitlap.server.turns import Turns
 from splitlap.server.worker import Done, Item, Sizes, Task
 from splitlap.storage.contents import Contents
 from splitlap.storage.events import EventLog
@@ -100,6 +102,7 @@ class Member:
         self._carried: dict[int, int] = {}  # bytes on each link, at the last report
         self._hang_ups: dict[int, s.HangUp] = {}
         self._links = itertools.count()
+        self._turns = Turns(start.optimizer)
         # Apart from compute, so that a slow pass does not hold up the other servers.
         self._tier = executor("tier", 1)
         self._merger = executor("merge", 1)
@@ -152,6 +155,9 @@ class Member:
             assert self.at_cut is not None
             cut, self.at_cut = self.at_cut.result(), None
             self._saved_weights = self._for_passes(cut.client, cut.weights)
+        elif isinstance(message, t.StartEvaluation) and message.blend:
+            self._run(self._tier, partial(self._score, message), self._blended, message.blend)
+            return
         elif isinstance(message, t.StartEvaluation) and message.latecomers:
             self.poller.spawn(self._score_earlier(message))
             return
@@ -170,8 +176,18 @@ class Member:
         if (start := await self._earlier(order.kept)) is None:
             self.to_leader(t.Scored())
             return
-        self._scored_weights = self._for_passes(start.client, start.server.to(self.replica.weights))
-        self.shard.start_scoring(order, self._whole_block(start))
+        weights = self._for_passes(start.client, start.server.to(self.replica.weights))
+        self._score(order, (weights, self._whole_block(start)))
+
+    def _blended(self, blend: Blend) -> tuple[Tensor, bytes]:
+        client = self._shared.result().blended(blend)
+        server = self._turns.blended(blend, self.replica.weights)
+        return self._for_passes(client, server), self.sizes.codec.encode_block(client)
+
+    def _score(self, order: t.StartEvaluation, model: tuple[Tensor, bytes]) -> None:
+        """`model` is the weights for this server's passes, and the offices' coded block."""
+        self._scored_weights, block = model
+        self.shard.start_scoring(order, block)
         self.poller.soon()
 
     def report(self, wire_bytes: int, rss_bytes: int) -> ServerLoad:
@@ -349,6 +365,7 @@ class Member:
             self.poller.spawn(self._report_copied(self.at_cut))
 
     def _step_server(self, terms: list[Term], close: t.Close) -> Tensor:
+        self.replica.weights = self._turns.before_step(close, self.replica.weights)
         weights = self.replica.step(close.batch, close.progress, close.share)
         self._log_step("server", terms, self.replica)
         return weights
@@ -495,8 +512,9 @@ class Member:
         server, shared, digest = self.replica, self._shared.result(), hashlib.sha256()
         for replica in (server, shared.replica):
             digest.update(replica.weights.cpu().numpy().data)
-        states = server.optimizer_state(), shared.replica.optimizer_state()
-        return AtCut(server.weights, states[0], shared.held, states[1], digest.hexdigest())
+        above = server.optimizer_state() | self._turns.state
+        below = shared.replica.optimizer_state() | shared.turns.state
+        return AtCut(server.weights, above, shared.held, below, digest.hexdigest())
 
     async def _report_copied(self, at_cut: asyncio.Future[AtCut]) -> None:
         digest = (await at_cut).digest
