@@ -41,6 +41,7 @@ UNDECAYED_SHARE = 0.2  # with no decay, the noise of a long step stays in the mo
 STIFFNESS = 150
 NOISY_TOKENS = 16384  # a larger batch's variance is mostly the gradient's drift, and not its noise
 SHARED_STIFFNESS = 1.5  # for each unit of rank, and each version that a step goes unseen
+RANK_FOR_EACH_STEEP, STEEP_SHARE = 16, 0.25  # see `levelled_apart`
 STIFFNESS_NORM = 2  # the longest gradient, before clipping, that those two allow for
 LARGE_BLOCK = 2**20  # weights: from here a step's time is in its arithmetic and its bytes
 MOST_THREADS = 8
@@ -162,6 +163,19 @@ def levelled(change: Tensor) -> Tensor:
     return torch.matmul(left, right * lengths.square().mean(-1).sqrt()[..., None, None])
 
 
+def levelled_apart(change: Tensor, gram: Tensor) -> Tensor:
+    """Levels a change of B in two parts, so that the steepest directions keep a short step.
+
+    Levelling it whole undoes their damping, and they overshoot. They are the first few axes of
+    `gram`, the past gradients' Gram matrix: what all tokens' inputs have in common.
+    """
+    if not (count := change.shape[-1] // RANK_FOR_EACH_STEEP):
+        return levelled(change)
+    flat, steep = torch.linalg.eigh(gram)[1].tensor_split([-count], dim=-1)
+    long, short = (levelled(change @ axes) @ axes.mT for axes in (flat, steep))
+    return torch.add(long, short, alpha=STEEP_SHARE)
+
+
 Rule = Adam | Muon | Soap | FromTorch
 
 
@@ -268,7 +282,8 @@ class BlockOptimizer:
             stack = torch.stack([views[name] for name in names])
             given = stack if isinstance(rule, Soap) else stack[0]
             stack = rule.direction(given, self.steps, damping).reshape(stack.shape)
-            stack = levelled(stack) if self._levels and stack.dim() == 3 else stack
+            if self._levels and isinstance(rule, Soap):
+                stack = levelled_apart(stack, rule.right_gram())
             for name, direction in zip(names, stack, strict=True):
                 views[name].copy_(direction)
 

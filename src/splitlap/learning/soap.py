@@ -62,6 +62,14 @@ class Soap:
             self._turn(steps)
         return torch.unflatten(tiles, 0, self._grid[::2]).transpose(1, 2).reshape(self._shape)
 
+    def right_gram(self) -> Tensor:
+        """Returns the running mean of GᵀG for each matrix of a stack, with 0 between tiles."""
+        basis, (_, _, across, wide) = self.state["right"], self._grid
+        tiles = basis @ self.state["right_gram"] @ basis.mT
+        columns = tiles.view(self._shape[0], -1, across, wide, wide).sum(1)
+        blocks = columns.permute(0, 2, 3, 1).diag_embed(dim1=1, dim2=3)
+        return blocks.reshape(-1, across * wide, across * wide)
+
     def _weight_of_newest(self, steps: int) -> float:
         """Without momentum the first gradients' mean stays in the variance, and damps for long."""
         if self._beta:
