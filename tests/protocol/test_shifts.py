@@ -19,7 +19,7 @@ from splitlap.protocol.tier_messages import Close, StartEvaluation
 from splitlap.server.turns import Turns
 from splitlap.storage.contents import read_sealed, to_file
 
-TURN_SECONDS = 80
+TURN_SECONDS, AWAKE_SECONDS = 100, 40
 
 
 class Bowls:
@@ -91,7 +91,12 @@ def taking_turns(count, first, turns=16):
         if number not in first:
             yield Fault("join_late", TURN_SECONDS, target=number)
         for turn in range(1 + (number not in first), turns, 2):
-            yield Fault("crash", turn * TURN_SECONDS - 2, TURN_SECONDS + 2, number)
+            yield Fault(
+                "crash",
+                (turn - 1) * TURN_SECONDS + AWAKE_SECONDS,
+                2 * TURN_SECONDS - AWAKE_SECONDS,
+                number,
+            )
 
 
 def run(sizes, *faults, seed=0, **keys):

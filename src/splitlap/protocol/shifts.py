@@ -66,7 +66,7 @@ class Shifts(Struct, frozen=True):
         of = dict.fromkeys(settled, current) | self.of
         done = 1 - sum(work[x][0] for x in members[1]) / texts[1] if texts[1] else 0
         together = self.together + max(0, done - self.done) * (len(working) == 2)
-        if together >= MIXED or (not texts[0] and texts[1] > half):
+        if together >= MIXED or (not self.members(0) and texts[1] > half):
             return Shifts(dict.fromkeys(of, 0))
         return Shifts(of, current, done, together)
 

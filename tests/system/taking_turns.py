@@ -1,0 +1,35 @@
+"""Starts a node for which night falls, or day breaks, whenever the job can get no further."""
+
+from pathlib import Path
+
+from splitlap.cli.main import main
+from splitlap.client.hours import Hours
+from splitlap.protocol.leader.core import Leader
+
+SHIFTS = {"client-0"}, {"client-1", "client-2"}
+IDLE_SECONDS = 1.5
+
+
+def start(words):
+    folder = Path(words[words.index("--dir") + 1])
+    clock = folder.parent.parent.parent / "clock"  # its length counts dawns and dusks
+    clock.touch()
+    poll, busy_at = Leader.poll, [0]
+
+    def awake():
+        turn, is_between = divmod(clock.stat().st_size, 2)
+        return set() if is_between else SHIFTS[turn % 2]
+
+    def watching(leader, now):
+        effects = poll(leader, now)
+        is_busy = leader.open or leader.evaluator.scoring or leader.balancer.asked
+        is_idle = leader.measures.started_at and leader.batching.is_idle(leader.plan.admitting)
+        if is_busy or not is_idle or leader.finished or set(leader.directory.owners) != awake():
+            busy_at[0] = now
+        elif now - busy_at[0] > IDLE_SECONDS:
+            with clock.open("a") as file:
+                file.write(".")
+        return effects
+
+    Leader.poll, Hours.are_now = watching, lambda _: folder.name in awake()
+    return main(words)

@@ -1,0 +1,38 @@
+"""A real job whose offices are never awake together."""
+
+from itertools import pairwise
+
+import torch
+from safetensors.torch import load_file
+
+from splitlap.lab.faults.plan import Fault, FaultPlan
+from splitlap.operator.control import load_checkpoint
+
+
+def test_the_export_is_the_blend_that_both_shifts_chose_though_a_server_crashed(lab):
+    lab.write_notes(offices=3, notes=12)
+    settings = "local.servers=2", "checkpoint.keep=200", "checkpoint.every_seconds=30"
+    job = lab.job(
+        *settings, "clients.gather_seconds=1", "train.batch=4", "train.learning_rate=1e-3"
+    )
+    crash = FaultPlan(fault=(Fault(kind="kill", target="server-1", on="commit", nth=3),))
+    lab.complete(job, crash, entry="taking_turns:start")
+
+    chosen = max(lab.events("server-*", "balance"), key=lambda each: each["time"])
+    assert chosen["boost"] and chosen["loss"] < min(chosen["loss_of_last"], chosen["loss_of_mean"])
+    numbers = sorted({each["checkpoint"] for each in lab.events("server-*", "commit")})
+    *trained, blended = (load_checkpoint(lab.out, number) for number in numbers)
+    assert blended.record.generation > trained[0].record.generation
+
+    def factor(saved):
+        """One that began at 0."""
+        return saved.layouts[1].views(saved.server)[name]
+
+    name = next(each for each in blended.layouts[1].names if "lora_B" in each)
+    steps = (after - before for before, after in pairwise([0, *map(factor, trained)]))
+    by_day = sum(
+        x for x, saved in zip(steps, trained, strict=True) if "client-0" in saved.record.merged
+    )
+    exported = load_file(lab.out / "model" / "adapter_model.safetensors")
+    expected = factor(trained[-1]) + chosen["boost"] * by_day
+    torch.testing.assert_close(exported[f"base_model.model.{name}"], expected)
