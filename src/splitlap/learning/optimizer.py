@@ -42,6 +42,7 @@ STIFFNESS = 150
 NOISY_TOKENS = 16384  # a larger batch's variance is mostly the gradient's drift, and not its noise
 SHARED_STIFFNESS = 1.5  # for each unit of rank, and each version that a step goes unseen
 RANK_FOR_EACH_STEEP, STEEP_SHARE = 16, 0.25  # see `levelled_apart`
+WHOLE_MERGES = 8  # are levelled whole: a few merges' steepest directions show their words
 STIFFNESS_NORM = 2  # the longest gradient, before clipping, that those two allow for
 LARGE_BLOCK = 2**20  # weights: from here a step's time is in its arithmetic and its bytes
 MOST_THREADS = 8
@@ -283,7 +284,8 @@ class BlockOptimizer:
             given = stack if isinstance(rule, Soap) else stack[0]
             stack = rule.direction(given, self.steps, damping).reshape(stack.shape)
             if self._levels and isinstance(rule, Soap):
-                stack = levelled_apart(stack, rule.right_gram())
+                is_young = self.steps <= WHOLE_MERGES
+                stack = levelled(stack) if is_young else levelled_apart(stack, rule.right_gram())
             for name, direction in zip(names, stack, strict=True):
                 views[name].copy_(direction)
 
