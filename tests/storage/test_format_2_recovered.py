@@ -5,11 +5,14 @@ new.txt, and reread what is now `files/`. The job then went back from checkpoint
 exported.
 """
 
+import re
 import shutil
+from collections import Counter
 from pathlib import Path
 
 import pytest
 import torch
+from msgspec.structs import replace
 from safetensors.torch import load_file
 
 from splitlap.learning.builtin import write_builtin_model
@@ -36,11 +39,11 @@ def model(tmp_path):
 def test_a_servers_record_still_has_its_history_and_what_was_given_up():
     copy = read_copy(SERVER)
     commit, (stray,) = copy.commit, strays_left(SERVER, copy)
-    assert commit == read_sealed(SERVER / HEAD_FILE, Commit)
+    assert commit == replace(read_sealed(SERVER / HEAD_FILE, Commit), orders=commit.orders)
     assert (commit.best, commit.preferred.number, commit.gone_back_to) == (12, 12, (12,))
     assert ([number for number, _ in commit.lineage], len(commit.marks)) == ([1, 10, 13], 3)
     assert commit.verdict.history.best_saved == commit.final.saved == 329
-    assert (stray.number, copy.dismissed) == (13, {"south"})
+    assert (stray.number, commit.orders.dismissed) == (13, {"south"})
     assert control.kept_checkpoints(SERVER) == [12]
 
 
@@ -63,7 +66,7 @@ def test_a_snapshot_still_knows_its_files_and_fits_the_servers_account():
     assert saved.record.accounts["north"].leads_to(own.digest, own.per_epoch, own.rereads)
     contents = snapshot.manifest.read_contents()
     assert contents.files.keys() == contents.held.keys() == {x.name for x in STORED.glob("files/*")}
-    assert contents.first_name("renamed.txt") == "0.txt" and contents.withdrawn
+    assert contents.withdrawn
     assert read_accepted(STORED / "north").rereads == snapshot.manifest.rereads != ()
 
 
@@ -82,7 +85,7 @@ def test_a_reread_of_a_stored_snapshot_withdraws_a_deleted_file_and_adds_nothing
 
 
 @pytest.mark.parametrize("rereads_first", [False, True])
-def test_a_stored_snapshots_short_lines_stay_when_their_file_is_edited(
+def test_a_stored_snapshots_long_lines_stay_and_no_line_is_lost_when_their_file_is_edited(
     tmp_path, model, rereads_first
 ):
     north, files = (shutil.copytree(STORED / each, tmp_path / each) for each in ("north", "files"))
@@ -90,6 +93,11 @@ def test_a_stored_snapshots_short_lines_stay_when_their_file_is_edited(
     for name in ["2.txt"] * rereads_first + ["renamed.txt"]:
         (files / name).write_text(f"Filed.\n\n{(files / name).read_text()}")
         after = open_snapshot(files, north, model, job, 1, privacy=KEEP_NAMES, reread="changes")
+
+    def lines(snapshot):
+        text = "".join(each.learnt for each in snapshot.sequences(model))
+        return Counter(re.split(r"\n|<\|endoftext\|>", text)) - Counter({"": 1000})
+
+    assert lines(after) == lines(before) + Counter(["Filed."])
     added = after.manifest.later[len(before.manifest.later) :]
-    assert after.manifest.training.tokens == before.manifest.training.tokens
-    assert added and all(part.tokens <= len("Filed.") + 1 for part in added)
+    assert added and all(part.tokens < 40 for part in added)

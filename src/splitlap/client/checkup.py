@@ -3,6 +3,7 @@
 import asyncio
 import shutil
 import time
+from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
@@ -16,6 +17,7 @@ import psutil
 
 from splitlap.client.dialler import Dialler, OfficeOptions
 from splitlap.client.memory import free_bytes
+from splitlap.client.policy import JobDeclined, objection_to
 from splitlap.client.preparation import base_model, office_snapshot, outdated
 from splitlap.client.requests import REACH_CURE, ask_account, open_dialler
 from splitlap.client.trial import Trial, try_block
@@ -28,7 +30,9 @@ from splitlap.protocol.leader.directory import OTHER_DATA
 from splitlap.protocol.ledger import Account
 from splitlap.protocol.messages import Settings
 from splitlap.records.early import changes_since_reading
+from splitlap.records.formats.found import NEEDS
 from splitlap.records.snapshot import SNAPSHOT
+from splitlap.text import counted
 from splitlap.wire.channel import ChannelClosed
 from splitlap.wire.codec import Codec
 from splitlap.wire.probe import measure_mbps
@@ -73,6 +77,9 @@ def examine(options: OfficeOptions) -> Iterator[Finding]:
     if reached:
         address, settings = next(iter(reached.items()))
         yield asyncio.run(_link(dialler, address))
+        if objection := objection_to(settings, options.policy, options.folder):
+            why = f"As things are, {JobDeclined(settings, objection)}"
+            yield Finding("note" if objection == "consent" else "FAILED", "policy", why)
         yield from _box_and_files(options, settings)
 
 
@@ -188,6 +195,9 @@ def _files(options: OfficeOptions, model: Path, job: Job, codec: Codec) -> tuple
         text = f"{changes} It has {text}"
     elif changes := "" if kept else _unseen_by_client(options):
         text = f"{changes} It would then have {text}"
+    skipped = Counter(why for reasons in snapshot.report.skipped.values() for why in reasons)
+    for why, files in skipped.items():
+        text += f" Text in {counted(files, 'file')} {why}." * why.startswith(NEEDS)
     details = (
         f"{snapshot.describe()}\n\n{snapshot.describe_replaced(MOST_REPLACED)}"
         f"A sample, as it is trained on:\n{snapshot.sample_text(model)}"
@@ -204,7 +214,7 @@ def _unseen_by_client(options: OfficeOptions) -> str:
     assert options.data is not None
     if not _running_client_bytes(options.folder):
         return ""
-    changes = changes_since_reading(options.data, options.folder)
+    changes = changes_since_reading(options.data, options.folder, options.privacy.exclude)
     return changes and (
         f"The folder differs from what the running client has read: {changes}. It will teach the "
         "text as it was. To take the folder as it is now, restart it."

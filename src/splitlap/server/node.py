@@ -5,7 +5,7 @@ import gc
 import logging
 import random
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import closing, suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -20,8 +20,10 @@ from splitlap.job import Job, Local, job_number
 from splitlap.learning.model_files import require_unchanged
 from splitlap.learning.threads import executor, use_cores
 from splitlap.protocol import messages as m
+from splitlap.protocol.generation import LEAVE_SECONDS
 from splitlap.protocol.ledger import Record, unsent
 from splitlap.protocol.status import ServerLoad
+from splitlap.protocol.terms import Decline
 from splitlap.recipe import trip_tokens
 from splitlap.server import peers
 from splitlap.server.absentees import keep_telling, keep_word, overhear
@@ -49,6 +51,7 @@ from splitlap.storage.commit import (
     is_approved,
 )
 from splitlap.storage.contents import WEIGHTS_FILE
+from splitlap.storage.declines import add_decline, remove_decline
 from splitlap.storage.events import LOG_NAME, BackgroundLog
 from splitlap.storage.folder import occupy
 from splitlap.storage.jobs import JobRegistry, job_path
@@ -96,6 +99,7 @@ class ServerOptions:
     lanes: Lanes
     device: str
     cores: int = 1
+    drains: bool = False  # a first cancellation is a planned stop, and the tier saves before it
 
 
 async def run_server(options: ServerOptions) -> None:
@@ -152,8 +156,8 @@ async def _serve_job(options: ServerOptions, watch: Watch, log: BackgroundLog) -
         gc.freeze()  # a collection would otherwise stop the loop to walk all of torch
         await node.tier.run(engine)
 
-    try:
-        await first_of(
+    serving = asyncio.create_task(
+        first_of(
             train(),
             node.keep_looking(),
             node.keep_reporting(),
@@ -161,7 +165,16 @@ async def _serve_job(options: ServerOptions, watch: Watch, log: BackgroundLog) -
             node.upkeep.run(),
             keep_telling(watch),
         )
+    )
+    try:
+        await asyncio.shield(serving)
+    except asyncio.CancelledError:
+        if options.drains:
+            await first_of(node.leave(), asyncio.wait([serving]))
+        raise
     finally:
+        serving.cancel()
+        await asyncio.gather(serving, return_exceptions=True)
         listener.close()
         node.log_load()
 
@@ -256,8 +269,16 @@ class Node:
                 case peers.TellKnown() as news:
                     self._doubt(news.members)
                     self.watch.hear(channel.peer.serial, news)
+                case peers.Leave() if channel.peer.role == "operator":
+                    await self.leave()
+                    channel.send(peers.Leave())
                 case peers.AskStatus():
                     channel.send(peers.TellStatus(self.tier.notices.status, self.watch.obstacle))
+
+    async def leave(self) -> None:
+        if self.tier.member:
+            _log.info("Leaving once the tier has saved its work, within %d s.", LEAVE_SECONDS)
+        await self.tier.leave()
 
     def _greet(self, channel: Channel, job: Job, commit: Commit, resolved: bool = True) -> None:
         # An office is never told a path to read.
@@ -289,6 +310,8 @@ class Node:
         self._greet(channel, job, commit, resolved)
         while isinstance(request := await after_probes(channel, FROM_CLIENT), m.Arrive):
             self._note_arrival(channel, request)
+            if channel.peer.name in self.watch.declines:
+                await self._record(remove_decline, channel.peer.name)
         if channel in self._arrived:
             self._arrived[channel] = ""
         match request:
@@ -305,6 +328,12 @@ class Node:
             case m.AskAccount():
                 with suppress(RegistryUnavailable):
                     await self._send_account(channel)
+            case m.Trouble(_, objection) if objection:
+                name, epochs = channel.peer.name, job.train.epochs
+                self._sightings.note(name)
+                is_known = self.watch.declines.get(name) == objection
+                if is_known or await self._record(add_decline, name, Decline(objection, epochs)):
+                    channel.send(m.Refused("this office has declined the job."))
             case m.Trouble(kind):
                 # With no process, a late word of its departure from another server is passed over.
                 fields = {"event": "failed", "reason": TROUBLES[kind], "process": ""}
@@ -314,6 +343,15 @@ class Node:
                     await asyncio.to_thread(self.watch.server.roster.leave, channel.peer.name)
                     self._channels.pop(channel, None)  # so that the answer is not cut off
                     channel.send(m.Refused("this office has left the job."))
+
+    async def _record(self, write: Callable[..., None], *arguments: object) -> bool:
+        """Writes to the job's keys and reads them again. Returns whether the registry answered."""
+        try:
+            await asyncio.to_thread(write, self.watch.registry, *arguments)
+            await self.watch.look()
+        except (RegistryUnavailable, JobChanged):
+            return False
+        return True
 
     async def _take_on(self, channel: Channel, hello: m.Hello, job: Job, resumed_at: float) -> None:
         """With no answer, the office tries another server."""
