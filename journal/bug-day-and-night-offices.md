@@ -22,7 +22,7 @@
 | A reserve of 93%, at the whole rate, two seeds | about 35 | 100, 100 |
 | The same, with four times the rows | about 35 | 20 |
 
-With no misleading cues, or two offices in each group, today's rule gave 100%. Short turns help only while each is a few steps, and a turn takes half a day. So no cap serves a job of real size, and none was kept. The likely cause is that the optimizer scales each turn's steps alike, however small its errors. `test_offices_that_take_turns_do_not_end_the_job_on_one_groups_text` is expected to fail.
+With no misleading cues, or two offices in each group, today's rule gave 100%. Short turns help only while each is a few steps, and a turn takes half a day. So no cap serves a job of real size, and none was kept. The likely cause is that the optimizer scales each turn's steps alike, however small its errors.
 
 **The last fix that was left, tried.** Each step also took every absent office's last mean gradient, on both blocks. That had [lost to the reserve](absent-offices.md) for late offices.
 It ran in one process with the product's layers and optimizers, with no codec or lateness. Each group has the same number of turns, the night group last, and the rate is cut as today unless it says otherwise.
@@ -41,4 +41,4 @@ The mean keeps 0.8 of itself at each trip, unless it says otherwise. A weight of
 | A weight of 1, keeping 0.5 | 6,400 | 3 | 0, 0 |
 
 It helps only while a turn is about 20 steps or fewer, at a weight that suits that length. With turns of 44 steps it did nothing, and half a day is thousands. A fixed gradient cannot push back harder as the model forgets.
-It would also need a copy of the gradient for each office in every checkpoint. It was not kept, and no other fix is known.
+It would also need a copy of the gradient for each office in every checkpoint. It was not kept. [Shifts](shifts.md) came next.

@@ -56,4 +56,19 @@ The loss is too rare for the last column to prove much. With the test forced on 
 
 **Left.** Short negated trips pass until the first misfit, and again at another server or after a regrouping. A token that is as likely as one other equals a false label.
 
-Its retest counted 62 to 170 negated trips applied after a regrouping or a move, in three runs. The four exports that it scored kept the rare answer. Carrying the mark through the leader was not tried. `test_so_they_are_where_the_office_has_had_no_misfit` is expected to fail.
+Its retest counted 62 to 170 negated trips applied after a regrouping or a move, in three runs. The four exports that it scored kept the rare answer. Carrying the mark through the leader was not tried.
+
+## Every office's signs
+
+The mark is gone, and signs are checked in every trip with answers.
+
+Only removing the condition passed every test that we had, and **did refuse honest labels.** The sweep for the nearest row blends rows that differ by about 2% or less.
+With a twin 1% or 3% away, a true label then lies off the blend, and its mirror image on it: 3 of the 15 cases of `test_no_label_looks_negated_however_near_another_row_and_however_certain`.
+So a suspect is confirmed by exact distances, and all 15 pass.
+
+**Cost.** None that we could measure, since both signs share the sweep that the four tokens already had. In ms of one core, on a random head in int16:
+
+| head | 4 points, as before | 8 points | the exact check, for a suspect |
+|---|---|---|---|
+| 50,304 x 128 | 4.0 | 4.0 | 22 |
+| 49,152 x 576 | 16.8 | 16.7 | 149 |

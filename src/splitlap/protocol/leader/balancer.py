@@ -133,7 +133,8 @@ class Balancer:
     def choose(self, checkpoint: int) -> Blend:
         """Returns the best blend, which the leader must cut as this checkpoint."""
         balance, evaluator = self._balance, self._evaluator
-        shifts, weights = self._voters(), {}
+        shifts = self._voters()
+        weights: dict[str, float] = {}
         for shift in shifts:
             scored = shift & balance.losses.keys()
             scale = self._text(shift) / self._text(scored) / sum(map(self._text, shifts))
