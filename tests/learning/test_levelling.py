@@ -14,7 +14,7 @@ def test_what_all_gradients_share_gets_a_short_step_once_it_shows_no_one_merge(s
     optimizer = BlockOptimizer(Layout(("b",), (shape,)), Job(model=Model(name="unused")), True)
     for merge in range(1, WHOLE_MERGES + 3):
         gradient = torch.randn(shape, generator=draws)
-        gradient[:, -1] *= 30
+        gradient[:, -rank // 16 :] *= 30
         change = optimizer.change(gradient.flatten(), Step(1, 1, 100)).view(shape)
         lengths = torch.linalg.svdvals(change)
         level = lengths.isclose(lengths.median(), rtol=1e-3).sum()
