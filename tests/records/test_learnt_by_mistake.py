@@ -85,28 +85,28 @@ def test_numbers_that_may_be_a_lists_stay_and_are_named(lines):
     assert "9" in text and problems == [("page 1", LISTED)]
 
 
-def reply(sender):
+def reply(sender, to):
     body = f"Thanks.\n\nOn 03/05/2021 10:30, {sender} wrote:\n> The keys are here."
-    return read_back("a.eml", f"Subject: Keys\n\n{body}".encode())[0]
+    return read_back("a.eml", f"To: {to}\nSubject: Keys\n\n{body}".encode())[0]
 
 
 @pytest.mark.parametrize(
-    "sender",
+    ("sender", "to"),
     [
-        "orla venn",
-        "Housing and Benefits Team",
-        "Orla Venn on behalf of the Housing Team <o@example.com>",
-        "Housing benefits team",
-        "Housing benefits\nteam",
-        "the rent office",
+        ("orla venn", "orla venn <o@example.com>"),
+        ("Housing and Benefits Team", ""),
+        ("Orla Venn on behalf of the Housing Team <o@example.com>", ""),
+        ("Housing benefits team", "Housing benefits team <h@example.com>"),
+        ("Housing benefits\nteam", 'b@example.com,\n "Housing benefits team" <h@example.com'),
+        ("the rent office", "=?utf-8?q?the_rent_office?= <h@example.com>"),
     ],
 )
-def test_an_attribution_is_dropped_however_its_sender_is_spelt(sender):
-    assert reply(sender) == "Keys\n\nThanks."
+def test_an_attribution_is_dropped_however_its_sender_is_spelt(sender, to):
+    assert reply(sender, to) == "Keys\n\nThanks."
 
 
-def test_a_sentence_that_is_too_long_for_a_name_stays():
-    assert "we rang" in reply("we rang and the rent office")
+def test_a_sentence_that_only_mentions_a_recipient_stays():
+    assert "we rang" in reply("we rang and the rent office", "the rent office <h@example.com>")
 
 
 OFFER, OTHER = words(b"The SECRET offer stands"), words(b"Nothing here is that offer", 30)

@@ -298,3 +298,9 @@ STRIPES = b"q 612 0 0 792 0 0 cm BI /W 400 /H 1 /BPC 8 /CS /G ID " + b"\x10\xf0"
 def test_text_under_a_whole_pages_picture_is_left_out():
     text, problems = read_back("a.pdf", pdf(words(b"SECRET") + STRIPES))
     assert problems and not text
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the page is only named")
+def test_text_under_a_web_pages_line_is_left_out():
+    line = b"<div style='position:absolute; top:17px; width:90px; height:1px; background:red'>"
+    assert "SECRET" not in read_back("line.html", line + b"</div>SECRET")[0]

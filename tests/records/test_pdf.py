@@ -1,6 +1,7 @@
 """A PDF gives the prose that a person sees, in the order in which they read it."""
 
 import io
+import re
 
 import pypdf
 import pytest
@@ -106,16 +107,42 @@ def test_a_font_that_maps_all_codes_to_themselves_is_read(font, said, monkeypatc
     monkeypatch.setattr(scans, "shown", lambda _, found: [True] * len(found))  # the ink is stripes
     shown = f"{said} is due.".encode("utf-16-be").hex().encode()
     ink = b"".join(b"%d 596 1 14 re f " % x for x in range(50, 170, 2))
-    writer = pypdf.PdfWriter(
-        io.BytesIO(pdf(SCAN + ink + b"3 Tr BT /F1 12 Tf 50 600 Td <%b> Tj ET " % shown))
-    )
+    page = SCAN + ink + b"3 Tr BT /F1 12 Tf 50 600 Td <%b> Tj ET " % shown
+    assert in_font(font, page) == f"{said} is due."
+
+
+def in_font(font, page):
+    writer = pypdf.PdfWriter(io.BytesIO(pdf(page)))
     entries = b"""<< /Subtype /Type0 /BaseFont /%b /Encoding /Identity-H
         /DescendantFonts [<< /Subtype /CIDFontType2 /BaseFont /%b /DW 600 >>] >>"""
     named = DictionaryObject.read_from_stream(io.BytesIO(entries % (font, font)), None)
     (codes := DecodedStreamObject()).set_data(b"1 beginbfrange <0000> <FFFF> <0000> endbfrange")
     named[NameObject("/ToUnicode")] = writer._add_object(codes)
     writer.pages[0]["/Resources"]["/Font"][NameObject("/F1")] = named
-    assert read_back("a.pdf", saved(writer.write))[0] == f"{said} is due."
+    return read_back("a.pdf", saved(writer.write))[0]
+
+
+@needs_tesseract
+def test_words_that_tesseract_fitted_with_their_spaces_stay_one_paragraph():
+    lines = (
+        "The tenant has paid no rent",
+        "for months and owes us most",
+        "of 1200 pounds since May.",
+    )
+    drawn, layer = b"", b"3 Tr "
+    for y, line in zip((600, 585, 570), lines, strict=True):
+        drawn += words(line.encode(), y=y)
+        for word in re.finditer(r"\S+ ", f"{line} "):
+            codes = word[0].encode("utf-16-be").hex().encode()
+            place = 100 - 100 / len(word[0]), 50 + 7.2 * word.start(), y
+            layer += b"BT /F1 12 Tf %f Tz %f %d Td <%b> Tj ET " % (*place, codes)
+    assert in_font(b"GlyphLessFont", picture(drawn) + layer) == " ".join(lines)
+
+
+def test_letters_that_are_drawn_one_by_one_make_words_on_a_page_of_short_wide_rows():
+    cells = [(b"Rent", x, y) for y in (600, 590, 580) for x in (50, 500)]
+    letters = (words(b"%c" % c, x + 6 * n, y, 10) for s, x, y in cells for n, c in enumerate(s))
+    assert read_back("a.pdf", pdf(b"".join(letters)))[0].split() == ["Rent"] * 6
 
 
 def test_a_cross_under_yes_differs_from_one_under_no():
@@ -160,6 +187,29 @@ def test_sums_that_stand_between_two_headings_keep_their_column():
     pages = [pdf(table(HEAD, {50: b"Rent", x: b"900"})) for x in (300, 450)]
     assert read_back("a.pdf", pages[0])[1] == [("page 1", UNHEADED)]
     assert len({read_back("a.pdf", page)[0] for page in pages}) == 2
+
+
+@pytest.mark.parametrize(("x", "row"), [(320, "Rent\t900\t\tX"), (420, "Rent\t\t900\tX")])
+def test_upright_rules_put_a_sum_under_its_heading_however_it_is_set(x, row):
+    rules = b"".join(b"%d 580 m %d 612 l S " % (n, n) for n in (45, 195, 345, 445, 545))
+    page = table(HEAD | {490: b"Paid"}, {50: b"Rent", x: b"900", 448: b"X"}) + rules
+    assert read_back("a.pdf", pdf(page)) == (f"Item\tDebit\tCredit\tPaid\n{row}", [])
+
+
+def test_loosely_justified_lines_are_no_table():
+    lines = b"The tenant has paid no rent for", b"eleven months and now", b"disputes what is owed"
+    page = b"".join(
+        b"%f Tw " % (7.2 * (len(lines[0]) - len(x)) / x.count(b" ")) + words(x, y=600 - 15 * n)
+        for n, x in enumerate(lines)
+    )
+    assert read_back("a.pdf", pdf(page)) == (b" ".join(lines).decode(), [])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a space's width parts them")
+def test_sums_that_nearly_touch_keep_their_columns_without_rules():
+    head = {50: b"Item", 150: b"Debit", 250: b"In", 310: b"Left"}
+    page = table(head, {50: b"Rent", 250: b"1,200.00", 315: b"900"})
+    assert read_back("a.pdf", pdf(page))[0].endswith("Rent\t\t1,200.00\t900")
 
 
 def test_a_sum_after_a_label_keeps_its_column():

@@ -57,6 +57,8 @@ def test_only_what_needs_a_missing_program_is_skipped(monkeypatch, tmp_path):
         skipped = "", [(None, programs.MISSING["soffice"])]
         assert read_back(name, (SAMPLES / name).read_bytes()) == skipped
     assert "1.2 Not August." in read_back("a.doc", (SAMPLES / "lease.doc").read_bytes())[0]
+    text, problems = read_back("a.doc", (SAMPLES / "bullets.doc").read_bytes())
+    assert "Issues\tRent is late" in text and "1. Pay." in text and not problems
 
 
 def test_a_program_that_never_ends_is_ended_with_its_children(monkeypatch, tmp_path):

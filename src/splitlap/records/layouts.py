@@ -104,7 +104,7 @@ def shared_by_rows(wrapper: Row) -> dict[str, Any]:
     fields = _by_name(wrapper)
     names = "context", "passage", *SOURCES, *SYSTEMS
     marks = {name: False for name in ("label", "kto_tag") if fields.get(name) is False}
-    marks |= {name: fields[name] for name in ("weight", "train") if name in fields}
+    marks |= {name: fields[name] for name in ("weight", "train") if _is_leaf(fields.get(name, []))}
     return {name: fields[name] for name in names if _is_prose([fields.get(name)])} | marks
 
 

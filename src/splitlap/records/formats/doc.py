@@ -7,6 +7,7 @@ an optional hyphen, which shows nothing, so that every offset in the file stays 
 import io
 import re
 from bisect import bisect_right
+from collections import defaultdict
 from collections.abc import Iterator
 from itertools import pairwise
 from struct import unpack_from
@@ -39,19 +40,13 @@ from splitlap.records.formats.numerals import SUPERSCRIPT
 RAISED_DIGITS = "has raised digits, which are left out; save it as DOCX"
 NOTHING = 0x1F
 WORD_97 = 0xC1
-STYLES, CHPX, PAPX, PIECES, ANCHORS, DRAWINGS = (
-    1,
-    12,
-    13,
-    33,
-    40,
-    50,
-)  # in the file's list of tables
+# In the file's list of tables.
+STYLES, CHPX, PAPX, PIECES, ANCHORS, DRAWINGS, LISTS, LIST_USES = 1, 12, 13, 33, 40, 50, 73, 74
 CONCEALING = (0x0800, 0x0837, 0x083C, 0x2A53)  # deleted, struck, hidden, struck twice
 STYLE, HIGHLIGHT, INK, OLD_INK, SYMBOL = 0x4A30, 0x2A0C, 0x6870, 0x2A42, 0x6A09
 SHADING, PARAGRAPH_SHADING, IN_TABLE, OBJECT = 0xCA71, 0xC64D, 0x2416, 0x080A
 SIZE, RAISED, ROW_END, CELL_SHADING = 0x4A43, 0x2A48, 0x2417, (0xD612, 0xD670)
-CELLS, FILL, FILLED, LIST = 0xD608, 0x0181, 0x01BF, 0x460B
+CELLS, FILL, FILLED, LIST, LEVEL, BULLET = 0xD608, 0x0181, 0x01BF, 0x460B, 0x260A, 23
 SHAPE = re.compile(rb"(..)\x0a\xf0\x08\0\0\0(....)....(?:(..)\x0b\xf0....)?", re.DOTALL)
 INLINE = b"\x3f\x05\x01\0\x01\0"  # the setting of a shape that stands in its line
 PICTURE, TEXT_BOX, LINES = 75, 202, (20, *range(32, 41))  # types of shape, also in RTF
@@ -72,12 +67,13 @@ def clean(content: bytes) -> Cleaned:
         if flags & 0x100:
             raise Unusable(LOCKED)
         stream = ole.openstream("1Table" if flags & 0x200 else "0Table").read()
-        spans = (unpack_from("<II", word, 154 + 8 * at) for at in range(DRAWINGS + 1))
+        spans = [unpack_from("<II", word, 154 + 8 * at) for at in range(LIST_USES + 1)]
         tables = [stream[start : start + size] for start, size in spans]
         pieces = list(_pieces(tables[PIECES]))
         *before, boxes = unpack_from("<7I", word, 76)  # the length of each story
         is_lined = _refuse_covers(tables[ANCHORS], tables[DRAWINGS])
-        cleaned.is_miscounted = _has_uncounted(word, tables)
+        bullets = _bullets(stream[spans[LISTS][0] :], tables[LIST_USES]) if tables[LISTS] else set()
+        cleaned.is_miscounted = _has_uncounted(word, tables, bullets)
         problems = _overwrite(word, tables, pieces) | ({LINED} if is_lined else set())
         ole.write_stream("WordDocument", bytes(word))
         cleaned.content = buffer.getvalue()
@@ -129,13 +125,27 @@ def _overwrite(
     return problems
 
 
-def _has_uncounted(word: bytearray, tables: list[bytes]) -> bool:
+def _bullets(lists: bytes, uses: bytes) -> set[tuple[int, int]]:
+    """Each list and level that has bullets. A list that overrides a level is taken to have none."""
+    levels, at = defaultdict[bytes, list[int]](list), 2 + 28 * _number(lists[:2])
+    for start in range(2, at, 28):
+        for level in range(1 if _number(lists[start + 26 : start + 27]) & 1 else 9):
+            head = lists[at : at + 28]
+            levels[lists[start : start + 4]] += [level] * (BULLET in head[4:5])
+            at += 28 + sum(head[24:26])
+            at += 2 + 2 * _number(lists[at : at + 2])
+    used = (uses[at : at + 16] for at in range(4, len(uses), 16)[: _number(uses[:4])])
+    return {(n, x) for n, use in enumerate(used, 1) if 0 in use[12:13] for x in levels[use[:4]]}
+
+
+def _has_uncounted(word: bytearray, tables: list[bytes], bullets: set[tuple[int, int]]) -> bool:
     """Whether a numbered paragraph is in a table or has no text. anydoc counts neither."""
     styles = _styles(tables[STYLES])
     for start, end, look in _runs(word, tables[PAPX], paragraphs=True):
         own = styles.get(_number(look[:2]), {}) | _properties(look[2:])
         is_bare = not word[start:end].strip(bytes(range(0x21)))
-        if _number(own.get(LIST, b"")) and (is_bare or _number(own.get(IN_TABLE, b""))):
+        used, level, in_table = (_number(own.get(code, b"")) for code in (LIST, LEVEL, IN_TABLE))
+        if used and (used, level) not in bullets and (is_bare or in_table):
             return True
     return False
 

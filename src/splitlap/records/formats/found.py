@@ -3,7 +3,7 @@
 import io
 import posixpath
 import zipfile
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from typing import IO, Any
 
 import msgspec
@@ -66,7 +66,6 @@ class Cleaned(msgspec.Struct):
 
 # Each comes with its place in the file. `Unusable` is the reason why a place gave nothing.
 Found = tuple[str | None, Document | Attachment | Mail | Unusable]
-Reader = Callable[[IO[bytes]], Iterator[Found]]
 
 
 def prose(text: str) -> Iterator[Found]:

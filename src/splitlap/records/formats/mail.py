@@ -33,7 +33,8 @@ CODINGS = re.compile("|[78]-?bits?|binary|base64|quoted-printable")
 SIGNATURES = re.compile(r"application/(x-)?(pkcs7|pgp)-signature")
 MBOX_START = re.compile(rb"(\xef\xbb\xbf)?From \S*(\s*$| .*\d:\d\d)")
 HEADER = re.compile(rb">?[\w-]+:|>From - ")
-SENDER = re.compile(rb"(?:[^\r\n].*\n)*?From:", re.I)  # among the headers
+# Among the headers, a sender or one that only programs write, such as Message-ID.
+SENDER = re.compile(rb"(?:[^\r\n].*\n)*?(From|\w+-[\w-]+):", re.I)
 # A subject that says it is Latin-1 is Windows-1252.
 C1 = {code: bytes([code]).decode("cp1252", "ignore") for code in range(0x80, 0xA0)}
 LONGEST_HEADER = 2048  # the standard library takes time by the square of its length
@@ -114,7 +115,10 @@ def _message(message: Any, forwarded: bool) -> Iterator[Found]:
     bodies: list[str] = []
     has_sheet = any(part.get_content_type() == "text/css" for part in message.walk())
     others = list(_parts(message, bodies, has_sheet))
-    yield from threads.mail(subject.translate(C1), "\n".join(bodies), forwarded)
+    # As a plain header, since the parser of addresses fails on some that are malformed.
+    named = (value for name, value in message.raw_items() if name.lower() in ("to", "cc"))
+    to = str(message.policy.header_fetch_parse("subject", ", ".join(named)))
+    yield from threads.mail(subject.translate(C1), "\n".join(bodies), forwarded, to)
     yield from others
 
 

@@ -42,6 +42,7 @@ from splitlap.records.formats.numerals import SUPERSCRIPT
 from splitlap.records.formats.pdf_columns import Rule, Word
 from splitlap.records.formats.pdf_layout import Page
 from splitlap.records.formats.pdf_marks import Box, Marks, Run
+from splitlap.records.formats.pdf_tables import walled
 
 LONGEST_TEXT = 2**24  # characters
 MOST_PAGES = 10_000
@@ -159,7 +160,8 @@ def _page(document: Any, index: int, problems: list[str]) -> Page:
             words.append(Word("", left, right, bottom + (top - bottom) / 4, top - bottom))
     words = pdf_layout.without_holes(words)
     _, bottom, _, top = _turn_box(frame, angle)
-    lines_drawn = (_turn_box(box, angle) for box in marks.of_kind("line"))
+    lines_drawn = [_turn_box(box, angle) for box in marks.of_kind("line")]
+    words = list(walled(words, lines_drawn))
     rules = [Rule(x0, x1, y0) for x0, y0, x1, y1 in lines_drawn if x1 - x0 > 10 * (y1 - y0)]
     found = Page(words, bottom, top, rules, f"page {index + 1}")
     recognised = any(group[0].run.recognised for group in groups)
@@ -333,11 +335,13 @@ def _apart(one: Letter, next_one: Letter) -> bool:
 def _letters(page: Any, marks: Marks) -> Iterator[Letter | None]:
     """None stands for a space."""
     text_page = page.get_textpage()
-    text, runs = text_page.raw, {}
+    text, runs, last, is_broken = text_page.raw, {}, None, False
     left, right, bottom, top, x, y = (ctypes.c_double() for _ in range(6))
-    cell = raw.FS_RECTF()
     for at in range(text_page.count_chars()):
         code = raw.FPDFText_GetUnicode(text, at)
+        if code in (10, 13) and raw.FPDFText_IsGenerated(text, at):
+            is_broken = True
+            continue
         unnamed = raw.FPDFText_HasUnicodeMapError(text, at) == 1 and not (
             code in OWN_CODES or _font(text, at).endswith(TESSERACT_FONT)
         )
@@ -369,16 +373,33 @@ def _letters(page: Any, marks: Marks) -> Iterator[Letter | None]:
                 unseen,
                 recognised=order < marks.scan or (unseen and marks.pictured > 0),
             )
+        cell = _cell(text, at)
+        if runs[key].unseen and _has_its_space(text, at, key):
+            cell = pdf_marks.union([cell, _cell(text, at + 1)])
         raw.FPDFText_GetCharBox(text, at, left, right, bottom, top)
-        raw.FPDFText_GetLooseCharBox(text, at, cell)
         raw.FPDFText_GetCharOrigin(text, at, x, y)
-        yield Letter(
-            letter,
-            (left.value, bottom.value, right.value, top.value),
-            (cell.left, cell.bottom, cell.right, cell.top),
-            (x.value, y.value),
-            runs[key],
-        )
+        box = left.value, bottom.value, right.value, top.value
+        found = Letter(letter, box, cell, (x.value, y.value), runs[key])
+        # PDFium may guess that a page's lines run downwards, and end one after every letter.
+        if is_broken and last and abs(_gap(last, found)) > 0.1:
+            yield None
+        yield found
+        last, is_broken = found, False
+
+
+def _cell(text: Any, at: int) -> Box:
+    raw.FPDFText_GetLooseCharBox(text, at, cell := raw.FS_RECTF())
+    return cell.left, cell.bottom, cell.right, cell.top
+
+
+def _has_its_space(text: Any, at: int, source: int) -> bool:
+    """Whether a space that follows is part of a word's width. Tesseract fits both to its ink."""
+    return (
+        raw.FPDFText_GetUnicode(text, at + 1) == 32
+        and not raw.FPDFText_IsGenerated(text, at + 1)
+        and pdf_marks.address(raw.FPDFText_GetTextObject(text, at + 1)) == source
+        and _font(text, at).endswith(TESSERACT_FONT)
+    )
 
 
 def _font(text: Any, at: int) -> bytes:

@@ -28,6 +28,7 @@ class Word(NamedTuple):
     size: float
     field: bool = False
     order: float = 0  # in which it was drawn
+    walls: tuple[float, float] | None = None  # the upright rules beside it, in a table
 
 
 Row = list[Word]

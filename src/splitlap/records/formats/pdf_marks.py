@@ -4,7 +4,6 @@ import cmath
 import ctypes
 import math
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
 from itertools import pairwise
 from typing import Any, Literal, NamedTuple
 
@@ -175,25 +174,16 @@ class Marks:
                 self._marks.append(Mark(_rectangle(annotation), MOST_OBJECTS))
 
 
-@contextmanager
-def undrawn(items: list[Any]) -> Iterator[None]:
-    for item in items:
-        raw.FPDFPageObj_SetIsActive(item, False)
-    try:
-        yield
-    finally:
-        for item in items:
-            raw.FPDFPageObj_SetIsActive(item, True)
-
-
 def annotations_mask(page: Any, scale: float) -> Mask:
     """Where annotations look the same on black as on white, as a highlighter does not."""
     items = [raw.FPDFPage_GetObject(page, at) for at in range(raw.FPDFPage_CountObjects(page))]
-    with undrawn(items):
-        black, white = (
-            page.render(scale, may_draw_forms=False, fill_color=(*[level] * 3, 255))
-            for level in (0, 255)
-        )
+    for item in items:
+        raw.FPDFPageObj_SetIsActive(item, False)
+    black, white = (
+        page.render(scale, may_draw_forms=False, fill_color=(x, x, x, 255)) for x in (0, 255)
+    )
+    for item in items:
+        raw.FPDFPageObj_SetIsActive(item, True)
     through = white.to_numpy()[..., :3].astype(np.int16) - black.to_numpy()[..., :3]
     return Mask((through < 25).all(2), page.get_bbox(), pdfium.PdfMatrix())
 

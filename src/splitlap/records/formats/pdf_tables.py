@@ -5,14 +5,15 @@ its first row counts as its headings. A cell under no single one gets a column w
 """
 
 import re
-from collections.abc import Iterator
-from itertools import accumulate
+from collections.abc import Iterator, Sequence
+from itertools import accumulate, groupby, pairwise
 from typing import NamedTuple
 
-from splitlap.records.formats.pdf_columns import GUTTER, TALLEST_CELL, Row, cells
+from splitlap.records.formats.pdf_columns import GUTTER, TALLEST_CELL, Row, Word, cells, rows
 
 FEWEST_COLUMNS = 3
 WIDEST_DROP = 4  # between two rows, in letters' sizes
+NEAR = 6  # lines
 WORD = re.compile(r"[^\W\d_]{2}")
 NO_HEADING = re.compile(r"(?:[,;]|\w-)$|(?:\. ?){4}")  # a line that goes on, or a list of contents
 
@@ -25,9 +26,20 @@ class Reach(NamedTuple):
         return self.left < other.right and other.left < self.right
 
 
+def walled(words: list[Word], lines: Sequence[Sequence[float]]) -> Iterator[Word]:
+    """Gives each word in a ruled table its cell's sides. `lines` are the boxes of drawn lines."""
+    upright = sorted((x0, y0, y1) for x0, y0, x1, y1 in lines if y1 - y0 > 2 * (x1 - x0))
+    for row in rows(words):
+        sides = (x for x, bottom, top in upright if bottom < row[0].y < top)
+        rooms = [(left, right) for left, right in pairwise(sides) if right - left > row[0].size]
+        for word in row:
+            around = (x for x in rooms if x[0] < (word.left + word.right) / 2 < x[1])
+            yield word._replace(walls=next(around, None)) if len(rooms) >= FEWEST_COLUMNS else word
+
+
 def gridded(lines: list[Row]) -> Iterator[tuple[int, list[Row], bool]]:
     """Yields each table line's index, its words in each column, and whether any has no heading."""
-    parted, at = [cells(row, GUTTER) for row in lines], 0
+    parted, at = list(_parted(lines)), 0
     while at < len(parted):
         end = _end(parted, at)
         # A wrapped cell's words are left to join the line above. A lone cross or sum is not.
@@ -37,6 +49,24 @@ def gridded(lines: list[Row]) -> Iterator[tuple[int, list[Row], bool]]:
             for index, row in zip(table, _placed(*table.values()), strict=False):
                 yield index, *row
         at = end
+
+
+def _parted(lines: list[Row]) -> Iterator[list[Row]]:
+    """Each line's cells. A line that is spread evenly to the width of prose near it is one."""
+    spaced = [cells(row, GUTTER) for row in lines]
+    for at, row in enumerate(lines):
+        gaps = [word.left - before.right for before, word in pairwise(row)] or [0]
+        slack, near = row[0].size / 3, spaced[max(0, at - NEAR) : at + NEAR + 1]
+        if all(word.walls for word in row):
+            yield [list(cell) for _, cell in groupby(row, lambda word: word.walls)]
+        elif max(gaps) - min(gaps) < slack and any(
+            x[0].left < row[0].left + slack and abs(x[-1].right - row[-1].right) < slack
+            for x, *others in near
+            if not others
+        ):
+            yield [row]
+        else:
+            yield spaced[at]
 
 
 def _end(parted: list[list[Row]], start: int) -> int:
@@ -132,7 +162,7 @@ def _columns(bands: list[Reach], headings: list[Reach]) -> dict[Reach, Reach]:
 
 
 def _reach(cell: Row) -> Reach:
-    return Reach(cell[0].left, max(word.right for word in cell))
+    return Reach(*cell[0].walls or (cell[0].left, max(word.right for word in cell)))
 
 
 def _said(cell: Row) -> str:

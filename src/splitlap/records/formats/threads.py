@@ -27,11 +27,13 @@ UNENDED = r"(?:(?![a-z]{5}[.!?]\s)[^\n]){0,200}?"  # with no end of a sentence, 
 WROTE = rf"{ON}[^\n\d]{{0,40}}\d{UNENDED}(?:(?<!\w\w[.!?])\n(?!{ON}){UNENDED})??\b(?:{VERB}):"
 LEADS_IN = "\0"  # put after a line that a quotation follows; `tidy` removes it
 ADDRESS = re.compile(r"<[^<>]*@[^<>]*>|\S+@\S+")
-# A day, a month, a year and a time, as mail programs write them in any language.
-STAMP = re.compile(r"\D{0,30}\d+\D{1,18}(?:\d+[/.-])?\d{2,4}\D{1,8}\d\d?:\d\d(?: ?[ap]m\b)?")
+# A day, a month, and any year and time, as mail programs write them in any language.
+STAMP = re.compile(
+    r"\D{0,30}\d+((?:[/.-]\d+){2}|\D{1,18}\d{4})?(\D{1,16}\d\d?(?:[:.]\d\d| ?[ap]m\b)+)?"
+)
 LOWER_WORD = re.compile(r"(?<![\w'\u2019-])(?!wrote|schrieb|écrit|escribió)[a-zß-ÿ]\w+")
 PARTICLES = re.compile(r"(?<=\s)[A-Z]\w+(?:\s[a-z]{2,3}){1,2}(?=\s[A-Z])")  # as in "Orla van Venn"
-MOST_LOWER = 4  # words of a name after a stamp
+MOST_LOWER = 4  # words of a name between a time and an address
 MOST_WORDS = 12  # in a date and a name
 INTRODUCED = f"has a line above a quotation that may be its mail program's, which is kept{CHECK}"
 BANNER = (
@@ -47,7 +49,7 @@ NO_END = "".join(rf"(?<!\b{each}\.)" for each in SHORT_FORMS)
 SENTENCE = re.compile(rf".*?(?:(?<![.!?])[.!?]+{NO_END}[\"'\u201d\u2019)]*\s+|\Z)", re.S)
 
 
-def mail(subject: str, body: str, forwarded: bool = False) -> Iterator[Found]:
+def mail(subject: str, body: str, forwarded: bool = False, to: str = "") -> Iterator[Found]:
     by_depth: dict[int, list[str]] = defaultdict(list)
     above = None  # the depth and place of the last line with words
     for line in tidy(body).split("\n"):
@@ -60,7 +62,7 @@ def mail(subject: str, body: str, forwarded: bool = False) -> Iterator[Found]:
             above = depth, len(by_depth[depth]) - 1
     own, quoted, doubts = "", [], list[Found]()
     for depth, lines in by_depth.items():
-        first, *earlier = _messages("\n".join(lines), doubts, marked=depth + 1 in by_depth)
+        first, *earlier = _messages("\n".join(lines), to, doubts, marked=depth + 1 in by_depth)
         if depth or forwarded:
             quoted.append(first)
         else:
@@ -73,7 +75,7 @@ def mail(subject: str, body: str, forwarded: bool = False) -> Iterator[Found]:
         yield None, Mail(own, tuple(filter(None, quoted)))
 
 
-def _messages(text: str, doubts: list[Found], marked: bool) -> list[str]:
+def _messages(text: str, to: str, doubts: list[Found], marked: bool) -> list[str]:
     """Cuts where an earlier message starts. If it has `>` marks, what follows is the reply."""
     messages, at = [""], 0
     for start in EARLIER.finditer(text):
@@ -82,7 +84,7 @@ def _messages(text: str, doubts: list[Found], marked: bool) -> list[str]:
         # A memo opens with the same fields, but has no "Sent" or address, and nothing above it.
         if start[2] and len(messages) == 1 and not re.search("@|Sent:", start[2]):
             messages[-1] += start[2]
-        elif start[1] and not _is_attribution(start[0]):
+        elif start[1] and not _is_attribution(start[0], to):
             doubts += [("body", Unusable(INTRODUCED))] * (LEADS_IN in start[0])
             messages[-1] += start[0]
         elif not (start[1] and marked):
@@ -91,11 +93,15 @@ def _messages(text: str, doubts: list[Found], marked: bool) -> list[str]:
     return [re.sub(r"\n{3,}", "\n\n", tidy(message)) for message in messages]
 
 
-def _is_attribution(line: str) -> bool:
+def _is_attribution(line: str, to: str) -> bool:
     """Whether it says only when and who, with an address or above a marked quotation."""
     stamp = STAMP.match(line)
-    rest = PARTICLES.sub("", ADDRESS.sub(" ", line[stamp.end() if stamp else 0 :]))
-    is_name = len(LOWER_WORD.findall(rest)) <= (MOST_LOWER if stamp else 0)
+    if stamp and sum(map(bool, (*stamp.groups(), "@" in line))) < 2:
+        stamp = None  # programs give at least two of a year, a time and an address
+    rest = PARTICLES.sub("", ADDRESS.sub(" ", line[stamp.end() if stamp else 0 :]), count=1)
+    # A reply goes to the one whom it quotes, so its recipients show a name that reads like prose.
+    lower = set(LOWER_WORD.findall(rest)) - set(LOWER_WORD.findall(to))
+    is_name = len(lower) <= (MOST_LOWER if stamp and stamp[2] and "@" in line else 0)
     is_short = len(re.findall(r"[^\W\d]+", rest)) <= MOST_WORDS
     return is_name and is_short and ("@" in line or LEADS_IN in line)
 
