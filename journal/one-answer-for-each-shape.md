@@ -11,18 +11,21 @@
 | A label that Word shows and LibreOffice hides, either way round | Word's: it goes only with both its text and its mark. No copy of Word was at hand, so this rests on the earlier entries. | |
 | "Bundle 2001" and "Budget 2019" | Kept and named, in a header or a footer | The words that may lead to a year, and the rule for footers alone |
 | A service list with line numbers, and a numbered list | Kept and named. An item of several lines settles it as a list. | |
-| "Housing benefits team wrote:" and "the judge wrote:", each after a date and a time | An attribution | Months and weekdays in three languages, pronouns, joining words, and the names in From, To and Cc |
+| "Housing benefits team wrote:" and "the judge wrote:", each after a date and a time | An attribution if it has an address or a recipient has that name. Else kept and named. | Months and weekdays in three languages, pronouns and joining words |
 
-**Costs.** The footer "Bundle 2001" was dropped, and is now learnt and named. "On 03/05/2021 10:30, Venn refused and wrote:" was kept, and now goes. A list of eight or more one-line items with bare numbers is named.
+**Costs.** The footer "Bundle 2001" was dropped, and is now learnt and named. So is "orla venn wrote:" with no address, if no recipient has that name. A list of eight or more one-line items with bare numbers is named.
+
+**Failed.** Taking any four words in lower case after a time for a name dropped "the tenant refused and wrote:" unnamed. Taking all before a line's first number for a date would drop "On page 12, Venn wrote:", so a date needs two of a year, a time and an address.
 
 **Kept.** The pattern of a pleading's caption. Without it, six kinds of caption that are read rightly would only be named.
 
 ## The same rule elsewhere
 
-- **A mailbox.** A separator needs a time, or a `From:` header below it, unless the first message had neither. Trusting any "From " after a blank line would still cut a paragraph that starts so.
+- **A mailbox.** A separator needs a time, or a `From:` or hyphenated header below it, unless the first message had neither. With `From:` alone, a deleted draft joined the message before. Trusting any "From " after a blank line would still cut a paragraph that starts so.
 - **A few remarks.** A column with under 2% of the prose is left out and named. By size alone, 300 rows of "sale of a flat" beat a column of notes that starts late, so a name such as `Notes` or `Answer` is never a remark.
 - **Commas.** One writer parts all of a row's cells alike. A row that mixes `, ` and `,` is skipped if it would teach an answer. A note is kept and named, since a spreadsheet writes the same for a cell that starts with a space.
   A file with a space after every comma reads as before, but its rows are named: nothing in it settles them.
+- **An object's `train`** is a mark only if it is no list. Handing `{"train": [...]}` to each of its own 3,000 rows took 6.5 s.
 - **`NULL`.** Exports quote the text and leave the missing value bare.
 
 Of 194 ways to save two CSV and two JSON files, all gave the same documents as 0.2.0 did.

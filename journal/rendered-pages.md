@@ -28,6 +28,20 @@ The figures in `docs/formats.md` are from 18 other pages, after these choices. N
 
 **Cost.** About 4 s a page, at each reading of the folder, against 0.06 s for a typed one.
 
+### Scans that Tesseract itself recognised
+
+The table's pages had their true text, placed exactly. Tesseract 5 stretches a word *and the space after it* over the word's ink, so every word was placed a letter too short.
+Cuttings lost their last digit, and a ruled ledger lost 50 of its 206 words. The gaps also passed for gutters, so prose became tables, and halves of lines changed places, as in 0.2.0.
+That space now counts in its word's width.
+
+Fourteen pages were printed by Chromium, blurred, skewed by up to 2 degrees and recognised. Five have tables. Most of the words that still go are misreadings.
+
+| Version | Words kept | The same as in the printed file, and in its order | Lines with tabs | Seconds on 3 cores |
+|---|---|---|---|---|
+| 0.2.0 | 7,556 | 6,837 | 12 | 1.1 |
+| Checked by Tesseract | 7,419 | 6,710 | 846 | 19, with other work |
+| And with the space | 7,543 | 7,418 | 67 | 14 to 18 |
+
 ## Word processors
 
 LibreOffice prints a file that has a floating line, in about 2 s. The PDF reader finds the words that a line runs along, which now includes a sloping one. Those are matched to the file's own text, and removed.
@@ -39,3 +53,5 @@ LibreOffice prints a file that has a floating line, in about 2 s. The PDF reader
 
 **DOC files.** anydoc skips a numbered paragraph that is in a table or has no text. Only such a file is converted to DOCX. Converting all would remove `doc.py`, 280 lines, and the seven samples kept their text that way.
 But every DOC file would then take 2 s, and an office without LibreOffice would lose them all.
+
+A bullet first counted as a number, so a file with one in a table, or an empty one, needed LibreOffice too. The reader now looks up each level's format.

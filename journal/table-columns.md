@@ -22,3 +22,18 @@ The guess that headings with numbers were to blame was wrong: it was the lists o
 LibreOffice printed 18 tables, with each of three alignments for the headings and for the sums. No sum stood under a wrong heading. In 10 every sum had its own. In the other 8 some had none, and the page was named: their headings were centred or set right, unlike their sums.
 
 **Not chosen.** Matching columns to headings by order whenever there are as many would mend those 8. But labels with no heading, with one empty column, have the same shape, and every sum would then move in silence.
+
+## Rules and justified lines
+
+Chromium and LibreOffice printed 18 ruled tables in nine alignments, and court opinions justified in one to three columns.
+
+| Version | Tables exactly right | Lines of prose with tabs |
+|---|---|---|
+| 0.2.0 | 6 | 38 |
+| A column with no heading | 6 | 1,287 |
+| A cell reaches to the upright rules beside it (left), and a line spread evenly to the width of prose near it is one cell (right) | 17 | 33 |
+| And letters that touch are one word, whatever PDFium says | 18 | 33 |
+
+The last table read "1 2 0.0 0", also in 0.2.0. On a short page of wide rows that is drawn letter by letter, PDFium makes up a line break after nearly every letter.
+
+Without rules, cells that only a space's width parts are still one cell.

@@ -10,9 +10,9 @@ from splitlap.records.documents import Unusable
 from splitlap.records.formats import readers
 from splitlap.records.formats.delimited import MIXED, PARTED, TABBED
 from splitlap.records.formats.json import NO_CHAT
-from splitlap.records.formats.mail import UNESCAPED
+from splitlap.records.formats.mail import DELETED, UNESCAPED
 from splitlap.records.formats.rows import NO_HEADER, REMARKS
-from splitlap.records.layouts import BAD_ANSWER, NO_NOTES, NO_PROSE
+from splitlap.records.layouts import BAD_ANSWER, NO_NOTES, NO_PROSE, shared_by_rows
 
 NOTE = "met the tenant about the lease"
 PAIR = {"question": "What is the rent?", "answer": "500"}
@@ -192,3 +192,12 @@ def test_a_lists_weight_counts_for_each_row_that_has_none(mark):
     own = PAIR | dict.fromkeys(mark, 1)
     listed = read("a.jsonl", json.dumps(mark | {"data": [PAIR, own]}))
     assert listed == read("a.jsonl", json.dumps([PAIR | mark, own]))
+
+
+def test_a_list_that_is_named_train_is_not_handed_to_each_of_its_rows():
+    assert shared_by_rows({"train": [PAIR], "weight": 1}) == {"weight": 1}
+
+
+def test_a_deleted_draft_with_no_sender_does_not_join_the_message_before():
+    box = b"From \nFrom: a@b\n\nKept.\n\nFrom \nX-Mozilla-Status: 0008\n\nGone.\n"
+    assert read_back("a.mbox", box) == ("Kept.", [("message 2.eml", DELETED)])
