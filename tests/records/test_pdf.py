@@ -199,8 +199,8 @@ def test_upright_rules_put_a_sum_under_its_heading_however_it_is_set(x, row):
 def test_loosely_justified_lines_are_no_table():
     lines = (
         b"The tenant has paid no rent for",
-        b"eleven months and still",
-        b"disputes what is owing",
+        b"seventeen weeks and has",
+        b"in no way communicated",
     )
     page = b"".join(
         b"%f Tw " % (7.2 * (len(lines[0]) - len(x)) / x.count(b" ")) + words(x, y=600 - 15 * n)
