@@ -257,7 +257,37 @@ def test_a_prompt_that_differs_from_the_header_in_its_spaces_takes_reasoning(tmp
     assert learnt(tmp_path, "\n", answer) == answer
 
 
-@pytest.mark.xfail(strict=True, raises=Unusable, reason="the marks part the phrase's words")
 def test_a_phrase_in_a_message_may_open_the_thought(tmp_path):
     prompt = " <think>{{ '\n' if 'Think hard' in messages[0].content else '</think>' }}"
     assert learnt(tmp_path, prompt, "<think>due</think>Venn") == "due\n</think>\n\nVenn"
+
+
+def test_a_token_that_ends_each_part_of_an_answer_does_not_end_the_answer(tmp_path):
+    tokeniser = write_tokenizer(
+        tmp_path,
+        "{% for m in messages %}{{ m.reasoning_content ~ '<|turn|>' if m.reasoning_content }}"
+        "{{ m.content }}<|turn|>{{ '<|end|>' if m.role == 'assistant' }}{% endfor %}",
+    )
+    chat = from_fields({"prompt": "Who?", "completion": "Venn", "reasoning": "due"})
+    ((_, ids),) = exchanges(tokeniser.lay_out(chat, 512))
+    assert tokeniser.decode(ids) == "due<|turn|>Venn<|turn|><|end|>"
+    assert tokeniser.stops == (tokeniser.end_of_text,)
+
+
+def test_a_template_that_takes_arguments_only_as_a_string_gets_them_so(tmp_path):
+    tokeniser = write_tokenizer(
+        tmp_path,
+        "{% for m in messages %}{{ m.content }}{% for c in m.tool_calls %}"
+        "{{ c.function.name + c.function.arguments }}{% endfor %}<|end|>{% endfor %}",
+    )
+    call = {"function": {"name": "find", "arguments": {"due": 7}}}
+    turns = [{"role": "user", "content": "due"}, {"role": "assistant", "tool_calls": [call]}]
+    ((_, ids),) = exchanges(tokeniser.lay_out(from_fields({"messages": turns}), 512))
+    assert tokeniser.decode(ids) == 'find{"due": 7}<|end|>'
+
+
+@pytest.mark.parametrize("answer", ['{"due": 7}', '["Venn"]', "7"])
+def test_an_answer_of_parquets_json_type_is_learnt_as_written(tmp_path, answer):
+    columns = {"prompt": ["due"], "completion": pyarrow.array([answer], pyarrow.json_())}
+    pyarrow.parquet.write_table(pyarrow.table(columns), tmp_path / "rows.parquet")
+    assert read(tmp_path)[0] == [from_fields({"prompt": "due", "completion": answer})]

@@ -7,9 +7,11 @@
   Only the reasoning of earlier answers may be missing, and ids that the order already gives.
 """
 
+import json
 import re
 from collections import Counter
 from contextlib import suppress
+from copy import deepcopy
 from functools import cached_property
 from typing import Any, NamedTuple
 
@@ -57,7 +59,15 @@ class ChatLayout:
     def require_whole(self, turns: list[Turn], tools: list[Turn]) -> None:
         """Raises `Unfit` if a part of the chat would be missing from its exchange."""
         marks = _Marks()
-        prompt, answer, tail = self._texts(*marks.put_in(turns, tools))
+        try:
+            prompt, answer, tail = self._texts(*marks.put_in(turns, tools))
+        except Unfit:
+            # The marks may have parted a phrase on which the template opens its thought.
+            thought, bare = split_thought(turns[-1])
+            if not thought or thought not in self._texts(turns, tools)[1]:
+                raise
+            self.require_whole([*turns[:-1], bare], tools)
+            return
         marks.require_in(prompt + answer + tail)
         if MARK in tail:
             raise Unfit(STOPS_EARLY)
@@ -77,7 +87,7 @@ class ChatLayout:
         return [each.ids for each in encodings]
 
     def _texts(self, turns: list[Turn], tools: list[Turn]) -> tuple[str, str, str]:
-        *context, last = map(self._with_thought_in_place, turns)
+        *context, last = map(self._with_calls_in_form, map(self._with_thought_in_place, turns))
         if [turn["role"] for turn in context[:2]] == ["system", "user"] and not self._takes_system:
             joined = "\n\n".join(turn["content"] for turn in context[:2])
             context[:2] = [context[1] | {"content": joined}]
@@ -122,6 +132,16 @@ class ChatLayout:
             return bare | {"content": (_in_tags(thought) + bare["content"]).rstrip()}
         return turn
 
+    def _with_calls_in_form(self, turn: Turn) -> Turn:
+        return _with_json(turn) if turn.get("tool_calls") and self._wants_json else turn
+
+    @cached_property
+    def _wants_json(self) -> bool:
+        """Whether the template writes a call's arguments only if they come as a string."""
+        call = {"type": "function", "function": {"name": "probe", "arguments": {PROBE: 1}}}
+        turn = ANSWER | {"tool_calls": [call]}
+        return not self._shows([QUESTION, turn]) and self._shows([QUESTION, _with_json(turn)])
+
     @cached_property
     def _thought_field(self) -> str:
         """The field from which the template writes the last answer's reasoning, if any."""
@@ -151,6 +171,13 @@ def split_thought(turn: Turn) -> tuple[str, Turn]:
         thoughts.append(inline[1].strip())
         bare["content"] = turn["content"][inline.end() :]
     return "\n\n".join(dict.fromkeys(filter(None, thoughts))), bare
+
+
+def _with_json(turn: Turn) -> Turn:
+    turn = deepcopy(turn)
+    for function in (call["function"] for call in turn["tool_calls"]):
+        function["arguments"] = json.dumps(function.get("arguments", {}), ensure_ascii=False)
+    return turn
 
 
 def _in_tags(thought: str) -> str:

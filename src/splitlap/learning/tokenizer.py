@@ -12,6 +12,7 @@ pipeline. The model's own template stays, with two exceptions that the export sh
 import json
 import logging
 import shutil
+from contextlib import suppress
 from copy import copy
 from datetime import date
 from functools import cached_property
@@ -45,6 +46,7 @@ _DATE_PARTS = "".join(
 FIXED_DATE = "{% macro strftime_now(f) %}{{ f" + _DATE_PARTS + " }}{% endmacro %}"
 QUESTION: Turn = {"role": "user", "content": "probe-question"}
 ANSWER: Turn = {"role": "assistant", "content": "probe-answer"}
+REASONED: Turn = ANSWER | {"reasoning_content": "probe-thought"}
 
 log = logging.getLogger(__name__)
 
@@ -186,9 +188,13 @@ class ModelTokenizer:
         return _prefixed(FIXED_DATE, self.template)
 
     def _ends(self, template: Any) -> list[int]:
-        """The first added token after an answer, if there is one."""
+        """The first added token after an answer, but for one that only ends each part of it."""
         tail = self.stock.encode(self._after_answer(template), add_special_tokens=False)
-        return [token for token in tail if self.name(token) in self._markers][:1]
+        ends, inner = [token for token in tail if self.name(token) in self._markers], ""
+        with suppress(Refused):
+            text = self._render(template, [QUESTION, REASONED], None, False)
+            inner = text.partition(REASONED["reasoning_content"])[2].partition(ANSWER["content"])[0]
+        return sorted(ends, key=lambda token: self.name(token) in inner)[:1]
 
     def _after_answer(self, template: Any) -> str:
         return self._probe(template, [QUESTION, ANSWER]).rpartition(ANSWER["content"])[2]

@@ -37,7 +37,7 @@ def _as_written(value: Any, kind: Any, is_outermost: bool = True) -> Any:
         with suppress(msgspec.DecodeError, RecursionError):
             return msgspec.json.decode(value)
     if isinstance(value, dict) and isinstance(kind, StructType):
-        is_message = is_outermost and not {"role", "from"}.isdisjoint(map(field_name, value))
+        is_message = is_outermost and _is_message(value)
         return {
             key: _as_written(each, kind[key].type, False)
             for key, each in value.items()
@@ -50,6 +50,19 @@ def _as_written(value: Any, kind: Any, is_outermost: bool = True) -> Any:
     return [_as_written(each, kind.value_type, is_outermost) for each in value]
 
 
+def _is_message(value: Any) -> bool:
+    return isinstance(value, dict) and not {"role", "from"}.isdisjoint(map(field_name, value))
+
+
+def _cell(name: str, value: Any, kind: Any) -> Any:
+    """A question or an answer that is JSON, and holds no message, is itself the text to learn."""
+    read = _as_written(value, kind)
+    is_text = isinstance(value, str) and field_name(name) in layouts.QUESTIONS + layouts.ANSWERS
+    if is_text and not isinstance(read, str | None):
+        return read if any(map(_is_message, read if isinstance(read, list) else [read])) else value
+    return read
+
+
 def _rows(file: IO[bytes]) -> Iterator[rows.Placed]:
     number = 0
     for batch in batches(file):
@@ -58,5 +71,5 @@ def _rows(file: IO[bytes]) -> Iterator[rows.Placed]:
         names, kinds = batch.schema.names, batch.schema.types
         for row in zip(*cells, strict=True):
             number += 1
-            written = map(_as_written, row, kinds)
+            written = map(_cell, names, row, kinds)
             yield f"row {number}", layouts.by_name(zip(names, written, strict=True))
