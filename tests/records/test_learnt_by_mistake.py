@@ -2,10 +2,11 @@
 
 import pypdfium2 as pdfium
 import pytest
-from making_files import needs_tesseract, pdf, picture, read_back, words
+from making_files import compound_file, needs_tesseract, pdf, picture, read_back, words
 
 from splitlap.records.formats.found import CONCEALED
 from splitlap.records.formats.pdf_layout import DAILY, LISTED
+from splitlap.records.formats.threads import INTRODUCED
 
 
 def with_margins(line, first, y):
@@ -107,6 +108,22 @@ def test_an_attribution_is_dropped_however_its_sender_is_spelt(sender, to):
 
 def test_a_sentence_that_only_mentions_a_recipient_stays():
     assert "we rang" in reply("we rang and the rent office", "the rent office <h@example.com>")
+
+
+def test_outlook_also_names_the_recipients():
+    body = "Thanks.\n\nOn 03/05/2021 10:30, Housing benefits team wrote:\n> The keys are here."
+    parts = {"1000": body, "0E04": "Orla Venn; Housing benefits team\0"}
+    streams = {f"__substg1.0_{key}001F": text.encode("utf-16-le") for key, text in parts.items()}
+    message = compound_file({"__properties_version1.0": bytes(32), **streams})
+    assert read_back("a.msg", message)[0] == "Thanks."
+
+
+@pytest.mark.parametrize("who", ["orla venn", "tenant angrily"])
+def test_words_in_lower_case_are_kept_and_named_unless_a_header_shows_a_name(who):
+    rest = f" <a@b>\n\nThanks.\n\nOn 03/05/2021 10:30, {who} wrote:\n> The keys are here."
+    text, problems = read_back("a.eml", f"From: Ann{rest}".encode())
+    assert who in text and problems == [("body", INTRODUCED)]
+    assert read_back("a.eml", f"From: {who}{rest}".encode()) == ("Thanks.", [])
 
 
 OFFER, OTHER = words(b"The SECRET offer stands"), words(b"Nothing here is that offer", 30)

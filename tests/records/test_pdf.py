@@ -209,7 +209,12 @@ def test_loosely_justified_lines_are_no_table():
     assert read_back("a.pdf", pdf(page)) == (b" ".join(lines).decode(), [])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a space's width parts them")
+def test_headings_that_nearly_touch_keep_their_columns_without_rules():
+    head = {50: b"Item", 150: b"Credited", 215: b"Debit"}
+    page = table(head, {50: b"Rent", 150: b"900"}, {50: b"Pay", 215: b"50"})
+    assert read_back("a.pdf", pdf(page)) == ("Item\tCredited\tDebit\nRent\t900\nPay\t\t50", [])
+
+
 def test_sums_that_nearly_touch_keep_their_columns_without_rules():
     head = {50: b"Item", 150: b"Debit", 250: b"In", 310: b"Left"}
     page = table(head, {50: b"Rent", 250: b"1,200.00", 315: b"900"})

@@ -201,3 +201,26 @@ def test_a_list_that_is_named_train_is_not_handed_to_each_of_its_rows():
 def test_a_deleted_draft_with_no_sender_does_not_join_the_message_before():
     box = b"From \nFrom: a@b\n\nKept.\n\nFrom \nX-Mozilla-Status: 0008\n\nGone.\n"
     assert read_back("a.mbox", box) == ("Kept.", [("message 2.eml", DELETED)])
+
+
+@pytest.mark.parametrize(
+    "start", ["From a@b Mon Jun  1 09:00:00 2026", "From - Mon Jun 01 09:00:00 2026", "From "]
+)
+@pytest.mark.parametrize("line", ["From 9:30 to 10:30 we met.", "From Monday at 9:30", "From York"])
+@pytest.mark.parametrize("field", ["Note", "Follow-up", "From"])
+def test_a_sentence_that_starts_with_from_parts_no_message(start, line, field):
+    body = f"Seen.\n\n{line}\n{field}: the landlord"
+    box = f"{start}\nSubject: Form\n\n{body}\n\n{start}\nSubject: Next\n"
+    named = [("message 1.eml", UNESCAPED)]
+    assert read_back("a.mbox", box.encode()) == (f"Form\n\n{body}\nNext", named)
+
+
+def test_a_mailbox_that_several_programs_wrote_is_parted_at_each_ones_separator():
+    starts = (
+        "- Mon Jun 01 09:00:00 2026",
+        "",
+        "a@b 2026-06-01 09:00",
+        "al Mon Jun  1 09:00 BST 2026",
+    )
+    box = "".join(f"From {start}\nFrom: a@b\n\nSeen.\n\n" for start in starts)
+    assert read_back("a.mbox", box.encode()) == ("\n".join(["Seen."] * 4), [])

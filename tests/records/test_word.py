@@ -376,14 +376,13 @@ def test_a_page_with_a_box_that_may_lie_over_its_text_is_not_trusted(box, covers
 @pytest.mark.parametrize("ink", ["height:1px;background:#000", "border-top:1px solid red"])
 def test_a_page_with_a_line_that_may_cross_its_text_is_read_and_named(ink):
     page = f"<p>Pay it.</p><div style='position:absolute;{ink}'></div>"
-    assert read_back("a.html", page.encode()) == ("Pay it.", [(None, LINED)])
+    assert read_back("a.html", page.encode()) == ("Pay it.", [("line 1", LINED)])
 
 
 @needs_libreoffice
 @pytest.mark.parametrize("ending", ["docx", "doc", "odt", "rtf"])
 def test_the_words_that_a_drawn_line_crosses_in_a_word_processor_are_left_out(ending):
     content = (SAMPLES / f"lined.{ending}").read_bytes()
-    content = content.replace(rb"\shpinst", rb"\shpinst\shpwr3")  # or the text flows around it
     assert read_back("a.doc", content) == ("offer stands.", [(None, LINED), (None, CONCEALED)])
     assert (None, LINED) not in read_back("a.doc", (SAMPLES / f"lease.{ending}").read_bytes())[1]
 

@@ -106,7 +106,8 @@ class Page:
     def __init__(self, source: str, quote_mark: str = "") -> None:
         """`quote_mark` starts each line of an earlier message."""
         require_small(len(source), LARGEST_MARKUP)
-        self._concealed = self._lined = False
+        self._concealed = False
+        self._lined: set[int] = set()  # the lines of the source that draw one
         self.problems: list[str] = []
         self._tables: list[bool] = []  # whether each has a cell under no single heading
         self._quote_mark = quote_mark
@@ -126,11 +127,12 @@ class Page:
             linked = imports or root.xpath(SHEET) or "<?xml-stylesheet" in source
             drawn = root.xpath("boolean(//svg//text[normalize-space()])")
             self.problems = [CONCEALED] * self._concealed + [DRAWN] * drawn
-            self.problems += [UNFETCHED] * bool(linked) + [LINED] * self._lined
+            self.problems += [UNFETCHED] * bool(linked)
         self.text = "\n".join(self._lines)
 
     def reported(self) -> list[Found]:
-        return [*((None, Unusable(why)) for why in self.problems), *doubts(self._tables)]
+        lined = ((f"line {number}", Unusable(LINED)) for number in sorted(self._lined))
+        return [*((None, Unusable(why)) for why in self.problems), *lined, *doubts(self._tables)]
 
     def _visit(self, element: Any, around: Look) -> None:
         tag = element.tag
@@ -140,9 +142,9 @@ class Page:
         if tag in STRUCK or "hidden" in element.attrib or _hides(style):
             self._concealed = self._concealed or bool(element.text_content().strip())
             return
-        self._lined |= _refuse_cover(style, tag in PICTURES, is_rule=tag == "hr")
-        for added in ("before", "after"):
-            self._lined |= _refuse_cover(self._styles.get((element, added), {}), is_picture=False)
+        added = (self._styles.get((element, each), {}) for each in ("before", "after"))
+        if any([_refuse_cover(style, tag in PICTURES, tag == "hr"), *map(_refuse_cover, added)]):
+            self._lined.add(element.sourceline)
         if tag in NOT_PROSE:
             return
         look, block = _look(element, style, around), BLOCKS.fullmatch(tag)
@@ -241,7 +243,7 @@ def _hides(style: dict[str, str]) -> bool:
     )
 
 
-def _refuse_cover(style: dict[str, str], is_picture: bool, is_rule: bool = False) -> bool:
+def _refuse_cover(style: dict[str, str], is_picture: bool = False, is_rule: bool = False) -> bool:
     """Only a box that leaves its place in the flow can lie over text. Says if it draws a line."""
     position = style.get("position")
     offsets = [style.get(side, "0") for side in ("left", "top", "right", "bottom")]

@@ -34,7 +34,9 @@ SIGNATURES = re.compile(r"application/(x-)?(pkcs7|pgp)-signature")
 MBOX_START = re.compile(rb"(\xef\xbb\xbf)?From \S*(\s*$| .*\d:\d\d)")
 HEADER = re.compile(rb">?[\w-]+:|>From - ")
 # Among the headers, a sender or one that only programs write, such as Message-ID.
-SENDER = re.compile(rb"(?:[^\r\n].*\n)*?(From|\w+-[\w-]+):", re.I)
+SENDER = re.compile(rb"(?:[^\r\n].*\n)*?(From|Message-ID|(X|Content|MIME)-[\w-]{4,}):", re.I)
+STANDARD = re.compile(rb"From .* [A-Z][a-z]{2} [A-Z][a-z]{2} +\d\d? +\d\d?:\d\d")  # RFC 4155
+ADDRESSED = re.compile(rb"From (-?|\S+@\S+|MAILER-DAEMON)\s")
 # A subject that says it is Latin-1 is Windows-1252.
 C1 = {code: bytes([code]).decode("cp1252", "ignore") for code in range(0x80, 0xA0)}
 LONGEST_HEADER = 2048  # the standard library takes time by the square of its length
@@ -51,12 +53,14 @@ def read_eml(file: IO[bytes]) -> Iterator[Found]:
 
 def read_mbox(file: IO[bytes]) -> Iterator[Found]:
     """Each message is read as a file of its own, so a mailbox may be of any size."""
-    number, message, is_bare = 1, bytearray(), None
+    number, message, first = 1, bytearray(), None
     for separator, part in _mbox_parts(file):
         # A program writes all its messages alike, so the first shows what starts one.
-        has_sign = b":" in separator or SENDER.match(part)
-        is_bare = not has_sign if is_bare is None else is_bare
-        if message and not (has_sign or is_bare):
+        form, has_sender = _form(separator), bool(SENDER.match(part))
+        has_sign = has_sender or b":" in separator
+        first = first or (form, has_sign)
+        is_sure = STANDARD.match(separator) or (has_sender and ADDRESSED.match(separator))
+        if message and not (is_sure or first in ((form, has_sign), (form, False))):
             yield f"message {number}.eml", Unusable(UNESCAPED)
             message += separator
         elif message:
@@ -66,6 +70,12 @@ def read_mbox(file: IO[bytes]) -> Iterator[Found]:
         require_small(len(message))
     if message:
         yield None, Attachment(f"message {number}.eml", bytes(message))
+
+
+def _form(separator: bytes) -> list[tuple[bool, bool]]:
+    """Whether each of its words is an address, and whether it is a number."""
+    words = re.findall(rb"\S+@\S+|\w+", separator[:LONGEST_HEADER])
+    return [(b"@" in word, word.isdigit()) for word in words]
 
 
 def _mbox_parts(file: IO[bytes]) -> Iterator[tuple[bytes, bytearray]]:
@@ -116,7 +126,7 @@ def _message(message: Any, forwarded: bool) -> Iterator[Found]:
     has_sheet = any(part.get_content_type() == "text/css" for part in message.walk())
     others = list(_parts(message, bodies, has_sheet))
     # As a plain header, since the parser of addresses fails on some that are malformed.
-    named = (value for name, value in message.raw_items() if name.lower() in ("to", "cc"))
+    named = (value for name, value in message.raw_items() if name.lower() in ("from", "to", "cc"))
     to = str(message.policy.header_fetch_parse("subject", ", ".join(named)))
     yield from threads.mail(subject.translate(C1), "\n".join(bodies), forwarded, to)
     yield from others

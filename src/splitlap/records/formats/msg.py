@@ -3,6 +3,7 @@
 import io
 import re
 from collections.abc import Iterator
+from contextlib import suppress
 from struct import iter_unpack
 from typing import IO, Any
 
@@ -14,6 +15,7 @@ from splitlap.records.formats import html, plain, rtf, threads, word
 from splitlap.records.formats.found import ATTACHED, Found, whole
 
 SUBJECT, BODY, RTF, HTML = "0037", "1000", "1009", "1013"
+PARTIES = "0C1A", "0E04", "0E03"  # the names in From, To and Cc
 SHORT_NAME, LONG_NAME = "3704", "3707"
 CODE_PAGE = 0x3FDE0003
 LABELS = {65001: "utf-8", 20127: "ascii", 932: "shift_jis", 936: "gbk", 950: "big5"}
@@ -44,7 +46,10 @@ def _message(ole: Any) -> Iterator[Found]:
         shown = html.Page(source, threads.QUOTE_MARK)
         body = shown.text
         yield from shown.reported()
-    yield from threads.mail(_string(ole, SUBJECT), body)
+    parties = ""
+    with suppress(UnicodeError):  # they are only clues
+        parties = "; ".join(_string(ole, name) for name in PARTIES)
+    yield from threads.mail(_string(ole, SUBJECT), body, to=parties)
     for path in sorted("/".join(path) for path in ole.listdir(streams=False, storages=True)):
         if re.fullmatch(r"__attach_version1\.0_#\w+", path):
             name = _string(ole, LONG_NAME, f"{path}/") or _string(ole, SHORT_NAME, f"{path}/")

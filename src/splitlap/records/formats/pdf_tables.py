@@ -5,6 +5,7 @@ its first row counts as its headings. A cell under no single one gets a column w
 """
 
 import re
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from itertools import accumulate, groupby, pairwise
 from typing import NamedTuple
@@ -12,6 +13,7 @@ from typing import NamedTuple
 from splitlap.records.formats.pdf_columns import GUTTER, TALLEST_CELL, Row, Word, cells, rows
 
 FEWEST_COLUMNS = 3
+FEWEST_ALIGNED = 3  # cells that show a column's edge
 WIDEST_DROP = 4  # between two rows, in letters' sizes
 NEAR = 6  # lines
 WORD = re.compile(r"[^\W\d_]{2}")
@@ -108,7 +110,10 @@ def _straddles(cell: Row, headings: list[Reach]) -> bool:
 
 def _placed(head: list[Row], *body: list[Row]) -> list[tuple[list[Row], bool]]:
     """Each row's words by column, and whether any has no heading. Nothing, if spaces would do."""
+    below = {_reach(cell) for row in body for cell in row}
+    (head,) = _unjoined([head], sorted(set(_bands(below).values())))
     headings = list(map(_reach, head))
+    body = tuple(_unjoined(body, headings))
     wide = {_reach(cell) for row in body for cell in row if _straddles(cell, headings)}
     band_of = _bands({_reach(cell) for row in body for cell in row} - wide)
     bands = sorted(set(band_of.values()))
@@ -129,6 +134,33 @@ def _placed(head: list[Row], *body: list[Row]) -> list[tuple[list[Row], bool]]:
         table.append((placed, not set(own) <= set(headings)))
     is_plain = all(all(placed) and not is_unheaded for placed, is_unheaded in table[1:])
     return [] if is_plain else table
+
+
+def _unjoined(table: Sequence[list[Row]], columns: list[Reach]) -> Iterator[list[Row]]:
+    """Parts cells that nearly touch.
+
+    Each must be drawn by itself, and lie in a column of its own or start where others do.
+    """
+    wide = [x for row in table for x in row if sum(map(_reach(x).meets, columns)) > 1 < len(row)]
+    edges = Counter(round(piece[0].left) for cell in wide for piece in _drawn(cell)[1:])
+    words = [word for row in table if len(row) > 1 for cell in row for word in cell]
+    shared = [x for x, count in edges.items() if count >= FEWEST_ALIGNED]
+    gutters = {x for x in shared if not any(word.left + 1 < x < word.right for word in words)}
+    for row in table:
+        parted: list[Row] = []
+        for pieces in map(_drawn, row):
+            met = {tuple(filter(_reach(piece).meets, columns)) for piece in pieces}
+            are_apart = len(met) == len(pieces) and all(len(own) == 1 for own in met)
+            for piece in pieces:
+                if are_apart or piece is pieces[0] or round(piece[0].left) in gutters:
+                    parted.append([])
+                parted[-1] += piece
+        yield parted
+
+
+def _drawn(cell: Row) -> list[Row]:
+    """The words of each command that draws it."""
+    return [list(piece) for _, piece in groupby(cell, lambda word: word.order)]
 
 
 def _bands(reaches: set[Reach]) -> dict[Reach, Reach]:

@@ -49,6 +49,8 @@ def read(file: IO[bytes]) -> Iterator[Found]:
     if kind not in CLEANERS:
         raise Unusable(LOCKED) if content.startswith(OLE) else ValueError()
     cleaned = CLEANERS[kind](content)
+    if kind == "rtf":  # LibreOffice omits that text runs under a shape, and then moves it aside
+        content = content.replace(rb"\shpinst", rb"\shpinst\shpwr3")
     printed = programs.converted(content, kind, "pdf") if LINED in cleaned.problems else None
     if cleaned.is_miscounted:
         cleaned, kind = docx.clean(programs.converted(content, kind, "docx")), "docx"
