@@ -162,7 +162,10 @@ class Segment:
             for entry, document in self._read(self._entries):
                 texts, own = _in_context(document)
                 shown = own if entry.is_chat else [entry.new]
-                yield entry, with_strings(document, names.replace(texts, shown, entry.digest))
+                texts = names.replace(texts, shown, entry.digest)
+                for why in names.doubts:
+                    self._report.skip(entry.file, why, entry.place)
+                yield entry, with_strings(document, texts)
         self.replaced = names.replaced
         kinds = Counter(kind for kind, _ in names.replaced.elements())
         self._report.replaced = dict(kinds.most_common())

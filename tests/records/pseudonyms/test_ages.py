@@ -6,6 +6,8 @@ from datetime import date, datetime, timedelta
 
 import pytest
 
+from splitlap.records.pseudonyms.ages import UNDATED
+
 KEYS = [bytes([n]) for n in range(40)]
 LAYOUTS = ["%d %B %Y", "%B %d, %Y", "%Y-%m-%d", "%d/%m/%Y", "%m/%d/%Y"]
 WORDINGS = [
@@ -76,3 +78,8 @@ def test_births_that_the_text_does_not_tell_apart_get_the_same_draw(replace, tex
 def test_an_age_of_three_digits_fits_too(replace):
     text = "She was born on <17 August 1921>, and died on <5 May 2024>, aged 102."
     assert age(*dates_in(replace(text), LAYOUTS[0])) == 102
+
+
+def test_an_age_steers_the_birth_in_a_document_with_no_other_date(replace):
+    texts = (replace("She was born on 4 May 1970, and is aged 43.", key=key) for key in KEYS)
+    assert {UNDATED.year - int(re.search(r"\d{4}", text)[0]) for text in texts} == {43, 44}

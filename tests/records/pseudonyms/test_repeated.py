@@ -1,9 +1,12 @@
 """An answer still fits its question once the numbers in both are replaced."""
 
+import random
 import re
-from datetime import datetime
+from datetime import datetime, timedelta
 
 import pytest
+
+from splitlap.records.pseudonyms.pseudonymiser import BOUND
 
 KEYS = [bytes([n]) for n in range(8)]
 
@@ -78,13 +81,26 @@ def test_a_number_that_is_no_identifier_stays_in_the_answer(versions, question, 
     assert {texts[1] for texts in versions(question, answer)} == {answer}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be the house's number")
 def test_so_does_a_count_of_three_digits_that_is_asked_for_as_a_number(versions):
     question = "We are at 120 Cedar Road. How many days? Reply with just the number."
     assert {texts[1] for texts in versions(question, "120")} == {"120"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each date is drawn alone")
+def test_a_date_that_may_be_a_rules_is_named(office):
+    report = office.prepare(["She was born on 1 May 1960.", "Those born after 1978 pay."]).report
+    assert report.skipped["notes.jsonl"][BOUND].places == ["line 2"]
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_births_keep_their_order_around_a_rules_date(versions, seed):
+    days = random.Random(seed).sample(range(500 if seed % 2 else 9000), 3)
+    real = [datetime(1960, 1, 1) + timedelta(each) for each in days]
+    question = "It covers those born before <{}>. She was born on <{}>. He was born on <{}>."
+    for (text,) in versions(question.format(*(f"{each:%d %B %Y}" for each in real))):
+        drawn = [datetime.strptime(each, "%d %B %Y") for each in re.findall("<(.*?)>", text)]
+        assert [*map(sorted(drawn).index, drawn)] == [*map(sorted(real).index, real)]
+
+
 def test_a_birth_stays_on_its_side_of_a_rules_date(versions):
     question = "It covers those born before 6 April 1978. She was born on 19 May 1960. Is she in?"
     for text, _ in versions(question, "Yes"):
@@ -115,6 +131,7 @@ def test_an_age_still_fits_its_date_of_birth(versions):
         ("+44 (0)20 7946 0958", r"\+44 \(0\)(.+)", r"0\1"),
         ("(555) 201-8834", r"\((\d+)\) (\d+)-(\d+)", r"+1 \1 \2 \3"),
         ("(555) 201-8834", r"\((\d+)\) (\d+)-(\d+)", r"+1\1\2\3"),
+        ("(555) 201-8834", r"\(\d+\) (.+)", r"\1"),
         ("06 12 34 56 78", r"0(.+)", r"+33 \1"),
         ("555-201-8834", r"(.+)", r"1-\1"),
         ("087 123 4567", r"0(\d+) (\d+) (\d+)", r"+353\1\2\3"),

@@ -5,6 +5,7 @@ import re
 
 import pytest
 
+from splitlap.records.pseudonyms.pseudonymiser import FIGURE
 from splitlap.records.pseudonyms.shapes import claims_on
 
 IDENTIFIERS = [
@@ -109,6 +110,40 @@ def test_births_go_from_a_pasted_table_whose_cells_are_parted_by_commas():
     assert "2021" in left_of("Here she was born,\nshe says. She left on 3 May 2021,\nalone.")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a later cell may be a sum")
 def test_a_rows_label_marks_its_second_value_too():
     assert "5582" not in left_of("\tApplicant\tRespondent\nPIN\t4471\t5582")
+    assert left_of("PIN | 4471 | 5582") == ["PIN"]
+    assert "350" in left_of("Work\tBy\tMinutes\nPhone\tx\t350")
+
+
+@pytest.mark.parametrize(
+    "ledger",
+    [
+        "Client\tClaim\tStage\nx\t2500\topen\ny\t1750\tshut",
+        "Client\tInvoice\nx\t1237\ny\t980.50",
+        "Client | Loan\nx | 4312\nTotal | £4,312",
+        "Item\tDue\nLoan\t2500\nInvoice\t1200",
+    ],
+)
+def test_figures_that_their_column_shows_to_be_sums_stay(replace, ledger):
+    assert replace(ledger) == ledger
+
+
+def test_a_reference_goes_though_its_form_has_a_sum_in_the_same_column():
+    assert "4400" not in left_of("Claim no\t4400\nPIN\t4400\nInvoice\t£1,200")
+
+
+@pytest.mark.parametrize(
+    ("table", "is_named"),
+    [
+        ("Client\tInvoice\nx\t7731", True),
+        ("x\t1200\t1350\t7731", True),
+        ("Client\tDue\nx\t47731", True),
+        ("Client\tInvoice no\nx\t7731", False),
+        ("PIN\t7731", False),
+    ],
+)
+def test_a_replaced_figure_that_may_be_a_sum_is_named(office, table, is_named):
+    snapshot = office.prepare([table])
+    assert "7731" not in office.texts(snapshot)[0]
+    assert (f"{FIGURE} (1 file)\n    notes.jsonl: line 1" in str(snapshot.report)) == is_named

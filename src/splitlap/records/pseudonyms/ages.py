@@ -81,6 +81,10 @@ def lives_in(texts: list[str], spans: list[list[Span]]) -> dict[tuple[str, ...],
         if found := next(fits, None):
             known = lives[parts_of(found[0].written)].stated
             known += [each for each in found[1] if each not in known and len(known) < NEIGHBOURS]
+        for birth in [] if others else _nearest(births, at)[:1]:
+            life = lives[parts_of(birth.written)]
+            if not life.stated and all(UNDATED.year - age - n in life.band for n in (0, 1)):
+                life.stated.append(Stated(birth.dates[0], UNDATED, age))
     return lives
 
 

@@ -32,7 +32,18 @@ LEADS_TO_EVENT = re.compile(r"\D*\b(?:on|for|until|by|from|since|of) ")
 OPENS_WITH_NAME = re.compile(r"\W*(?:\w{1,2}[.)]\s+)?(?!(?:On|In|By|From|Since|Until) )[A-Z]")
 # Not one of prose, or of a quoted sum.
 BARE_COMMA = re.compile(r',(?!\W?\s|\d{3}(?:,\d{3}){0,3}(?:\.\d\d)?")')
+LEADS_TO_BOUND = compiled(r"""\bborn\s(?:[io]n\sor\s)?
+    (?:before|after|between|since|prior\sto)\W{1,4}(?:the\s)?\Z""")
 SECOND_HEADING = compiled(r"(?:\w+\ )?name\ date(?:\ age|\ sex)*")
+
+
+def has_bound(texts: list[str], spans: list[list[Span]]) -> bool:
+    """Whether a date that is taken for a birth only bounds one, as a rule's date does."""
+    return any(
+        kind is Kind.BIRTH and LEADS_TO_BOUND.search(text, max(0, start - 40), start)
+        for text, found in zip(texts, spans, strict=True)
+        for start, _, kind in found
+    )
 
 
 def birth_answer(question: str, text: str) -> Iterator[Span]:

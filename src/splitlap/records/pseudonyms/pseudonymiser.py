@@ -12,14 +12,21 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import replace
 
 from splitlap.records.pseudonyms import words
+from splitlap.records.pseudonyms.births import has_bound
 from splitlap.records.pseudonyms.detector import Detector
 from splitlap.records.pseudonyms.finding import LIKELY, MOSTLY_WORDS, Known, find, is_distinctive
 from splitlap.records.pseudonyms.labels import Chats, find_labels, is_label
 from splitlap.records.pseudonyms.patterns import Kind, Span
 from splitlap.records.pseudonyms.repeated import agreeing
 from splitlap.records.pseudonyms.surrogates import Surrogates
+from splitlap.records.pseudonyms.tables import may_be_sums
 
 SUFFIXES = words.word_set("esq jr sr qc kc et al")
+BOUND = "has a date that may be a rule's or a birth's, and is replaced as a birth's; check it"
+FIGURE = (
+    "has a table's figure that may be a sum, and is replaced as a reference; give sums their "
+    "currency; check it"
+)
 
 
 class Pseudonymiser:
@@ -28,6 +35,7 @@ class Pseudonymiser:
         self._known = listed
         self._labels: dict[bytes, set[str]] = {}  # the words that stay, by their chat's digest
         self.replaced: Counter[tuple[str, str]] = Counter()
+        self.doubts: list[str] = []  # what to report of the document that was replaced last
 
     def study(
         self, texts: Callable[[], Iterable[str]], cores: int, advance: Callable[[int], object]
@@ -70,6 +78,11 @@ class Pseudonymiser:
             for text, found in zip(texts, self.spans(texts), strict=True)
         ]
         surrogates = Surrogates(hmac.digest(self._key, document, "sha256"), texts, spans)
+        has_figure = any(
+            {span[:2] for span in found}.intersection(may_be_sums(text))
+            for text, found in zip(texts, spans, strict=True)
+        )
+        self.doubts = [BOUND] * has_bound(texts, spans) + [FIGURE] * has_figure
 
         def pieces(text: str, own: Sequence[tuple[int, int]], found: list[Span]) -> Iterator[str]:
             ends = [span.end for span in found]

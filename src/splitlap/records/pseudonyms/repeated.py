@@ -47,6 +47,7 @@ LABELS = {  # by kind, and whether the value is short
 ASKS = {key: compiled(rf"\b(?:{x})\b[^.?!\d]*\W*\Z") for key, x in LABELS.items()}
 NAMES = {key: compiled(rf"(?<![a-z])(?:{x})(?:_\w+)?\"?:\ ?\"?\Z") for key, x in LABELS.items()}
 ASKS_YEAR = compiled(r"\b(?:what|which|the)\ year\b[^.?!\d]*\W*\Z")
+ASKS_COUNT = compiled(r"\bhow\ (?:many|much)\b[^?]*\?[^?]*\Z")  # in its last question
 LAST_DIGITS = compiled(r"\blast\ (?:four|4)\b")
 
 
@@ -89,6 +90,7 @@ class Values:
     def mentions(self, text: str, question: str) -> Iterator[Span]:
         """A short or round number, or part of a date, may be another unless it is asked for."""
         asked = {key for key, asks in ASKS.items() if asks.search(question)}
+        is_count = bool(ASKS_COUNT.search(question))
         for match in MENTION.finditer(text):
             value, (start, end) = match[0].lower(), match.span()
             before, kinds = text[max(0, start - 30) : start], set[Kind]()
@@ -96,7 +98,7 @@ class Values:
                 kinds.add(Kind.NUMBER)
             if match["part"] and parts_of(value) in self._parts:
                 kinds.add(Kind.BIRTH)
-            keys = ((kind, len(value) <= SHORT) for kind in kinds)
+            keys = ((kind, is_count or len(value) <= SHORT) for kind in kinds)
             meant = {key[0] for key in keys if key in asked or NAMES[key].search(before)}
             if kinds and ASKS_YEAR.search(question) and question.count(value) == 1:
                 meant |= kinds & {Kind.BIRTH}

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 
 from splitlap.records.pseudonyms import authorities, births, patterns
 from splitlap.records.pseudonyms.patterns import Span
-from splitlap.records.pseudonyms.tables import BORDER, CONTENT, Reading, along_rows, under_headings
+from splitlap.records.pseudonyms.tables import BORDER, CONTENT, Reading, after_labels, along_rows
 
 FREE, CITED, TAKEN, INNOCENT, INSTITUTION = range(5)
 SPEAKER = re.compile(r"(?:^[ \t\d]{0,12}|\?\s)([QA])[.\s]", re.M)  # in a transcript, no initial
@@ -33,7 +33,7 @@ def claims_on(text: str, previous: str) -> Claims:
     """Finds the identifiers that need no detector. `previous` is the message before."""
     plain = text.translate(patterns.DASHES)
     claims = _numbers(text, previous, births.in_tables(plain))
-    for order in (under_headings, along_rows) if BORDER.search(text) else ():
+    for order in (after_labels, along_rows) if BORDER.search(text) else ():
         read = Reading(order(text))
         question = previous if order is along_rows else ""
         for start, end, kind in read.restored(_numbers(read.text, question, ()).spans):

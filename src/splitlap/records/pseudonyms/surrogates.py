@@ -10,14 +10,24 @@ import calendar
 import hmac
 import re
 import string
+from bisect import bisect_left
 from collections.abc import Sequence
 from functools import cache
 from itertools import product
 from typing import TypeVar
 
 from splitlap.records.pseudonyms import words
-from splitlap.records.pseudonyms.ages import Life, lives_in
-from splitlap.records.pseudonyms.dates import DATE_PART, YEAR_MARK, Date, ages, date_part, parts_of
+from splitlap.records.pseudonyms.ages import UNDATED, Life, lives_in
+from splitlap.records.pseudonyms.births import has_bound
+from splitlap.records.pseudonyms.dates import (
+    DATE_PART,
+    YEAR_MARK,
+    Date,
+    ages,
+    date_part,
+    parts_of,
+    readings,
+)
 from splitlap.records.pseudonyms.patterns import Kind, Span
 from splitlap.records.pseudonyms.words import fold, word_before
 
@@ -34,6 +44,8 @@ PRONOUN_CHARACTERS = 200
 COUNTRY = r"\d{1,3}\b|[17]|(?:2[1-689]|3[578]|42|5[09]|6[7-9]|8[0357-9]|9[679])\d|\d\d"  # E.164
 DIALLING = re.compile(rf"(?:\+|(?<=\+)|00(?=\d{{1,3}} ))(?:{COUNTRY})(?: ?\(0\))?|\(?0|1\b")
 PHONE_DIGITS = 9  # at its end, which are the same from wherever it is dialled
+LOCAL_DIGITS = 7  # without its area code
+MOST_DRAWS = 500  # of births, in search of those that keep their order
 CASE_TYPES = ("cv", "cr", "civ")
 MALE, FEMALE, SURNAME = "first_names_male", "first_names_female", "last_names"
 
@@ -45,9 +57,7 @@ class Surrogates:
         self._others: dict[tuple[Kind, str], str] = {}
         self._used: set[str] = set()
         self._years: dict[tuple[str, ...], str] = {}  # by a birth's parts
-        lives = lives_in(texts, spans)
-        for birth in sorted(lives, key=lambda each: (not lives[each].stated, -len(each))):
-            self._draw_birth(birth, lives[birth])
+        self._draw_births(texts, spans)
         # Full names first, since only they show which word is the given name.
         for text, found in zip(texts, spans, strict=True):
             for span in found:
@@ -143,12 +153,24 @@ class Surrogates:
         digits = "".join(re.findall(r"\d", original := original.removeprefix(kept)))
         drawn = "".join(self._choose(string.digits[not at :]) for at in range(len(digits)))
         # A phone's tenth digit from the end may be its own too.
-        for length in PHONE_DIGITS, PHONE_DIGITS + 1, len(digits):
+        for length in LOCAL_DIGITS, PHONE_DIGITS, PHONE_DIGITS + 1, len(digits):
             ending = self._others.setdefault((Kind.NUMBER, digits[-length:]), drawn[-length:])
             drawn = drawn[:-length] + ending
         self._others.setdefault((Kind.NUMBER, digits[-4:]), drawn[-4:])  # "the last four digits"
         new = iter(drawn)
         return kept + re.sub(r"\d", lambda _: next(new), words.WORD.sub(letters, original))
+
+    def _draw_births(self, texts: list[str], spans: list[list[Span]]) -> None:
+        """Where one follows "born before" or the like, draws until they keep their order."""
+        lives = lives_in(texts, spans)
+        pairs = zip(texts, spans, strict=True) if has_bound(texts, spans) else ()
+        real = sorted({x[a:b] for x, found in pairs for a, b, kind in found if kind is Kind.BIRTH})
+        for _ in range(1 + MOST_DRAWS // (1 + len(real))):
+            self._others.clear()
+            for birth in sorted(lives, key=lambda each: (not lives[each].stated, -len(each))):
+                self._draw_birth(birth, lives[birth])
+            if _ranks(list(map(self._birth, real))) == _ranks(real):
+                break
 
     def _draw_birth(self, birth: tuple[str, ...], life: Life) -> None:
         """Draws among the dates that fit the most stated ages. Twins keep one year if they can."""
@@ -198,6 +220,13 @@ class Surrogates:
         self._draws += 1
         drawn = hmac.digest(self._seed, self._draws.to_bytes(8), "sha256")
         return options[int.from_bytes(drawn) % len(options)]
+
+
+def _ranks(written: list[str]) -> list[int]:
+    """How many of the dates come before each."""
+    dates = [readings(each, UNDATED.year) for each in written]
+    ordered = sorted(dates)
+    return [bisect_left(ordered, date) for date in dates]
 
 
 def _parts(name: str) -> list[str]:

@@ -1,9 +1,10 @@
 """Reads a table's cells as plain lines, so that no layout parts a number from its label."""
 
 import re
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
 
-from splitlap.records.pseudonyms.patterns import DATE, MONEY, YEAR, Span, compiled
+from splitlap.records.pseudonyms.patterns import BORN, DATE, MONEY, NUMBERED, YEAR, Span, compiled
 
 CELL = re.compile(r"(?:^|(?<=[\t|]))[^\t|\n]*", re.MULTILINE)
 CONTENT = re.compile(r"[^\s|](?:[^\t|\n]*[^\s|])?")
@@ -12,6 +13,12 @@ LINE = re.compile(r"(?m)^.*")
 FIGURE = re.compile(r"0|[1-9]\d*")
 HEADING = re.compile(rf"{YEAR}|\W*[^\W\d].*")
 NAMES_SUM = compiled(rf"\b(?:{MONEY})s?\W*\Z")
+EITHER = "claim|invoice|loan"  # each has both a number and a sum
+NAMES_EITHER = compiled(rf"\b(?:{EITHER})\W*\Z")
+NAMES_NUMBER = compiled(rf"""\b(?:(?!{EITHER})(?:{NUMBERED}|flat|mobile)|(?:\w+\ of\ )?(?:{BORN})
+    |(?:\w+\ )?(?:no|number|code|id|ref)|\w+\ ?\#)\W*\Z""")
+SUM = re.compile(r"[$£€] ?[\d,.]+|\d{1,3}(?:,\d{3})+(?:\.\d\d)?|\d+\.\d\d")
+FEWEST_ZEROS = 2  # at the ends of a column's figures; references have them once in 100 columns
 LONGEST_LABEL = 40  # characters
 VALUE = compiled(rf"(?=.{{1,40}}\Z)(?!.*{DATE}).*\d.*")  # `births` judges whole dates
 
@@ -40,13 +47,13 @@ def along_rows(text: str) -> Iterator[tuple[str, Cell]]:
 
     A sum stays apart, and so do two figures under headings, or a ledger would read as phones.
     """
-    breaks = "\n"
+    breaks, sums = "\n", _sums(text)
     for cells, headings in _rows(text):
         follows_figure = follows_sum = False
         for column, cell in cells.items():
-            is_figure, heading = bool(FIGURE.fullmatch(cell[0])), headings.get(column, "")
-            is_sum = is_figure and (follows_sum or bool(NAMES_SUM.search(heading)))
-            is_headed = is_figure and bool(heading)
+            is_figure = bool(FIGURE.fullmatch(cell[0]))
+            is_sum = (is_figure and follows_sum) or cell.start() in sums
+            is_headed = is_figure and column in headings
             yield breaks or " \t"[is_sum or (follows_figure and is_headed)], cell
             follows_sum = (follows_sum and is_figure) or bool(
                 headings and NAMES_SUM.search(cell[0])
@@ -55,14 +62,59 @@ def along_rows(text: str) -> Iterator[tuple[str, Cell]]:
         breaks += "\n"
 
 
-def under_headings(text: str) -> Iterator[tuple[str, Cell]]:
-    """Puts each short cell that has a digit after its column's heading."""
+def after_labels(text: str) -> Iterator[tuple[str, Cell]]:
+    """Puts each short cell that has a digit after its column's heading, and its row's label."""
+    sums = _sums(text)
     for cells, headings in _rows(text):
+        said = [cell[0] for cell in cells.values()]
         # In a form of two columns, the first row is only a field like the others.
-        if len(cells) > 2 or (len(cells) == 2 and not NAMES_SUM.search(cells[min(cells)][0])):
-            for column, cell in cells.items():
-                if column in headings and VALUE.fullmatch(cell[0]):
-                    yield f".\n\n{headings[column]} ", cell
+        if len(said) < 2 or (len(said) == 2 and NAMES_SUM.search(said[0])):
+            continue
+        # Under a heading, and with no value beside it, "Phone" is itself a value.
+        is_labelled = NAMES_NUMBER.match(said[0]) and (
+            min(cells) not in headings or VALUE.fullmatch(said[1])
+        )
+        for column, cell in cells.items():
+            if VALUE.fullmatch(cell[0]) and cell.start() not in sums:
+                labels = headings.get(column), said[0] if is_labelled else None
+                yield from ((f".\n\n{label} ", cell) for label in labels if label)
+
+
+def may_be_sums(text: str) -> Iterator[tuple[int, int]]:
+    """The bare figures that neither their heading nor the cell before shows to be identifiers."""
+    for cells, headings in _rows(text) if BORDER.search(text) else ():
+        before = ""
+        for column, cell in cells.items():
+            labels, before = (headings.get(column, ""), before), cell[0][-LONGEST_LABEL:]
+            if FIGURE.fullmatch(cell[0]) and not any(map(NAMES_NUMBER.search, labels)):
+                yield cell.span()
+
+
+def _sums(text: str) -> set[int]:
+    """Where the bare figures start that their column shows to be sums.
+
+    Beside or under a word such as Invoice, the column must have a written sum, or be all round.
+    """
+    columns, table = defaultdict(list), 0
+    for cells, headings in _rows(text):
+        table += len(cells) < 2
+        for column, cell in cells.items():
+            label = next(iter(cells.values()))[0][-LONGEST_LABEL:]
+            columns[table, column, headings.get(column, "")].append((label, cell))
+    found = set()
+    for (_, _, heading), own in columns.items():
+        figures = [(label, cell) for label, cell in own if FIGURE.fullmatch(cell[0])]
+        zeros = [len(cell[0]) - len(cell[0].rstrip("0")) for _, cell in figures]
+        has_sums = not NAMES_NUMBER.search(heading) and (
+            (all(zeros) and sum(zeros) >= FEWEST_ZEROS) or any(SUM.fullmatch(x[0]) for _, x in own)
+        )
+        for label, cell in figures:
+            is_either = NAMES_EITHER.search(heading) or NAMES_EITHER.search(label)
+            if NAMES_SUM.search(heading) or (
+                has_sums and is_either and not NAMES_NUMBER.search(label)
+            ):
+                found.add(cell.start())
+    return found
 
 
 def _rows(text: str) -> Iterator[tuple[dict[int, Cell], dict[int, str]]]:
