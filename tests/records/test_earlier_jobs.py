@@ -145,11 +145,12 @@ def test_unchanged_text_is_scored_as_before(take):
     assert snapshot.held_out_digest == digest
 
 
-def test_an_office_with_a_new_state_folder_scores_nothing_that_it_taught(take):
-    unseen = scored(take(OLD)[0])
+def test_an_office_with_a_new_state_folder_scores_and_says_that_it_has_no_record(take):
+    take(OLD)
     snapshot, folders = take(GROWN, "new", "2-abcdef")
     snapshot.leave_taught_unscored(*folders)
-    assert scored(snapshot) <= unseen and "no record of an earlier job" in snapshot.describe()
+    assert scored(snapshot) and snapshot.manifest.lacks_history
+    assert "no record of an earlier job" in snapshot.describe()
 
 
 def test_routine_additions_are_not_scored_beside_new_documents(take):
@@ -236,3 +237,12 @@ def test_taught_text_is_not_scored_if_it_was_held_out_without_history(take, tmp_
     held = scored(snapshot)
     snapshot.leave_taught_unscored(*folders)
     assert held != scored(snapshot) == held & unseen != set()
+
+
+@pytest.mark.parametrize("added", [[], NEW], ids=["unchanged", "with new documents"])
+def test_an_office_that_began_with_no_record_still_scores_in_its_next_job(take, added):
+    doubtful = scored(take(OLD, job="2-abcdef")[0])
+    snapshot, folders = take(OLD + added, job="3-abcdef")
+    snapshot.leave_taught_unscored(*folders)
+    assert set() != scored(snapshot) <= (set(range(200, 400)) if added else doubtful)
+    assert snapshot.manifest.lacks_history == (not added)

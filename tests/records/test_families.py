@@ -85,3 +85,23 @@ def test_at_least_half_of_the_chats_of_each_label_and_task_are_learnt(sides, see
             records.append(layouts[seed % 3])
     taught, held = sides(records)
     assert held and held <= taught
+
+
+def letters(templates, count):
+    draw = random.Random(0)
+    for kind in range(templates):
+        template = [paragraph(draw, f"template{kind}") for _ in range(8)]
+        for n in range(count):
+            yield "\n\n".join([*template, paragraph(draw, f"letter{kind}_{n}")])
+
+
+@pytest.mark.parametrize("templates", [1, 2, 5])
+def test_many_letters_from_a_few_templates_give_their_share_and_no_more(sides, templates):
+    taught, held = sides(list(letters(templates, 50)))
+    assert 0 < len(held) <= 3 * templates
+    assert all(f"template{kind}" in taught for kind in range(templates))
+
+
+def test_one_of_two_kinds_of_letter_is_not_held_out_whole(sides):
+    taught, _ = sides(list(letters(2, 12)))
+    assert len(taught) == 26

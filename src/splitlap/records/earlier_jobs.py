@@ -26,13 +26,19 @@ class History:
 
     taught: set[bytes] = field(default_factory=set)
     held_out: set[bytes] = field(default_factory=set)
-    is_lacking: bool = False  # the office has no record, so anything may have been taught
+    doubtful: set[bytes] = field(default_factory=set)  # held out, but perhaps taught before that
+    is_lacking: bool = False  # no record shows that what is held out now was never taught
 
     def add(self, manifest: Manifest, contents: Contents) -> None:
-        held = set() if manifest.lacks_history else manifest.documents(manifest.held_out)
+        held = manifest.documents(manifest.held_out)
         held -= manifest.documents(manifest.training, *manifest.later)
+        untaught = self.doubtful if manifest.lacks_history else self.held_out
         for owner, source in enumerate(contents.sources, 1):
-            (self.held_out if owner in held else self.taught).update(*_evidence(source))
+            (untaught if owner in held else self.taught).update(*_evidence(source))
+
+    def fall_back_on_doubtful(self) -> None:
+        """Lets that text be held out again, so that an office with no other can see a ruin."""
+        self.held_out, self.doubtful, self.is_lacking = self.held_out | self.doubtful, set(), True
 
     def sort_out(
         self, families: Families, among: Collection[Family]
@@ -45,14 +51,15 @@ class History:
             own = [mark for mark in said[family] if holders[mark] == 1]
             return not known.isdisjoint(family.documents) or _shares(known, family.keys, own)
 
-        untaught = [each for each in among if not is_in(self.taught, each)]
+        barred = self.taught | self.doubtful
+        untaught = [each for each in among if not is_in(barred, each)]
         return untaught, {each for each in untaught if is_in(self.held_out, each)}
 
     def taught_among_held_out(self, manifest: Manifest) -> list[int]:
         """Numbers those documents. A reread may hold some out, and so did earlier releases."""
         held = manifest.documents(manifest.held_out)
-        if manifest.lacks_history or not held:
-            return sorted(held)
+        if not held:
+            return []
         now, sources = History(), (contents := manifest.read_contents()).sources
         now.add(manifest, contents)
         divided = manifest.documents(*manifest.later)

@@ -2,7 +2,8 @@
 
 Repeats are learnt once. So documents are one family if what they share, counted once, is an eighth
 of what they have to themselves: without it, the rest would be no sample of them. A letterhead is
-not. The records of a log that has one for each turn of a chat are a family too.
+not. Many documents must share a third, or all the letters from one template would be a family. The
+records of a log that has one for each turn of a chat are a family too.
 
 A family's lot orders it. It comes from the longest line of its longest paragraph, or from a chat's
 opening, and so outlasts most edits.
@@ -21,6 +22,7 @@ from splitlap.records.edited_chats import SHORTEST_CLUE, answers
 from splitlap.records.lines import KEY_BYTES, LINE, PASSAGE, Line, digest, sentences
 
 OWN_A_SHARED = 8  # characters
+MANY, OWN_A_SHARED_BY_MANY = 20, 3  # so many can give one of themselves as their held-out share
 
 Ticket = tuple[int, int, bytes]  # a rank, and the lot that the highest gives its family
 
@@ -105,7 +107,8 @@ class Families:
                 _join({of[name] for name, _ in records}, of)
         for holders, size in sorted(shared.items(), key=lambda each: (-each[1], each[0])):
             families = {of[name] for name in holders}
-            if len(families) == 1 or OWN_A_SHARED * size >= sum(each.size for each in families):
+            weight = OWN_A_SHARED_BY_MANY if len(families) > MANY else OWN_A_SHARED
+            if len(families) == 1 or weight * size >= sum(each.size for each in families):
                 _join(families, of).size += size
         for key, part in self._parts.items():
             family = of[part.holders[0]]

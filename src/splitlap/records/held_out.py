@@ -20,6 +20,7 @@ from splitlap.records.families import Families, Family
 from splitlap.records.packing import Indices
 
 HASH_CHARACTERS, CHOICE_CHARACTERS = 32, 92  # a digest has 128 at most
+LARGEST_FAMILY = 0.25  # of the text; more, in over two documents, may be a whole kind of them
 
 
 def split(
@@ -33,6 +34,9 @@ def split(
     held = set() if families.is_mostly_one else draw.pick(draw.sizes)
     if choice is None and history.taught and held:
         choice = _choose(draw, history)
+        if history.doubtful and not draw.repeat(choice):
+            history.fall_back_on_doubtful()
+            choice = _choose(draw, history)
         choice = None if draw.repeat(choice) == held else choice
     if choice is not None:
         held = draw.repeat(choice)
@@ -79,7 +83,8 @@ class _Draw:
         if held or self._earlier or len(among) < 2 or not needs_one:
             return held
         most = max(packing.HELD_OUT_SHARE * total, packing.HELD_OUT_CAP)
-        shortest = (x for x in sorted(among, key=sizes.__getitem__) if sizes[x] <= most)
+        spared = (x for x in among if len(x.documents) <= 2 or sizes[x] <= LARGEST_FAMILY * total)
+        shortest = (x for x in sorted(spared, key=sizes.__getitem__) if sizes[x] <= most)
         return {one} if (one := next(filter(allows, shortest), None)) else set()
 
     def repeat(self, choice: str) -> set[Family]:
