@@ -1,5 +1,6 @@
 """An excluded file is never opened, and one that is excluded later leaves the snapshot."""
 
+import errno
 import os
 import random
 import shutil
@@ -162,6 +163,22 @@ def test_exactly_the_lines_of_the_kept_files_stay(tmp_path, start, tokeniser, se
         assert not own.rereads.added and not after.held_out
         assert start().manifest == after.manifest
     assert not own.total(2)
+
+
+def test_a_share_that_is_down_is_looked_at_again_when_it_returns(data, start, monkeypatch):
+    def stat(path, real=os.stat, **more):
+        if str(path).startswith(str(data)):
+            raise OSError(errno.EHOSTDOWN, "Host is down")
+        return real(path, **more)
+
+    watch = ExclusionWatch(start().manifest, data, ())
+    (data / IGNORE_FILE).write_text("SEALED")
+    with monkeypatch.context() as outage:
+        outage.setattr(os, "stat", stat)
+        assert not watch.finds_any()
+        with pytest.raises(UserError, match="Host is down"):
+            listed(data)
+    assert watch.finds_any()
 
 
 def test_a_check_shows_the_withdrawal_and_does_not_make_it(data, start):

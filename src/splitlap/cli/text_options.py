@@ -42,5 +42,5 @@ def chosen_privacy(arguments: argparse.Namespace) -> Privacy:
     exclude = tuple(arguments.exclude)
     privacy = Privacy(arguments.keep_names, arguments.names, arguments.detector, exclude)
     listed_names(privacy)  # refuses a bad list before any slow work
-    Exclusions(arguments.data, exclude)  # and bad patterns
+    Exclusions(arguments.data, exclude, to_read=False)  # and bad patterns
     return privacy

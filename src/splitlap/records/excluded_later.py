@@ -34,7 +34,7 @@ def excluded_among(files: Files, data: Path, patterns: Sequence[str]) -> set[str
 
     A moved file is known by its size and time.
     """
-    exclusions, paths = Exclusions(data, patterns), _paths(files, data)
+    exclusions, paths = Exclusions(data, patterns, to_read=False), _paths(files, data)
     found = {name for name, path in paths.items() if exclusions.excludes(path)}
     gone = {name for name in files.keys() - found if not os.path.lexists(paths[name])}
     if gone and os.path.isdir(data) and os.access(data, os.R_OK):

@@ -27,7 +27,9 @@ MISTYPED = re.compile(r"""\\\w|^!?\s+\S|^["\u201c].*["\u201d]\s*$|\S\s*[^\S ]\s*
 class Exclusions:
     """Reads each ignore file once. Raises `UserError` if one cannot be read or understood."""
 
-    def __init__(self, data: Path, patterns: Sequence[str] = ()) -> None:
+    def __init__(self, data: Path, patterns: Sequence[str] = (), to_read: bool = True) -> None:
+        """Unless files are `to_read`, a folder that is out of reach counts as having no rules."""
+        self._to_read = to_read
         self._roots = {Path(os.path.abspath(data)), Path(os.path.realpath(data))}
         self._given = _parse(patterns, "--exclude", [data, *self._roots])
         self._rules, self._covers = cache(self._find_rules), cache(self._covers_folder)
@@ -59,6 +61,8 @@ class Exclusions:
     def _find_rules(self, folder: Path) -> list[tuple[Path, list[Pattern]]]:
         """Lists the ignore files that govern a folder's entries, the nearest first."""
         above = self._rules(folder.parent) if folder != folder.parent else []
+        if not (self._to_read or os.path.isdir(folder)):  # a share that is down stops no training
+            return above
         path = folder / IGNORE_FILE
         own = _parse(_read_lines(path), printable(str(path)), [folder])
         return [(folder, own), *above] if own else above
