@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from benchmarks.apart.links import own_links
 from benchmarks.apart.prepare import Order, role
-from splitlap.job import Job
+from splitlap.job import FIRST_JOB, Job
 from splitlap.lab.cores import plan_cores, usable_cores
 from splitlap.lab.deal import prepare_offices
 from splitlap.lab.faults.injector import Injector
@@ -19,12 +19,16 @@ from splitlap.lab.faults.plan import FaultPlan
 from splitlap.lab.forked_steps import check_model, start_step
 from splitlap.lab.forkserver import Launch
 from splitlap.lab.launcher import Launcher
+from splitlap.lab.local_cluster import ANY_JOB
 from splitlap.lab.nodes import LOG, Node, Supervisor
 from splitlap.lab.outputs import FAULTS
 from splitlap.lab.run import CLIENT_EXIT_SECONDS, HEAVY_MODULES, NODE_MODULES
+from splitlap.protocol.lifecycle.commands import Stop
 from splitlap.protocol.status import Status
-from splitlap.storage.commit import STATUS_FILE, STOP_KEY
+from splitlap.storage.changes import change
+from splitlap.storage.commit import STATUS_FILE, JobRegistry
 from splitlap.storage.registry import Registry, RegistryUnavailable
+from splitlap.storage.roster import Roster
 
 STATUS_KEY = "bench/status"
 TICK_SECONDS = 0.25
@@ -78,6 +82,7 @@ class Training:
             else:
                 cores = own if is_alone else shared
                 words += ["--data", str(data[name]), "--proxy", self._network.proxy(name) or "none"]
+                words += ["--policy", str(ANY_JOB)]
                 words += [] if job.local.pseudonymise else ["--keep-names"]
             share = min(OFFICE_CORES, max(1, len(cores) // neighbours))
             threads = str(len(cores) if is_alone else share)
@@ -102,7 +107,7 @@ class Training:
                 with suppress(RegistryUnavailable):
                     status = self._share_status(registry)
                     if self._seconds and time.time() > started + self._seconds:
-                        registry.put(STOP_KEY, b"stop")
+                        change(JobRegistry(registry, FIRST_JOB), Roster(registry).read, Stop())
                         self._seconds = None
                 injector.tick(time.monotonic(), status)
                 self._supervisor.tend(time.monotonic())
