@@ -393,6 +393,7 @@ class Office:
                 stops=self.learner.snapshot.manifest.stops,
                 held_out_digest=self.learner.snapshot.held_out_digest,
                 compute_seconds=self.learner.trip_seconds,
+                lacks_history=self.learner.snapshot.manifest.lacks_history,
             )
         )
         reporter = asyncio.create_task(self._keep_reporting(channel))

@@ -19,7 +19,7 @@ ever compared with its own earlier one.
 """
 
 from collections.abc import Callable, Collection, Iterable
-from math import sqrt
+from math import inf, sqrt
 from statistics import median_high, median_low
 from typing import NamedTuple, TypeVar
 
@@ -45,6 +45,7 @@ MOST_HELD = 3
 class Sums(Struct, frozen=True, array_like=True):
     loss: float
     tokens: int
+    of_base: bool = False  # in place of the starting model, which may have learnt this text
 
     @property
     def mean(self) -> float:
@@ -569,7 +570,10 @@ def _most_of(offices: int) -> int:
 
 
 def _rises(before: Scores, after: Scores) -> list[float]:
-    return [after[name].mean - before[name].mean for name in before.keys() & after.keys()]
+    """One that scored the base in place of the starting model cannot outvote those who can tell."""
+    rises = {name: after[name].mean - before[name].mean for name in before.keys() & after.keys()}
+    least = median_low([rises[name] for name in rises if not before[name].of_base] or [-inf])
+    return [max(rise, least) if before[name].of_base else rise for name, rise in rises.items()]
 
 
 def _rise(before: Candidate, after: Candidate, voters: int) -> Rise | None:

@@ -60,6 +60,7 @@ class Hello(Message, frozen=True):
     stops: Annotated[tuple[Number, ...], Meta(max_length=256)] = ()
     held_out_digest: Digest = ""
     compute_seconds: Seconds = 0  # for a trip, so that a hang can be told from a slow box
+    lacks_history: bool = False  # the starting model may have learnt its held-out text
 
 
 class Want(Message, frozen=True):
@@ -250,6 +251,7 @@ class Evaluate(Message, frozen=True):
     payload: bytes = b""  # that block whole, if the client has not kept it
     number: int = 0  # rises when the server has given up waiting for an answer
     before: float | None = None  # its own loss before training
+    of_base: bool = False  # both sides leave out the starting adapter
 
 
 class HeldOutOutput(Message, frozen=True):

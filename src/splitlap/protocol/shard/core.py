@@ -222,6 +222,7 @@ class Shard(Core):
             admit.lead,
             starting=bool(self.pipeline.bound),
             stops=hello.stops,
+            lacks_history=hello.lacks_history and bool(self.job.model.start_digest),
             announced_seconds=hello.compute_seconds,
             block=self.feed.best_of(hello),
         )

@@ -58,3 +58,4 @@ class HeldOutPass(Effect):
     """Run the newest checkpoint's weights, and answer with `pass_finished`."""
 
     requests: list[tuple[Session, bytes]]
+    of_base: bool = False  # with no adapter instead
