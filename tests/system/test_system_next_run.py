@@ -1,6 +1,7 @@
 """What one local run leaves for the next."""
 
 import json
+import re
 import shutil
 from pathlib import Path
 
@@ -58,7 +59,7 @@ def test_an_office_makes_its_snapshot_again_after_losing_the_history_that_shaped
     start, lab.out = lab.out / "model", lab.folder / "next"
     settings = "local.servers=1", f"model.start_from={start}"
     summary = lab.complete(lab.job(*settings))
-    assert summary.loss_before and "new to the starting model: south." in summary.notice
+    assert summary.loss_before and "above the base model's: south." in summary.notice
     lost = Snapshot.load(north := lab.out / "nodes/north")
     assert choice_in(lost.digest)
     for folder in start.with_name("nodes"), north / "earlier", north / "snapshot":
@@ -66,3 +67,21 @@ def test_an_office_makes_its_snapshot_again_after_losing_the_history_that_shaped
     (north / "accepted.json").unlink()
     lab.complete(lab.job(*settings, "train.epochs=2"))
     assert Snapshot.load(north).digest == lost.digest
+
+
+def test_offices_with_no_record_score_the_base_model_too_and_so_catch_a_ruin(lab):
+    lab.write_notes(offices=3, notes=4)
+    settings = "local.servers=1", "train.optimizer=adam"
+    lab.complete(lab.job(*settings, "model.adapter=full", "train.learning_rate=1e-2"))
+    lab.model, lab.out = lab.out / "model", lab.folder / "first"  # a ruin beats random weights
+    first = lab.complete(lab.job(*settings, "train.learning_rate=1e-2"))
+    start, lab.out = shutil.copytree(lab.out / "model", lab.folder / "export"), lab.folder / "new"
+    summary = lab.run(lab.job(*settings, f"model.start_from={start}", "train.learning_rate=20"))
+    assert (summary.ending, summary.checkpoint) == ("diverged", 0)
+    for name, then in first.offices.items():
+        log = (lab.out / "nodes" / name / "output.log").read_text()
+        base, *_ = re.findall(r"without the starting adapter: (\d+\.\d+)", log)
+        assert then.loss_after < then.loss_before - 0.05
+        assert (float(base), summary.offices[name].loss_before) == pytest.approx(
+            (then.loss_before, then.loss_after), abs=0.02
+        )

@@ -20,6 +20,7 @@ def tell_score(order: Evaluate, score: Score) -> None:
         when = {UNTRAINED: "before training", EARLIER: "at an earlier checkpoint"}.get(
             order.block, "now"
         )
+        when = "without the starting adapter" if order.of_base else when
         before = "" if order.before is None else f", from {order.before:.4f} before training"
         loss = score.loss / score.tokens
         _log.info("Loss on this office's held-out text %s: %.4f%s.", when, loss, before)

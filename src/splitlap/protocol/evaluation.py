@@ -19,7 +19,7 @@ ever compared with its own earlier one.
 """
 
 from collections.abc import Callable, Collection, Iterable
-from math import inf, sqrt
+from math import sqrt
 from statistics import median_high, median_low
 from typing import NamedTuple, TypeVar
 
@@ -45,7 +45,7 @@ MOST_HELD = 3
 class Sums(Struct, frozen=True, array_like=True):
     loss: float
     tokens: int
-    of_base: bool = False  # in place of the starting model, which may have learnt this text
+    base: float | None = None  # the mean with no adapter, if the starting one may know this text
 
     @property
     def mean(self) -> float:
@@ -570,10 +570,16 @@ def _most_of(offices: int) -> int:
 
 
 def _rises(before: Scores, after: Scores) -> list[float]:
-    """One that scored the base in place of the starting model cannot outvote those who can tell."""
+    """Compares each office's scores, but for a rise that may be the starting model's forgetting.
+
+    That cannot go beyond the base model's loss. Up to there, it counts only as far as offices
+    with surely new text see it too.
+    """
     rises = {name: after[name].mean - before[name].mean for name in before.keys() & after.keys()}
-    least = median_low([rises[name] for name in rises if not before[name].of_base] or [-inf])
-    return [max(rise, least) if before[name].of_base else rise for name, rise in rises.items()]
+    bases = {name: base for name in rises if (base := before[name].base) is not None}
+    seen = max(0, median_low([rises[name] for name in rises.keys() - bases.keys()] or [0]))
+    unsure = {name for name, base in bases.items() if after[name].mean <= base}
+    return [min(rise, seen) if name in unsure else rise for name, rise in rises.items()]
 
 
 def _rise(before: Candidate, after: Candidate, voters: int) -> Rise | None:

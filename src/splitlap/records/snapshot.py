@@ -82,7 +82,8 @@ ONLY_WHOLE = (
 )
 NO_HISTORY = (
     "This office has no record of an earlier job, so it cannot tell what the starting model has "
-    "learnt of its text. It trains as usual, but scores nothing in this job."
+    "learnt of its text. It trains and scores as usual, but a rise over the starting model's loss "
+    "counts only if it goes beyond the base model's."
 )
 
 log = logging.getLogger(__name__)

@@ -52,7 +52,9 @@ class Session:
     starting: bool = False  # until its first Result: after a regrouping, each gets one trip first
     stops: tuple[int, ...] = ()  # the tokens that end its answers
     announced_seconds: float = 0  # of its own computing for a trip, until it reports its load
-    lacks_history: bool = False  # so it scores the base model in place of the starting one
+    lacks_history: bool = False  # so it scores the base model before the starting one
+    scores_base: bool = False  # now
+    base_loss: float | None = None  # in this evaluation
     confirmed: bool = False
     ended: bool = False
     wanted: int = 0
