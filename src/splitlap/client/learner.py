@@ -138,7 +138,8 @@ class Learner:
                 self.shared, self._weights = self._kept[earlier], None
             case m.Evaluate(scored, payload):
                 whole = self.codec.decode_whole(payload, self.block.layout) if payload else None
-                self._scoring = Scoring(self._kept[scored] if whole is None else whole, work)
+                whole = self._kept[scored] if whole is None else whole
+                self._scoring = Scoring(torch.zeros_like(whole) if work.of_base else whole, work)
                 return self._score_next()
             case m.HeldOutOutput(payload):
                 scoring = self._scoring

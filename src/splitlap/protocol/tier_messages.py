@@ -166,6 +166,7 @@ class StartEvaluation(Message, frozen=True):
     latecomers: tuple[str, ...] = ()  # if any, only they score, and the weights before training
     kept: int = 0  # or those of this kept checkpoint
     done: frozenset[str] = frozenset()  # clients whose scores an earlier generation has kept
+    is_untrained: bool = False  # the weights to score are those that the job started with
 
 
 ToLeaderMessage = Claim | Confirm | Release | Tally | Closed | Copied | BlownUp | Scored | Report

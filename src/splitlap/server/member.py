@@ -316,9 +316,10 @@ class Member:
                     self._run(self._merger, None, self._fold_own, self._merge, *ours)
             case s.Step(close, ages):
                 self._step(close, ages)
-            case s.HeldOutPass(requests):
+            case s.HeldOutPass(requests, of_base):
                 task = Task("held out", [self._item(*request) for request in requests])
-                self._start(effect, task, self._scored_weights)
+                weights = self._scored_weights
+                self._start(effect, task, torch.zeros_like(weights) if of_base else weights)
             case s.Fold(client):
                 assert self._contribution is not None
                 folded_in = partial(self._folded, client)

@@ -174,7 +174,7 @@ class Evaluator:
 
     def _ask(self, record: Record) -> None:
         """One round, of the offices that are there and have not scored."""
-        order = replace(self._order, done=self._done(record))
+        order = replace(self._order, done=self._done(record), is_untrained=not record.trained)
         if record.trained != self.measures.record.trained:
             order = replace(order, latecomers=tuple(sorted(self._present())))
         self._awaited, self._outdated, self._asked = set(self.servers), set(), self._present()
@@ -238,7 +238,7 @@ class Evaluator:
                 self._kept_tries.update((kept, client) for client in here)
                 order = t.StartEvaluation(self._order.last, latecomers=tuple(here), kept=kept)
                 for server in self.servers:
-                    self.core.emit(ToShard(server, order))
+                    self.core.emit(ToShard(server, replace(order, is_untrained=not kept)))
                 return True
             if self._order.last and self._may_return(lacking, now):
                 return True

@@ -135,6 +135,7 @@ def _notice(leader: Leader) -> str:
         f"Micro-batches withdrawn: {_some(sorted(withdrawn))}." if withdrawn else "",
         _shortfall(leader) if leader.finished else "",
         _non_scorers(leader) if leader.finished else "",
+        _without_history(leader) if leader.finished else "",
         _absences(leader),
     ]
     return " ".join(filter(None, parts))
@@ -193,6 +194,15 @@ def _non_scorers(leader: Leader) -> str:
     if not (leader.job.model.start_from and (names := list(leader.history.non_scorers))):
         return ""
     return f"These had no vote, for lack of text surely new to the starting model: {_some(names)}."
+
+
+def _without_history(leader: Leader) -> str:
+    if not (names := sorted(name for name, sums in leader.history.first.items() if sums.base)):
+        return ""
+    return (
+        "These have no record of what they taught the starting model, so they had no vote against it "
+        f"unless their loss rose above the base model's: {_some(names)}."
+    )
 
 
 def _some(names: list[str]) -> str:

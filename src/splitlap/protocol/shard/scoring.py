@@ -1,6 +1,7 @@
 """A server's part in scoring a checkpoint on its clients' held-out text."""
 
 from collections.abc import Collection, Iterable
+from itertools import groupby
 from math import ceil
 from statistics import median_low
 
@@ -56,12 +57,9 @@ class Scoring:
         while self.needs_room and self.budget.reserve(self.costs.evaluation_bytes):
             session = next(iter(self.due))
             del self.due[session]
-            session.evaluated = 0
-            self.feed.catch_up(session)
-            lacking = b"" if self._block.id in session.kept else self._block.payload
-            number, before = session.evaluations_missed, self._order.before.get(session.client)
-            order = m.Evaluate(self._block.id, lacking, number, before)
-            self._ask(session, order, now)
+            session.scores_base = session.lacks_history and self._order.is_untrained
+            session.base_loss = None
+            self._begin(session, now)
         if not self.due and not self._under_way:
             self.core.emit(Send(t.Scored()))
             self._order = None
@@ -88,17 +86,24 @@ class Scoring:
         self._queue.append((session, payload))
 
     def take_score(self, session: Session, score: m.Score, now: float) -> None:
-        if 0 < score.tokens <= self.most_tokens:
-            self.core.emit(Send(t.Scored({session.client: Sums(score.loss, score.tokens)})))
         session.heard_at = now
+        if 0 < score.tokens <= self.most_tokens:
+            sums = Sums(score.loss, score.tokens, session.base_loss)
+            if session.scores_base:
+                session.scores_base, session.base_loss = False, sums.mean
+                self._begin(session, now)
+                return
+            self.core.emit(Send(t.Scored({session.client: sums})))
         self.stop(session)
 
     def next_pass(self, free_lanes: int) -> HeldOutPass | None:
         if not self._queue:
             return None
         size = min(self.costs.pass_size, ceil(len(self._queue) / free_lanes))
-        requests, self._queue = self._queue[:size], self._queue[size:]
-        return HeldOutPass(requests)
+        of_base, alike = next(groupby(self._queue[:size], lambda each: each[0].scores_base))
+        requests = list(alike)
+        self._queue = self._queue[len(requests) :]
+        return HeldOutPass(requests, of_base)
 
     def pass_finished(self, task: HeldOutPass, outcomes: list[Outcome], now: float) -> None:
         for (session, _), outcome in zip(task.requests, outcomes, strict=True):
@@ -112,6 +117,15 @@ class Scoring:
             del self._under_way[session]
             self.budget.release(self.costs.evaluation_bytes)
             self._queue = [each for each in self._queue if each[0] is not session]
+
+    def _begin(self, session: Session, now: float) -> None:
+        assert self._order is not None
+        session.evaluated = 0
+        self.feed.catch_up(session)
+        lacking = b"" if self._block.id in session.kept else self._block.payload
+        number, before = session.evaluations_missed, self._order.before.get(session.client)
+        order = m.Evaluate(self._block.id, lacking, number, before, session.scores_base)
+        self._ask(session, order, now)
 
     def _fitting(self, draining: bool) -> int:
         room = self.budget.total if draining else int(BUDGET_SHARE * self.budget.total)
