@@ -31,8 +31,29 @@ That choice depends on the state folder, which [was rejected before](bug-next-jo
 | Try a few salts until the digest matches | No small salt finds the 5% that are untaught. |
 | Keep the choice in the digest, which the servers have | Chosen. It is a bit for each family considered, deflated, in 92 characters. No message or stored field changes. A choice that does not fit is cut short, and less is held out. |
 
-**An office with no record** scores nothing if the starting model is an export of splitlap, and the ending names it.
-Leaving out only its score of the starting model was rejected: forgetting goes on between later checkpoints, and a ruin before the first would be missed anyway.
-Silencing it under any starting adapter was rejected too, since a job from a stranger's adapter could then never diverge. Hence the derived key `model.start_is_export`.
+**Templates were families too,** as the independent test found. Documents held out, with SmolLM2's tokenizer and sentences from court opinions:
 
-**Cost.** A new office has no vote in its first such job, and a new cluster that starts from an export ends as unchecked. Text that one office taught and another holds out is still unknown to both: telling them would let either test a guess at the other's text.
+| folder | 0.2.0 | an eighth always | now |
+|---|---|---|---|
+| 200 leases from 2 templates, 150 shared and 8 own sentences each | 11 | 100 | 11 |
+| 200 letters from 5 templates, 8 shared and 1 own | 10 | 40 | 10 |
+| 100 leases from 1 template, and 80 notes | 9 | 0 | 9 |
+| 15 letters from 1 template; 200 forms of Yes and No; 400 labels after one long greeting | 1; 14; 20 | 0 | 0 |
+
+So half of an office's text was never learnt, or it had no vote. Over 20 documents must now share a third, which alone gives the last column. Besides, no family of several documents is held out if it has over a quarter of the text, which protects two templates of 12 letters each.
+No ratio is sharp: the versions in the tests share as little as a third of what they own, and those leases a fifth. So 200 letters that differ only in their reference are scored on those, as in 0.2.0.
+
+**An office with no record** may hold out what the starting model learnt. That matters only if the model is an export of splitlap: hence the derived key `model.start_is_export`.
+Each option was run once: pythia-14m, two such offices with 24 opinions each, a rate of 0.1. The base scores 4.10 and the starting model 3.85.
+
+| the office | ending |
+|---|---|
+| Votes like any other (0.2.0) | Diverged. But forgetting can end a good job so too. |
+| Scores nothing | Complete and unchecked, with the ruined model. The next job on that folder would score nothing either. |
+| Scores the base model in place of the starting one | Complete, at 4.35: one office was only 0.10 above the base. A sound job also reported the starting model's gain as its own, 4.10 to 3.85. |
+| Scores both, and its rise counts in full once it passes the base | Diverged. Chosen. It costs that office one more score in a job. |
+
+Below the base, its rise counts as far as offices with a record see it too, so that it cannot outvote them.
+
+**Cost.** If no office has a record, damage that stops short of the base is handed over, with a notice: 3.80 to 4.49 on the built-in model, whose base has 6.59. No threshold can tell that from forgetting, which may cover nearly the whole gap.
+Forgetting also goes on between later checkpoints, where these offices vote as in 0.2.0. Text that one office taught and another holds out is still unknown to both: telling them would let either test a guess at the other's text.

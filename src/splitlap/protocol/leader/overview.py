@@ -200,8 +200,8 @@ def _without_history(leader: Leader) -> str:
     if not (names := sorted(name for name, sums in leader.history.first.items() if sums.base)):
         return ""
     return (
-        "These have no record of what they taught the starting model, so they had no vote against it "
-        f"unless their loss rose above the base model's: {_some(names)}."
+        "These have no record of what they taught the starting model, so they had no vote "
+        f"against it unless their loss rose above the base model's: {_some(names)}."
     )
 
 
