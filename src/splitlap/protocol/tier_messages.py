@@ -163,10 +163,10 @@ class Committed(Message, frozen=True):
 class StartEvaluation(Message, frozen=True):
     last: bool = False  # training is over, so it may have the whole budget
     before: dict[str, float] = field(default_factory=dict)  # each client's loss, for its own log
+    is_untrained: bool = False  # the weights to score are those that the job started with
     latecomers: tuple[str, ...] = ()  # if any, only they score, and the weights before training
     kept: int = 0  # or those of this kept checkpoint
     done: frozenset[str] = frozenset()  # clients whose scores an earlier generation has kept
-    is_untrained: bool = False  # the weights to score are those that the job started with
 
 
 ToLeaderMessage = Claim | Confirm | Release | Tally | Closed | Copied | BlownUp | Scored | Report
