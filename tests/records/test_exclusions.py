@@ -103,6 +103,15 @@ def test_an_ignore_file_that_cannot_be_obeyed_stops_the_reading(data, folder, sp
         listed(data)
 
 
+def test_a_pattern_that_excludes_nothing_is_named(data):
+    write(data, {IGNORE_FILE: "sealed/\nRe X [2021]\nRe Y \\[2021]"})
+    write(data, {"Re X [2021]/a.txt": "", "Re Y [2021]/a.txt": ""})
+    undecoded = "Müller".encode().decode("ascii", "surrogateescape")
+    list(list_files(data, report := Report(), None, [undecoded]))
+    assert report.excluded == ["Müller/", "Re Y [2021]/"]
+    assert str(report).endswith("bracket):\n    sealed/\n    Re X [2021]")
+
+
 def test_no_link_or_other_way_in_reaches_an_excluded_file(data):
     (data / IGNORE_FILE).write_text("/SEALED/\n!a.txt")
     (data / "short.txt").symlink_to("SEALED/b.txt")

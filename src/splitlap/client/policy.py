@@ -59,7 +59,7 @@ def load_policy(path: Path | None) -> Policy:
     except OSError as error:
         raise UserError(f"cannot read --policy {path}: {error.strerror}. Check it.") from error
     except (tomllib.TOMLDecodeError, UnicodeDecodeError, RecursionError) as error:
-        raise UserError(f"--policy {path} is not UTF-8 TOML: {error}. Save it as that.") from error
+        raise UserError(f"--policy {path} is not UTF-8 TOML: {error}. Correct it.") from error
     except msgspec.ValidationError as error:
         problem = printable(str(error).replace("`$.", "`"))
         raise UserError(f"--policy {path}: {problem}. docs/office.md lists the keys.") from error

@@ -32,6 +32,8 @@ class Exclusions:
         self._to_read = to_read
         self._roots = {Path(os.path.abspath(data)), Path(os.path.realpath(data))}
         self._given = _parse(patterns, "--exclude", [data, *self._roots])
+        self._own = list(self._given)  # and those of the ignore files within `data`
+        self._used: set[int] = set()
         self._rules, self._covers = cache(self._find_rules), cache(self._covers_folder)
         for root in self._roots:
             self._rules(root)
@@ -41,6 +43,11 @@ class Exclusions:
         is_folder = os.path.isdir(path)
         places = map(Path, dict.fromkeys([os.path.abspath(path), os.path.realpath(path)]))
         return any(self._matches(x, is_folder) for x in places)
+
+    def idle_patterns(self) -> list[str]:
+        """Lists those that have excluded nothing so far, as a mistyped one would."""
+        idle = (each for each in self._own if each.include and id(each) not in self._used)
+        return [printable(str(each.pattern)) for each in idle]
 
     def _covers_folder(self, folder: Path) -> bool:
         return folder != folder.parent and self._matches(folder, True)
@@ -52,9 +59,10 @@ class Exclusions:
             (root, self._given) for root in self._roots if self._given and root in path.parents
         ]
         for folder, rules in (*given, *self._rules(path.parent)):
-            name = unicodedata.normalize("NFC", "/".join(path.parts[len(folder.parts) :]))
+            name = _composed("/".join(path.parts[len(folder.parts) :]))
             for rule in reversed(rules):
                 if _names(rule, name, is_folder):
+                    self._used.add(id(rule))
                     return bool(rule.include)
         return False
 
@@ -65,7 +73,14 @@ class Exclusions:
             return above
         path = folder / IGNORE_FILE
         own = _parse(_read_lines(path), printable(str(path)), [folder])
+        self._own += own if any(map(folder.is_relative_to, self._roots)) else []
         return [(folder, own), *above] if own else above
+
+
+def _composed(text: str) -> str:
+    """Gives accents one form, also where the locale did not decode a name's UTF-8."""
+    decoded = text.encode(errors="surrogateescape").decode(errors="surrogateescape")
+    return unicodedata.normalize("NFC", decoded)
 
 
 def _names(rule: Pattern, name: str, is_folder: bool) -> bool:
@@ -108,7 +123,7 @@ def _parse(lines: Sequence[str], source: str, folders: Iterable[Path]) -> list[P
             raise UserError(f"{where}. Leave out the path of the folder in which it starts.")
         try:
             inner = re.sub(r"/\*\*/ *$", "/**/*/", line)  # or the library takes a/**/ for a/
-            rules.append(Pattern(unicodedata.normalize("NFC", inner)))
+            rules.append(Pattern(_composed(inner)))
             if rules[-1].include is None:
                 raise ValueError("it can match nothing")
         except (ValueError, re.error) as error:

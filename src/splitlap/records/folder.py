@@ -193,3 +193,4 @@ def list_files(
         yield from walk(data, 0)
     except OSError as error:
         raise UserError(f"the data folder {data} {damage(error)}.") from error
+    report.idle_patterns = exclusions.idle_patterns()

@@ -27,6 +27,7 @@ class Report(msgspec.Struct):
     skipped: dict[str, dict[str, Skipped]] = field(default_factory=dict)  # by file, then reason
     passed_over: list[str] = field(default_factory=list)  # a folder's name ends in a slash
     excluded: list[str] = field(default_factory=list)  # likewise
+    idle_patterns: list[str] = field(default_factory=list)  # they excluded nothing
     mounts: list[str] = field(default_factory=list)  # folders, as they were when they were read
     bare_folders: list[str] = field(default_factory=list)  # empty, with nothing mounted there
     repeats: int = 0  # passages and documents dropped as repeats
@@ -57,6 +58,11 @@ class Report(msgspec.Struct):
         if self.excluded:
             lines.append("Excluded by .splitlapignore or --exclude:")
             lines += _listed(self.excluded, most_names)
+        if self.idle_patterns:
+            lines.append(
+                "Patterns that exclude nothing (case counts, and write \\[ for a bracket):"
+            )
+            lines += _listed(self.idle_patterns, most_names)
         by_reason = self._names_by_reason()
         if left := {
             x for x, why in self.skipped.items() if not all(y.endswith(CHECK) for y in why)

@@ -69,9 +69,7 @@ def _with_declines(status: Status, declines: dict[str, Objection]) -> Status:
 
     offices, notice = [*map(marked, status.clients)], status.notice
     if count := sum(each.state == "declined" for each in offices):
-        notice += (
-            f" {counted(count, 'office')} declined this job, which does not wait for that text."
-        )
+        notice = f"{counted(count, 'office')} declined this job, and will not be awaited. {notice}"
     return replace(status, clients=offices, notice=notice.strip())
 
 
