@@ -67,6 +67,19 @@ def test_a_deal_is_fixed_once_nodes_have_started(corpus, tmp_path):
         prepare_offices(job(corpus, clients=4), out)
 
 
+def test_an_excluded_file_is_not_dealt_and_one_that_was_stops_the_run(corpus, tmp_path):
+    data, out, before = corpus.parent, tmp_path / "run", documents(corpus)
+    (data / "SEALED").mkdir()
+    for name in "SEALED/order.txt", "draft.txt":
+        (data / name).write_text("Not for the model.")
+    (data / ".splitlapignore").write_text("/SEALED/\ndraft.*")
+    assert documents(*prepare_offices(job(data), out).values()) == before
+    (out / "nodes").mkdir()
+    (data / ".splitlapignore").write_text("/SEALED/\ncorpus.*")
+    with pytest.raises(UserError, match="is excluded, but the run"):
+        prepare_offices(job(data), out)
+
+
 def test_sub_folders_are_clients_and_loose_files_are_named(tmp_path, caplog):
     write_case_notes(tmp_path, offices=2, notes=3, seed=1)
     (tmp_path / ".git").mkdir()

@@ -5,6 +5,7 @@ import os
 import random
 import shutil
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -188,6 +189,14 @@ def test_a_share_that_is_down_is_looked_at_again_when_it_returns(data, start, mo
         with pytest.raises(UserError, match="Host is down"):
             listed(data)
     assert watch.finds_any()
+
+
+def test_the_first_releases_snapshot_is_not_used_once_a_file_of_it_is_excluded(data, tmp_path):
+    made = Path(__file__).parent / "snapshot-format-1"
+    shutil.copytree(made, tmp_path / "snapshot")
+    job = Job(Model("m"), train=Train(sequence_length=16))
+    with pytest.raises(UserError, match="only be withdrawn whole"):
+        open_snapshot(data, tmp_path, made, job, privacy=Privacy(exclude=("a.jsonl",)))
 
 
 def test_a_check_shows_the_withdrawal_and_does_not_make_it(data, start):
