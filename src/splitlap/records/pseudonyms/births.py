@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from splitlap.records.pseudonyms.patterns import BORN, DATE, Kind, Span, compiled
-from splitlap.records.pseudonyms.tables import BORDER, CELL, LINE, Spaced
+from splitlap.records.pseudonyms.tables import BORDER, CELL, LINE, Reading, along_rows
 
 ANY_DATE = compiled(DATE)
 BIRTH_HEADING = compiled(rf"(?<![a-z])(?:{BORN})(?:\ on)?\W{{0,9}}(?:[(/].{{0,30}})?\Z")
@@ -30,6 +30,8 @@ ENDS_ROWS = compiled(r"\A\s*\Z|[.?!]\Z|:|\A\D*\bdate\b\D*\Z")
 LEADS_TO_EVENT = re.compile(r"\D*\b(?:on|for|until|by|from|since|of) ")
 # Prose too may stand under "Children Born Of The Marriage".
 OPENS_WITH_NAME = re.compile(r"\W*(?:\w{1,2}[.)]\s+)?(?!(?:On|In|By|From|Since|Until) )[A-Z]")
+# Not one of prose, or of a quoted sum.
+BARE_COMMA = re.compile(r',(?!\W?\s|\d{3}(?:,\d{3}){0,3}(?:\.\d\d)?")')
 SECOND_HEADING = compiled(r"(?:\w+\ )?name\ date(?:\ age|\ sex)*")
 
 
@@ -89,9 +91,10 @@ def _earliest(dates: list[re.Match[str]]) -> list[re.Match[str]]:
 def in_tables(text: str) -> Iterator[Span]:
     """The dates below a heading such as Date of birth, however the cells are parted."""
     yield from _birth_columns(text)
+    yield from _birth_columns(BARE_COMMA.sub("\t", BORDER.sub(" ", text)))
     yield from spaced_birth_columns(text)
     if BORDER.search(text) and NAMES_BIRTH.search(text):
-        spaced = Spaced(text)
+        spaced = Reading(along_rows(text))
         # A line with no borders has no columns, even below headings that have them.
         for span in spaced.restored(spaced_birth_columns(spaced.text)):
             line = LINE.match(text, text.rfind("\n", 0, span.start) + 1)
