@@ -43,8 +43,8 @@ The `late` scenario, with the held-out loss that the offices reported:
 | Prose and German, seed 1 | 3.9195 | 3.9209 | 3.9190 | 0.031 | 95.0% of the gain with all present |
 | Seed 2 | 3.9238 | 3.9254 | 3.9238 | 0 | 94.0% |
 
-**A healthy job can still end as diverged.** The best checkpoint was from the middle of the night's turn, so the night offices seemed to have kept up since, and their first score after the day's turn ended the job.
-The day's higher rate may make that likelier. A rise should not end a job of two shifts before its balance.
+**A healthy job could still end as diverged.** The best checkpoint was from the middle of the night's turn, so the night offices seemed to have kept up since, and their first score after the day's turn ended the job.
+The day's higher rate may make that likelier. So a rise no longer ends a job of two shifts early, and a real ruin runs to its end. That case was not run again.
 
 **The aim held in the five jobs that completed, and the bug is not gone.** In the one that missed, the next factor gave the lone office 81% and took another to 0%, so none that we looked at was right for all.
 Left to try: a second direction in the search, such as the difference of the shifts' averaged weights, which reached 0.95 and 100% in one trial.

@@ -20,6 +20,7 @@ from splitlap.protocol.leader.overview import overview
 from splitlap.protocol.ledger import ADDED_FROM, Account, Record, Rereads
 from splitlap.protocol.messages import Score
 from splitlap.protocol.ranges import Ranges
+from splitlap.protocol.shifts import Shifts
 from splitlap.protocol.status import LossPoint
 from splitlap.protocol.tier_messages import (
     Claim,
@@ -619,6 +620,15 @@ def test_an_office_that_ends_a_job_alone_compares_it_with_the_others_best():
     leader = leader_with(history, 1, "abcd")
     evaluate(leader, 2, {1: {"a": 4}}, a=6)
     assert leader.history.better_than(2) == 1
+
+
+@pytest.mark.parametrize("shift", [0, 1])
+def test_a_rise_ends_a_job_of_two_shifts_only_at_its_end(shift):
+    history = scored(scored(History(), 0, 4, **at(9, "abcd")), 1, 4, **at(3, "bcd"))
+    leader = leader_with(history, 1, "abcd")
+    leader.measures.attendance.shifts = Shifts({"a": shift, **at(0, "bcd")})
+    evaluate(leader, 2, **at(6, "bcd"))
+    assert leader.history.ends_badly(2) and leader.has_diverged == (not shift)
 
 
 def test_an_absent_newcomer_does_not_hide_the_ruin_of_a_finished_model():

@@ -32,7 +32,7 @@ class Evaluator:
         self.core, self.servers, self.directory, self.measures = core, servers, directory, measures
         self._start = start = measures.record
         self.history = start.history.with_batches(measures.job.train.scored_batches)
-        self.loss_rose = self.history.diverged
+        self.loss_rose = self.history.diverged and not self._takes_turns
         self._start_was_scored = start.history.latest_checkpoint == start.trained > 0
         self.scoring: Record | None = None
         self.due_at = self._began_at = self._kept_at = self._rests_until = measures.now
@@ -51,6 +51,11 @@ class Evaluator:
         self.is_stopping = False
         self._stage: int | None = None  # of the epochs, when a checkpoint was last cut for a score
         self._outdated: set[str] = set()  # who may have scored other text in this evaluation
+
+    @property
+    def _takes_turns(self) -> bool:
+        """Each shift's loss rises in the other's turn, so only such a job's ending is judged."""
+        return self.measures.attendance.shifts.are_two
 
     @property
     def fallbacks(self) -> set[int]:
@@ -260,7 +265,7 @@ class Evaluator:
         left = {client: count_unsent(record.accounts[client], epochs) for client in expected}
         scored = replace(record.candidate, scores=scores, left=left)
         history = self.history.with_scores(scored, voters, is_open)
-        self.history, self.loss_rose = history, history.diverged
+        self.history, self.loss_rose = history, history.diverged and not self._takes_turns
         if scores and (loss := history.loss_of(scored.number)) is not None:
             self.core.log("evaluate", checkpoint=record.number, loss=loss)
         elif record is self._start and not history.points:
