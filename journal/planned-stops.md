@@ -9,15 +9,16 @@ Goodput is saved tokens a second, over those of the same run before the first fa
 |---|---|---|---|---|
 | Release 0.2.0 | 8 | 7 | 5,459 | 0.36 |
 | Drain and commit first | 0 | 15 | 0 | 0.77 |
+| And joins wait after any regrouping | 0 | 8 | 0 | 0.91 |
 
 **The drain** is the one that a join already used. The server says `Leaving`, and exits when its generation is over. `revoke` asks the server to do the same before
 it changes the roster. Draining after the revocation was rejected: a revoked server would go on getting tensors, and its copy must not count towards a commit.
 
 **A wrong guess** was that this would be enough. A restart is two regroupings, and each costs about 3 s, in which every office reconnects. That is 6 s in 25.
 
-**Joins now wait** until the generation has lasted as long as the newcomers would need to repay a regrouping: 5 s, times the members, over the newcomers, and 30 s at most.
+**After a planned stop, joins now wait** for as long as the newcomers would need to repay a regrouping: 5 s, times the members, over the newcomers, and 30 s at most.
 So the next server's departure takes the last one back, and a tier that has been steady lets a newcomer in at once. Counting from the newcomer's arrival would delay every join.
-At first the wait also followed a cold start, and a short job then ended without its third server. Now only a regrouping starts it.
+At first every new generation began that wait. A short job then ended without its third server, and a server that had crashed stayed out for no gain.
 The price is up to 30 s of one server's work. These servers do not limit the job, so the run does not show it. If they did, it would be about an eighth of 14 s for each restart, against the 3 s saved.
 It gains nothing where restarts are over 30 s apart. Keeping offices connected would lower the cost of every regrouping, and `REGROUP_SECONDS` should then fall with it.
 

@@ -7,7 +7,9 @@ The figures are single runs of 60 offices and 8 servers of a tiny model, on a bu
 | one of eight | release 0.2.0 | now | by which rule |
 |---|---|---|---|
 | Is killed 3 s after each join, for 90 s | 0.17 | 0.78 | Strikes. It failed three times as a member. |
-| Is frozen 5 s in every 8, or 8 in 30, right after that crash loop | 0.42, for the first | 1.00, 1.01 | Each freeze begins its term again, so it never rejoined. |
+| Is frozen 5 s in every 8, for 96 s | 0.42 | 0.87 | Time waited. It was drained out after its second freeze, with nothing undone. |
+| The same, as the leader | Not run | 0.86 | It timed its own pauses, and handed over. |
+| Is frozen 5 s in every 8, or 8 in 30, right after that crash loop | | 1.00, 1.01 | Each freeze begins its term again, so it never rejoined. |
 
 `protocol/probation.py` has the rules. These were the choices.
 

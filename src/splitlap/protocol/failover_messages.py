@@ -86,6 +86,7 @@ ToFailover = Heartbeat | Knocked | Leaving | Stored  # the leader's other rules 
 
 class LeaderHeartbeat(Message, frozen=True):
     rides_outage: bool
+    is_leaving: bool
     health: dict[str, Health]
 
 

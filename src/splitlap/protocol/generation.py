@@ -15,8 +15,8 @@
   committed checkpoint. There is no other way to start, so every crash exercises it.
 - A change that can wait (a server joins, leaves or sits out, the job's settings change) drains
   the tier and commits first. While nothing can be saved it is put off, or it would stop training.
-- A generation trains long enough to pay for its regrouping before it makes way for newcomers. So
-  in a rolling restart, one regrouping lets one server go and takes the last one back.
+- After a planned stop, newcomers wait for as long as they would need to repay a regrouping. So in
+  a rolling restart, one regrouping lets one server go and takes the last one back.
 - Nothing here gives up a download or a load, but the others may go on without its server.
 
 Feed it events, then call `poll` and carry out the effects in order.
@@ -83,6 +83,7 @@ class Failover(Core):
         self._stands_from = now
         self._is_member = self._was_member = False
         self._leave_by = inf
+        self._departure_at = -inf  # when another server last said that it was leaving
         # As a follower.
         self._followed = self._lost_leader = ""
         self._followed_in = 0  # the registry's generation when it dialled
@@ -95,7 +96,6 @@ class Failover(Core):
         self._heard_at: dict[str, float] = {}
         self._gather_until = self._warm_until = self._steer_at = self._accompanied_at = 0.0
         self._knocking = self._draining = False
-        self._regrouped_at = -inf
         self._stalls = Stalls(name, now)
         self._parting_since = inf  # a member is to go
         self._unreached_by: set[str] = set()
@@ -193,6 +193,8 @@ class Failover(Core):
 
     def leader_heartbeat(self, heartbeat: f.LeaderHeartbeat, now: float) -> None:
         self.probation.merge(heartbeat.health, now)
+        if heartbeat.is_leaving:
+            self._departure_at = now
         if heartbeat.rides_outage:
             self.outage.shared_at = now
 
@@ -231,6 +233,7 @@ class Failover(Core):
         elif isinstance(message, f.Knocked):
             self.lineup.knocked(server, message, self.phase == "leading", now)
         elif isinstance(message, f.Leaving):
+            self._departure_at = now
             self.lineup.leaving.add(server)
             self.probation.excuse(server, now)
         elif isinstance(message, f.Stored):
@@ -314,10 +317,10 @@ class Failover(Core):
             heartbeat = f.Heartbeat(has_registry(self.view, now), self._is_cut_off)
             self.emit(f.Tell(self._followed, heartbeat))
         elif self.phase in WITH_LEASE:
-            if self._leave_by == inf:
+            if not (is_leaving := self._leave_by < inf):
                 self.probation.note_process(self.name, self._process, now)
             self.probation.keep_only(self.view.servers)
-            ours = f.LeaderHeartbeat(self._rides_outage, self.probation.records(now))
+            ours = f.LeaderHeartbeat(self._rides_outage, is_leaving, self.probation.records(now))
             for server in sorted(self.lineup.linked):
                 self.emit(f.Tell(server, ours))
 
@@ -423,8 +426,6 @@ class Failover(Core):
         if self.phase == "knocking":
             self.phase, self._members, self._is_member = "leading", able, True
             self.outage.leased_at, self._heard_at = self.now, dict.fromkeys(able, self.now)
-            if self._was_member:  # a cold start interrupts no training
-                self._regrouped_at = self.now
             self.emit(f.Open(able))
         elif self.leader is not None and len(able) > len(self._members):
             self._regroup(self.leader)
@@ -482,10 +483,10 @@ class Failover(Core):
             self.end("the checkpoint before a regrouping cannot be saved", now)
 
     def _is_worth_regrouping(self, newcomers: int) -> bool:
-        """Whether they would have done as much since the last regrouping as one costs."""
+        """Whether they could have repaid a regrouping in the time since the last planned stop."""
         repaid = REGROUP_SECONDS * len(self._members) / max(1, newcomers)
         wait = min(repaid, LONGEST_JOIN_GAP_SECONDS)
-        return newcomers > 0 and self.now - self._regrouped_at >= wait
+        return newcomers > 0 and self.now - self._departure_at >= wait
 
     def _note_save(self) -> None:
         if self.leader is not None and self.leader.cadence.took_seconds:
