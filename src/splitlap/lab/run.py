@@ -7,6 +7,7 @@ import threading
 import time
 from contextlib import ExitStack
 from pathlib import Path
+from typing import NamedTuple
 
 from splitlap.errors import UserError
 from splitlap.job import Job, keeping_length
@@ -32,6 +33,7 @@ from splitlap.lab.summary import Summary, summarise
 from splitlap.learning.model_files import at_revision, is_model
 from splitlap.operator import control
 from splitlap.operator.monitoring.progress import Progress
+from splitlap.operator.serials import last_serial
 from splitlap.protocol.status import Status
 from splitlap.storage.registry import RegistryUnavailable
 
@@ -41,6 +43,11 @@ SLOW_CHECK_SECONDS = 15
 TICK_SECONDS = 0.05
 STATUS_SECONDS = 0.2
 CLIENT_EXIT_SECONDS = 1  # they exit by themselves once they hear that the job has ended
+
+
+class _Start(NamedTuple):
+    at: float
+    serial: int  # of the last command before it
 
 
 def run_job(
@@ -57,7 +64,7 @@ def run_job(
     forked from a new interpreter, so the caller may have used threads and torch. `stop`
     tells a caller with more to do of a signal that came too late to change the ending.
     """
-    started = time.time()
+    started = _Start(time.time(), last_serial(control.cluster_folder(out)))
     with stop or StopRequest() as stop, claim_folder(out.resolve()) as folder:
         job = keeping_length(folder.record.job, job) if folder.record else job
         if folder.record:
@@ -79,7 +86,7 @@ def _run(
     faults: FaultPlan,
     display: Progress,
     stop: StopRequest,
-    started: float,
+    started: _Start,
 ) -> Summary:
     out = folder.path
     cores = plan_cores(job.local, usable_cores())
@@ -114,16 +121,16 @@ def _run(
     verb = "Resuming" if resuming else "Starting"
     display.say(f"{verb} {job.train.mode}: servers {job.local.servers}, clients {len(offices)}.")
     if not resuming:
-        record = folder.begin(job, names, started, model.revision)
+        record = folder.begin(job, names, started.at, model.revision)
     try:
         prepare_texts(launcher, job, model.folder, offices, out / "nodes")
     except UserError:
         if not resuming:
             folder.unbegin()
         raise
-    control.resume(out, at_revision(job, model.revision), asked_at=started)
+    control.resume(out, at_revision(job, model.revision), since=started.serial)
     if resuming:  # only now, so that a refusal above leaves the job as it was
-        record = folder.begin(job, names, started, model.revision)
+        record = folder.begin(job, names, started.at, model.revision)
         cluster.invite_all()
     control.note_checked(out, model.fingerprint)
     cluster.start_servers()
