@@ -14,6 +14,7 @@ from splitlap.records.formats.columns import UNHEADED
 from splitlap.records.formats.found import CONCEALED, SCANNED
 from splitlap.records.formats.pdf import EMPTY, UNMAPPED
 from splitlap.records.formats.pdf_ligatures import mended
+from splitlap.records.formats.pdf_tables import WRAPPED
 
 # In Courier each letter is 7.2 points wide, so "Brandt" runs from 100.4 to 143.6.
 LINE = words(b"It was Brandt who rang.")
@@ -219,6 +220,22 @@ def test_sums_that_nearly_touch_keep_their_columns_without_rules():
     head = {50: b"Item", 150: b"Debit", 250: b"In", 310: b"Left"}
     page = table(head, {50: b"Rent", 250: b"1,200.00", 315: b"900"})
     assert read_back("a.pdf", pdf(page))[0].endswith("Rent\t\t1,200.00\t900")
+
+
+def test_cells_that_nearly_touch_are_parted_where_several_start_at_one_edge():
+    rows = [{50: b"01/03/2021", 127: b"Fee for copies", 350: b"50"}] * 3
+    rows += [{50: b"02/03/2021", 127: b"Fee", 350: b"7"}, {50: b"03/03/2021", 350: b"9"}]
+    text, problems = read_back("a.pdf", pdf(table(HEAD, *rows)))
+    assert text.endswith("copies\t50\n02/03/2021\tFee\t7\n03/03/2021\t\t9") and not problems
+    rows.insert(2, {127: b"and for postage"})
+    assert read_back("a.pdf", pdf(table(HEAD, *rows)))[1] == [("page 1", WRAPPED)]
+
+
+@pytest.mark.parametrize("last", [b"900", b"nil"])
+def test_a_line_of_only_two_cells_that_nearly_touch_keeps_their_columns(last):
+    head = {50: b"Item", 150: b"Debit", 250: b"In", 310: b"Left"}
+    page = table(head, {250: b"1,200.00", 315: last}, {50: b"Pay", 150: b"50"})
+    assert f"\n\t\t1,200.00\t{last.decode()}\n" in read_back("a.pdf", pdf(page))[0]
 
 
 def test_a_sum_after_a_label_keeps_its_column():

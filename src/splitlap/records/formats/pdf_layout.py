@@ -14,7 +14,6 @@ from typing import NamedTuple
 
 from spellchecker import SpellChecker
 
-from splitlap.records.formats.columns import UNHEADED
 from splitlap.records.formats.found import CHECK
 from splitlap.records.formats.pdf_columns import (
     CLOSED,
@@ -113,9 +112,9 @@ def text(whole: list[Page], problems: Problems) -> str:
             notes += lines[end:]
             in_body += column[:end]
             places += [page.place] * end
-    for at, placed, is_unheaded in gridded(in_body):
-        problems += [(places[at], UNHEADED)] * is_unheaded
+    for at, placed in gridded(in_body, doubts := list[tuple[int, str]]()):
         body[at] = body[at]._replace(text="\t".join(map(_said, placed)), tabular=True)
+    problems += [(places[at], why) for at, why in doubts]
     seen = set(re.findall(rf"{LETTERS}(?:-{LETTERS})*", " ".join(x.text for x in body).lower()))
     return mended("\n".join([*_paragraphs(body, seen), *_paragraphs(notes, seen)]), _dictionary())
 

@@ -10,8 +10,11 @@ from collections.abc import Iterator, Sequence
 from itertools import accumulate, groupby, pairwise
 from typing import NamedTuple
 
+from splitlap.records.formats.columns import UNHEADED
+from splitlap.records.formats.found import CHECK
 from splitlap.records.formats.pdf_columns import GUTTER, TALLEST_CELL, Row, Word, cells, rows
 
+WRAPPED = f"has a tight table with a cell of several lines, which may be read out of order{CHECK}"
 FEWEST_COLUMNS = 3
 FEWEST_ALIGNED = 3  # cells that show a column's edge
 WIDEST_DROP = 4  # between two rows, in letters' sizes
@@ -39,17 +42,22 @@ def walled(words: list[Word], lines: Sequence[Sequence[float]]) -> Iterator[Word
             yield word._replace(walls=next(around, None)) if len(rooms) >= FEWEST_COLUMNS else word
 
 
-def gridded(lines: list[Row]) -> Iterator[tuple[int, list[Row], bool]]:
-    """Yields each table line's index, its words in each column, and whether any has no heading."""
+def gridded(lines: list[Row], doubts: list[tuple[int, str]]) -> Iterator[tuple[int, list[Row]]]:
+    """Yields each table line's index and its words in each column. A doubt has its line's index."""
     parted, at = list(_parted(lines)), 0
     while at < len(parted):
         end = _end(parted, at)
         # A wrapped cell's words are left to join the line above. A lone cross or sum is not.
-        table = {n: parted[n] for n in range(at, end) if len(parted[n]) > 1 or _is_sign(lines[n])}
+        apart = list(enumerate(_unjoined(parted[at:end], list(map(_reach, parted[at]))), at))
+        table = {n: parted[n] for n, row in apart if len(row) > 1 or _has_only_signs(lines[n])}
         table = {n: row for n, row in table.items() if not (n and _goes_on(*lines[n - 1 : n + 1]))}
         if len(table) > 1:
-            for index, row in zip(table, _placed(*table.values()), strict=False):
-                yield index, *row
+            # With no gutter beside it, a cell of several lines is not read by itself.
+            is_tight = any(len(row) > len(parted[n]) > 1 for n, row in apart)
+            doubts += [(at, WRAPPED)] * (is_tight and max(table) - at >= len(table))
+            for index, (placed, is_unheaded) in zip(table, _placed(*table.values()), strict=False):
+                doubts += [(index, UNHEADED)] * is_unheaded
+                yield index, placed
         at = end
 
 
@@ -87,7 +95,7 @@ def _end(parted: list[list[Row]], start: int) -> int:
             (drops[-1] > widest and not any(0 <= drop <= widest for drop in drops))
             or list(map(_said, row)) == said
             or (len(row) > len(said) and all(WORD.search(_said(x)) for x in row) and _heads(row))
-            or (is_prose and any(_straddles(cell, headings) for cell in row))
+            or (is_prose and any(_straddles(x, headings) for x in next(_unjoined([row], headings))))
         ):
             return at
     return len(parted)
@@ -208,5 +216,5 @@ def _goes_on(above: Row, row: Row) -> bool:
     )
 
 
-def _is_sign(row: Row) -> bool:
-    return len(row) == 1 and not WORD.search(row[0].text)
+def _has_only_signs(row: Row) -> bool:
+    return all(not WORD.search(x.text) and (not row[1:] or re.search(r"\d", x.text)) for x in row)
