@@ -53,4 +53,11 @@ It laid out 23 kinds of chat under the published templates and three under nine 
 | An empty thought was learnt again after a prompt's closed one. | Only a thought with words was looked at. | It is dropped there, and stays as written elsewhere. |
 | Reasoning was skipped where the prompt differs from the header by a space. | Any difference was taken for a closed thought. | Spaces do not count. |
 
-**Still open.** The marks part a phrase, so a template that opens its thought on a phrase of several words is seen as closed, and the chat is skipped and named. Switches of one word, such as `/no_think`, work.
+**False reasons.** Three more kinds of chat were skipped wrongly. Of 2,622 layouts under 114 templates, the cures changed only Inkling's and DeepSeek-V3's.
+
+| skipped | cause | cure |
+|---|---|---|
+| Reasoning, where a phrase opens the thought | The marks part the phrase. | The reasoning is looked for in the true answer, and the rest is marked without it. |
+| 12 kinds of chat under Inkling | The token after each part of an answer was taken for its stop. 0.2.0 taught only the first part. | A token that also stands between a thought and its answer comes last among the candidates. |
+| Calls under DeepSeek-V3 | It joins arguments to a string. | A probe shows that, and they are given as JSON. Its template writes no tool's definition, which is now the reason given. |
+

@@ -22,6 +22,8 @@
 ## The same rule elsewhere
 
 - **A mailbox.** A separator needs a time, or a `From:` or hyphenated header below it, unless the first message had neither. With `From:` alone, a deleted draft joined the message before. Trusting any "From " after a blank line would still cut a paragraph that starts so.
+  A time alone was no evidence either: "From 9:30 to 10:30 we met." above "Note: ..." was cut, and both lines were lost. A separator now has RFC 4155's date, or an address above a mail's headers, or the first one's run of words, numbers and addresses.
+  The first one's form alone would join the messages of a mailbox that two programs wrote.
 - **A few remarks.** A column with under 2% of the prose is left out and named. By size alone, 300 rows of "sale of a flat" beat a column of notes that starts late, so a name such as `Notes` or `Answer` is never a remark.
 - **Commas.** One writer parts all of a row's cells alike. A row that mixes `, ` and `,` is skipped if it would teach an answer. A note is kept and named, since a spreadsheet writes the same for a cell that starts with a space.
   A file with a space after every comma reads as before, but its rows are named: nothing in it settles them.

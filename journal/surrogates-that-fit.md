@@ -36,3 +36,9 @@ The dates' rows include [the change for tables](tables-hid-identifiers.md). Only
 
 Each sentence that the detector got wrong had been an expected failure, which invited one more list of words. They are now lines of `hard_dates.txt` and `hard_names.txt`, beside their opposites.
 `errors.json` holds every count, and the benchmark fails if one rises. It has no slack, since the detector is deterministic.
+
+## A birth beside a rule's date
+
+"Born before 6 April 1978 ... born 19 May 1960 ... Yes" became "before 1967 ... born 1973 ... Yes". Keeping the first date would keep a client's own in "born on or before".
+So such a document's births are drawn again until they keep their order, up to 500 dates in all. That held in 96 of 96 documents with three dates. With many dates or a stated age it can fail, and the rule's date is wrong in any case, so the document is always named.
+Ordering the births of every document was not built: it would show more, for answers that few ask.

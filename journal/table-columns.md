@@ -37,3 +37,19 @@ Chromium and LibreOffice printed 18 ruled tables in nine alignments, and court o
 The last table read "1 2 0.0 0", also in 0.2.0. On a short page of wide rows that is drawn letter by letter, PDFium makes up a line break after nearly every letter.
 
 Without rules, cells that only a space's width parts are still one cell.
+
+## Cells that nearly touch
+
+In a ledger with no rules that Chromium printed, only a space's width parted a date from its description, and one sum from the next. None of its 14 rows read as its web page does.
+But a file draws each cell by itself, so a cell is parted only between two commands.
+
+| rule | result |
+|---|---|
+| Each piece lies under a heading of its own | The sums were right. A short description missed its centred heading, and stayed with its date. |
+| **Or three rows start a piece at one edge, which no word crosses** | 12 of 14 rows are exact. |
+
+**A wrong guess.** With that, the page was no longer named, yet a line of just two sums still ran together. Such a line is now a row too.
+The other two rows have a cell of two lines, between which their date stands. No gutter lets that cell be read by itself, so the page is named.
+
+**A slowdown that was noise.** Single runs had 91 ordinary files go from 2.0 s to 2.7 to 3.0 s with the rules for upright lines and justified text. Five alternating runs on three cores gave 2.4 to 3.1 s for 0.2.0,
+2.2 to 2.8 s before those rules and 2.3 to 2.8 s after. Processor time in one process was 3.43 s before and 3.37 s after. PDFs take 94% of it, and no new function is among the profile's first ten.

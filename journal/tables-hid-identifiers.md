@@ -17,11 +17,14 @@ For births the rule was turned round. It had taken the dates under a birth's hea
 
 **Columns.** Joining rows left the commonest layout alone: 4471 under "Account no", 1970 under "Year of birth" and a sort code under its heading all stayed real. So each short cell is also read after its heading.
 Doing that to whole dates took a deadline from a form whose first row ended "Birth certificate", so they keep the rule for births.
-That rule now reads commas as borders too, since a CSV pasted into a chat kept all its births. A row's label still marks only the next cell.
+That rule now reads commas as borders too, since a CSV pasted into a chat kept all its births. A cell that is only a label marks its whole row. One that merely ends in a label does not, or "Review file" would take a row of hours.
 
 **Sums.** Joining rows also replaced 2500 beside "Loan" under "Amount", and a rent for each of months 1, 2 and 3. A figure now stays apart if its column or row ends with one of the patterns' words for money.
 The first row of a table is exempt, since it may be a line of prose with tabs. In 3,000 random tables no digit that 0.2.0 hid is now shown. The hard passages with a needless replacement fell from 15 to 14.
 
-**Cost.** Any other sum after or under "Invoice" or "Claim" is replaced, as it is after a space. The patterns take 2.4 s for a table of 5,000 rows, against 1.6 s with rows alone and 0.7 s in 0.2.0, in one run each.
+"Claim", "Invoice" and "Loan" head both numbers and sums, so the column decides: a written sum in it, or figures that all end in 0, with two zeros or more in all. The rest are replaced and named, since a lost sum costs less than a reference that stays.
+Of the 3,000 tables, 5 now show a figure that was hidden before this rule, and none one that 0.2.0 hid. It added 12% to the time for 5,000 rows, in one run.
+
+**Cost.** The patterns take 2.4 s for a table of 5,000 rows, against 1.6 s with rows alone and 0.7 s in 0.2.0, in one run each.
 
 **A wrong guess.** The test first demanded that every date under another heading stays. The first date after a heading "Born" does not, since wrapped prose looks the same. It is counted among the hard passages.
