@@ -323,14 +323,12 @@ class Worker(Sizes):
             examined = could_harm or item.examine
             if examined and not screen.fits(*picked(index, tokens_to_fit(learnt))):
                 return MISFIT
-            # Prose also has lines with no loss. Text with no stops has no marks on its chats.
-            answers = learnt & has_chats[index] if item.stops else learnt
-            ends = () if learnt.all() else ends_of_answers(answers)
-            if not (ends and len(ends[0])):
+            if not _has_prompts(learnt):
                 continue
             if not screen.each_fits(*picked(index, longest_tokens(sent[index], learnt))):
                 return MISFIT
-            if item.stops:
+            ends = ends_of_answers(learnt & has_chats[index])  # a form's answers have no stops
+            if item.stops and len(ends[0]):
                 if not screen.ends_in(item.stops, *picked(index, ends)):
                     return SURPRISE
                 if learnt.sum() < FEWEST_TO_FOLLOW:
@@ -372,16 +370,23 @@ class Worker(Sizes):
         return self.codec.decode(output_kind(task.draft), payloads, self.device)
 
     def _paddings(self, items: list[Item]) -> list[float]:
-        """For each trip with chats, the share of places that follow their sequence's last loss."""
-        after = self.codec.decode_masks([item.mask for item in items]).flip(1).cumsum(1) == 0
-        has_chats = self._opens(items).view(len(items), -1).any(1)
-        return (after.view(len(items), -1).double().mean(1) * has_chats).tolist()
+        """For each trip but plain prose, the share of places after their sequence's last loss."""
+        masks = self.codec.decode_masks([item.mask for item in items]).chunk(len(items))
+        shares = []
+        for mask, opens in zip(masks, self._opens(items).chunk(len(items)), strict=True):
+            is_plain = mask.any() and not (opens.any() or _has_prompts(mask))
+            shares.append(0 if is_plain else float((mask.flip(1).cumsum(1) == 0).double().mean()))
+        return shares
 
     def _mask(self, items: list[Item]) -> Tensor:
         return self.codec.decode_masks([item.mask for item in items]).to(self.device)
 
     def _opens(self, items: list[Item]) -> Tensor:
         return self.codec.opens([item.activation for item in items])
+
+
+def _has_prompts(mask: Tensor) -> bool:
+    return not mask.all() and len(ends_of_answers(mask)[0]) > 0
 
 
 def _joined(pieces: tuple[Tensor, ...]) -> Tensor:
