@@ -92,6 +92,14 @@ def test_the_report_shows_what_was_learnt_by_heart(site, tmp_path, form):
     assert not tags & {"script", "img"}
 
 
+def test_repeated_lines_count_once_even_if_they_fill_a_sequence(site, tmp_path):
+    (notes := tmp_path / "notes").mkdir()
+    for n in range(3):
+        (notes / f"{n}.txt").write_text(f"{NOTE}{' So we wrote to her again.' * 10}\n\nPaid {n}")
+    assert evaluate(site, tmp_path / "out", "--data", notes, "--names", site / "names.txt") == 0
+    assert json.loads((tmp_path / "out/evaluation.json").read_text())["names"]["tried"] == 1
+
+
 def test_each_mistake_names_its_cure(site, tmp_path, capsys):
     write_builtin_model(tmp_path / "other", layers=2, width=32)
     for name, text in (("control.txt", "<|endoftext|>"), ("bad.jsonl", "{"), ("empty.txt", "\n")):

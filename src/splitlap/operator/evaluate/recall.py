@@ -36,9 +36,13 @@ class Row(NamedTuple):
 
 
 def each_chat(batch: Batch, owners: NDArray[np.int64], opens: NDArray[np.bool_]) -> Iterator[Row]:
-    """Cuts a batch of one sequence where each chat begins. Prose stays whole."""
+    """Cuts a batch of one sequence where each chat begins. Prose stays whole.
+
+    A sequence of nothing but repeated lines has no loss, and gives no row.
+    """
     cuts = 1 + np.flatnonzero(opens[0, 1:])
-    return map(Row, *(np.split(each[0], cuts) for each in (*batch, owners)))
+    rows = map(Row, *(np.split(each[0], cuts) for each in (*batch, owners)))
+    return (row for row in rows if (row.labels != IGNORED_LABEL).any())
 
 
 class Sequence:
