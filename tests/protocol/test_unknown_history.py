@@ -1,8 +1,12 @@
 """An office with no record of what it taught the starting model may only see that forgotten."""
 
 import pytest
-from test_verdicts import scored
+from msgspec.structs import replace
+from test_protocol_scenarios import offices, train
+from test_verdicts import loss_by_steps, scored  # noqa: F401
 
+from splitlap.lab.simulator.scenario import Scenario, make_job
+from splitlap.lab.simulator.world import simulate
 from splitlap.protocol.evaluation import Candidate, History, Sums
 
 START, BASE, TOKENS = 2, 4, 3000
@@ -33,6 +37,21 @@ def test_those_with_no_record_do_not_outvote_those_with_one():
 
 def test_their_gain_counts():
     assert after([1.5] * 3, [3]).best_checkpoint == 1
+
+
+@pytest.mark.parametrize("start", [None, "adapter"])
+@pytest.mark.parametrize(("epochs", "ending"), [(3, "complete"), (12, "diverged")])
+def test_an_ending_that_goes_back_says_that_the_starting_model_may_only_forget(
+    loss_by_steps,  # noqa: F811
+    start,
+    epochs,
+    ending,
+):
+    loss_by_steps(lambda steps: 2 + abs(steps - 130) / 600)
+    job = make_job(train(epochs=epochs))
+    job = replace(job, model=replace(job.model, start_from=start))
+    status = simulate(Scenario(job, offices(20, 20, 20), 1)).status
+    assert status.ending == ending and ("its forgetting" in status.notice) == bool(start)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like forgetting")

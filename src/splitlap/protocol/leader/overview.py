@@ -132,7 +132,7 @@ def _notice(leader: Leader) -> str:
         best = f"Checkpoint {good} is the best" if good else "No checkpoint beat the base model"
         last = leader.measures.record.number
         kept = f" `export --checkpoint last` still gives checkpoint {last}." * (last != good)
-        return f"{sign}. {best}: resume with {cure}.{kept}"
+        return f"{sign}. {best}: resume with {cure}.{kept} {_forgetting(leader) * rose}".rstrip()
     if not leader.measures.roster:
         return "No office has been invited yet."
     measures, suspects = leader.measures, leader.directory.suspects
@@ -141,6 +141,7 @@ def _notice(leader: Leader) -> str:
     retired = [f"{len(each.retired)} of {name}" for name, each in accounts if each.retired.edges]
     gone = {name: len(each.rereads.withdrawn) for name, each in accounts}
     withdrawn = [f"{count} of {name}" for name, count in gone.items() if count]
+    goes_back = leader.history.better_than(measures.record.weights_from) is not None
     parts = [
         _balancing(leader),
         f"Paused as faulty: {_some(sorted(paused))}." if paused else "",
@@ -149,6 +150,7 @@ def _notice(leader: Leader) -> str:
         _shortfall(leader) if leader.finished else "",
         _non_scorers(leader) if leader.finished else "",
         _without_history(leader) if leader.finished else "",
+        _forgetting(leader) if leader.finished and goes_back else "",
         _absences(leader),
     ]
     return " ".join(filter(None, parts))
@@ -216,6 +218,14 @@ def _without_history(leader: Leader) -> str:
         "These have no record of what they taught the starting model, so they had no vote "
         f"against it unless their loss rose above the base model's: {_some(names)}."
     )
+
+
+def _forgetting(leader: Leader) -> str:
+    """No office knows what the others taught, and some not even what they did themselves."""
+    return (
+        "If the starting model had learnt that held-out text, as from another office, the rise may "
+        "be only its forgetting. Use `evaluate` on new files to tell."
+    ) * bool(leader.job.model.start_from)
 
 
 def _some(names: list[str]) -> str:
