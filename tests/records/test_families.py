@@ -105,3 +105,40 @@ def test_many_letters_from_a_few_templates_give_their_share_and_no_more(sides, t
 def test_one_of_two_kinds_of_letter_is_not_held_out_whole(sides):
     taught, _ = sides(list(letters(2, 12)))
     assert len(taught) == 26
+
+
+def test_forms_of_yes_and_no_give_their_share(sides):
+    draw = random.Random(0)
+    questions = [paragraph(draw, "question", 12) for _ in range(12)]
+    forms = [
+        "\n\n".join([f"<{n}>", *(f"{x}\n\n{draw.choice(['Yes', 'No'])}" for x in questions)])
+        for n in range(200)
+    ]
+    taught, held = sides(forms)
+    assert 5 <= len(held) <= 15 and taught["question"] == 12
+
+
+def test_labelled_chats_after_one_long_greeting_are_named_and_not_scored_on_that(make):  # noqa: F811
+    draw = random.Random(0)
+    opening = "Sort it.", "Hello.", paragraph(draw, "greeting", 100)
+    snapshot = make(
+        [chat(*opening, paragraph(draw, "case", 8), f"<{n % 4}>") for n in range(400)],
+        "train.sequence_length=1024",
+    )
+    assert not snapshot.held_out and "400 documents (notes.jsonl line 1, " in snapshot.describe()
+
+
+def test_the_report_names_a_template_that_is_held_out_whole(make, model):  # noqa: F811
+    snapshot = make(list(letters(5, 4)), "train.sequence_length=32768")
+    (kind,) = {
+        int(kind)
+        for each in snapshot.sequences(model)
+        for kind in re.findall(r"<template(\d)>", each.learnt * each.held_out)
+    }
+    places = ", ".join(sorted(f"notes.jsonl line {4 * kind + n}" for n in range(1, 5)))
+    assert f"is not learnt:\n    4 documents ({places})" in snapshot.describe()
+
+
+def test_the_report_names_the_family_that_leaves_nothing_to_hold_out(make):  # noqa: F811
+    said = make(list(letters(1, 15))).describe()
+    assert "Nothing is held out" in said and "15 documents (notes.jsonl line 1, " in said

@@ -21,6 +21,7 @@ from splitlap.learning.export_folder import ExportFolder
 from splitlap.operator import control
 from splitlap.records.pseudonyms.options import KEEP_NAMES
 from splitlap.records.snapshot import Snapshot, open_snapshot, read_accepted
+from splitlap.records.tokenising import NO_LOSS, Tokeniser
 from splitlap.storage.commit import HEAD_FILE, Commit
 from splitlap.storage.files import read_sealed
 from splitlap.storage.ownership import strays_left
@@ -100,4 +101,10 @@ def test_a_stored_snapshots_long_lines_stay_and_no_line_is_lost_when_their_file_
 
     assert lines(after) == lines(before) + Counter(["Filed."])
     added = after.manifest.later[len(before.manifest.later) :]
-    assert added and all(part.tokens < 40 for part in added)
+    # A page's number is under a new line now, so it moves. The model reads bytes.
+    moved = ["Page 2"] * rereads_first + ["Page 0"]
+    tokens = after.rows[added[0].start :].ravel()
+    new = Tokeniser(model).decode(tokens[tokens < NO_LOSS].tolist())
+    assert new == "Filed.\n\n" + "".join(f"{line}<|endoftext|>" for line in moved)
+    total = [x.tokens + x.manifest.held_out.tokens for x in (before, after)]
+    assert total[0] + sum(x.tokens for x in added) - total[1] == len("".join(moved))

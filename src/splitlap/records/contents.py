@@ -29,7 +29,7 @@ from splitlap.records.layouts import (
     ODD_WEIGHT,
 )
 from splitlap.records.lines import KEY_BYTES, Piece, settings
-from splitlap.records.report import PLACES_NAMED, Report
+from splitlap.records.report import Report, some
 from splitlap.text import counted
 
 UNMOUNTED = "is empty, where a disk or share was mounted; mount it again, or remove the folder"
@@ -86,6 +86,8 @@ class Contents(msgspec.Struct):
     columns: tuple[str, ...] = ()
     versions: list[Version] = field(default_factory=list)  # until `upgrade`
     faults: dict[str, int] | None = None  # each file's, when its text last followed it
+    # All the answers of each chat in the folder that a reread did not teach whole.
+    chats: dict[bytes, tuple[Answer, ...]] = field(default_factory=dict)
 
     @property
     def present(self) -> set[bytes]:
@@ -198,8 +200,7 @@ def differences(old: dict[str, Stamp], new: dict[str, Stamp]) -> str:
         "added": new.keys() - old.keys(),
     }
     return ", ".join(
-        f"{counted(len(names), 'file')} {kind} "
-        f"({', '.join(sorted(names)[:PLACES_NAMED])}{', ...' * (len(names) > PLACES_NAMED)})"
+        f"{counted(len(names), 'file')} {kind} ({some(names)})"
         for kind, names in kinds.items()
         if names
     )

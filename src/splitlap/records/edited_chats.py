@@ -26,6 +26,10 @@ class Answer(NamedTuple):
     asked: bytes = b""  # the messages since the answer before it
     turn: tuple[int, int] = (0, 0)  # among the chat's answers to those, and how many it has
 
+    @property
+    def is_short(self) -> bool:
+        return len(self.clues) == 1
+
 
 def answers(chat: Chat) -> Iterator[tuple[int, Answer]]:
     """Those that are learnt, each after its place among the messages."""

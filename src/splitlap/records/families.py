@@ -61,6 +61,7 @@ class Families:
         self.topics: dict[bytes, tuple[bytes, ...]] = {}  # a chat's possible task and label
         self._parts: dict[bytes, _Part] = {}
         self._prompts: set[bytes] = set()  # the parts that are lines of system prompts
+        self._placed: dict[bytes, tuple[bytes, bytes] | None] = {}  # short lines, unless repeated
         self._openings: dict[bytes, list[tuple[bytes, int]]] = defaultdict(list)
 
     def enter(
@@ -77,17 +78,20 @@ class Families:
                 for text, line in zip(map(str.strip, LINE.findall(passage)), rest, strict=False):
                     ticket = rank, len(text), digest_of(Text(text))
                     self._add(name, line.key, len(text), not line.is_short, ticket)
+                    if line.is_short:
+                        placed = line.piece.digest
+                        self._placed[placed] = None if placed in self._placed else (name, line.key)
         self.sentences[name] = () if is_known else tuple(set().union(*map(sentences, texts)))
 
     def rank(self, name: bytes) -> tuple[bytes, bytes]:
         return self.of[name].lot, name
 
-    @property
-    def is_mostly_one(self) -> bool:
-        """Whether one family has most documents and most text. No other can then speak for them."""
+    @cached_property
+    def main(self) -> Family | None:
+        """The family that has most documents and most text. No other can then speak for them."""
         families = set(self.of.values())
         most, size = max(2, len(self.of) / 2), sum(each.size for each in families) / 2
-        return any(len(each.documents) > most and each.size > size for each in families)
+        return next((x for x in families if len(x.documents) > most and x.size > size), None)
 
     @cached_property
     def of(self) -> dict[bytes, Family]:
@@ -97,11 +101,12 @@ class Families:
         for key, part in self._parts.items():
             if len(part.holders) == 1:
                 # Like answers to cases that are given in the system prompt are no versions.
-                of[part.holders[0]].size += part.size * (
-                    OWN_A_SHARED if key in self._prompts else 1
-                )
-            elif part.is_telling or (part.holders[0] not in self.topics and self._is_rare(part)):
+                weight = OWN_A_SHARED if key in self._prompts else 1
+                of[part.holders[0]].size += weight * part.size
+            elif part.is_telling or not (part.holders[0] in self.topics or self._is_common(part)):
                 shared[tuple(sorted(part.holders))] += part.size
+        for name, key in filter(None, self._placed.values()):
+            of[name].size += self._parts[key].size * self._is_common(self._parts[key])
         for records in self._openings.values():
             if 2 * len({turns for _, turns in records}) > len(records) > 1:
                 _join({of[name] for name, _ in records}, of)
@@ -117,9 +122,9 @@ class Families:
                 family.ticket = max(family.ticket, part.ticket)
         return of
 
-    def _is_rare(self, part: _Part) -> bool:
-        """A form's labels are in most documents, and are taught in each."""
-        return 2 * len(part.holders) <= len(self.sentences)
+    def _is_common(self, part: _Part) -> bool:
+        """A form's labels and answers are in most documents, and are taught in each."""
+        return 2 * len(part.holders) > max(2, len(self.sentences))
 
     def _enter_chat(self, name: bytes, chat: Chat) -> None:
         so_far = hashlib.sha256()

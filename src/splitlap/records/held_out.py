@@ -10,7 +10,7 @@ import zlib
 from base64 import urlsafe_b64decode, urlsafe_b64encode
 from bisect import bisect_right
 from collections import Counter, defaultdict
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterator, Sequence
 
 import numpy as np
 
@@ -18,6 +18,9 @@ from splitlap.records import packing
 from splitlap.records.earlier_jobs import History
 from splitlap.records.families import Families, Family
 from splitlap.records.packing import Indices
+from splitlap.records.report import Report, some
+from splitlap.records.segment import Entry
+from splitlap.text import counted, printable
 
 HASH_CHARACTERS, CHOICE_CHARACTERS = 32, 92  # a digest has 128 at most
 LARGEST_FAMILY = 0.25  # of the text; more, in over two documents, may be a whole kind of them
@@ -31,7 +34,7 @@ def split(
     Text that is added to `earlier` tokens gives only its share, so a few new notes are all learnt.
     """
     draw = _Draw(families, sizes, earlier)
-    held = set() if families.is_mostly_one else draw.pick(draw.sizes)
+    held = set() if families.main else draw.pick(draw.sizes)
     if choice is None and history.taught and held:
         choice = _choose(draw, history)
         if history.doubtful and not draw.repeat(choice):
@@ -44,6 +47,20 @@ def split(
     order = np.array(sorted(range(len(names)), key=lambda at: families.of[names[at]].lot), int)
     is_held = np.array([families.of[names[at]] in held for at in order], bool)
     return (order[~is_held], order[is_held]), choice
+
+
+def report_on(families: Families, entries: Sequence[Entry], held: Indices, report: Report) -> None:
+    """Names the families that cost text or a vote: they may be letters from a template."""
+    places = defaultdict(list)
+    for each in entries:
+        places[families.of[each.digest]].append(f"{each.file} {each.place or ''}".rstrip())
+
+    def named(family: Family) -> str:
+        return printable(f"{counted(len(places[family]), 'document')} ({some(places[family])})")
+
+    whole = {families.of[entries[at].digest] for at in held}
+    report.held_families = sorted(named(each) for each in whole if len(places[each]) > 1)
+    report.main_family = named(families.main) if families.main and families.main in places else ""
 
 
 def with_choice(digest: str, choice: str | None) -> str:

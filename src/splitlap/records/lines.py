@@ -56,6 +56,7 @@ class Line(NamedTuple):
     is_short: bool
     size: int  # characters
     piece: Piece
+    is_wrapped: bool  # in a paragraph of prose
 
 
 def split_lines(text: str) -> list[str]:
@@ -68,19 +69,19 @@ def lines_of(text: str) -> list[Line]:
     lines = list(_by_words(text))
     keys, starts = [x.key for x in lines], [0, *accumulate(x.size for x in lines)]
     for at, (name, near, far) in enumerate(settings(keys, [x.is_short for x in lines])):
-        key, is_short, size, (digest, breaks, may_recur, passage, *_) = lines[at]
+        _, is_short, _, (digest, breaks, may_recur, passage, *_), _ = lines[at]
         reach = bisect_left(starts, starts[at] - (SHORT_LEAD if is_short else LONG_LEAD), far)
         if is_short:
             piece = Piece(name, breaks, False, passage, b"", at - min(near, reach))
         else:
             piece = Piece(digest, breaks, may_recur, passage, name, at - reach)
-        lines[at] = Line(key, is_short, size, piece)
+        lines[at] = lines[at]._replace(piece=piece)
     return lines
 
 
 def digests_of(lines: Sequence[Line]) -> set[bytes]:
     """Lists all that a reread may ask of these lines."""
-    return {x for *_, each in lines for x in (each.digest, each.passage, each.setting) if x}
+    return {x for *_, each, _ in lines for x in (each.digest, each.passage, each.setting) if x}
 
 
 def settings(keys: Sequence[bytes], shorts: Sequence[bool]) -> Iterator[tuple[bytes, int, int]]:
@@ -115,21 +116,23 @@ def _by_words(text: str) -> Iterator[Line]:
     for passage in PASSAGE.findall(text):
         lines, whole, is_wrapped = LINE.findall(passage), b"", False
         if len(lines) > 1:
-            name, is_short = _words(passage)
+            name, is_short = words_of(passage)
             whole, is_wrapped = b"" if is_short else digest(name), _is_wrapped(lines)
+            is_apart = is_apart or (is_wrapped and _opens_full(lines))
         for line in lines:
-            name, is_short = _words(line)
+            name, is_short = words_of(line)
             own = alone = digest(name)
             if may_recur := not is_short and len(lines) > 1 and (is_wrapped or "\t" in line):
                 own = _numbered(name, counts)
             # With no blank line between, a question's answer opens the next question's passage.
             is_apart = is_apart or not is_short
             piece = Piece(own, line.count("\n"), may_recur, whole * is_apart)
-            yield Line(alone[:KEY_BYTES], is_short, len(line), piece)
+            is_prose = is_wrapped and "\t" not in line.lstrip()
+            yield Line(alone[:KEY_BYTES], is_short, len(line), piece, is_prose)
         is_apart = lines[-1].count("\n") > 1
 
 
-def _words(text: str) -> tuple[bytes, bool]:
+def words_of(text: str) -> tuple[bytes, bool]:
     """Drops case, wrapping, punctuation and the marks of a quotation. Tells if little is left."""
     plain = " ".join(WORD_OR_SIGN.findall(QUOTED.sub("", HYPHENATED.sub("\n", text)).casefold()))
     is_short = len(" ".join(WORD.findall(plain))) < FEWEST_CHARACTERS
@@ -142,6 +145,12 @@ def _numbered(name: bytes, counts: Counter[bytes]) -> bytes:
     """A document's second equal line, such as a table's row, is no repeat of its first."""
     counts[name] += 1
     return digest(name if counts[name] == 1 else b"%b\n%d" % (name, counts[name]))
+
+
+def _opens_full(lines: list[str]) -> bool:
+    """Tells whether the first line had no room for the next word, though others are long."""
+    needed = len(lines[0]) + len(lines[1].lstrip("> ").partition(" ")[0].rstrip())
+    return FEWEST_CHARACTERS <= max(len(line.rstrip()) for line in lines) < needed
 
 
 def _is_wrapped(lines: list[str]) -> bool:

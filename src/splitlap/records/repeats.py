@@ -3,7 +3,7 @@
 An old line is still read, with no loss, where a new one below it needs it.
 """
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Container, Sequence
 from itertools import accumulate, groupby
 from typing import NamedTuple
 
@@ -29,28 +29,39 @@ class Repeats:
         seen: Collection[bytes] = (),
         edited: EditedChats | None = None,
         withdrawn: Collection[bytes] = (),
+        present: Container[bytes] = (),
+        just_edited: EditedChats | None = None,
     ) -> None:
-        """`seen` has the digests of earlier segments' pieces, and `withdrawn` of erased ones."""
-        self.dropped = 0
-        self._seen, self._withdrawn = set(seen), set(withdrawn)
+        """`seen` has the digests of earlier segments' pieces, and `withdrawn` of erased ones.
+
+        `present` and `just_edited` have what the folder held when it was last read.
+        """
+        self.dropped, self._present = 0, present
+        self._taught, self._seen, self._withdrawn = frozenset(seen), set(seen), set(withdrawn)
         self._edited = edited or EditedChats()
+        self._just_edited = just_edited or self._edited
 
     def new_answers(self, chat: Chat) -> tuple[Chat, list[Answer]]:
         """An answer that was seen is still read, but not learnt."""
         own = dict(answers(chat))
         unchanged = self._edited.unchanged(list(own.values()))
-        old = {at for at, each in own.items() if each.piece in self._seen or each in unchanged}
-        old |= {at for at, each in own.items() if each.piece in self._withdrawn}
+        stayed = self._just_edited.unchanged(list(own.values()))
+        for each in own.values():
+            # A short answer that is changed back must be taught again.
+            is_back = each.is_short and each.piece not in self._present
+            if not is_back and (each in unchanged or each.piece in self._withdrawn):
+                stayed.add(each)
+        old = {at for at, each in own.items() if each.piece in self._seen or each in stayed}
         new = [each for at, each in own.items() if at not in old]
         turns = (replace(m, weight=0) if at in old else m for at, m in enumerate(chat.messages))
         return Chat(()) if old and not new else Chat(tuple(turns), chat.tools), new
 
     def new_stretches(self, lines: Sequence[Line], texts: Sequence[str]) -> list[Stretch]:
         """Finds the new lines, with their leads. `texts` has what may be learnt of each line."""
-        is_new = [new and bool(text) for new, text in zip(self._are_new(lines), texts, strict=True)]
+        new = [x if text else None for x, text in zip(self._new_pieces(lines), texts, strict=True)]
         is_read, first = [False] * len(lines), len(lines)
         for at in reversed(range(len(lines))):
-            first = min(first, at - lines[at].piece.lead) if is_new[at] else first
+            first = min(first, at - lines[at].piece.lead) if new[at] else first
             first = first if texts[at] else len(lines)
             is_read[at] = first <= at
         starts, found = [0, *accumulate(map(len, texts))], []
@@ -60,23 +71,31 @@ class Repeats:
             for above, at in enumerate(run):
                 is_cut = at == runs[-1][-1] < len(lines) - 1
                 text = texts[at].rstrip("\n> ") if is_cut else texts[at]
-                piece = lines[at].piece if is_new[at] else Piece(b"", 0, False)
+                piece = new[at] or Piece(b"", 0, False)
                 pieces.append(piece._replace(lines=text.count("\n"), lead=min(piece.lead, above)))
-            learnt = sum(len(texts[at]) for at in run if is_new[at])
+            learnt = sum(len(texts[at]) for at in run if new[at])
             found.append(Stretch(starts[run[0]], starts[at] + len(text), pieces, learnt))
         return found
 
-    def _are_new(self, lines: Sequence[Line]) -> list[bool]:
+    def _new_pieces(self, lines: Sequence[Line]) -> list[Piece | None]:
         found = []
         for _, passage in groupby(lines, lambda line: line.piece.passage or line.piece.digest):
-            new = []
-            for _, is_short, _, piece in passage:
+            new, own = [], list(passage)
+            for line in own:
+                is_short, piece = line.is_short, line.piece
                 # An answer that is changed back must be taught again, with the lines below it.
-                waits = not (is_short or self._withdrawn.isdisjoint(piece.digests))
+                # A wrapped line comes and goes with the margin, while its words stay.
+                known = piece.digests - {piece.digest * line.is_wrapped}
+                waits = not (is_short or self._withdrawn.isdisjoint(known))
                 new.append(not waits and self._seen.isdisjoint(piece.digests))
                 if not piece.may_recur:
                     self._seen.add(piece.digest)
-            self._seen.add(piece.passage)
+            pieces = [line.piece for line in own]
+            if any(new) and any(each.digest in self._taught for each in pieces):
+                # These lines are not all of their paragraph, so they cannot stand for it.
+                pieces = [each._replace(passage=b"") for each in pieces]
+                self._seen.update(each.digest for each in pieces)
+            self._seen.add(pieces[-1].passage)
             self.dropped += not any(new) and bool(piece.passage or not is_short)
-            found += new
+            found += [each if is_new else None for each, is_new in zip(pieces, new, strict=True)]
         return found

@@ -1,6 +1,7 @@
 """What was read from an office's files, and what was skipped and why. It stays at the office."""
 
 from collections import defaultdict
+from collections.abc import Collection
 from pathlib import Path
 
 import msgspec
@@ -11,6 +12,14 @@ from splitlap.records.formats.found import CHECK
 from splitlap.text import counted, printable
 
 PLACES_NAMED = 5
+HELD_WHOLE = (
+    "These look like versions of one document, so they are held out together, and even the text "
+    "that they share is not learnt:"
+)
+NO_VOTE = (
+    "Nothing is held out, so this office cannot tell the job if the model gets worse. Add other "
+    "documents, since most of these look like versions of one:"
+)
 
 
 class Skipped(msgspec.Struct):
@@ -32,6 +41,8 @@ class Report(msgspec.Struct):
     bare_folders: list[str] = field(default_factory=list)  # empty, with nothing mounted there
     repeats: int = 0  # passages and documents dropped as repeats
     replaced: dict[str, int] | None = None  # counts by kind; None if names are kept
+    held_families: list[str] = field(default_factory=list)  # those of several documents
+    main_family: str = ""  # it is most of the folder, so nothing is held out
 
     @property
     def documents(self) -> int:
@@ -75,6 +86,10 @@ class Report(msgspec.Struct):
             lines += ["Kept, but to be checked:"] * (reason in doubts[:1])
             lines.append(f"  {reason} ({_files(len(by_reason[reason]))})")
             lines += _listed(by_reason[reason], most_names)
+        if self.held_families:
+            lines += [HELD_WHOLE, *_listed(self.held_families, most_names)]
+        if self.main_family:
+            lines += [NO_VOTE, *_listed([self.main_family], None)]
         return lines
 
     def _names_by_reason(self) -> dict[str, list[str]]:
@@ -95,6 +110,11 @@ class NoUsableText(UserError):
         summary = f"{data} has no usable text. {cure}".rstrip()
         super().__init__("\n".join([summary, *report.lines(most_names=10)[1:]]))
         self.report = report
+
+
+def some(names: Collection[str]) -> str:
+    """Lists the first few of these names."""
+    return ", ".join(sorted(names)[:PLACES_NAMED]) + ", ..." * (len(names) > PLACES_NAMED)
 
 
 def _listed(names: list[str], most: int | None) -> list[str]:

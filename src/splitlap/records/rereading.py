@@ -28,6 +28,7 @@ from splitlap.records.contents import Contents, Source
 from splitlap.records.packing import LEAD, OWNER, Owned
 from splitlap.records.prose_tokens import ERASED, ProseTokens
 from splitlap.records.report import Report
+from splitlap.records.rewrapping import still_said
 from splitlap.records.snapshot_file import NAMES_KEPT, Manifest, Part, Recipe, Writer
 from splitlap.records.tokenising import NO_LOSS, Tokeniser, Tokens
 
@@ -89,6 +90,11 @@ class Earlier:
         if not is_lost and old.report.replaced is not None:
             both = Counter(old.report.replaced) + Counter(new.report.replaced)
             new.report.replaced = None if new.privacy == NAMES_KEPT else dict(both)
+        if not is_lost:
+            new.report.held_families = sorted(
+                {*old.report.held_families, *new.report.held_families}
+            )
+            new.report.main_family = "" if copied.held_out.tokens else old.report.main_family
         return replace(
             copied,
             held_out=new.held_out if is_lost else copied.held_out,
@@ -128,7 +134,8 @@ class Earlier:
         elif not all(piece.digest in present for piece in had):
             tokens, source.pieces = np.full_like(tokens, ERASED), []
         kept = {piece.digest for piece in source.pieces}
-        self.contents.withdrawn.update(*(x.digests for x in had if x.digest not in kept))
+        erased = (name for piece in had if piece.digest not in kept for name in piece.digests)
+        self.contents.withdrawn.update(x for x in erased if still_said(x) not in present)
         return tokens
 
 
@@ -181,5 +188,7 @@ def _without_untouched(manifest: Manifest, account: Account) -> Contents:
         learnt[manifest.rows_of(*place(account.per_epoch, seq))] = True
     touched = spans[learnt[spans[:, 1] // (manifest.recipe.sequence_length + 1)], 0]
     untouched = set(spans[:, 0].tolist()) - set(touched.tolist())
+    for owner in untouched:
+        contents.chats.pop(contents.sources[owner - 1].digest, None)
     contents.sources = [s for n, s in enumerate(contents.sources, 1) if n not in untouched]
     return contents

@@ -22,6 +22,7 @@ from typing import IO, NamedTuple, Never
 import msgspec
 from tqdm import tqdm
 
+from splitlap.records import rewrapping
 from splitlap.records.contents import Contents
 from splitlap.records.documents import Chat, Document, Text, Unusable, strings, with_strings
 from splitlap.records.edited_chats import Answer, EditedChats, answers
@@ -74,12 +75,18 @@ class Segment:
         privacy: Privacy,
         screen: Callable[[Document], Document] = lambda document: document,
     ) -> None:
-        """Keeps what `screen` makes of each document, and skips those for which it raises."""
+        """Keeps what `screen` makes of each document, and skips those for which it raises.
+
+        Brings `earlier.chats` up to date.
+        """
         self._scratch, self._report, self._privacy = scratch, report, privacy
         self.replaced: Counter[tuple[str, str]] = Counter()  # by kind and original
         self.held: dict[str, set[bytes]] = {}  # by file: the digests of its documents and pieces
         digests, usable = set(), []
-        known = earlier.present.intersection(source.digest for source in earlier.sources)
+        present = earlier.present
+        known = present & {*(source.digest for source in earlier.sources), *earlier.chats}
+        seen = {x for source in earlier.sources for piece in source.pieces for x in piece.digests}
+        self._chats = earlier.chats = {x: own for x, own in earlier.chats.items() if x in present}
         lines: dict[bytes, list[Line]] = {}  # of the documents that are not known
         self.families, skipped = Families(), SkippedRows(earlier)
         for file, place, document in found:
@@ -99,19 +106,22 @@ class Segment:
             self.held.setdefault(file, set()).update([digest], digests_of(own))
             if isinstance(document, Chat):
                 self.held[file].update(answer.piece for _, answer in answers(document))
+            elif seen:
+                self.held[file] |= rewrapping.match(document.text, own, seen)
             if digest not in digests:
                 self.families.enter(digest, document, own, digest in known)
                 lines[digest] = [] if digest in known else own
             digests.add(digest)
         self.unread = skipped.still_held()  # like `held`
         self._whole = hashlib.sha256(b"".join(sorted(digests))).digest()
-        seen = {x for source in earlier.sources for piece in source.pieces for x in piece.digests}
         left = {x for file, held in self.held.items() for x in earlier.held.get(file, set()) - held}
-        chats = (
-            (x.answers, x.digest not in digests or x.digest in left or not x.pieces)
-            for x in earlier.sources
+        staying = digests - left
+        ever = EditedChats(
+            (x.answers, not (x.digest in staying and x.pieces)) for x in earlier.sources
         )
-        repeats = Repeats(seen, EditedChats(chats), earlier.withdrawn)
+        last = {x.digest: x.answers for x in earlier.sources if x.digest in known} | earlier.chats
+        just = EditedChats((said, name not in staying) for name, said in last.items())
+        repeats = Repeats(seen, ever, earlier.withdrawn, present, just)
         self._searched: list[Entry] = []  # for names that recur
         self._entries: list[Entry] = []
         # The lowest lots are held out. They come last, so that a repeat is trained on once.
@@ -178,6 +188,8 @@ class Segment:
             if any(self._in_english([text]) != [text] for _, text in strings(document)):
                 raise Unusable(NOT_ENGLISH)
             part, fresh = repeats.new_answers(document) if repeats else (Chat(()), [])
+            if repeats and len(fresh) < len(every := [each for _, each in answers(document)]):
+                self._chats[entry.digest] = tuple(every)
             said = strings(Chat(tuple(message for message in part.messages if message.learnt)))
             entry = entry._replace(answers=tuple(fresh), learnt=sum(len(x) for _, x in said))
             whole: Document = part if part.messages else document

@@ -30,11 +30,11 @@ from splitlap.records.excluded_later import excluded_among, files_in
 from splitlap.records.folder import read_with_skipped_rows
 from splitlap.records.formats.found import NEEDS
 from splitlap.records.formats.readers import reader
-from splitlap.records.held_out import choice_in, split, with_choice
+from splitlap.records.held_out import choice_in, report_on, split, with_choice
 from splitlap.records.lines import Piece
 from splitlap.records.prose_tokens import ProseTokens
 from splitlap.records.pseudonyms.options import PSEUDONYMS, Privacy, listed_names
-from splitlap.records.report import PLACES_NAMED, NoUsableText, Report
+from splitlap.records.report import NoUsableText, Report, some
 from splitlap.records.rereading import Earlier, lost
 from splitlap.records.segment import BYTES_A_TOKEN, Entry, Segment
 from splitlap.records.snapshot_file import ACCEPTED as ACCEPTED
@@ -378,12 +378,11 @@ def _without_files(
     kept: Snapshot, files: set[str], path: Path, tokeniser: Tokeniser, keep: bool
 ) -> Snapshot:
     if keep:
-        named = ", ".join(sorted(files)[:PLACES_NAMED]) + ", ..." * (len(files) > PLACES_NAMED)
         log.warning(
             "Withdrawing %s (%s). Lines that other files also hold stay, and so does what the "
             "model has learnt.",
             counted(len(files), "excluded file"),
-            named,
+            some(files),
         )
     earlier = Earlier(kept.manifest, kept.manifest.read_contents(), kept.rows)
     return _written(path, keep, lambda to: earlier.write_without(files, to, tokeniser))[0]
@@ -456,7 +455,8 @@ class _Reading:
             had = 0 if kept is None else max(1, kept.size)
             sizes = {entry.digest: entry.size // BYTES_A_TOKEN for entry in self.entries}
             sides, choice = split(segment.families, sizes, had, self.history, self.choice)
-            had *= not segment.families.is_mostly_one  # or the start of a bare note is held out
+            report_on(segment.families, self.entries, sides[1], report)
+            had *= not segment.families.main  # or the start of a bare note is held out
             rows, held = packing.pack_both(
                 spool, sides, had, recipe.sequence_length, recipe.micro_batch, self.tokeniser
             )

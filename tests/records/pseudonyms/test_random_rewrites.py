@@ -1,0 +1,77 @@
+"""Rewrapping a paragraph or changing an answer back loses nothing that the folder still says."""
+
+import random
+import re
+import textwrap
+from collections import Counter
+from itertools import count
+
+import pytest
+from reread_oracle import Rereads
+from test_rereading import KEEP_NAMES, Folder
+
+WIDTHS = 30, 44, 50, 52, 70, 72, 10_000
+
+
+def sentence(draw, numbers, fewest):
+    words = [f"{draw.choice(['w', 'word', 'Name'])}{next(numbers)}" for _ in range(fewest + 6)]
+    return f"{' '.join(words[draw.randrange(7) :]).capitalize()}."
+
+
+def learnt_words(rereads, paragraphs, width):
+    found = rereads.read([[textwrap.fill(" ".join(each), width) for each in paragraphs]])
+    return Counter(x for own in found for line, learnt in own if learnt for x in line.split())
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_each_word_is_in_the_snapshot_once_after_any_edits_and_wrapping(office, seed):
+    draw, numbers = random.Random(seed), count(100)
+    rereads = Rereads(office, draw.choice([24, 512]), draw.choice(["\n", "\n\n"]))
+    paragraphs = [[sentence(draw, numbers, 2) for _ in range(draw.randint(1, 6))] for _ in range(4)]
+    width = draw.choice(WIDTHS)
+    for _ in range(8):
+        written = Counter(word for each in paragraphs for word in " ".join(each).split())
+        assert learnt_words(rereads, paragraphs, width) == written
+        if is_edited := draw.random() < 0.4:
+            at = draw.randint(0, len(own := draw.choice(paragraphs)))
+            own[at : at + draw.randrange(2)] = [sentence(draw, numbers, 2)]
+        if not is_edited or draw.random() < 0.3:
+            width = draw.choice(WIDTHS)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_wrapping_long_sentences_otherwise_adds_nothing(office, seed):
+    draw, numbers = random.Random(seed), count(10_000)
+    rereads = Rereads(office, gap="\n" * (1 + seed % 2))
+    paragraphs = [[sentence(draw, numbers, 7) for _ in range(5)] for _ in range(4)]
+    first = learnt_words(rereads, paragraphs, draw.choice([70, 10_000]))
+    for width in 50, 10_000, 72, 70:
+        assert learnt_words(rereads, paragraphs, width) == first
+        assert not rereads.snapshot.manifest.later
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_a_chats_short_answer_is_taught_whenever_it_changes_and_a_long_one_once(office, seed):
+    draw, folder = random.Random(seed), Folder(office, KEEP_NAMES, 1)
+    folder.data, folder.job = office.write([]), office.job
+    (folder.data / "held.txt").write_text("Held.")
+    long = [f"<advice{n}> The deposit must be returned within thirty days." for n in range(3)]
+    chats = [{"prompt": "Help", **dict.fromkeys("abc"[: 1 + seed % 3], "Yes")} for _ in long]
+
+    def written(n):
+        turns = [("system", f"{chats[n]['prompt']} with case {n}.")]
+        turns += [("user", "Advise."), ("assistant", long[n])] * (seed % 2)
+        for question, answer in list(chats[n].items())[1:]:
+            turns += [("user", f"{question}?"), ("assistant", f"<{n}{question}{answer}>")]
+        return {"messages": [{"role": role, "content": text} for role, text in turns]}
+
+    before, rows = set(), 0
+    for _ in range(8):
+        office.write(records := [written(n) for n in range(3)])
+        snapshot, now = folder.open(reread="changes"), set(re.findall(r"<\w+>", str(records)))
+        tokens = snapshot.rows[rows:].reshape(-1)
+        added = office._tokeniser.decode(tokens[tokens < 1 << 31].tolist())
+        assert Counter(re.findall(r"<\w+>", added)) == Counter(now - before)
+        before, rows = now, len(snapshot.rows)
+        for chat in draw.choices(chats, k=draw.randint(1, 4)):
+            chat[draw.choice(list(chat))] = draw.choice(["Yes", "No"])
