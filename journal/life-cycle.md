@@ -65,7 +65,7 @@ A leader's commit reads the record and the settings first, and each look of a se
 | A job that had been current later outranked its own saved work; a copy from just after a step back passed for an ancestor; a backup with no verdict pruned the best | 3 of 10,000 | A line each. |
 
 Seeds 0 to 19,999 then passed, and the last 5,000 of those had prompted no fix. They made 101,411 recoveries, 35,011 steps back and 393,591 deletions.
-In 1,247 the closing recovery was refused. In a sample of 69, 57 had no checkpoint left in any folder with a record. The other 12 were not looked into.
+In 1,247 the closing recovery was refused. In a sample of 69, 57 had no checkpoint left in any folder with a record. In 2 the operator was told what to copy, in 7 only strays were left, and in 3 only a copy that the chosen history did not list. `recover` takes up neither kind.
 
 Each of 27 mutations of the rules is caught: 20 within the first 200 seeds, and the rarest at seed 2,308.
 
