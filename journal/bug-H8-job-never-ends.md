@@ -8,7 +8,7 @@
 
 **Tests.** `test_a_shared_block_that_no_office_can_read_ends_the_job_and_is_not_saved`, `test_regular_kills_do_not_keep_a_job_from_ending` and `test_restarts_of_the_servers_do_not_renew_an_absent_offices_grace`. Both first cases hold, and did before these two fixes, which were forced by the tests.
 
-**Open.** The independent rerun of the first cases found that the case of the grace no longer reached its trigger. Mended, it fails: with a restart every 25 s the grace never runs out, since an idle tier saves it only after 30 s.
-Saving sooner costs a checkpoint each time and only moves the limit, so it was not tried. `test_nor_do_restarts_that_come_every_few_seconds` is expected to fail.
+**Then.** The independent rerun of the first cases found that the case of the grace no longer reached its trigger. Mended, it failed: with a restart every 25 s the grace never ran out, since an idle tier saved it only after 30 s.
+Saving sooner costs a checkpoint each time. So until a generation's first save, the time waited goes into the commit record after 3, 6, 12 and 24 s, and at each regrouping. That is four small writes at most, and `test_nor_do_restarts_that_come_every_few_seconds` passes. A generation that is killed within 3 s still counts for nothing.
 
 **Cost and limit.** One write to the registry every 3 s of a full evaluation. If an office is away at the end, each generation waits 15 s for it, so one must last that long.

@@ -23,8 +23,9 @@ from splitlap.operator.cluster import Cluster, init_cluster
 from splitlap.operator.delivery import keep_start
 from splitlap.operator.serials import last_serial
 from splitlap.profiles import OfficeProfile, Speed
+from splitlap.protocol.evaluation import History
 from splitlap.protocol.ledger import Account, Record
-from splitlap.protocol.lifecycle.commands import End, Open, Save
+from splitlap.protocol.lifecycle.commands import Close, End, Open, Save, Score
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.status import Status
 from splitlap.recipe import resolve
@@ -149,6 +150,18 @@ def test_an_incomplete_job_that_is_resumed_waits_again(
     assert commit.gathers
     assert commit.updated(Record(absent_seconds={"office": 99})).absent_seconds == absence
     assert commit.orders.dismissed == dismissed
+
+
+def test_the_time_waited_outlives_a_generation_but_not_an_incomplete_ending(leader):
+    def after(step):
+        asyncio.run(leader.apply(step))
+        resume()
+        return asyncio.run(leader.take_commit()).updated(Record()).absent_seconds
+
+    assert after(Score(History(), 0, {"office": 3})) == {"office": 3}
+    assert after(close := Close(History(), 0, 0, absent_seconds={"office": 5})) == {"office": 5}
+    ending = End(Status(mode="async", ending="incomplete"), JOB, leader.roster.clients)
+    assert after(replace(close, end=ending)) == {}
 
 
 def test_resume_refuses_a_budget_that_holds_no_message(leader, capsys):

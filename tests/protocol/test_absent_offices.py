@@ -61,7 +61,6 @@ def test_restarts_of_the_servers_do_not_renew_an_absent_offices_grace():
     assert events(result, "finish")[-1]["time"] < 500  # its grace is 200
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an idle tier saves it after 30 s")
 def test_nor_do_restarts_that_come_every_few_seconds():
     restarts = [Fault("crash_server", at, 1) for at in range(25, 1000, 25)]
     faults = (Fault("vanish", 1, target=1), *restarts)

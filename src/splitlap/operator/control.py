@@ -55,6 +55,7 @@ from splitlap.storage.jobs import (
     numbered,
     other_jobs,
 )
+from splitlap.storage.ownership import awaited_notice
 from splitlap.storage.registry import Registry, RegistryUnavailable
 from splitlap.wire.channel import ChannelClosed
 from splitlap.wire.connect import dial
@@ -98,7 +99,8 @@ def _with_figures(
     try:
         record = commit.updated(_record_once(folder, final.checkpoint, number, commit.start))
     except UserError:
-        return replace(final, notice="Its figures are in its checkpoint, which is out of reach.")
+        notice = "Its figures are in its checkpoint, which is out of reach."
+        return replace(final, notice=f"{notice} {awaited_notice([commit])}".strip())
     leader = Leader(read_job(cluster.registry), commit.generation, record, 0, [""], "", 0)
     leader.set_roster(frozenset(record.accounts))
     figures = replace(overview(leader, 0, 0), leader="", servers=[], notice="")

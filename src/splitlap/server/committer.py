@@ -250,7 +250,11 @@ class Committer:
 
     async def _keep_scores(self) -> None:
         async with self._swapping:
-            await self.watch.apply(Score(self.leader.history, self.leader.measures.record.number))
+            number = self.leader.measures.record.number
+            await self.watch.apply(Score(self.leader.history, number, self._absences()))
+
+    def _absences(self) -> dict[str, float]:
+        return dict(self.leader.measures.attendance.away_seconds)
 
     async def _finish(self, effect: Finish, offices: frozenset[str]) -> None:
         await self._swapping.acquire()  # for good
@@ -275,7 +279,7 @@ class Committer:
             if effect.ending != "diverged":
                 await self._say_if_untrained(final)
             close = replace(close, end=End(final, self.job, offices))
-        await self.watch.apply(close)
+        await self.watch.apply(replace(close, absent_seconds=self._absences()))
         self.finished.set()
 
     async def _say_if_untrained(self, final: Status) -> None:

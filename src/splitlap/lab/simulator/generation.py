@@ -74,10 +74,11 @@ class Generation:
 
     def lead(self) -> Leader:
         job, record, commit = self.referee.scenario.job, self._base.record, self.host.commit
+        absences = self.tier.absences.get(record.number, record.absent_seconds)
         self.leader = Leader(
             job,
             self.number,
-            replace(record, history=commit.history or record.history),
+            replace(record, history=commit.history or record.history, absent_seconds=absences),
             record.number + 1,
             self.servers,
             MODEL,
@@ -113,9 +114,14 @@ class Generation:
                 case Persist():
                     self._then("collected", self._seal, effect)
                 case KeepScores():
-                    self.host.swap(lambda: None, history=self.leader.history)
+                    self.host.swap(self._keeping_absences(), history=self.leader.history)
                 case Finish():
                     self.process.after(0.05, self._finish, effect)
+
+    def _keeping_absences(self) -> Callable[[], None]:
+        """Returns what stores the time waited so far, once a swap has succeeded."""
+        now = {self._base.record.number: dict(self.leader.measures.attendance.away_seconds)}
+        return lambda: self.tier.absences.update(now)
 
     def _then(self, step: str, action: Callable[..., None], *arguments: Any) -> None:
         self.tier.reached(self, step)
@@ -145,7 +151,11 @@ class Generation:
         self.tier.reached(self, "announced")
 
     def _finish(self, finish: Finish) -> None:
+        keep_absences = self._keeping_absences()
+
         def swapped() -> None:
+            if not ended:
+                keep_absences()
             self.tier.finished(self.leader, finish)
             self.host.tell_rules(self.host.rules.finished, ended)
 

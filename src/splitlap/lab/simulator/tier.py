@@ -44,6 +44,7 @@ class Tier:
         self.servers = [f"server-{number}" for number in range(self.scenario.servers)]
         self.sites = dict(zip(self.servers, self.scenario.sites, strict=False))
         self.rollbacks = 0
+        self.absences: dict[int, dict[str, float]] = {}  # committed since each checkpoint
         self.roster = frozenset(office.name for office in self.scenario.offices)
         self.final: Status | None = None
         self.stop_requested, self._resumes = False, True

@@ -22,6 +22,7 @@ NEARLY_DONE = 0.2  # of an office's work: so little cannot take over, and is not
 BRIEF_ABSENCE_SECONDS = 10  # a move or a regrouping
 LEAST_UNSAVED_SECONDS = 30
 SAVES_A_GRACE = 10
+FIRST_NOTE_SECONDS = 3
 
 
 class Attendance:
@@ -34,7 +35,7 @@ class Attendance:
         self.present: set[str] = set()
         self.keep, self.share = 0.0, 1.0
         self.shifts = start.shifts
-        self._saved_seconds = self._waited_seconds = 0.0  # in this generation
+        self._saved_seconds = self._noted_seconds = self._waited_seconds = 0.0  # in this generation
 
     def grace_left(self, client: str) -> float:
         if client in self.dismissed or client in self.given_up:
@@ -56,6 +57,17 @@ class Attendance:
         """Even with no work to save, or each restart of a server would renew the offices' grace."""
         most = min(self.grace_seconds / SAVES_A_GRACE, self._saved_seconds)
         return self._waited_seconds - self._saved_seconds > max(LEAST_UNSAVED_SECONDS, most)
+
+    def take_note(self) -> bool:
+        """Whether the time waited is due for the commit record, before a generation's first save.
+
+        It is due whenever it has doubled, so that even a short generation keeps half of it.
+        """
+        due = max(FIRST_NOTE_SECONDS, 2 * self._noted_seconds)
+        if self._saved_seconds or self._waited_seconds < due:
+            return False
+        self._noted_seconds = self._waited_seconds
+        return True
 
     def count(self, absent: set[str], seconds: float) -> None:
         self.absent = absent

@@ -27,7 +27,7 @@ from splitlap.protocol.leader.balancer import Balancer
 from splitlap.protocol.leader.batching import Batching
 from splitlap.protocol.leader.checkpointing import Cadence, OpenCheckpoint
 from splitlap.protocol.leader.directory import Directory
-from splitlap.protocol.leader.effects import Finish, Persist, ToShard
+from splitlap.protocol.leader.effects import Finish, KeepScores, Persist, ToShard
 from splitlap.protocol.leader.evaluator import (
     LEAST_EVALUATION_GAP_SECONDS,
     RETURN_SECONDS,
@@ -334,6 +334,8 @@ class Leader(Core):
         # A regrouping's own cut is near, and would wait for this one.
         due = started and ending != "regroup" and self._is_cut_due(has_work)
         unsaved = has_work or (self.measures.attendance.needs_saving and not ending)
+        if can_cut and idle and not (unsaved or ending) and self.measures.attendance.take_note():
+            self.emit(KeepScores())
         wants_cut = can_cut and (short or (idle and unsaved) or (full and due))
         wants_merge = full and self.version + 1 - self._merged_at >= (
             self.job.train.merge_every or 1

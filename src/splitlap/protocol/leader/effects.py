@@ -27,7 +27,7 @@ class Persist(Effect):
 
 @dataclass(slots=True)
 class KeepScores(Effect):
-    """Put the leader's history in the commit record, since no checkpoint is coming to hold it."""
+    """Put the scores and the time waited in the commit record, since no checkpoint is coming."""
 
 
 @dataclass(slots=True)

@@ -97,10 +97,11 @@ class Save(Struct, frozen=True):
 
 
 class Score(Struct, frozen=True):
-    """Stores scores that no checkpoint is coming to hold."""
+    """Stores scores, and the time waited for offices, that no checkpoint is coming to hold."""
 
     history: History
     checkpoint: int
+    absent_seconds: dict[str, float] | None = None
 
 
 class Arrive(Struct, frozen=True):
@@ -126,6 +127,7 @@ class Close(Struct, frozen=True):
     score_in_seconds: float = 0
     lost: tuple[Reference, ...] = ()
     end: End | None = None
+    absent_seconds: dict[str, float] | None = None
 
 
 Step = Open | Save | Score | Arrive | End | Close
@@ -230,12 +232,14 @@ def _step(state: State, step: Step) -> Commit:
             return _saved(commit, step)
         case Score(history, number):
             verdict = Verdict(commit.newest, history.best_checkpoint, number, number, history)
-            return replace(commit, verdict=verdict)
+            return replace(commit, verdict=replace(verdict, absent_seconds=step.absent_seconds))
         case Arrive(reference):
             return commit.awaiting({*commit.awaited} - {reference})
         case Close(history, start, preferred, score_in_seconds, lost, end):
             commit = commit.without(lost)
             verdict = Verdict(commit.newest, history.best_checkpoint, start, preferred, history)
+            if not end:  # a job that is resumed goes by its checkpoint's
+                verdict = replace(verdict, absent_seconds=step.absent_seconds)
             commit = replace(
                 commit, verdict=verdict, running=False, score_in_seconds=score_in_seconds
             )

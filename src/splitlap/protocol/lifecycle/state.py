@@ -53,6 +53,7 @@ class Verdict(Struct, frozen=True):
     preferred: int
     history: History | None = None  # if that of `start` is outdated
     spared: tuple[int, ...] = ()  # from pruning, since a later verdict may hand them over
+    absent_seconds: dict[str, float] | None = None  # if those of `start` are outdated
 
 
 class Timeline(Struct, frozen=True):
@@ -148,6 +149,8 @@ class Commit(Struct, frozen=True, kw_only=True):
         verdict = self._verdict
         if verdict and verdict.history and verdict.start == record.number:
             record = replace(record, history=verdict.history)
+        if verdict and verdict.absent_seconds is not None and verdict.start == record.number:
+            return replace(record, absent_seconds=verdict.absent_seconds)
         return replace(record, absent_seconds={}) if self.renews_grace else record
 
     @property
