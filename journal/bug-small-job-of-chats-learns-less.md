@@ -32,4 +32,4 @@ No cut at a batch of one teaches fixed answers better still, but did worse on no
 **Cost.** The last two rows each lost about 0.005 nats, which one run cannot tell from chance. A job of chats at a batch of one that resumes after an upgrade takes the longer steps from then on.
 
 **Left.** Answers that never vary want a higher rate than noisy ones, and the recipe cannot tell them apart. So SmolLM2 still gets fewer fees than plain training.
-`test_a_small_job_of_fixed_answers_steps_at_the_whole_rate` is expected to fail.
+[A floor under the cut](padding-and-the-rate.md) later replaced this rule.
