@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import os
 import shutil
 import time
 from types import SimpleNamespace
@@ -44,7 +45,10 @@ checkpoint.every_seconds = 0.3
 
 @pytest.fixture(scope="module")
 def launcher():
-    with Launcher() as launcher:
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("PYTHONPATH", os.path.dirname(__file__), prepend=os.pathsep)
+        launcher = Launcher()
+    with launcher:
         launcher.preload(["splitlap.cli.main", "splitlap.cli.server", "splitlap.cli.client"])
         yield launcher
 
@@ -68,7 +72,7 @@ class Site:
         self.data = dict(zip(offices, sorted((self.folder / "notes").iterdir()), strict=True))
         self.run(f"invite cluster {' '.join(offices)}")
 
-    def start(self, *names, more=()):
+    def start(self, *names, more=(), entry="splitlap.cli.main:main"):
         for name in names:
             words = [f"{self.folder / name}.invite", f"--dir={self.cluster}/nodes/{name}"]
             words += ["--cores=1", *more]
@@ -78,7 +82,7 @@ class Site:
             else:
                 words = ["server", *words]
             log = str(self.folder / f"{name}.log")
-            self.nodes[name] = self._launcher.start(Launch("splitlap.cli.main:main", words, log))
+            self.nodes[name] = self._launcher.start(Launch(entry, words, log))
 
     def status_once(self, condition):
         while True:
@@ -263,7 +267,7 @@ def test_offices_decline_a_job_that_shows_their_words_and_it_ends_without_them(s
     site.invite(["s0"], ["once", "stays", "willing"])
     site.start("s0")
     site.start("once", more=["--keep-names"])
-    site.start("stays", more=["--keep-names", "--stay"])
+    site.start("stays", more=["--keep-names", "--stay"], entry="eager_office:run")
     site.start("willing", more=["--keep-names", f"--policy={site.folder}/open.toml"])
     done = whole_status_once(site, lambda status: status.ending)
     assert (done.ending, states(done)) == ("incomplete", ["declined", "declined", "done"])
@@ -288,9 +292,11 @@ def test_an_office_consents_to_a_job_and_again_when_it_asks_for_more(site):
     site.run("init job.toml --out cluster")
     site.invite(["s0"], ["a"])
     site.start("s0")
-    site.start("a", more=["--keep-names", "--stay", f"--policy={site.folder}/policy.toml"])
+    more = ["--keep-names", "--stay", f"--policy={site.folder}/policy.toml"]
+    site.start("a", more=more, entry="eager_office:run")
     while "consent" not in with_fleet(site.cluster, None, None).clients[0].why:
         time.sleep(0.1)
+    assert "cannot begin" in whole_status_once(site, lambda status: status.clients).notice
     site.run(accept)
     first = whole_status_once(site, lambda status: status.ending == "complete")
 

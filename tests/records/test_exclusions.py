@@ -6,6 +6,7 @@ import random
 import shutil
 import subprocess
 from pathlib import Path
+from unittest.mock import patch
 
 import pytest
 
@@ -14,7 +15,7 @@ from splitlap.job import Job, Model, Train
 from splitlap.learning.builtin import write_builtin_model
 from splitlap.records import excluded_later
 from splitlap.records.excluded_later import ExclusionWatch
-from splitlap.records.exclusions import IGNORE_FILE
+from splitlap.records.exclusions import IGNORE_FILE, Exclusions
 from splitlap.records.folder import list_files
 from splitlap.records.pseudonyms.options import Privacy
 from splitlap.records.report import Report
@@ -226,3 +227,85 @@ def test_a_running_office_sees_each_way_of_excluding_a_file(data, start, monkeyp
     assert watch.finds_any()
     assert [*(after := start()).report.read] == ["a.txt"]
     assert not ExclusionWatch(after.manifest, data, ()).finds_any()
+
+
+def test_a_link_through_an_excluded_link_is_excluded(data):
+    (data / IGNORE_FILE).write_text("SEALED/")
+    (data / "SEALED").symlink_to((data / "SEALED").rename(data.with_name("share")))
+    (data / "Müller/short.txt").symlink_to("../SEALED/b.txt")
+    (data / "Recent").symlink_to("SEALED")
+    assert listed(data) == {"a.txt", "Müller/c.txt"}
+
+
+def test_a_running_office_follows_its_files_through_any_moves(tmp_path, start, monkeypatch):
+    def signature(path, real=excluded_later._signature):  # these steps outrun the kernel's clock
+        return (*real(path), *(sorted(os.listdir(path)) if path.is_dir() else ()))
+
+    monkeypatch.setattr(excluded_later, "_signature", signature)
+    monkeypatch.setattr(excluded_later, "REST_A_LOOK", 0)
+    files = {f"f{n % 2}/g{n % 3}/{n}.txt": "Text." + " More." * n for n in range(8)}
+    write(tmp_path / "data", {**files, IGNORE_FILE: "SEALED/", "SEALED/old/x.md": ""})
+    manifest = start().manifest
+    for seed in range(30):
+        rng, data = random.Random(seed), shutil.copytree(tmp_path / "data", tmp_path / str(seed))
+        watch = ExclusionWatch(manifest, data, ())
+        for step in range(100):
+            folders = sorted(x for x in (data, *data.rglob("*")) if x.is_dir())
+            is_excluded = sum(x.endswith(".txt") for x in listed(data)) < len(files)
+            is_excluded |= any(map(Exclusions(data).excludes, map(data.joinpath, files)))
+            assert watch.finds_any() == is_excluded, (seed, step)
+            if is_excluded:
+                break
+            moved, to = rng.choice(folders[1:] + sorted(data.rglob("*.txt"))), rng.choice(folders)
+            if (draw := rng.random()) < 0.3:
+                (to / f"new{step}").mkdir()
+            elif draw < 0.4:
+                (to / IGNORE_FILE).write_text("*.txt")
+            elif not to.is_relative_to(moved):
+                moved.rename(to / f"m{step}{moved.suffix}")
+
+
+def test_a_saved_or_deleted_file_costs_a_look_at_its_own_folder_alone(data, start, monkeypatch):
+    monkeypatch.setattr(excluded_later, "REST_A_LOOK", 0)
+    watch = ExclusionWatch(start().manifest, data, ())
+    (data / "a.txt").unlink()
+    assert not watch.finds_any()
+    write(data, {"Müller/~$c.docx": ""})
+    with patch("os.stat", wraps=os.stat) as stat, patch("os.scandir", wraps=os.scandir) as scan:
+        assert not watch.finds_any()
+    assert "b.txt" not in str(stat.mock_calls) and "SEALED" not in str(scan.mock_calls)
+
+
+def test_one_look_that_hangs_does_not_put_off_the_next(data, start):
+    watch = ExclusionWatch(start().manifest, data, ())
+    with patch.object(excluded_later, "time") as clock:
+        clock.monotonic.side_effect = [0, 0, 1, 61, 62, 62]
+        assert not (watch.finds_any() or watch.finds_any())
+        (data / "SEALED" / IGNORE_FILE).write_text("*")
+        assert watch.finds_any()
+
+
+def test_a_running_office_is_told_of_an_exclusion_that_fails(data, start, caplog, monkeypatch):
+    monkeypatch.setattr(excluded_later, "REST_A_LOOK", 0)
+    watch = ExclusionWatch(start("Müller/").manifest, data, ["Müller/"])
+    assert not (watch.finds_any() or caplog.text)
+    (data / IGNORE_FILE).write_text("sealed/")
+    assert not (watch.finds_any() or watch.finds_any())
+    assert caplog.messages == ["Patterns that exclude nothing (case counts): sealed/"]
+    (data / f"SEALED/{IGNORE_FILE}.txt").write_text("*")
+    with pytest.raises(UserError, match="Rename"):
+        watch.finds_any()
+
+
+def test_a_move_by_copying_is_seen_among_links_that_loop(data, start, monkeypatch):
+    monkeypatch.setattr(excluded_later, "REST_A_LOOK", 0)
+    (data / "Müller/up").symlink_to("..")
+    for time, name in enumerate(["a.txt", "Müller/c.txt"]):
+        os.utime(data / name, (time, time))
+    watch = ExclusionWatch(start("SEALED").manifest, data, ["SEALED"])
+    (data / "a.txt").unlink()
+    write(data, {"SEALED/c.txt": "Text."})
+    assert not watch.finds_any()
+    shutil.copystat(data / "Müller/c.txt", data / "SEALED/c.txt")
+    (data / "Müller/c.txt").unlink()
+    assert watch.finds_any()

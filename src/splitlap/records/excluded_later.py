@@ -1,16 +1,19 @@
 """Finds the files that were excluded after a snapshot took their text. It opens none of them."""
 
+import logging
 import os
 import re
 import time
-from collections.abc import Iterable, Iterator, Sequence
+from collections import defaultdict, deque
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
 
+from splitlap.errors import UserError
 from splitlap.records.contents import Stamp
 from splitlap.records.exclusions import IGNORE_FILE, Exclusions
-from splitlap.records.folder import list_files
-from splitlap.records.report import Report
+from splitlap.records.folder import is_clutter, list_files
+from splitlap.records.report import PLACES_NAMED, Report
 from splitlap.records.snapshot_file import Manifest
 
 QUICK_SECONDS = 0.005  # a look at every folder that is this quick is made before each trip
@@ -19,6 +22,8 @@ ESCAPE = re.compile(r"\\(?:[nrt]|x[0-9a-f]{2}|u[0-9a-f]{4}|U00(?:0[0-9a-f]|10)[0
 
 Files = dict[str, Stamp | None]  # release 0.1.0 kept no stamps
 Signature = tuple[int, ...]
+
+_log = logging.getLogger(__name__)
 
 
 def files_in(manifest: Manifest) -> Files:
@@ -30,47 +35,117 @@ def files_in(manifest: Manifest) -> Files:
 
 
 def excluded_among(files: Files, data: Path, patterns: Sequence[str]) -> set[str]:
-    """Finds those that a pattern names, and those that were moved to where one applies.
-
-    A moved file is known by its size and time.
-    """
-    exclusions, paths = Exclusions(data, patterns, to_read=False), _paths(files, data)
-    found = {name for name, path in paths.items() if exclusions.excludes(path)}
-    gone = {name for name in files.keys() - found if not os.path.lexists(paths[name])}
-    if gone and os.path.isdir(data) and os.access(data, os.R_OK):
-        moved = set(_excluded_stamps(data, patterns))
-        found |= {name for name in gone if (stamp := files[name]) and stamp[:2] in moved}
-    return found
+    """Finds those that a pattern names, and those that were moved to where one applies."""
+    search = _Search(files, data, patterns)
+    return search.after(dict(search.seen))
 
 
 class ExclusionWatch:
     """Tells whether a file has been excluded, cheaply enough to be asked before every tensor."""
 
     def __init__(self, manifest: Manifest, data: Path, patterns: Sequence[str]) -> None:
-        self._files, self._data, self._patterns = files_in(manifest), data, patterns
-        paths = _paths(self._files, data).values()
-        near = {os.path.dirname(f(x)) for x in paths for f in (os.path.abspath, os.path.realpath)}
-        folders = {each for x in map(Path, near) for each in (x, *x.parents)}
-        top = Path(os.path.abspath(data))
-        self._all = [x / IGNORE_FILE for x in folders] + [
-            x for x in folders if x.is_relative_to(top)
-        ]
-        self._likely = {top / IGNORE_FILE}  # and the ignore files that exist
-        self._seen: dict[Path, Signature] = {}
-        self._rests_until = 0.0
+        self._search = _Search(files_in(manifest), data, patterns)
+        self._likely = {self._search.top / IGNORE_FILE}  # and the ignore files that exist
+        self._rests_until = self._last_spent = 0.0
 
     def finds_any(self) -> bool:
-        began = time.monotonic()
+        began, search = time.monotonic(), self._search
         is_whole = began >= self._rests_until
-        now = {path: _signature(path) for path in (self._all if is_whole else self._likely)}
-        if not now.items() <= self._seen.items():
-            if excluded_among(self._files, self._data, self._patterns):
-                return True
-            self._seen |= now
-            self._likely |= {x for x in now if x.name == IGNORE_FILE and len(now[x]) > 1}
-        if is_whole and (spent := time.monotonic() - began) > QUICK_SECONDS:
-            self._rests_until = began + REST_A_LOOK * spent
+        paths = search.seen if is_whole else self._likely
+        changed = {x: now for x in paths if (now := _signature(x)) != search.seen[x]}
+        if is_whole:
+            spent = time.monotonic() - began
+            usual, self._last_spent = min(spent, self._last_spent), spent  # one may have hung
+            self._rests_until = began + REST_A_LOOK * usual * (usual > QUICK_SECONDS)
+        if changed and search.after(changed):
+            return True
+        ignore_files = {x: len(now) > 1 for x, now in changed.items() if x.name == IGNORE_FILE}
+        self._likely |= {x for x, exists in ignore_files.items() if exists}
+        if any(exists or search.patterns for exists in ignore_files.values()):
+            _name_idle_patterns(search.data, search.patterns)
         return False
+
+
+class _Search:
+    """Follows files through the changes to a folder. A moved one is known by its size and time."""
+
+    def __init__(self, files: Files, data: Path, patterns: Sequence[str]) -> None:
+        self.data, self.patterns, self.top = data, patterns, Path(os.path.abspath(data))
+        self._paths = _paths(files, data)
+        self._by_folder: dict[str, list[str]] = defaultdict(list)
+        self._by_stamp: dict[tuple[int, int], set[str]] = defaultdict(set)
+        for name, path in self._paths.items():
+            for folder in {os.path.dirname(f(path)) for f in (os.path.abspath, os.path.realpath)}:
+                self._by_folder[folder].append(name)
+            if stamp := files[name]:
+                self._by_stamp[stamp[:2]].add(name)
+        near = (self.top, *map(Path, self._by_folder))
+        folders = {each for x in near for each in (x, *x.parents)}
+        # The ignore files and folders at which a change may exclude a file.
+        self.seen: dict[Path, Signature] = {x / IGNORE_FILE: () for x in folders}
+        self.seen |= {x: () for x in folders if x.is_relative_to(self.top)}
+        self._gone: set[str] = set()
+        # Once a file is gone, every folder is listed, for the files there that have a known stamp.
+        self._listed: dict[Path, dict[str, tuple[int, int]]] = {}
+
+    def after(self, changed: dict[Path, Signature]) -> set[str]:
+        """Finds the files that these changes exclude. If there are none, they count as seen."""
+        exclusions = Exclusions(self.data, self.patterns, to_read=False)
+        is_broad = any(x.name == IGNORE_FILE for x in changed)
+        closed = {x for x in changed if not (is_broad or exclusions.enter(x))}
+        inside = tuple(f"{x}/" for x in closed)  # a link to one hides that it was moved
+        folders = [*map(str, changed), *(x for x in self._by_folder if x.startswith(inside))]
+        near = (name for x in folders for name in self._by_folder.get(x, ()))
+        names = set(self._paths if is_broad else near)
+        found = {name for name in names if exclusions.excludes(self._paths[name])}
+        gone = {name for name in names - found if not os.path.exists(self._paths[name])}
+        if gone - self._gone:  # one that was moved by copying got its time with no folder changing
+            self._listed.clear()
+        self._gone = (self._gone - names) | gone
+        if self._gone or self._listed:
+            fresh = self._list(changed.keys() & self._listed if self._listed else [self.top])
+            for folder, files in self._listed.items():
+                if sought := self._gone if folder in fresh else gone:
+                    for file, stamp in files.items():
+                        alike = self._by_stamp[stamp] & sought
+                        found |= alike if alike and exclusions.excludes(folder / file) else set()
+        if not found:
+            self.seen |= changed
+        return found
+
+    def _list(self, folders: Iterable[Path]) -> set[Path]:
+        """Lists these again, and those inside them that are new. Returns all of them."""
+        queue, followed = list(folders), set[Path]()
+        for folder in queue:
+            self.seen.setdefault(folder, _signature(folder))
+            self.seen.setdefault(folder / IGNORE_FILE, _signature(folder / IGNORE_FILE))
+            files = self._listed[folder] = {}
+            with suppress(OSError), os.scandir(folder) as entries:
+                for entry in entries:
+                    with suppress(OSError):
+                        if not entry.is_dir():
+                            stamp = entry.stat().st_size, entry.stat().st_mtime_ns
+                            files |= {entry.name: stamp} if stamp in self._by_stamp else {}
+                        elif self._enters(path := Path(entry), followed):
+                            queue.append(path)
+        return set(queue)
+
+    def _enters(self, folder: Path, followed: set[Path]) -> bool:
+        """Tells whether it is to be listed. A link is followed only outwards, and once."""
+        if folder.is_symlink():
+            if (real := folder.resolve()) in followed or real.is_relative_to(self.top.resolve()):
+                return False
+            followed.add(real)
+        return not (folder in self._listed or is_clutter(folder))
+
+
+def _name_idle_patterns(data: Path, patterns: Sequence[str]) -> None:
+    report = Report()
+    with suppress(UserError):
+        deque(list_files(data, report, None, patterns), maxlen=0)
+    if idle := report.idle_patterns:
+        named = "..., " * (len(idle) > PLACES_NAMED) + ", ".join(idle[-PLACES_NAMED:])
+        _log.warning("Patterns that exclude nothing (case counts): %s", named)
 
 
 def _paths(names: Iterable[str], data: Path) -> dict[str, Path]:
@@ -89,14 +164,3 @@ def _signature(path: Path) -> Signature:
     except OSError as error:
         return (error.errno or 0,)
     return seen.st_ino, seen.st_size, seen.st_mtime_ns, seen.st_ctime_ns
-
-
-def _excluded_stamps(data: Path, patterns: Sequence[str]) -> Iterator[tuple[int, int]]:
-    tops: list[Path] = []
-    for _ in list_files(data, Report(), None, patterns, tops.append):
-        pass
-    inside = (Path(folder, x) for top in tops for folder, _, names in os.walk(top) for x in names)
-    for path in (*tops, *inside):
-        with suppress(OSError):
-            seen = path.stat()
-            yield seen.st_size, seen.st_mtime_ns

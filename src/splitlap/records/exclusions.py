@@ -2,7 +2,7 @@
 
 The rules are gitignore's. An ignore file governs all below its folder, and a deeper one overrides
 it. `--exclude` overrides them all. Nothing in an excluded folder can be brought back. A link is
-excluded if its own path is, or the path that it leads to.
+excluded if its own path is, or any path that it leads through.
 """
 
 import os
@@ -20,6 +20,7 @@ from splitlap.text import printable
 
 IGNORE_FILE = ".splitlapignore"
 LONGEST_FILE = 2**20  # bytes
+MOST_LINKS = 40  # in one path, as in Linux
 # Git would take the first as an escape and the rest as part of a name, and so match nothing.
 MISTYPED = re.compile(r"""\\\w|^!?\s+\S|^["\u201c].*["\u201d]\s*$|\S\s*[^\S ]\s*$|\ufeff""")
 
@@ -41,8 +42,13 @@ class Exclusions:
     def excludes(self, path: Path) -> bool:
         """The path need not exist, and is never opened."""
         is_folder = os.path.isdir(path)
-        places = map(Path, dict.fromkeys([os.path.abspath(path), os.path.realpath(path)]))
-        return any(self._matches(x, is_folder) for x in places)
+        return any(self._matches(x, is_folder) for x in _places(path))
+
+    def enter(self, folder: Path) -> bool:
+        """Reads a folder's ignore file, or returns False since the folder is excluded."""
+        if is_open := not self.excludes(folder):
+            self._rules(folder)
+        return is_open
 
     def idle_patterns(self) -> list[str]:
         """Lists those that have excluded nothing so far, as a mistyped one would."""
@@ -75,6 +81,17 @@ class Exclusions:
         own = _parse(_read_lines(path), printable(str(path)), [folder])
         self._own += own if any(map(folder.is_relative_to, self._roots)) else []
         return [(folder, own), *above] if own else above
+
+
+def _places(path: Path) -> list[Path]:
+    """Lists a path, and what it becomes as each of its links is followed in turn."""
+    places, real = [Path(os.path.abspath(path))], os.path.realpath(path)
+    while str(last := places[-1]) != real:
+        link = next(filter(os.path.islink, (*reversed(last.parents), last)), None)
+        if link is None or len(places) > MOST_LINKS:
+            return [*places, Path(real)]
+        places.append(Path(os.path.abspath(link.parent / link.readlink() / last.relative_to(link))))
+    return places
 
 
 def _composed(text: str) -> str:

@@ -32,6 +32,10 @@ from splitlap.text import counted
 LONGEST_START_SECONDS = 3600  # a server holds no lease while it downloads the base model
 AWAY = ("invited", "absent", "departed")
 OWING_NOTHING = ("done", "revoked", "left", "removed")
+ALL_DECLINED = (
+    "Every office has declined this job, so it cannot begin until one agrees. To offer another, "
+    "use `splitlap stop` and then `splitlap submit`."
+)
 
 
 def with_fleet(folder: Path, job: int | None, status: Status | None) -> Status | None:
@@ -70,6 +74,9 @@ def _with_declines(status: Status, declines: dict[str, Objection]) -> Status:
     offices, notice = [*map(marked, status.clients)], status.notice
     if count := sum(each.state == "declined" for each in offices):
         notice = f"{counted(count, 'office')} declined this job, and will not be awaited. {notice}"
+        has_none = all(each.state in ("declined", *OWING_NOTHING) for each in offices)
+        if has_none and status.model and not (status.micro_batches or status.ending):
+            notice = f"{ALL_DECLINED} {status.notice}"
     return replace(status, clients=offices, notice=notice.strip())
 
 
