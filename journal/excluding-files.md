@@ -36,6 +36,32 @@ inotify was rejected, since it does not see changes that other machines make to 
 
 The first version stopped the office whenever the ignore file's `stat` failed, and so at every outage of a share, even with no ignore file. A folder that is out of reach now stops only a reading.
 
+## Following moves
+
+A trial on a running cluster found that the watch knew only the folders that the snapshot came from. A matter that was moved into a new folder, which got its own ignore file three seconds later,
+was trained on until a restart. So was any that reached an excluded folder in two moves. Now, once a file is gone from its place, every folder is listed and watched.
+A seeded test makes random moves, folders and ignore files, and compares the watch with a fresh listing after each. The first version failed it at the fourth step.
+
+Any change to a folder, even Word's lock file, also had every name matched again, on the thread that trains. That time counted towards the rest, so the next look at the folders came a minute or ten later.
+Now a changed folder costs a look at its own files, and only a changed ignore file costs a look at all. The rest follows the quicker of the last two rounds of `stat`, so one that hangs does not prolong it.
+Processor time for 20,000 files in 2,500 folders on a local disk, in one run each on busy cores:
+
+| the look after | before | now |
+|---|---|---|
+| No change | 0.020 s | 0.017 s |
+| A lock file, with no ignore file | 1.2 s | 0.023 s |
+| A lock file, with 200 patterns | 12 s | 0.023 s |
+| A deleted file | 2.6 s | 0.19 s |
+| A new ignore file of 200 patterns | 11 s | 10 s |
+| A start with no ignore file, all told | 2.5 s | 3.2 s |
+
+A pattern that was mistyped during a job, such as `smith/`, was never named, since only a reading reported those. The client now names them at its start and when an ignore file changes.
+
+A link was judged by its own path and its last target. With `SEALED` itself a link to a share, a link to `SEALED/x.txt` was read. Each path on the way is now judged.
+
 ## Left open
+
+Where it is unsure, the office withdraws. That takes a file that was moved out of a folder which is then excluded, and a renamed one that has a copy of the same size and time in an excluded folder.
+Their text returns with the next job. During a job, `check` shows the idle patterns of the last reading.
 
 A local run that deals one corpus keeps no record of which file a document came from. It obeys the ignore files as it deals, and refuses to resume once a dealt file is excluded.

@@ -289,7 +289,7 @@ def test_offices_decline_a_job_that_shows_their_words_and_it_ends_without_them(s
 def test_an_office_consents_to_a_job_and_again_when_it_asks_for_more(site):
     (site.folder / "policy.toml").write_text("require_consent = true\nmax_epochs = 2")
     accept = "accept a.invite --dir cluster/nodes/a --proxy none"
-    site.run("init job.toml --out cluster")
+    site.run("init job.toml --out cluster --set clients.gather_seconds=1")
     site.invite(["s0"], ["a"])
     site.start("s0")
     more = ["--keep-names", "--stay", f"--policy={site.folder}/policy.toml"]

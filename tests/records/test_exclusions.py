@@ -309,3 +309,11 @@ def test_a_move_by_copying_is_seen_among_links_that_loop(data, start, monkeypatc
     shutil.copystat(data / "Müller/c.txt", data / "SEALED/c.txt")
     (data / "Müller/c.txt").unlink()
     assert watch.finds_any()
+
+
+@pytest.mark.xfail(strict=True, reason="a file is also judged by the place that it has left")
+def test_a_file_that_leaves_a_folder_before_that_is_excluded_stays(data, start):
+    write(data, {"SEALED/b.txt": SHARED})
+    before = start()
+    (data / "SEALED/b.txt").rename(data / "b.txt")
+    assert start("SEALED").tokens == before.tokens
