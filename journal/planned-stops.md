@@ -10,6 +10,7 @@ Goodput is saved tokens a second, over those of the same run before the first fa
 | Release 0.2.0 | 8 | 7 | 5,459 | 0.36 |
 | Drain and commit first | 0 | 15 | 0 | 0.77 |
 | And joins wait after any regrouping | 0 | 8 | 0 | 0.91 |
+| Joins wait only after a planned stop, as now | 0 | 8 | 0 | 0.87 |
 
 **The drain** is the one that a join already used. The server says `Leaving`, and exits when its generation is over. `revoke` asks the server to do the same before
 it changes the roster. Draining after the revocation was rejected: a revoked server would go on getting tensors, and its copy must not count towards a commit.
