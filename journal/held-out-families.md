@@ -57,3 +57,12 @@ Below the base, its rise counts as far as offices with a record see it too, so t
 
 **Cost.** If no office has a record, damage that stops short of the base is handed over, with a notice: 3.80 to 4.49 on the built-in model, whose base has 6.59. No threshold can tell that from forgetting, which may cover nearly the whole gap.
 Forgetting also goes on between later checkpoints, where these offices vote as in 0.2.0. Text that one office taught and another holds out is still unknown to both: telling them would let either test a guess at the other's text.
+
+## Forms, greetings and small templates
+
+A form's "Yes" is taught in each form, under its own lines, but counted as nobody's own. It now counts, so 200 forms give their share.
+
+Counting a chat's own questions likewise was tried for 400 labels after one long greeting. It held out 19 chats, but each was scored on that greeting of 100 words, which all the others teach, and on a label of one. That was taken back.
+
+Five templates of four letters have the shape of five cases in four versions, so no rule suits both. The office's report names each family that is held out whole, and one that leaves nothing to hold out.
+Likewise no score tells forgetting from damage, so an ending that goes back from a starting model's job says that it may be either.

@@ -40,3 +40,31 @@ A reread still parses every file. It happens once at a start, so that was left a
 
 **What stays.** An answer more than 16 lines below its client's name is not tied to that name. A repeated paragraph of short lines, such as an address, still counts as one long line.
 What 0.2.0 taught without its lead stays so until it is edited. It did not record a row's leading tabs, so such a row, and the short lines under it, can be taught once more when their document changes.
+
+## Rewrapped paragraphs, and answers that are changed back
+
+**The problem.** A passage ends where a sentence and a line end together, so wrapping moves its bounds. A reread then withdrew the old passages and taught the new. At the next wrapping the old ones "came back", and waited.
+There was a second cause: one edited line was stored under its whole paragraph's digest, so a rewrap erased the other lines and took the paragraph as taught.
+
+**The rule** (`rewrapping.py`). A passage is always a run of whole sentences. Where taught passages make up new ones exactly, they stay and nothing is added. A passage whose words are still in a file is never noted as withdrawn, and a part of a paragraph does not stand for it.
+Knowing all text by its sentences was rejected by reasoning: a line that loses one sentence would be erased, and the rest taken as taught. Ending passages only at blank lines fails for files that have none.
+
+100 court opinions, 272,279 tokens of pythia's and 9,461 distinct words, first read at 70 columns. One run each, on a busy machine.
+
+| rewrapped to | tokens added, before / now | distinct words missing | CPU seconds |
+|---|---|---|---|
+| 50 | 161,506 / 8,251 | 0 / 0 | 1.7 / 2.0 |
+| none | 68,469 / 3,813 | 962 / 7 | 1.1 / 1.3 |
+| 70 | 3,562 / 743 | 3,685 / 9 | 1.6 / 1.8 |
+
+The missing words that were looked at are in paragraphs with a hyphen such as "Slaughter-House". At a line's end that reads like the blood group "O-". The report names those three files.
+A first draft failed 15 of 80 random histories, since it did not look for a passage that is wrapped into short lines only. This one passes 400.
+
+**Chats.** A short answer was left out if any earlier version of its chat had taught it. Now the version at the last reading must have had it. A source lists only the answers that it taught, so `Contents.chats` keeps all those of a chat that was taught in part.
+Taking an answer as replaced when a later source answers the same question was rejected by reasoning: other clients' chats ask it too.
+
+## Who else reads the loss mask
+
+- `evaluate` ended in a traceback on a sequence of nothing but repeated lines. It now leaves those out.
+- Servers checked signs only in chats, and counted a nearly empty trip of forms as full towards hiding a merge. Both now go by the mask.
+- Counting the padding of all prose was tried. It shortens the step of each office's last micro-batch, and lockstep then differed from unsplit training by 0.005 nats, where 0.0001 is allowed. So plain prose still counts as full.

@@ -20,7 +20,7 @@ from splitlap.records.families import Families, Family
 from splitlap.records.packing import Indices
 from splitlap.records.report import Report, some
 from splitlap.records.segment import Entry
-from splitlap.text import counted, printable
+from splitlap.text import counted
 
 HASH_CHARACTERS, CHOICE_CHARACTERS = 32, 92  # a digest has 128 at most
 LARGEST_FAMILY = 0.25  # of the text; more, in over two documents, may be a whole kind of them
@@ -53,14 +53,14 @@ def report_on(families: Families, entries: Sequence[Entry], held: Indices, repor
     """Names the families that cost text or a vote: they may be letters from a template."""
     places = defaultdict(list)
     for each in entries:
-        places[families.of[each.digest]].append(f"{each.file} {each.place or ''}".rstrip())
+        places[families.of[each.digest]].append(each.named)
 
     def named(family: Family) -> str:
-        return printable(f"{counted(len(places[family]), 'document')} ({some(places[family])})")
+        return f"{counted(len(places[family]), 'document')} ({some(places[family])})"
 
     whole = {families.of[entries[at].digest] for at in held}
     report.held_families = sorted(named(each) for each in whole if len(places[each]) > 1)
-    report.main_family = named(families.main) if families.main and families.main in places else ""
+    report.main_family = [named(each) for each in places if each is families.main]
 
 
 def with_choice(digest: str, choice: str | None) -> str:

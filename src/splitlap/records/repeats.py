@@ -37,6 +37,7 @@ class Repeats:
         `present` and `just_edited` have what the folder held when it was last read.
         """
         self.dropped, self._present = 0, present
+        self.has_waiting = False  # text has been met that is left for the next job
         self._taught, self._seen, self._withdrawn = frozenset(seen), set(seen), set(withdrawn)
         self._edited = edited or EditedChats()
         self._just_edited = just_edited or self._edited
@@ -51,6 +52,7 @@ class Repeats:
             is_back = each.is_short and each.piece not in self._present
             if not is_back and (each in unchanged or each.piece in self._withdrawn):
                 stayed.add(each)
+        self.has_waiting |= bool(stayed)
         old = {at for at, each in own.items() if each.piece in self._seen or each in stayed}
         new = [each for at, each in own.items() if at not in old]
         turns = (replace(m, weight=0) if at in old else m for at, m in enumerate(chat.messages))
@@ -87,7 +89,9 @@ class Repeats:
                 # A wrapped line comes and goes with the margin, while its words stay.
                 known = piece.digests - {piece.digest * line.is_wrapped}
                 waits = not (is_short or self._withdrawn.isdisjoint(known))
-                new.append(not waits and self._seen.isdisjoint(piece.digests))
+                is_unseen = self._seen.isdisjoint(piece.digests)
+                new.append(is_unseen and not waits)
+                self.has_waiting |= is_unseen and waits
                 if not piece.may_recur:
                     self._seen.add(piece.digest)
             pieces = [line.piece for line in own]

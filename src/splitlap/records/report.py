@@ -12,6 +12,7 @@ from splitlap.records.formats.found import CHECK
 from splitlap.text import counted, printable
 
 PLACES_NAMED = 5
+WAITING = "These have text that was withdrawn and may have been learnt. It waits for the next job:"
 HELD_WHOLE = (
     "These look like versions of one document, so they are held out together, and even the text "
     "that they share is not learnt:"
@@ -41,8 +42,9 @@ class Report(msgspec.Struct):
     bare_folders: list[str] = field(default_factory=list)  # empty, with nothing mounted there
     repeats: int = 0  # passages and documents dropped as repeats
     replaced: dict[str, int] | None = None  # counts by kind; None if names are kept
+    waiting: list[str] = field(default_factory=list)  # documents with text for the next job
     held_families: list[str] = field(default_factory=list)  # those of several documents
-    main_family: str = ""  # it is most of the folder, so nothing is held out
+    main_family: list[str] = field(default_factory=list)  # if it leaves nothing to hold out
 
     @property
     def documents(self) -> int:
@@ -86,10 +88,9 @@ class Report(msgspec.Struct):
             lines += ["Kept, but to be checked:"] * (reason in doubts[:1])
             lines.append(f"  {reason} ({_files(len(by_reason[reason]))})")
             lines += _listed(by_reason[reason], most_names)
-        if self.held_families:
-            lines += [HELD_WHOLE, *_listed(self.held_families, most_names)]
-        if self.main_family:
-            lines += [NO_VOTE, *_listed([self.main_family], None)]
+        notes = {WAITING: self.waiting, HELD_WHOLE: self.held_families, NO_VOTE: self.main_family}
+        for note, names in notes.items():
+            lines += [note, *_listed(names, most_names)] if names else []
         return lines
 
     def _names_by_reason(self) -> dict[str, list[str]]:

@@ -94,7 +94,7 @@ class Earlier:
             new.report.held_families = sorted(
                 {*old.report.held_families, *new.report.held_families}
             )
-            new.report.main_family = "" if copied.held_out.tokens else old.report.main_family
+            new.report.main_family = [] if copied.held_out.tokens else old.report.main_family
         return replace(
             copied,
             held_out=new.held_out if is_lost else copied.held_out,

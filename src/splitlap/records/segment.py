@@ -34,6 +34,7 @@ from splitlap.records.pseudonyms.options import Privacy, listed_names
 from splitlap.records.repeats import Repeats, Stretch
 from splitlap.records.report import Report
 from splitlap.records.skipped_rows import SkippedRows
+from splitlap.text import printable
 
 NOT_ENGLISH = (
     "has text that is not English, in which names cannot be found; translate it, or teach real "
@@ -53,6 +54,10 @@ class Entry(NamedTuple):
     learnt: int = 0  # those of them that have a loss
     stretches: Sequence[Stretch] = ()
     answers: tuple[Answer, ...] = ()
+
+    @property
+    def named(self) -> str:
+        return printable(f"{self.file} {self.place or ''}".rstrip())
 
     @property
     def new(self) -> Sequence[tuple[int, int]]:
@@ -86,7 +91,8 @@ class Segment:
         present = earlier.present
         known = present & {*(source.digest for source in earlier.sources), *earlier.chats}
         seen = {x for source in earlier.sources for piece in source.pieces for x in piece.digests}
-        self._chats = earlier.chats = {x: own for x, own in earlier.chats.items() if x in present}
+        earlier.chats = {name: own for name, own in earlier.chats.items() if name in present}
+        self._partly_taught = earlier.chats
         lines: dict[bytes, list[Line]] = {}  # of the documents that are not known
         self.families, skipped = Families(), SkippedRows(earlier)
         for file, place, document in found:
@@ -127,6 +133,7 @@ class Segment:
         # The lowest lots are held out. They come last, so that a repeat is trained on once.
         usable.sort(key=lambda entry: self.families.rank(entry.digest), reverse=True)
         for entry, document in self._read(usable):
+            repeats.has_waiting = False
             try:
                 new = None if entry.digest in known else repeats
                 entry = self._prepared(entry, document, lines.pop(entry.digest), new)
@@ -134,6 +141,7 @@ class Segment:
                 self.skip(entry, str(problem))
             else:
                 self._searched.append(entry)
+                report.waiting += [entry.named] * repeats.has_waiting
                 self._entries += [entry] if entry.size else []
         report.repeats += repeats.dropped
 
@@ -189,7 +197,7 @@ class Segment:
                 raise Unusable(NOT_ENGLISH)
             part, fresh = repeats.new_answers(document) if repeats else (Chat(()), [])
             if repeats and len(fresh) < len(every := [each for _, each in answers(document)]):
-                self._chats[entry.digest] = tuple(every)
+                self._partly_taught[entry.digest] = tuple(every)
             said = strings(Chat(tuple(message for message in part.messages if message.learnt)))
             entry = entry._replace(answers=tuple(fresh), learnt=sum(len(x) for _, x in said))
             whole: Document = part if part.messages else document

@@ -75,3 +75,12 @@ def test_a_chats_short_answer_is_taught_whenever_it_changes_and_a_long_one_once(
         before, rows = now, len(snapshot.rows)
         for chat in draw.choices(chats, k=draw.randint(1, 4)):
             chat[draw.choice(list(chat))] = draw.choice(["Yes", "No"])
+
+
+def test_the_report_names_a_file_whose_text_came_back_and_waits(office):
+    folder = Folder(office, KEEP_NAMES, 1)
+    for marks, waiting in ("#$", []), ("#", []), ("#$", ["a.txt"]):
+        folder.write(a=marks)
+        report = folder.open(reread="changes").report
+        assert report.waiting == waiting
+    assert "waits for the next job:\n    a.txt" in str(report)
