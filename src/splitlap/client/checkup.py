@@ -202,7 +202,7 @@ def _files(options: OfficeOptions, model: Path, job: Job, codec: Codec) -> tuple
         f"{snapshot.describe()}\n\n{snapshot.describe_replaced(MOST_REPLACED)}"
         f"A sample, as it is trained on:\n{snapshot.sample_text(model)}"
     )
-    leaves_out = snapshot.report.skipped or snapshot.manifest.is_blind
+    leaves_out = snapshot.report.needs_a_look or snapshot.manifest.is_blind
     verdict: Verdict = "STALE" if changes else "note" if leaves_out else "ok"
     if not kept and _joined_with_other_text(options, own):
         verdict, text = "FAILED", f"`client` would be refused, because {OTHER_DATA}"

@@ -57,5 +57,5 @@ def _prepare(request_json: bytes) -> None:
             tokeniser = Tokeniser(model)
         privacy = local_privacy(job)
         made = open_snapshot(Path(data), Path(node), model, job, request.cores, tokeniser, privacy)
-        if made.report.skipped:
+        if made.report.needs_a_look:
             log.warning("%s: %s", Path(node).name, "\n".join(made.report.lines(MOST_NAMES)))

@@ -50,6 +50,10 @@ class Report(msgspec.Struct):
     def documents(self) -> int:
         return sum(self.read.values())
 
+    @property
+    def needs_a_look(self) -> bool:
+        return bool(self.skipped or self.waiting or self.held_families or self.main_family)
+
     def count(self, file: str) -> None:
         self.read[file] = self.read.get(file, 0) + 1
 

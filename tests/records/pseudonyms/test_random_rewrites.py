@@ -50,6 +50,14 @@ def test_wrapping_long_sentences_otherwise_adds_nothing(office, seed):
         assert not rereads.snapshot.manifest.later
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its lines are in two segments")
+def test_wrapping_an_edited_paragraph_otherwise_adds_nothing(office):
+    rereads, text = Rereads(office), sentence(random.Random(0), count(), 40)
+    for last, width in ("Paid.", 70), ("Owed.", 70), ("Owed.", 50):
+        learnt_words(rereads, [[text[:-1], last]], width)
+    assert len(rereads.snapshot.manifest.later) == 1
+
+
 @pytest.mark.parametrize("seed", range(30))
 def test_a_chats_short_answer_is_taught_whenever_it_changes_and_a_long_one_once(office, seed):
     draw, folder = random.Random(seed), Folder(office, KEEP_NAMES, 1)
