@@ -142,6 +142,7 @@ class Committer:
             watch.own_commit.score_in_seconds,
             begin.rollback,
             watch.own_commit.gathers,
+            watch.own_commit.gathered_seconds,
         )
         self.leader.set_roster(watch.roster.clients, watch.not_awaited)
         self.poller = Poller(self._poll)
@@ -250,8 +251,8 @@ class Committer:
 
     async def _keep_scores(self) -> None:
         async with self._swapping:
-            number = self.leader.measures.record.number
-            await self.watch.apply(Score(self.leader.history, number, self._absences()))
+            number, gathered = self.leader.measures.record.number, self.leader.gathered_seconds
+            await self.watch.apply(Score(self.leader.history, number, self._absences(), gathered))
 
     def _absences(self) -> dict[str, float]:
         return dict(self.leader.measures.attendance.away_seconds)

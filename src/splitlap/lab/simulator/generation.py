@@ -74,7 +74,7 @@ class Generation:
 
     def lead(self) -> Leader:
         job, record, commit = self.referee.scenario.job, self._base.record, self.host.commit
-        absences = self.tier.absences.get(record.number, record.absent_seconds)
+        absences = commit.absences or record.absent_seconds
         self.leader = Leader(
             job,
             self.number,
@@ -86,6 +86,7 @@ class Generation:
             commit.score_in_seconds,
             self._rollback,
             commit.gathers,
+            commit.gathered_seconds,
         )
         self.poller = Poller(self.process, self.rng.choice([1e-4, 2e-3]), self._poll)
         return self.leader
@@ -114,14 +115,18 @@ class Generation:
                 case Persist():
                     self._then("collected", self._seal, effect)
                 case KeepScores():
-                    self.host.swap(self._keeping_absences(), history=self.leader.history)
+                    self.host.swap(
+                        lambda: None,
+                        history=self.leader.history,
+                        absences=self._absences,
+                        gathered_seconds=self.leader.gathered_seconds,
+                    )
                 case Finish():
                     self.process.after(0.05, self._finish, effect)
 
-    def _keeping_absences(self) -> Callable[[], None]:
-        """Returns what stores the time waited so far, once a swap has succeeded."""
-        now = {self._base.record.number: dict(self.leader.measures.attendance.away_seconds)}
-        return lambda: self.tier.absences.update(now)
+    @property
+    def _absences(self) -> dict[str, float]:
+        return dict(self.leader.measures.attendance.away_seconds)
 
     def _then(self, step: str, action: Callable[..., None], *arguments: Any) -> None:
         self.tier.reached(self, step)
@@ -143,7 +148,9 @@ class Generation:
             self._then("swapped", self._announce)
 
         gathers = self.host.commit.gathers and not new.record.merged
-        self.host.swap(swapped, checkpoint=self.reference, history=None, gathers=gathers)
+        self.host.swap(
+            swapped, checkpoint=self.reference, history=None, absences=None, gathers=gathers
+        )
 
     def _announce(self) -> None:
         self.leader.committed(self.clock.now)
@@ -151,15 +158,16 @@ class Generation:
         self.tier.reached(self, "announced")
 
     def _finish(self, finish: Finish) -> None:
-        keep_absences = self._keeping_absences()
-
         def swapped() -> None:
-            if not ended:
-                keep_absences()
             self.tier.finished(self.leader, finish)
             self.host.tell_rules(self.host.rules.finished, ended)
 
         ended, wait = finish.ending != "regroup", finish.score_in_seconds
         self.host.swap(
-            swapped, running=False, ended=ended, score_in_seconds=wait, history=finish.history
+            swapped,
+            running=False,
+            ended=ended,
+            score_in_seconds=wait,
+            history=finish.history,
+            absences=None if ended else self._absences,
         )

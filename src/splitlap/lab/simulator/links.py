@@ -29,6 +29,8 @@ class Commit:
     ended: bool = False
     gathers: bool = False
     history: History | None = None  # if it is newer than the checkpoint's
+    absences: dict[str, float] | None = None  # likewise
+    gathered_seconds: float = 0
 
 
 class Registry:

@@ -44,7 +44,6 @@ class Tier:
         self.servers = [f"server-{number}" for number in range(self.scenario.servers)]
         self.sites = dict(zip(self.servers, self.scenario.sites, strict=False))
         self.rollbacks = 0
-        self.absences: dict[int, dict[str, float]] = {}  # committed since each checkpoint
         self.roster = frozenset(office.name for office in self.scenario.offices)
         self.final: Status | None = None
         self.stop_requested, self._resumes = False, True
@@ -110,7 +109,7 @@ class Tier:
 
     def _resume(self) -> None:
         self.stop_requested = False
-        self.registry.swap(self.registry.commit, ended=False, gathers=True)
+        self.registry.swap(self.registry.commit, ended=False, gathers=True, gathered_seconds=0)
 
     # Faults.
 

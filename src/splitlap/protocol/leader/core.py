@@ -23,6 +23,7 @@ from splitlap.job import Job
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Core, Effect
 from splitlap.protocol.evaluation import History
+from splitlap.protocol.leader.attendance import FIRST_NOTE_SECONDS
 from splitlap.protocol.leader.balancer import Balancer
 from splitlap.protocol.leader.batching import Batching
 from splitlap.protocol.leader.checkpointing import Cadence, OpenCheckpoint
@@ -63,15 +64,20 @@ class Leader(Core):
         score_in_seconds: float = 0,
         rollback: bool = False,
         resumed: bool = False,
+        gathered_seconds: float = 0,
     ) -> None:
+        """`gathered_seconds` is how long earlier generations have waited since the resume."""
         super().__init__()
+        self.gathered_seconds = self._gathered_before = gathered_seconds
+        left = job.clients.gather_seconds - gathered_seconds
+        self._is_resumed = resumed = resumed and (left > 0 or not gathered_seconds)
         self.job, self.generation, self.servers = job, generation, servers
         self.version, self.merges, self.now = record.version, record.merges, now
         self._merged_at = record.version
         # Otherwise it goes on with whoever is back.
         self._is_new = resumed or not (record.number or rollback)
         self._patience = min(job.clients.gather_seconds, RETURN_SECONDS)
-        self._gather_seconds = job.clients.gather_seconds if resumed else self._patience
+        self._gather_seconds = max(left, self._patience) if resumed else self._patience
         self.directory = Directory(self, generation, record.accounts, model, job.train.epochs)
         self.batching = Batching(servers)
         self.placement = Placement(servers)
@@ -296,6 +302,14 @@ class Leader(Core):
         waited = self.now - self.directory.newcomer_at >= self._gather_seconds
         awaited = measures.unfinished & measures.remaining(())
         expected = (awaited & self.gathered or awaited) - self.directory.suspects.keys()
+        if self._is_resumed and present and not expected <= present:
+            seconds = self._gathered_before + self.now - self.directory.newcomer_at
+            gap = min(
+                self.job.clients.gather_seconds / 10, self.gathered_seconds - self._gathered_before
+            )
+            if waited or seconds - self.gathered_seconds >= max(FIRST_NOTE_SECONDS, gap):
+                self.gathered_seconds = seconds
+                self.emit(KeepScores())
         if present and (not self._is_new or waited or expected <= present):
             measures.started_at = self.now
             self.cadence.cut_at, self.cadence.cut_version = self.now, self.version

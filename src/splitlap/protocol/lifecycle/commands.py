@@ -102,6 +102,7 @@ class Score(Struct, frozen=True):
     history: History
     checkpoint: int
     absent_seconds: dict[str, float] | None = None
+    gathered_seconds: float = 0
 
 
 class Arrive(Struct, frozen=True):
@@ -232,7 +233,8 @@ def _step(state: State, step: Step) -> Commit:
             return _saved(commit, step)
         case Score(history, number):
             verdict = Verdict(commit.newest, history.best_checkpoint, number, number, history)
-            return replace(commit, verdict=replace(verdict, absent_seconds=step.absent_seconds))
+            verdict = replace(verdict, absent_seconds=step.absent_seconds)
+            return replace(commit, verdict=verdict, gathered_seconds=step.gathered_seconds)
         case Arrive(reference):
             return commit.awaiting({*commit.awaited} - {reference})
         case Close(history, start, preferred, score_in_seconds, lost, end):

@@ -94,6 +94,7 @@ class Commit(Struct, frozen=True, kw_only=True):
     resumed_at: float = 0
     recovered_at: float = 0  # orders the operator's steps back to a checkpoint
     gathers: bool = False  # nothing has been saved since a resume
+    gathered_seconds: float = 0  # for which it has waited for its offices since then
     renews_grace: bool = False  # the absences in `start` count no more
     gone_back_to: tuple[int, ...] = ()  # each such checkpoint of this job
     # The number and digest of each generation's first checkpoint, since numbers alone can repeat.
@@ -180,7 +181,9 @@ class Commit(Struct, frozen=True, kw_only=True):
         if self.final is None:
             return self
         renews = self.renews_grace or self.is_incomplete
-        return replace(self, final=None, resumed_at=now, gathers=True, renews_grace=renews)
+        return replace(
+            self, final=None, resumed_at=now, gathers=True, gathered_seconds=0, renews_grace=renews
+        )
 
     def restored(self, mark: int) -> "Commit":
         earlier = (each for each in self.restores if each.generation < self.generation)
