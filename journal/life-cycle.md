@@ -67,9 +67,11 @@ A leader's commit reads the record and the settings first, and each look of a se
 Seeds 0 to 19,999 then passed, and the last 5,000 of those had prompted no fix. They made 101,411 recoveries, 35,011 steps back and 393,591 deletions.
 In 1,247 the closing recovery was refused. In a sample of 69, 57 had no checkpoint left in any folder with a record. In 2 the operator was told what to copy, in 7 only strays were left, and in 3 only a copy that the chosen history did not list. `recover` takes up neither kind.
 
+Of the next 5,000, seed 20,505 failed by another mistake of the referee. It judged a replaced leader's attempt to give up an awaited checkpoint, which the swap then refused. It now judges what is committed, and all 5,000 pass.
+
 Each of 27 mutations of the rules is caught: 20 within the first 200 seeds, and the rarest at seed 2,308.
 
 ## Not done
 
-- The timeline is only added to checkpoints. `lineage`, `marks`, `restores`, `gone_back_to`, `recovered_at` and `resumed_at` remain, since offices and the audit read them. So the code has grown, where the plan was to lose 1,100 lines.
+- The timeline is only added to checkpoints. `lineage`, `marks`, `restores`, `gone_back_to`, `recovered_at` and `resumed_at` remain, since offices and the audit read them. So the code has grown by about 950 lines, beside the simulator's 800, where the plan was to lose 1,100 lines.
 - The scores are still a `History` in the commit record, which grows with the offices.

@@ -894,7 +894,10 @@ def test_a_recovery_that_is_refused_takes_no_earlier_job_back(cluster, monkeypat
     back_up(monkeypatch, S0)
     earlier = save(cluster, S1, 3)
     next_job(cluster, 2)
-    monkeypatch.setattr(rebuilding, "_restore_other_jobs", lambda *_: save(cluster, S1, 1))
+    restore = rebuilding._restore_other_jobs
+    monkeypatch.setattr(
+        rebuilding, "_restore_other_jobs", lambda *x: (restore(*x), save(cluster, S1, 1))
+    )
     with pytest.raises(UserError, match="needs no recovery"):
         recovered(BACKUP, number=1)
     assert control.list_jobs(Path("cluster"))[0].commit.checkpoints == earlier

@@ -190,7 +190,6 @@ class Server:
         doubted = retention.may_give_up(commit, history.to_keep - {last})
         lost = tuple(each.reference for each in doubted if not self._can_get(each.reference))
         if lost and all(each.is_listening for each in self._tier):
-            self._referee.check_loss(lost)
             left = (each.number for each in commit.without(lost).checkpoints)
             close = Close(history.among(left, Candidate(last)), last, last, lost=lost)
         else:
@@ -206,6 +205,8 @@ class Server:
         if self._apply(commit, close).final:
             state = read_state(JobRegistry(self._registry, commit.job), lambda: ROSTER)[0]
             self._referee.check_ending(state, self._job)
+        if close.lost:  # only now, since a leader that a recovery has replaced commits nothing
+            self._referee.check_loss(close.lost)
         self.own = None
 
     def _score(self, reference: Reference | None) -> None:
