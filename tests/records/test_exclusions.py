@@ -1,9 +1,11 @@
 """An excluded file is never opened, and one that is excluded later leaves the snapshot."""
 
+import errno
 import os
 import random
 import shutil
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -102,6 +104,15 @@ def test_an_ignore_file_that_cannot_be_obeyed_stops_the_reading(data, folder, sp
         listed(data)
 
 
+def test_a_pattern_that_excludes_nothing_is_named(data):
+    write(data, {IGNORE_FILE: "sealed/\nRe X [2021]\nRe Y \\[2021]"})
+    write(data, {"Re X [2021]/a.txt": "", "Re Y [2021]/a.txt": ""})
+    undecoded = "Müller".encode().decode("ascii", "surrogateescape")
+    list(list_files(data, report := Report(), None, [undecoded]))
+    assert report.excluded == ["Müller/", "Re Y [2021]/"]
+    assert str(report).endswith("bracket):\n    sealed/\n    Re X [2021]")
+
+
 def test_no_link_or_other_way_in_reaches_an_excluded_file(data):
     (data / IGNORE_FILE).write_text("/SEALED/\n!a.txt")
     (data / "short.txt").symlink_to("SEALED/b.txt")
@@ -162,6 +173,30 @@ def test_exactly_the_lines_of_the_kept_files_stay(tmp_path, start, tokeniser, se
         assert not own.rereads.added and not after.held_out
         assert start().manifest == after.manifest
     assert not own.total(2)
+
+
+def test_a_share_that_is_down_is_looked_at_again_when_it_returns(data, start, monkeypatch):
+    def stat(path, real=os.stat, **more):
+        if str(path).startswith(str(data)):
+            raise OSError(errno.EHOSTDOWN, "Host is down")
+        return real(path, **more)
+
+    watch = ExclusionWatch(start().manifest, data, ())
+    (data / IGNORE_FILE).write_text("SEALED")
+    with monkeypatch.context() as outage:
+        outage.setattr(os, "stat", stat)
+        assert not watch.finds_any()
+        with pytest.raises(UserError, match="Host is down"):
+            listed(data)
+    assert watch.finds_any()
+
+
+def test_the_first_releases_snapshot_is_not_used_once_a_file_of_it_is_excluded(data, tmp_path):
+    made = Path(__file__).parent / "snapshot-format-1"
+    shutil.copytree(made, tmp_path / "snapshot")
+    job = Job(Model("m"), train=Train(sequence_length=16))
+    with pytest.raises(UserError, match="only be withdrawn whole"):
+        open_snapshot(data, tmp_path, made, job, privacy=Privacy(exclude=("a.jsonl",)))
 
 
 def test_a_check_shows_the_withdrawal_and_does_not_make_it(data, start):
