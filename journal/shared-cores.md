@@ -48,3 +48,4 @@ By its count of threads, a real phi-1_5 server on two cores switched for about 8
   that the two cannot be told apart. It now tries spinning again, at intervals that grow to 10 s.
 - Setting a lane's threads before every pass cost pythia-14m's step 16% and phi-1_5's 6%, although the number was the same. It is now set only when it changes.
 - The office's fuzz test did not reach its guard for this reason. It runs on one thread, and `perf` found no sample in libgomp. It takes 25 s alone, mostly in the interpreter, so a fifth of a core is too little.
+- The watcher took `/proc/self/task` to be always readable. A process that had no free file descriptor for 0.6 s lost its watcher for good. A failed look now counts as no queue.

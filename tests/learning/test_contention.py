@@ -1,14 +1,16 @@
 """Threads that share a core sleep at OpenMP's barriers, and spin again once they need not."""
 
+import errno
 import os
 import subprocess
 import sys
 from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
-from splitlap.learning import threads
+from splitlap.learning import contention, threads
 
 
 @pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="on one core nothing spins")
@@ -28,3 +30,10 @@ def test_a_server_leaves_busy_cores_only_while_it_queues_and_keeps_most_of_them(
         spare, watcher.is_contended = state
         counts.append(share.count())
     assert counts == [8, 6, 6, 8, 8]
+
+
+@pytest.mark.parametrize("cause", [errno.EMFILE, errno.ENOENT])
+def test_threads_that_cannot_be_listed_count_as_not_queued(monkeypatch, cause):
+    monkeypatch.setattr(contention, "os", Mock(wraps=os, O_CLOEXEC=os.O_CLOEXEC))
+    contention.os.listdir.side_effect = OSError(cause, os.strerror(cause))
+    assert contention.queued_threads() == 0

@@ -16,7 +16,7 @@ import sys
 import threading
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import cache
 from typing import NoReturn
 
@@ -92,9 +92,10 @@ def queued_threads() -> float:
 
 def _queued_seconds() -> dict[bytes, float]:
     found, text = {}, ctypes.create_string_buffer(64)
-    for thread in os.listdir(b"/proc/self/task"):
-        if (file := _libc.open(b"/proc/self/task/%s/schedstat" % thread, os.O_CLOEXEC)) >= 0:
-            if _libc.read(file, text, len(text)) > 0:
-                found[thread] = int(text.raw.split()[1]) / 1e9
-            _libc.close(file)
+    with suppress(OSError):  # a moment without a free file descriptor must not end the watcher
+        for thread in os.listdir(b"/proc/self/task"):
+            if (file := _libc.open(b"/proc/self/task/%s/schedstat" % thread, os.O_CLOEXEC)) >= 0:
+                if _libc.read(file, text, len(text)) > 0:
+                    found[thread] = int(text.raw.split()[1]) / 1e9
+                _libc.close(file)
     return found
