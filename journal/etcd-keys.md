@@ -10,5 +10,13 @@ server could then be shut out only by changing every certificate. `invite` print
 | Always require one | `run`, which makes its own etcd, would need a second way to hand out keys. |
 | **Require one, unless the operator's certificate can sign** | Chosen. It needs no new option, the guide's commands are unchanged, and `run` takes the same path as a deployment. |
 
-The rule is about keys: an invite's public key is neither the operator's nor that of another server on the roster. So passing the operator's own files is refused too.
+The rule is about keys: an invite's public key is neither the operator's nor one that another server was ever given. So passing the operator's own files is refused too.
 Invites that were written earlier keep working, and `revoke` still says when etcd accepts one.
+
+## What the first version missed
+
+Both were found by following the guide against a real etcd.
+
+- It compared only with the present invites of servers on the roster. So a replacement could be given a revoked server's certificate, and the revoked one could then not be shut out without it.
+- It took `CA:TRUE` as proof that the operator's certificate can sign. `openssl req -x509` sets that by default, also where `keyUsage` forbids signing. `invite` then exited 0, ended any
+  earlier invite, and the server waited on "bad certificate". An issued certificate is now tried on etcd, as a given one is, which also covers path lengths and name constraints.

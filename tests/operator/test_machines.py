@@ -169,6 +169,21 @@ def test_an_operator_who_is_etcds_authority_issues_each_server_a_key(tmp_path, m
         assert start_server("s0").job == JOB == control.current_job(CLUSTER)
 
 
+def test_an_issued_key_that_etcd_refuses_replaces_no_invite(tmp_path):
+    with LocalEtcd(tmp_path, list(loopback_hosts("a").values())) as etcd:
+        cluster = new_cluster(etcd.settings)
+        openssl(
+            "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /O=operator "
+            "-CA certificate.pem -CAkey key.pem -keyout own-key.pem -out own.pem "
+            "-config /dev/null -addext basicConstraints=CA:TRUE -addext keyUsage=digitalSignature"
+        )
+        own, key = Path("own.pem").read_text(), Path("own-key.pem").read_text()
+        cluster.settings = replace(cluster.settings, certificate=own, key=key)
+        with pytest.raises(UserError, match="that yours has signed"):
+            cluster.invite_server("s0", cluster.roster.servers()["s0"], Path("s0"))
+        assert start_server("s0").job == JOB
+
+
 def openssl(words):
     subprocess.run(["openssl", *words.split()], check=True, capture_output=True)
 
@@ -180,7 +195,7 @@ def test_revoking_a_server_fails_until_etcd_refuses_it(tmp_path, monkeypatch, ca
     new = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes"
     openssl(f"{new} -subj /CN=etcd-ca -keyout ca-key.pem -out ca.pem")
     signed = f"{new} -CA ca.pem -CAkey ca-key.pem -addext basicConstraints=CA:FALSE"
-    for name in "member", "operator", "own", "later":
+    for name in "member", "operator", "own", "later", "last":
         address = f"-addext subjectAltName=IP:{host}"
         openssl(f"{signed} -subj /CN={name} -keyout {name}-key.pem -out {name}.pem {address}")
     Path("revoked.txt").touch()
@@ -231,9 +246,14 @@ def test_revoking_a_server_fails_until_etcd_refuses_it(tmp_path, monkeypatch, ca
         assert main(["revoke", "older", "s2"]) == 2  # it knows only the key that etcd refuses
         assert "no record of one of its invites" in capsys.readouterr().err
 
-        again = invite.format("later", "later-key").replace("s2", "s3").replace(":1", ":3")
-        assert main(again.split()) == 0
-        openssl(f"{CA} -revoke later.pem")
+        again = invite.replace("s2", "s3").replace(":1", ":3")
+        assert main(again.format("later", "later-key").split()) == 2  # a revoked server has it
+        assert "already used by 's2'" in capsys.readouterr().err
+        assert main(again.format("last", "last-key").split()) == 0
+        assert main([*invite.format("member", "member-key").split(), "--replace"]) == 0
+        assert main(again.format("later", "later-key").split()) == 2  # in an earlier invite
+        assert "already used by 's2'" in capsys.readouterr().err
+        openssl(f"{CA} -revoke last.pem")
         openssl(f"{CA} -gencrl -out crl.pem")
         assert main(["revoke", "cluster", "s3"]) == 2  # its first invite has the operator's key
 
