@@ -5,13 +5,18 @@ its first row counts as its headings. A cell under no single one gets a column w
 """
 
 import re
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from itertools import accumulate, groupby, pairwise
 from typing import NamedTuple
 
+from splitlap.records.formats.columns import UNHEADED
+from splitlap.records.formats.found import CHECK
 from splitlap.records.formats.pdf_columns import GUTTER, TALLEST_CELL, Row, Word, cells, rows
 
+WRAPPED = f"has a tight table with a cell of several lines, which may be read out of order{CHECK}"
 FEWEST_COLUMNS = 3
+FEWEST_ALIGNED = 3  # cells that show a column's edge
 WIDEST_DROP = 4  # between two rows, in letters' sizes
 NEAR = 6  # lines
 WORD = re.compile(r"[^\W\d_]{2}")
@@ -37,17 +42,22 @@ def walled(words: list[Word], lines: Sequence[Sequence[float]]) -> Iterator[Word
             yield word._replace(walls=next(around, None)) if len(rooms) >= FEWEST_COLUMNS else word
 
 
-def gridded(lines: list[Row]) -> Iterator[tuple[int, list[Row], bool]]:
-    """Yields each table line's index, its words in each column, and whether any has no heading."""
+def gridded(lines: list[Row], doubts: list[tuple[int, str]]) -> Iterator[tuple[int, list[Row]]]:
+    """Yields each table line's index and its words in each column. A doubt has its line's index."""
     parted, at = list(_parted(lines)), 0
     while at < len(parted):
         end = _end(parted, at)
         # A wrapped cell's words are left to join the line above. A lone cross or sum is not.
-        table = {n: parted[n] for n in range(at, end) if len(parted[n]) > 1 or _is_sign(lines[n])}
+        apart = list(enumerate(_unjoined(parted[at:end], list(map(_reach, parted[at]))), at))
+        table = {n: parted[n] for n, row in apart if len(row) > 1 or _has_only_signs(lines[n])}
         table = {n: row for n, row in table.items() if not (n and _goes_on(*lines[n - 1 : n + 1]))}
         if len(table) > 1:
-            for index, row in zip(table, _placed(*table.values()), strict=False):
-                yield index, *row
+            # With no gutter beside it, a cell of several lines is not read by itself.
+            is_tight = any(len(row) > len(parted[n]) > 1 for n, row in apart)
+            doubts += [(at, WRAPPED)] * (is_tight and max(table) - at >= len(table))
+            for index, (placed, is_unheaded) in zip(table, _placed(*table.values()), strict=False):
+                doubts += [(index, UNHEADED)] * is_unheaded
+                yield index, placed
         at = end
 
 
@@ -85,7 +95,7 @@ def _end(parted: list[list[Row]], start: int) -> int:
             (drops[-1] > widest and not any(0 <= drop <= widest for drop in drops))
             or list(map(_said, row)) == said
             or (len(row) > len(said) and all(WORD.search(_said(x)) for x in row) and _heads(row))
-            or (is_prose and any(_straddles(cell, headings) for cell in row))
+            or (is_prose and any(_straddles(x, headings) for x in next(_unjoined([row], headings))))
         ):
             return at
     return len(parted)
@@ -108,7 +118,10 @@ def _straddles(cell: Row, headings: list[Reach]) -> bool:
 
 def _placed(head: list[Row], *body: list[Row]) -> list[tuple[list[Row], bool]]:
     """Each row's words by column, and whether any has no heading. Nothing, if spaces would do."""
+    below = {_reach(cell) for row in body for cell in row}
+    (head,) = _unjoined([head], sorted(set(_bands(below).values())))
     headings = list(map(_reach, head))
+    body = tuple(_unjoined(body, headings))
     wide = {_reach(cell) for row in body for cell in row if _straddles(cell, headings)}
     band_of = _bands({_reach(cell) for row in body for cell in row} - wide)
     bands = sorted(set(band_of.values()))
@@ -129,6 +142,33 @@ def _placed(head: list[Row], *body: list[Row]) -> list[tuple[list[Row], bool]]:
         table.append((placed, not set(own) <= set(headings)))
     is_plain = all(all(placed) and not is_unheaded for placed, is_unheaded in table[1:])
     return [] if is_plain else table
+
+
+def _unjoined(table: Sequence[list[Row]], columns: list[Reach]) -> Iterator[list[Row]]:
+    """Parts cells that nearly touch.
+
+    Each must be drawn by itself, and lie in a column of its own or start where others do.
+    """
+    wide = [x for row in table for x in row if sum(map(_reach(x).meets, columns)) > 1 < len(row)]
+    edges = Counter(round(piece[0].left) for cell in wide for piece in _drawn(cell)[1:])
+    words = [word for row in table if len(row) > 1 for cell in row for word in cell]
+    shared = [x for x, count in edges.items() if count >= FEWEST_ALIGNED]
+    gutters = {x for x in shared if not any(word.left + 1 < x < word.right for word in words)}
+    for row in table:
+        parted: list[Row] = []
+        for pieces in map(_drawn, row):
+            met = {tuple(filter(_reach(piece).meets, columns)) for piece in pieces}
+            are_apart = len(met) == len(pieces) and all(len(own) == 1 for own in met)
+            for piece in pieces:
+                if are_apart or piece is pieces[0] or round(piece[0].left) in gutters:
+                    parted.append([])
+                parted[-1] += piece
+        yield parted
+
+
+def _drawn(cell: Row) -> list[Row]:
+    """The words of each command that draws it."""
+    return [list(piece) for _, piece in groupby(cell, lambda word: word.order)]
 
 
 def _bands(reaches: set[Reach]) -> dict[Reach, Reach]:
@@ -176,5 +216,5 @@ def _goes_on(above: Row, row: Row) -> bool:
     )
 
 
-def _is_sign(row: Row) -> bool:
-    return len(row) == 1 and not WORD.search(row[0].text)
+def _has_only_signs(row: Row) -> bool:
+    return all(not WORD.search(x.text) and (not row[1:] or re.search(r"\d", x.text)) for x in row)
