@@ -238,6 +238,15 @@ def test_a_line_of_only_two_cells_that_nearly_touch_keeps_their_columns(last):
     assert f"\n\t\t1,200.00\t{last.decode()}\n" in read_back("a.pdf", pdf(page))[0]
 
 
+@pytest.mark.parametrize(("x", "row"), [(98, "Van\t5"), (139, "Van\t\t5"), (175, "Van\t\t5")])
+def test_a_table_whose_every_cell_nearly_touches_the_next_keeps_its_columns(x, row):
+    head, full = {50: b"Matter", 98: b"Debit", 139: b"Credit"}, {98: b"1,200", 139: b"21,300"}
+    page = table(head, {50: b"Lorry"} | full, {50: b"Car", 139: b"7"}, {50: b"Van", x: b"5"})
+    assert read_back("a.pdf", pdf(page))[0].endswith(
+        f"Credit\nLorry\t1,200\t21,300\nCar\t\t7\n{row}"
+    )
+
+
 def test_a_sum_after_a_label_keeps_its_column():
     pages = (pdf(table(HEAD, {50: b"Claim", x: b"900"})) for x in (200, 350))
     assert len({read_back("a.pdf", page)[0] for page in pages}) == 2

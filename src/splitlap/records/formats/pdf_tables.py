@@ -30,6 +30,11 @@ class Reach(NamedTuple):
     def meets(self, other: "Reach") -> bool:
         return self.left < other.right and other.left < self.right
 
+    def lines_up(self, other: "Reach") -> bool:
+        """At the left, at the right or in the middle."""
+        left, right = self.left - other.left, self.right - other.right
+        return min(abs(left), abs(right), abs(left + right)) < 0.5
+
 
 def walled(words: list[Word], lines: Sequence[Sequence[float]]) -> Iterator[Word]:
     """Gives each word in a ruled table its cell's sides. `lines` are the boxes of drawn lines."""
@@ -69,6 +74,8 @@ def _parted(lines: list[Row]) -> Iterator[list[Row]]:
         slack, near = row[0].size / 3, spaced[max(0, at - NEAR) : at + NEAR + 1]
         if all(word.walls for word in row):
             yield [list(cell) for _, cell in groupby(row, lambda word: word.walls)]
+        elif len(spaced[at]) == 1 and _heads_tightly(_drawn(row), spaced[at + 1 : at + NEAR]):
+            yield _drawn(row)
         elif max(gaps) - min(gaps) < slack and any(
             x[0].left < row[0].left + slack and abs(x[-1].right - row[-1].right) < slack
             for x, *others in near
@@ -77,6 +84,18 @@ def _parted(lines: list[Row]) -> Iterator[list[Row]]:
             yield [row]
         else:
             yield spaced[at]
+
+
+def _heads_tightly(pieces: list[Row], below: list[list[Row]]) -> bool:
+    """Whether the lines below line up with these, and have a gutter. Prose does so at its ends."""
+    columns, has_gutter, has_inner = list(map(_reach, pieces)), False, False
+    for row in below if len(columns) >= FEWEST_COLUMNS else ():
+        reaches = [_reach(piece) for cell in row for piece in _drawn(cell)]
+        if not all(any(map(reach.lines_up, columns)) for reach in reaches):
+            break
+        has_gutter |= len(row) > 1
+        has_inner |= any(reach.lines_up(inner) for reach in reaches for inner in columns[1:-1])
+    return has_gutter and has_inner
 
 
 def _end(parted: list[list[Row]], start: int) -> int:
@@ -118,7 +137,7 @@ def _straddles(cell: Row, headings: list[Reach]) -> bool:
 
 def _placed(head: list[Row], *body: list[Row]) -> list[tuple[list[Row], bool]]:
     """Each row's words by column, and whether any has no heading. Nothing, if spaces would do."""
-    below = {_reach(cell) for row in body for cell in row}
+    below = {_reach(piece) for row in body for cell in row for piece in _drawn(cell)}
     (head,) = _unjoined([head], sorted(set(_bands(below).values())))
     headings = list(map(_reach, head))
     body = tuple(_unjoined(body, headings))
