@@ -280,9 +280,8 @@ def _without_running_lines(pages: list[Page], problems: Problems) -> list[list[R
         for place, lines in enumerate(laid)
     ]
     for place, (lines, body) in enumerate(zip(laid, bodies, strict=True)):
-        if body and sum(margin(place, x, True) for x in (lines, lines[::-1])) > len(lines) - len(
-            body
-        ):
+        dated = sum(margin(place, each, True) for each in (lines, lines[::-1]))
+        if body and dated > len(lines) - len(body):
             problems.append((pages[place].place, DAILY))
     if not any(bodies):
         return laid

@@ -93,6 +93,12 @@ class Word:
         nationality = tag.famous and key.endswith(NATIONALITIES) and tag.person < POSSIBLE
         return nationality and (tag.other >= LIKELY or not is_known_name(key))
 
+    @property
+    def is_joined(self) -> bool:
+        """Whether it is near enough to the word before to be part of one name."""
+        initial = self.before and len(self.before.key) == 1 and AFTER_SHORT_FORM.fullmatch(self.gap)
+        return bool(initial or JOINED.fullmatch(self.gap)) and "\n" not in self.gap
+
     def follows(self, keys: frozenset[str]) -> bool:
         near = AFTER_SHORT_FORM.fullmatch(self.gap)
         return bool(self.before and self.before.key in keys and near)
@@ -110,14 +116,10 @@ def find(texts: list[str], tags: list[dict[int, Tag]], known: Known) -> list[lis
         _mark_before_institutions(string)
         for word in string:
             if word.may_be_name and not word.kind:
-                titled = _is_titled(word)
-                word.kind = (
-                    Kind.PERSON
-                    if titled
-                    else None
-                    if word.key in cited
-                    else _guess(word, no_capitals)
-                )
+                if _is_titled(word):
+                    word.kind = Kind.PERSON
+                elif word.key not in cited:
+                    word.kind = _guess(word, no_capitals)
         _mark_organisations(string, cited)
     # Where names are written in lower case, so may those that are also ordinary words.
     casual = no_capitals or any(
@@ -217,9 +219,7 @@ def _runs_of_names(string: list[Word]) -> Iterator[list[Word]]:
         name = word.capital and key not in NOT_IN_PEOPLE and len(key) > 1
         name = name and (is_known_name(key) or not (is_common(key) or key in words.regions()))
         fits = word.state in (FREE, INSTITUTION) and (name or initial or key in words.PARTICLES)
-        gaps = AFTER_SHORT_FORM if run and len(run[-1].key) == 1 else JOINED
-        joined = (gaps.fullmatch(word.gap) or JOINED.fullmatch(word.gap)) and "\n" not in word.gap
-        if run and not (fits and joined):
+        if run and not (fits and word.is_joined):
             yield run
             run = []
         if fits:
@@ -449,9 +449,7 @@ def _mark_initials(everything: list[Word]) -> None:
 def _mentions(string: list[Word]) -> Iterator[Span]:
     span = None
     for word in string:
-        gaps = AFTER_SHORT_FORM if word.before and len(word.before.key) == 1 else JOINED
-        joined = gaps.fullmatch(word.gap) or JOINED.fullmatch(word.gap)
-        if span and word.kind is span.kind and joined and "\n" not in word.gap:
+        if span and word.kind is span.kind and word.is_joined:
             span = span._replace(end=word.end)
             continue
         if span:
