@@ -52,7 +52,7 @@ But a file draws each cell by itself, so a cell is parted only between two comma
 The other two rows have a cell of two lines, between which their date stands. No gutter lets that cell be read by itself, so the page is named.
 
 **Headings too.** With no padding, a whole row of headings was one cell. So no table was found, and crosses in different columns read alike, unnamed: all of six tables that Chromium printed. A line now heads a table if all that is drawn below it lines up with its pieces, and all six are exact.
-At first that made tables of justified prose on eight pages of a manual, so an inner column must line up too.
+At first that made tables of justified prose on eight pages of a manual, so an inner column must line up too. A line that is drawn by one command may be either, and is named: that names 26 pages of five technical manuals, and none of 91 ordinary files.
 
 **A slowdown that was noise.** Single runs had 91 ordinary files go from 2.0 s to 2.7 to 3.0 s with the rules for upright lines and justified text. Five alternating runs on three cores gave 2.4 to 3.1 s for 0.2.0,
 2.2 to 2.8 s before those rules and 2.3 to 2.8 s after. Processor time in one process was 3.43 s before and 3.37 s after. PDFs take 94% of it, and no new function is among the profile's first ten.

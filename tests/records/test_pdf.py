@@ -14,7 +14,7 @@ from splitlap.records.formats.columns import UNHEADED
 from splitlap.records.formats.found import CONCEALED, SCANNED
 from splitlap.records.formats.pdf import EMPTY, UNMAPPED
 from splitlap.records.formats.pdf_ligatures import mended
-from splitlap.records.formats.pdf_tables import WRAPPED
+from splitlap.records.formats.pdf_tables import UNPARTED, WRAPPED
 
 # In Courier each letter is 7.2 points wide, so "Brandt" runs from 100.4 to 143.6.
 LINE = words(b"It was Brandt who rang.")
@@ -245,6 +245,12 @@ def test_a_table_whose_every_cell_nearly_touches_the_next_keeps_its_columns(x, r
     assert read_back("a.pdf", pdf(page))[0].endswith(
         f"Credit\nLorry\t1,200\t21,300\nCar\t\t7\n{row}"
     )
+
+
+def test_headings_that_are_drawn_as_one_line_of_prose_are_named():
+    rows = {50: b"Car", 100: b"X"}, {50: b"Van", 144: b"X"}
+    page = table({50: b"Matter Debit Credit"}, *rows)
+    assert read_back("a.pdf", pdf(page))[1] == [("page 1", UNPARTED)]
 
 
 def test_a_sum_after_a_label_keeps_its_column():

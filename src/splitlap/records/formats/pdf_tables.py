@@ -15,6 +15,7 @@ from splitlap.records.formats.found import CHECK
 from splitlap.records.formats.pdf_columns import GUTTER, TALLEST_CELL, Row, Word, cells, rows
 
 WRAPPED = f"has a tight table with a cell of several lines, which may be read out of order{CHECK}"
+UNPARTED = f"has a line that may be a table's headings, and is read as prose{CHECK}"
 FEWEST_COLUMNS = 3
 FEWEST_ALIGNED = 3  # cells that show a column's edge
 WIDEST_DROP = 4  # between two rows, in letters' sizes
@@ -52,6 +53,8 @@ def gridded(lines: list[Row], doubts: list[tuple[int, str]]) -> Iterator[tuple[i
     parted, at = list(_parted(lines)), 0
     while at < len(parted):
         end = _end(parted, at)
+        words, below = [[word] for word in lines[at]], parted[at + 1 : at + NEAR]
+        doubts += [(at, UNPARTED)] * (len(parted[at]) == 1 and _heads_tightly(words, below))
         # A wrapped cell's words are left to join the line above. A lone cross or sum is not.
         apart = list(enumerate(_unjoined(parted[at:end], list(map(_reach, parted[at]))), at))
         table = {n: parted[n] for n, row in apart if len(row) > 1 or _has_only_signs(lines[n])}
