@@ -14,7 +14,7 @@ from splitlap.records.formats.columns import UNHEADED
 from splitlap.records.formats.found import CONCEALED, SCANNED
 from splitlap.records.formats.pdf import EMPTY, UNMAPPED
 from splitlap.records.formats.pdf_ligatures import mended
-from splitlap.records.formats.pdf_tables import WRAPPED
+from splitlap.records.formats.pdf_tables import UNPARTED, WRAPPED
 
 # In Courier each letter is 7.2 points wide, so "Brandt" runs from 100.4 to 143.6.
 LINE = words(b"It was Brandt who rang.")
@@ -236,6 +236,21 @@ def test_a_line_of_only_two_cells_that_nearly_touch_keeps_their_columns(last):
     head = {50: b"Item", 150: b"Debit", 250: b"In", 310: b"Left"}
     page = table(head, {250: b"1,200.00", 315: last}, {50: b"Pay", 150: b"50"})
     assert f"\n\t\t1,200.00\t{last.decode()}\n" in read_back("a.pdf", pdf(page))[0]
+
+
+@pytest.mark.parametrize(("x", "row"), [(98, "Van\t5"), (139, "Van\t\t5"), (175, "Van\t\t5")])
+def test_a_table_whose_every_cell_nearly_touches_the_next_keeps_its_columns(x, row):
+    head, full = {50: b"Matter", 98: b"Debit", 139: b"Credit"}, {98: b"1,200", 139: b"21,300"}
+    page = table(head, {50: b"Lorry"} | full, {50: b"Car", 139: b"7"}, {50: b"Van", x: b"5"})
+    assert read_back("a.pdf", pdf(page))[0].endswith(
+        f"Credit\nLorry\t1,200\t21,300\nCar\t\t7\n{row}"
+    )
+
+
+def test_headings_that_are_drawn_as_one_line_of_prose_are_named():
+    rows = {50: b"Car", 100: b"X"}, {50: b"Van", 144: b"X"}
+    page = table({50: b"Matter Debit Credit"}, *rows)
+    assert read_back("a.pdf", pdf(page))[1] == [("page 1", UNPARTED)]
 
 
 def test_a_sum_after_a_label_keeps_its_column():
