@@ -145,15 +145,15 @@ def attend(sizes, *turns):
             left |= {name: left[name] - done * sizes[name] // 100 for name in present}
             attendance.weigh({name: (left[name], sizes[name]) for name in sizes}, 1)
         shares.append(attendance.share)
-    return attendance.shifts, shares
+    return attendance, shares
 
 
 SIZES = dict.fromkeys("abcd", 100)
 
 
 def test_the_smaller_shift_trains_at_the_larger_ones_rate():
-    shifts, shares = attend(SIZES, "bcd", "a", "bcd", "a", "b")
-    assert (shifts.members(1), shares) == ({"a"}, [0.75, 0.75, 0.75, 0.75, 0.25])
+    attendance, shares = attend(SIZES, "bcd", "a", "bcd", "a", "b")
+    assert (attendance.shifts.members(1), shares) == ({"a"}, [0.75, 0.75, 0.75, 0.75, 0.25])
 
 
 @pytest.mark.parametrize(
@@ -166,5 +166,24 @@ def test_the_smaller_shift_trains_at_the_larger_ones_rate():
     ],
 )
 def test_offices_that_share_hours_are_one_shift(turns):
-    shifts, shares = attend(SIZES, *turns, "a")
-    assert (shifts.at_work, shares[-1]) == (None, 0.25)
+    attendance, shares = attend(SIZES, *turns, "a")
+    assert (attendance.shifts.at_work, shares[-1]) == (None, 0.25)
+
+
+@pytest.mark.parametrize(
+    ("sizes", "turns", "anchored"),
+    [
+        (SIZES, ["abcd"], None),
+        (SIZES, ["bcd", "abcd"], None),
+        (SIZES, ["abcd", "a"], 0),
+        (SIZES, ["bcd"], 0),
+        (SIZES, ["bcd", "a"], 3),
+        (SIZES, ["a", "bcd"], 1 / 3),
+        (SIZES, ["a", "bcd", "abcd"], 0),
+        (SIZES | {"a": 10}, ["a", "bcd"], 0),
+    ],
+)
+def test_anchors_are_kept_while_offices_are_awaited_and_used_for_an_absent_shift(
+    sizes, turns, anchored
+):
+    assert attend(sizes, *turns)[0].anchored == anchored

@@ -7,7 +7,8 @@
 3. Both shifts train at the larger one's share of the rate, so every micro-batch counts alike.
 4. Shifts that do a third of their work together are mixed well enough, and become one.
 
-Each turn still pulls the model toward its own text. `leader/balancer.py` mends that at the end.
+Each turn would pull the model toward its own text. `server/anchors.py` pushes back meanwhile, and
+`leader/balancer.py` mends what is left at the end.
 """
 
 from collections.abc import Collection, Mapping
@@ -16,6 +17,7 @@ from msgspec import Struct
 
 SETTLED = 0.1  # of an office's work
 MIXED = 1 / 3  # of shift 1's work
+LEAST_ANCHORED = 1 / 16  # of the text at work: anchors stop the offices' layers from learning
 
 
 class Shifts(Struct, frozen=True):
@@ -78,6 +80,13 @@ class Shifts(Struct, frozen=True):
         own = _text(work, self.members(self.current) | newcomers)
         other = _text(work, self.members(1 - self.current))
         return max(share, other * min(1 / _text(work, work), share / max(1, own)))
+
+    def absent_text(self, work: Mapping[str, tuple[int, int]], present: Collection[str]) -> float:
+        """Returns the other shift's text that anchors stand in for, over the text at work."""
+        here = {office for office in work.keys() & present if work[office][0]}
+        at_work = _text(work, self.members(self.current) | here)
+        ratio = _text(work, self.members(1 - self.current) - here) / at_work if at_work else 0
+        return ratio if ratio >= LEAST_ANCHORED else 0
 
 
 def _text(work: Mapping[str, tuple[int, int]], offices: Collection[str]) -> int:

@@ -156,6 +156,8 @@ class Close(Message, frozen=True):
     share: float = 1  # of the rate
     shift: int | None = None  # whose turn it is, if there are two
     blend: Blend | None = None  # applied to both blocks first
+    absent: float | None = None  # the other shift's text over that at work. None: keep no anchors
+    withdrawn: tuple[str, ...] = ()  # offices that took text back or left, whose anchors must go
 
 
 class Committed(Message, frozen=True):

@@ -14,6 +14,7 @@ from splitlap.job import Job, require_resumable
 from splitlap.learning.model import describe, initial_weights
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.messages import Message
+from splitlap.server.anchors import Anchors
 from splitlap.server.collective import Collective
 from splitlap.server.lanes import SHARE_OF_TRIP, Lanes
 from splitlap.server.member import Member
@@ -47,6 +48,7 @@ class Engine:
         self.shape = describe(folder, job)
         self._loaded_for = job
         self._took_part_in = 0
+        self._anchors: Anchors | None = None  # outlive a generation, as only memory has them
 
     def require_model(self, commit: Commit) -> None:
         if commit.model not in ("", self.fingerprint):
@@ -91,7 +93,11 @@ class Engine:
         replica = await asyncio.to_thread(
             Replica, self.shape.server, job, collective, start.server, start.optimizer
         )
-        member = Member(begin, start, self.sizes, replica, self.lanes, log, to_leader, earlier)
+        if not (self._anchors and self._anchors.job == job and record.number):
+            self._anchors = Anchors(job, self.sizes.codec.size(1))
+        member = Member(
+            begin, start, self.sizes, replica, self.lanes, self._anchors, log, to_leader, earlier
+        )
         log.write(
             "resume",
             begin.generation,

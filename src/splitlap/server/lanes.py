@@ -45,7 +45,7 @@ SUDDEN_PACE_SECONDS = 0.5  # after a very slow pass: every version waits until t
 LONGEST_LULL_SECONDS = 0.15
 TURNS_TO_SEND = 3  # of the loop: the last pass's results, and then the credit that they free
 # So that a server which fills its pipeline, or scores, does not look slow.
-SHARE_OF_TRIP = {"forward": 0.25, "backward": 0.75, "held out": 0.25}
+SHARE_OF_TRIP = {"forward": 0.25, "backward": 0.75, "held out": 0.25, "anchor": 1}
 SHARE_WITH_GRAPH = 0.5  # of either pass
 WARM_UP_KIB = 2**18
 HUNG_FACTOR = 20  # times the longest that such a pass has lately taken
@@ -253,7 +253,11 @@ class Lanes:
         expected = self.seconds_per_micro_batch * len(task.items) * SHARE_OF_TRIP[task.kind]
         if self._shares_core and task.kind == "backward" and expected < LONGEST_LULL_SECONDS:
             return asyncio.create_task(self._run_undisturbed(task, weights))
-        return asyncio.wrap_future(self._threads.submit(self._run, task, weights))
+        return asyncio.wrap_future(self.submit(task, weights))
+
+    def submit(self, task: Task, weights: Tensor) -> "concurrent.futures.Future[Done]":
+        """Starts a pass from any thread."""
+        return self._threads.submit(self._run, task, weights)
 
     async def _run_undisturbed(self, task: Task, weights: Tensor) -> Done:
         """Holds the loop, which then reads in one batch what would have woken it many times.
@@ -262,7 +266,7 @@ class Lanes:
         """
         for _ in range(TURNS_TO_SEND):
             await asyncio.sleep(0)
-        running = self._threads.submit(self._run, task, weights)
+        running = self.submit(task, weights)
         concurrent.futures.wait([running], LONGEST_LULL_SECONDS)
         return await asyncio.wrap_future(running)
 

@@ -4,7 +4,7 @@ import asyncio
 import hashlib
 import itertools
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 from concurrent.futures import Executor, Future
 from dataclasses import dataclass
 from functools import cache, partial
@@ -30,6 +30,7 @@ from splitlap.protocol.shard.pipeline import Pass
 from splitlap.protocol.shard.session import Session
 from splitlap.protocol.shifts import Blend
 from splitlap.protocol.status import ServerLoad
+from splitlap.server.anchors import Anchor, Anchors
 from splitlap.server.checksums import Term, change, checksum, step_event
 from splitlap.server.lanes import Lanes
 from splitlap.server.log_heads import LogHeads
@@ -37,7 +38,7 @@ from splitlap.server.peers import Begin
 from splitlap.server.poller import Poller
 from splitlap.server.replica import Replica
 from splitlap.server.shared_block import PartialMerge, SharedBlock
-from splitlap.server.turns import Turns
+from splitlap.server.turns import BEGAN, Turns
 from splitlap.server.worker import Done, Item, Sizes, Task
 from splitlap.storage.contents import Contents
 from splitlap.storage.events import EventLog
@@ -68,6 +69,7 @@ class Member:
         sizes: Sizes,
         replica: Replica,
         lanes: Lanes,
+        anchors: Anchors,
         log: EventLog,
         to_leader: Callable[[m.Message], None],
         earlier: Callable[[int], Awaitable[Contents | None]],
@@ -102,7 +104,8 @@ class Member:
         self._carried: dict[int, int] = {}  # bytes on each link, at the last report
         self._hang_ups: dict[int, s.HangUp] = {}
         self._links = itertools.count()
-        self._turns = Turns(start.optimizer)
+        self._turns, self._anchors = Turns(start.optimizer), anchors
+        self._version_trips: list[Anchor] = []
         # Apart from compute, so that a slow pass does not hold up the other servers.
         self._tier = executor("tier", 1)
         self._merger = executor("merge", 1)
@@ -354,7 +357,9 @@ class Member:
         # Passes wait for a merge that they may run on, or one so large that it would stall them.
         waits = self.job.model.serves_shared_block or self.job.model.cut > 1
         terms, self._version_terms = self._version_terms, []
-        self._run(self._tier, None if waits else self._stepped, self._step_server, terms, close)
+        trips, self._version_trips = self._version_trips, []
+        then = None if waits else self._stepped
+        self._run(self._tier, then, self._step_server, terms, trips, close)
         if close.merge:
             part, self._merge = self._merge, PartialMerge.empty(self._learnt_size, self.job)
             folded = self._merger.submit(self._take_merge_terms)  # after the folds before it
@@ -365,11 +370,28 @@ class Member:
             self.at_cut = self._run(self._tier, None, self._copy_state)
             self.poller.spawn(self._report_copied(self.at_cut))
 
-    def _step_server(self, terms: list[Term], close: t.Close) -> Tensor:
+    def _step_server(self, terms: list[Term], trips: list[Anchor], close: t.Close) -> Tensor:
         self.replica.weights = self._turns.before_step(close, self.replica.weights)
+        if anchors := self._anchors.for_version(close, trips, self.replica.last_count):
+            for gradient in self._pull_back(anchors):
+                self.replica.accumulate(gradient, 0, 0)
+                terms.append(Term(checksum(gradient)))
         weights = self.replica.step(close.batch, close.progress, close.share)
         self._log_step("server", terms, self.replica)
         return weights
+
+    def _pull_back(self, anchors: list[Item]) -> Iterator[Tensor]:
+        """Yields the server block's gradients for these anchors."""
+        weights = self._newest_for_passes()
+        began = self._for_passes(self._shared.result().held, self._turns.state[BEGAN].to(weights))
+        size = min(self.costs.pass_size, -(-len(anchors) // self.lanes.count))
+        passes = [
+            self.lanes.submit(Task("anchor", anchors[at : at + size], teacher=began), weights)
+            for at in range(0, len(anchors), size)
+        ]
+        while passes:
+            if (gradient := passes.pop(0).result().gradient) is not None:
+                yield gradient[len(gradient) - len(self.replica.weights) :]
 
     def _log_step(self, side: str, terms: list[Term], replica: Replica) -> None:
         fields = step_event(
@@ -433,6 +455,10 @@ class Member:
         if isinstance(effect, Pass) and done.gradient is not None:
             done = self._corrected(done, effect.version)
             self._screen.note_pass(done.length, ((x.session.client, x.seq) for x in effect.trips))
+            for trip, outcome in zip(effect.trips, done.outcomes, strict=True):
+                if trip.alive and not outcome.refusal:
+                    item = replace(self._item(trip.session, trip.activation), mask=trip.mask)
+                    self._version_trips.append((trip.session.client, item))
         self._done = done
         self.shard.set_pace(self.lanes.seconds_per_micro_batch)
         self.shard.pass_finished(effect, done.outcomes, time.monotonic())

@@ -76,7 +76,9 @@ class SharedBlock:
         self.replica.accumulate(
             part.gradient, part.tokens, part.count, ages, part.layers, part.rehearsed, part.padding
         )
-        weights = self.replica.step(close.batch, close.progress, close.share).cpu()
+        # Anchors are this block's old outputs. If it moved, the model would know them by their age.
+        share = 0 if close.absent else close.share
+        weights = self.replica.step(close.batch, close.progress, share).cpu()
         if not weights.abs().max() <= LARGEST_WEIGHT:
             self.has_blown_up, weights = True, learnt.take(self.held)
         news, held = encode_news(codec, learnt.take(self.held), weights, self._layers)

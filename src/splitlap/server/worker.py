@@ -53,13 +53,14 @@ class Item(Struct, array_like=True):
 
 
 class Task(Struct, array_like=True):
-    kind: Literal["forward", "backward", "held out"]
+    kind: Literal["forward", "backward", "held out", "anchor"]
     items: list[Item]
     spare_bytes: int = 0
     replay: bool = False
     aged: bool = False  # the weights have changed since a forward pass
     draft: bool = False
     screened: bool = True  # all but the made-up tensors of a timing
+    teacher: Any = None  # the weights whose predictions an anchor holds the model to
 
 
 class Done(Struct, array_like=True):
@@ -165,7 +166,7 @@ class Worker(Sizes):
         made, self._checksums = self._checksums, []
         if gradient is not None:  # a GPU repeats trips when its memory runs out
             done.checksum = sum(x for of, x in made if any(of is each for each in done.outcomes))
-        if self._rehearsal and gradient is not None:
+        if self._rehearsal and gradient is not None and task.kind == "backward":
             taken = [item for at, item in enumerate(task.items) if not outcomes[at].refusal]
             tokens = sum(int.from_bytes(item.mask).bit_count() for item in taken)
             seed, before = taken[0].activation[:256], checksum(self._own(gradient))
@@ -182,7 +183,21 @@ class Worker(Sizes):
     def _run_at_one_cut(self, task: Task, weights: Tensor) -> tuple[list[Outcome], Tensor | None]:
         if task.kind == "backward":
             return self._backward(task, task.items, weights)
+        if task.kind == "anchor":
+            return [Outcome() for _ in task.items], self._distil(task, weights)
         return (self._forward if task.kind == "forward" else self._evaluate)(task, weights), None
+
+    def _distil(self, task: Task, weights: Tensor) -> Tensor | None:
+        """Returns the gradient of the divergence from the teacher, on the tokens with a loss."""
+        block, items, cut = self.block, task.items, task.items[0].cut
+        activations = self.codec.decode(1, [item.activation for item in items], self.device)
+        mask, opens = self._mask(items), self._opens(items)
+        taught, _ = block.forward(task.teacher, activations, False, cut, opens)
+        graph = block.trace(weights, activations, cut, opens=opens)
+        drift = torch.zeros_like(taught)
+        drift[mask] = block.expected(graph.outputs.detach()[mask]) - block.expected(taught[mask])
+        weighted = self._weighted(drift, items)
+        return block.backward(weights, activations, weighted, mask, None, graph)[0]
 
     def _evaluate(self, task: Task, weights: Tensor) -> list[Outcome]:
         codec, payloads = self.held_out_codec, [item.activation for item in task.items]

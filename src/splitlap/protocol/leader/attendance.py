@@ -35,6 +35,7 @@ class Attendance:
         self.present: set[str] = set()
         self.keep, self.share = 0.0, 1.0
         self.shifts = start.shifts
+        self.anchored: float | None = None  # see `Close.absent`
         self._saved_seconds = self._noted_seconds = self._waited_seconds = 0.0  # in this generation
 
     def grace_left(self, client: str) -> float:
@@ -107,6 +108,8 @@ class Attendance:
             self.shifts = self.shifts.observe(known, self.present, unknown)
         # With nobody here, what is still to be applied is from those who were.
         self.share = self.shifts.share_of_rate(share, known, self.present) or self.share
+        may_take_turns = self.keep or self.shifts.at_work is not None
+        self.anchored = self.shifts.absent_text(known, self.present) if may_take_turns else None
 
     def is_away(self, client: str) -> bool:
         return client in self.absent and self.away_seconds.get(client, 0) > BRIEF_ABSENCE_SECONDS

@@ -26,6 +26,7 @@ BLENDS = (
     Blend(undo=0.5),
     *(Blend(boost) for boost in BOOSTS),
     *(Blend(-boost) for boost in BOOSTS if boost <= 0.5),
+    Blend(undo=1),  # for a last turn that had lost its anchors
 )
 
 

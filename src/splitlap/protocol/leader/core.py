@@ -86,6 +86,7 @@ class Leader(Core):
         self.evaluator = Evaluator(self, servers, self.directory, self.measures)
         self.balancer = Balancer(self.evaluator)
         self.plan, self.weights, self._weighting = t.Plan(), t.Weigh(), Weighting()
+        self._withdrawn: set[str] = set()  # for the next `Close`
         self._shut: set[str] = set()  # servers whose plan has no credit
         self.open: OpenCheckpoint | None = None
         self.finished = False
@@ -190,6 +191,7 @@ class Leader(Core):
     def set_roster(self, clients: frozenset[str], dismissed: Collection[str] = ()) -> None:
         self.measures.attendance.dismissed = dismissed
         if clients != self.measures.roster:
+            self._withdrawn |= self.measures.roster - clients
             self.measures.roster = clients
             self.measures.count_work()
 
@@ -245,6 +247,7 @@ class Leader(Core):
         while self.directory.reread:
             self.evaluator.forget(client := self.directory.reread.pop())
             self.balancer.forget(client)
+            self._withdrawn.add(client)
             self._start_unscored |= self.evaluator.is_at_scored_start
             self.measures.count_work()  # or the job might end without the new text
         if now - self._swept_at >= 1:
@@ -476,9 +479,11 @@ class Leader(Core):
         self.cadence.closed_at = self.now
         number = self._next_checkpoint if cut else None
         share, shifts = self.measures.attendance.share, self.measures.attendance.shifts
-        self._broadcast(
-            t.Close(self.batch, self.progress, merge, number, share, shifts.at_work, blend)
-        )
+        is_frozen = self.job.train.server_learning_rate == 0  # anchors act on the server block
+        absent = None if is_frozen else self.measures.attendance.anchored
+        turn = shifts.at_work, blend, absent, tuple(sorted(self._withdrawn))
+        self._broadcast(t.Close(self.batch, self.progress, merge, number, share, *turn))
+        self._withdrawn.clear()
         self.batching.closing = set(self.servers)
         if number is not None:
             accounts, tokens = dict(self.directory.accounts), self.measures.tokens_before
