@@ -46,5 +46,46 @@ The `late` scenario, with the held-out loss that the offices reported:
 **A healthy job could still end as diverged.** The best checkpoint was from the middle of the night's turn, so the night offices seemed to have kept up since, and their first score after the day's turn ended the job.
 The day's higher rate may make that likelier. So a rise no longer ends a job of two shifts early, and a real ruin runs to its end. That case was not run again.
 
-**The aim held in the five jobs that completed, and the bug is not gone.** In the one that missed, the next factor gave the lone office 81% and took another to 0%, so none that we looked at was right for all.
-Left to try: a second direction in the search, such as the difference of the shifts' averaged weights, which reached 0.95 and 100% in one trial.
+**The aim held in the five jobs that completed, and the bug was not gone.** In the one that missed, the next factor gave the lone office 81% and took another to 0%, so none that we looked at was right for all.
+
+## Anchors
+
+No blend can be relied on, because what tells the answers apart is which questions each shift has, and no step ever sees both. So something must push back during the turn, and harder as the model forgets.
+A server already has tensor 1 of the absent shift's trips. Each version now runs a few of them with the weights at which the turn began and with the newest, and adds the gradient of the divergence, as rehearsal does with public chats.
+
+These trials ran in one process, from a script that was not kept: the product's layers, optimizers, reserve and blends, five turns, no codec. "Right" means at least 90% at all four offices after the balance.
+The first rows took an anchor's target from its own trip.
+
+| tried | rows an office | right | notes |
+|---|---|---|---|
+| The balance alone | 800; 1,600; 3,200 | 2 of 2; 1 of 4; 0 of 1 | It fails as turns get longer. All but one had the day first. |
+| Boosting the day's steps without its first turn | 800; 3,200 | 1 of 2; 0 of 1 | |
+| A line between the shifts' averaged weights | 800; 3,200 | 1 of 2; 0 of 1 | |
+| A seventh of the rate | 800 | 0 of 1 | |
+| A gentle first turn | 800 | 1 of 1 | So was that seed without it. |
+| The offices' layers frozen after the first turn | 800 | 0 of 4 | |
+| Anchors, while those layers learn | 800; 3,200 | 4 of 5; 0 of 3 | We think that the model learns to know anchors by their age. |
+| Anchors and frozen layers | 800; 3,200 | 2 of 2; 2 of 2 | |
+| The same, with the turn's first weights as teacher, 64 anchors, one for four trips | 400; 1,600 | 8 of 8; 8 of 8 | Four seeds, both orders. Before the balance, only 3 of 16. |
+| **The same with 512** | 400; 1,600 | 4 of 4; 2 of 2 | Before the balance at 1,600, the loss fell from 0.97 and 1.13 to 0.80 and 0.83. |
+| 64 anchors, lost early in turn 2, 3, 4 or 5 | 1,600 | 3 of 4 | Lost in turn 4, one office got 47%. |
+
+Replaying the labels too was right in its one trial, but would apply a micro-batch more than once.
+
+At first a server kept only each shift's newest trips. On two servers an office moved between turns, and its old server went on using outdated anchors for over half of the weight.
+The newest trips would also be mostly those of the office that finishes last. So a frozen turn starts a reservoir sample.
+
+On real nodes, with 1,600 rows an office, and a change of turn whenever the job could get no further:
+
+| case | last | chosen | the lone office | the others' fewest |
+|---|---|---|---|---|
+| No anchors, day first, seed 1 | 0.801 | 0.564 | 0% | 100% |
+| The newest 64, day first, seed 1 | 0.582 | 0.557 | 100% | 100% |
+| The newest 64, night first, seed 2, two servers | 0.570 | 0.564 | 100% | 100% |
+| As it is, day first, seed 2, two servers | 0.590 | 0.570 | 100% | 99% |
+| As it is, night first, seed 3, stopped and resumed in the first turn | 0.562 | 0.552 | 100% | 100% |
+
+With Python by day and court opinions by night, and one client layer, the balanced loss was 3.811 without anchors and 3.783 with the newest 64, in one run each.
+
+**Costs.** The servers make up to one more pass for four trips, which was not timed. The offices' layers learn only in the first turn, which was not measured at a deep cut.
+Tensor 1 stays in a server's memory for longer. It is never written, so a restart late in a job can still cost an answer.
