@@ -88,6 +88,8 @@ class Contents(msgspec.Struct):
     faults: dict[str, int] | None = None  # each file's, when its text last followed it
     # All the answers of each chat in the folder that a reread did not teach whole.
     chats: dict[bytes, tuple[Answer, ...]] = field(default_factory=dict)
+    # By reason, the documents whose pseudonyms are to be checked. A reread draws none again.
+    doubts: dict[str, set[bytes]] = field(default_factory=dict)
 
     @property
     def present(self) -> set[bytes]:

@@ -82,7 +82,7 @@ class Segment:
     ) -> None:
         """Keeps what `screen` makes of each document, and skips those for which it raises.
 
-        Brings `earlier.chats` up to date.
+        Brings `earlier.chats` up to date, and with `documents` also `earlier.doubts`.
         """
         self._scratch, self._report, self._privacy = scratch, report, privacy
         self.replaced: Counter[tuple[str, str]] = Counter()  # by kind and original
@@ -144,6 +144,8 @@ class Segment:
                 report.waiting += [entry.named] * repeats.has_waiting
                 self._entries += [entry] if entry.size else []
         report.repeats += repeats.dropped
+        self._doubts = earlier.doubts
+        self._keep_doubts(earlier, present)
 
     def estimate(self, length: int, micro_batch: int) -> tuple[int, int]:
         """Roughly its micro-batches, and its tokens that have a loss."""
@@ -176,17 +178,34 @@ class Segment:
                 names.study(self._texts, cores, lambda done: (bar.update(done), on_progress()))
             told = names.keep_labels(self._chats, self._texts())
             for entry in (each for each in self._entries if each.digest in told):
-                self._report.skip(entry.file, told[entry.digest], entry.place)
+                self._doubt(entry, told[entry.digest])
             for entry, document in self._read(self._entries):
                 texts, own = _in_context(document)
                 shown = own if entry.is_chat else [entry.new]
                 texts = names.replace(texts, shown, entry.digest)
                 for why in names.doubts:
-                    self._report.skip(entry.file, why, entry.place)
+                    self._doubt(entry, why)
                 yield entry, with_strings(document, texts)
         self.replaced = names.replaced
         kinds = Counter(kind for kind, _ in names.replaced.elements())
         self._report.replaced = dict(kinds.most_common())
+
+    def _keep_doubts(self, earlier: Contents, present: set[bytes]) -> None:
+        """Reports again what is to be checked in the documents that have no new text.
+
+        One that was edited has the doubts of those that have left its file.
+        """
+        left = {file: earlier.held.get(file, set()) - held for file, held in self.held.items()}
+        for why, doubted in self._doubts.items():
+            edited = {file for file in left if left[file] & doubted}
+            for entry in (each for each in self._searched if not each.size):
+                inherits = entry.file in edited and entry.digest not in present
+                if inherits or entry.digest in doubted:
+                    self._doubt(entry, why)
+
+    def _doubt(self, entry: Entry, why: str) -> None:
+        self._doubts.setdefault(why, set()).add(entry.digest)
+        self._report.skip(entry.file, why, entry.place)
 
     def _prepared(
         self, entry: Entry, document: Document, lines: list[Line], repeats: Repeats | None
