@@ -160,3 +160,17 @@ The unit is a paragraph, not a line or a sentence. Dropping a wrapped line break
 it, and legal sentences recur innocently. Documents are taken in falling order of digest, and the
 lowest are held out, so a shared paragraph stays in the training text. Sizes for that choice are the
 original's bytes over four, since tokens are known only after pseudonyms.
+
+## Notices across a reread
+
+A reread makes a new report, but replaces names only in new text. So one reread, for any reason, lost every notice of a doubtful label, figure or birth
+in the other documents, whose text was still taught. The readers' notices survived, since every file is read again.
+
+| Option | Result |
+|---|---|
+| Judge the old documents again | Not built. A set of labels is judged afresh, so the notice could differ from what was taught, and a mere deletion would need the detector. |
+| Copy the old report's lines | Not built. They name a file and a line, which a rename or an added row changes. |
+| Store each reason with its documents' digests | Chosen. The notice follows its document, and goes with it. |
+
+A document with new text is judged again, so mending a figure ends its notice. One that only lost lines has a new digest and is not judged.
+It takes the notices of the documents that left its file, which can name one too many, as when the doubtful line itself was the one deleted.

@@ -2,7 +2,8 @@
 
 import posixpath
 import re
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from functools import lru_cache
 from typing import Any
 
 from lxml import etree
@@ -39,6 +40,7 @@ DEEPEST_STYLE = 32
 STORY = re.compile(rb"<(\w+:)?(document|footnotes|endnotes)[\s>]")
 
 Styles = dict[str | None, Any]
+Find = Callable[[Any, str], Any]  # an element's first match of a path
 
 
 def clean(content: bytes) -> Cleaned:
@@ -72,9 +74,11 @@ def _drop_concealed(story: Any, styles: Styles, colours: Theme, cleaned: Cleaned
         if _is_on(prompt):
             for text in prompt.getparent().getparent().iter("{*}t"):
                 text.text = ""
+    # Each paragraph asks its table and the body, and a search passes over all their children.
+    find: Find = lru_cache(lambda element, path: element.find(path))
     for paragraph in list(story.iter("{*}p")):
         inherited = list(_chain(styles, _get(paragraph.find("{*}pPr/{*}pStyle"), "val")))
-        papers = _papers(paragraph, inherited, styles, colours)
+        papers = _papers(paragraph, inherited, styles, colours, find)
         for run in list(paragraph.iter("{*}r")):
             if next(run.iterancestors("{*}p"), None) is not paragraph:
                 continue
@@ -113,29 +117,32 @@ def _is_concealed(properties: dict[str, Any], paper: Colour | None) -> bool:
     return blends(from_hex(_get(properties.get("color"), "val")), marker, paper)
 
 
-def _papers(paragraph: Any, own: list[Any], styles: Styles, colours: Theme) -> set[Colour | None]:
+def _papers(
+    paragraph: Any, own: list[Any], styles: Styles, colours: Theme, find: Find
+) -> set[Colour | None]:
     """Each colour that may be behind it. A table's style shades some cells, and not others."""
     found: set[Colour | None] = set()
     for source in (paragraph, *own, *paragraph.iterancestors()):
         tag = etree.QName(source).localname
-        if shade := _shade(source.find(f"{{*}}{tag if tag in ('tc', 'tbl') else 'p'}Pr/{{*}}shd")):
+        kind = tag if tag in ("tc", "tbl") else "p"
+        if shade := _shade(find(source, f"{{*}}{kind}Pr/{{*}}shd")):
             return found | {shade}
         if tag == "txbxContent":
             return found | {shapes.behind(source, colours)}
-        for style in _chain(styles, _get(source.find("{*}tblPr/{*}tblStyle"), "val")):
+        for style in _chain(styles, _get(find(source, "{*}tblPr/{*}tblStyle"), "val")):
             for shading in filter(_shade, style.iter("{*}shd")):
                 if _get(shading.getparent().getparent(), "type") != "firstRow":
                     found.add(_shade(shading))
-                elif _heads(source, paragraph):
+                elif _heads(source, paragraph, find):
                     return {_shade(shading)}
     page = paragraph.getroottree().find("{*}background")
     return found | {WHITE if page is None else from_hex(_get(page, "color"))}
 
 
-def _heads(table: Any, paragraph: Any) -> bool:
+def _heads(table: Any, paragraph: Any, find: Find) -> bool:
     """Whether it is in a first row that the table shows as a header."""
-    shown = _get(table.find("{*}tblPr/{*}tblLook"), "firstRow") in ("1", "true")
-    return shown and table.find("{*}tr") in paragraph.iterancestors()
+    shown = _get(find(table, "{*}tblPr/{*}tblLook"), "firstRow") in ("1", "true")
+    return shown and find(table, "{*}tr") in paragraph.iterancestors()
 
 
 def _shade(shading: Any) -> Colour | None:
