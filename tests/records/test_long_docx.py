@@ -7,7 +7,7 @@ from making_files import saved
 from splitlap.records.formats import docx as cleaner
 
 
-def test_twice_the_rows_and_paragraphs_take_twice_the_search(monkeypatch):
+def test_each_further_row_and_paragraph_costs_the_same(monkeypatch):
     passed = []
 
     class Counting(etree.ElementBase):
@@ -27,4 +27,5 @@ def test_twice_the_rows_and_paragraphs_take_twice_the_search(monkeypatch):
     parser = etree.XMLParser()
     parser.set_element_class_lookup(etree.ElementDefaultClassLookup(element=Counting))
     monkeypatch.setattr(cleaner, "xml", lambda content: etree.fromstring(content, parser))
-    assert 0 < children_passed(100) <= 2 * children_passed(50)
+    short, middling, long = map(children_passed, (50, 100, 150))
+    assert long - middling == middling - short > 0
