@@ -48,6 +48,8 @@ The day's higher rate may make that likelier. So a rise no longer ends a job of 
 
 **The aim held in the five jobs that completed, and the bug was not gone.** In the one that missed, the next factor gave the lone office 81% and took another to 0%, so none that we looked at was right for all.
 
+**A late office could pass for a shift.** Among 60 small offices the reserve came to nothing, so one that came late found no shift at work, and got the whole rate. A shift that has finished but is connected now takes it in.
+
 ## Anchors
 
 No blend can be relied on, because what tells the answers apart is which questions each shift has, and no step ever sees both. So something must push back during the turn, and harder as the model forgets.
@@ -84,6 +86,7 @@ On real nodes, with 1,600 rows an office, and a change of turn whenever the job 
 | The newest 64, night first, seed 2, two servers | 0.570 | 0.564 | 100% | 100% |
 | As it is, day first, seed 2, two servers | 0.590 | 0.570 | 100% | 99% |
 | As it is, night first, seed 3, stopped and resumed in the first turn | 0.562 | 0.552 | 100% | 100% |
+| As it is, three groups of one, one and two, seed 1 | 0.570 | 0.566 | 100% | 94% |
 
 With Python by day and court opinions by night, and one client layer, the balanced loss was 3.811 without anchors and 3.783 with the newest 64, in one run each.
 

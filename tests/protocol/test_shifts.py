@@ -187,3 +187,11 @@ def test_anchors_are_kept_while_offices_are_awaited_and_used_for_an_absent_shift
     sizes, turns, anchored
 ):
     assert attend(sizes, *turns)[0].anchored == anchored
+
+
+def test_a_late_office_is_no_shift_if_the_others_are_there_and_have_finished():
+    attendance, _ = attend(SIZES, *["bcd"] * 10)
+    attendance.present = set(SIZES)
+    attendance.count(set(), 1)
+    attendance.weigh({name: (50 * (name == "a"), 100) for name in SIZES}, 1)
+    assert (attendance.shifts.at_work, attendance.share) == (None, 0.25)

@@ -2,7 +2,7 @@
 
 1. An office joins the shift that is at work when it has saved a tenth of its micro-batches. Where
    all share some hours, all are in shift 0, and nothing here has any effect.
-2. Offices that come while neither shift is at work join the one with less text. The job's first
+2. Offices that come while neither shift is there join the one with less text. The job's first
    offices take shift 1 if they are a minority, so shift 1 is usually the smaller.
 3. Both shifts train at the larger one's share of the rate, so every micro-batch counts alike.
 4. Shifts that do a third of their work together are mixed well enough, and become one.
@@ -58,6 +58,8 @@ class Shifts(Struct, frozen=True):
             current = self.current
         elif working or 2 * sum(there) > _text(work, here):
             current = max(working or (0, 1), key=there.__getitem__)
+        elif idle := [x for x in (0, 1) if 2 * _text(work, members[x] & {*present}) > texts[x]]:
+            current = idle[0]  # it has finished, and the newcomers are only late
         elif any(texts):
             current = int(texts[1] < texts[0])
         else:
