@@ -74,7 +74,7 @@ def use_random_weights_if_asked(bench: Bench) -> None:
         bench.job = with_settings(bench.job, [path_setting("model.name", model)])
 
 
-def write_random_phi(corpus: Path, out: Path) -> None:
+def write_random_phi(corpus: Path, out: Path, **shape: int) -> None:
     """It knows how common each token is, or a server would check every trip as one-sided."""
     import torch  # seconds of imports
     from transformers import AutoModelForCausalLM, PhiConfig
@@ -84,7 +84,7 @@ def write_random_phi(corpus: Path, out: Path) -> None:
     torch.manual_seed(0)  # so that each machine can write its own copy
     tokenizer = byte_tokenizer()
     end = tokenizer.eos_token_id
-    config = PhiConfig(bos_token_id=end, eos_token_id=end)  # its defaults are phi-1.5's shape
+    config = PhiConfig(bos_token_id=end, eos_token_id=end, **shape)  # by default phi-1.5's
     model = AutoModelForCausalLM.from_config(config, dtype=torch.bfloat16)
     ids = torch.tensor(tokenizer("".join(islice(texts(corpus), 100)), verbose=False).input_ids)
     model.lm_head.bias.data[:] = (ids.bincount(minlength=config.vocab_size) + 1e-3).log()

@@ -7,7 +7,6 @@ import tracemalloc
 
 import pytest
 from hypothesis import settings, strategies
-from selenium import webdriver
 
 # Tests run side by side, so each keeps to one core.
 os.environ["OMP_NUM_THREADS"] = "1"
@@ -16,6 +15,15 @@ os.environ["TOKENIZERS_PARALLELISM"] = "false"
 
 settings.register_profile("repeatable", derandomize=True, deadline=None, database=None)
 settings.load_profile("repeatable")
+
+
+def pytest_addoption(parser):
+    parser.addoption("--device", choices=["cpu", "cuda"], default="cpu", help="for the servers")
+
+
+@pytest.fixture(scope="session")
+def device(request):
+    return request.config.getoption("device")
 
 
 @pytest.fixture(autouse=True)
@@ -47,6 +55,8 @@ def browser(tmp_path_factory):
     chromium, driver = shutil.which("chromium"), shutil.which("chromedriver")
     if not (chromium and driver):
         pytest.skip("needs chromium and chromedriver on the PATH")
+    from selenium import webdriver  # no other test needs it
+
     options = webdriver.ChromeOptions()
     options.binary_location = chromium
     options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})

@@ -52,7 +52,7 @@ def packed_as_tightly_as_many_chats_are(monkeypatch):
 class Office:
     """With a server, and stock peft to compare with."""
 
-    def __init__(self, tmp_path, family="llama", **sizes):
+    def __init__(self, tmp_path, family="llama", device="cpu", **sizes):
         self.folder = folder = write_model(tmp_path / "model", family, **sizes)
         settings = "wire.codec=fp32", "train.micro_batch=2", "train.held_out_batches=1"
         self.job = job = with_settings(job_for(folder, LENGTH, client_layers=2), settings)
@@ -60,8 +60,9 @@ class Office:
         (data / "pairs.jsonl").write_text("\n".join(map(json.dumps, PAIRS)))
         self.text = open_snapshot(data, tmp_path / "node", folder, job, 1, privacy=KEEP_NAMES)
         self.learner = Learner(job, ClientBlock(folder, job), self.text)
-        self.worker = Worker(ServerBlock(folder, job), job, "cpu")
-        self.learner.shared, self.upper = moved_weights(folder, job)
+        self.worker = Worker(ServerBlock(folder, job, device), job, device)
+        self.learner.shared, upper = moved_weights(folder, job)
+        self.upper = upper.to(device)
 
     def alone(self, batch, upper):
         """The summed loss and gradients. Chats are found by their text, and not by their marks."""
@@ -86,16 +87,16 @@ class Office:
         done = worker.run(Task("backward", [item], aged=not keeps, draft=output.draft), new)
         learner.carry_out(c.Backward(5, done.outcomes[0].payload))
 
-        _, lower, upper = self.alone(self.text.batch(0, 5), new)
+        _, lower, upper = self.alone(self.text.batch(0, 5), new.cpu())
         evened = Learnt(learner.block.layout, self.job).evened(lower)
-        assert relative_error(done.gradient, upper) < 1e-3
+        assert relative_error(done.gradient.cpu(), upper) < 1e-3
         assert relative_error(learner._next_update.total, evened) < 1e-3
 
 
 @pytest.mark.parametrize("family", [*FAMILIES, *RELATIVES])
-def test_a_refreshed_trip_teaches_each_chat_as_if_it_were_alone(tmp_path, family):
+def test_a_refreshed_trip_teaches_each_chat_as_if_it_were_alone(tmp_path, family, device):
     sizes = GROUPED | RELATIVES[family] if family in RELATIVES else {}
-    Office(tmp_path, family, **sizes).check_a_trip()
+    Office(tmp_path, family, device, **sizes).check_a_trip()
 
 
 @pytest.mark.parametrize("keeps", [True, False])

@@ -30,5 +30,5 @@ def builtin_model(tmp_path_factory):
 
 
 @pytest.fixture
-def lab(shared_launcher, builtin_model, tmp_path, monkeypatch):
-    return Lab(shared_launcher, builtin_model, tmp_path, monkeypatch)
+def lab(shared_launcher, builtin_model, tmp_path, monkeypatch, device):
+    return Lab(shared_launcher, builtin_model, tmp_path, monkeypatch, device)

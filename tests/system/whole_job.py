@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from splitlap.job import Job, Model, with_settings
+from splitlap.job import Job, Local, Model, with_settings
 from splitlap.lab import local_cluster, run
 from splitlap.lab.network import open_network
 from splitlap.lab.notes import write_case_notes
@@ -34,8 +34,8 @@ class BorrowedLauncher:
 
 
 class Lab:
-    def __init__(self, launcher, model, folder, monkeypatch):
-        self.model, self.folder = model, folder
+    def __init__(self, launcher, model, folder, monkeypatch, device):
+        self.model, self.folder, self.device = model, folder, device
         self.data, self.out = folder / "offices", folder / "run"
         self._launcher, self._monkeypatch = launcher, monkeypatch
         monkeypatch.setattr(run, "usable_cores", lambda: [0])
@@ -47,7 +47,7 @@ class Lab:
         write_case_notes(self.data, offices, notes, seed=1)
 
     def job(self, *settings):
-        job = Job(model=Model(name=str(self.model)))
+        job = Job(model=Model(name=str(self.model)), local=Local(device=self.device))
         job = with_settings(job, [f"local.data={self.data}", *SETTINGS, *settings])
         if job.checkpoint.every_versions or job.checkpoint.every_seconds:
             return job
