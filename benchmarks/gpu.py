@@ -25,7 +25,7 @@ TESTS = (
     "learning/test_worker.py::test_passes_give_autograds_gradient_at_the_current_weights",
     "learning/test_packed_neighbours.py"
     "::test_a_refreshed_trip_teaches_each_chat_as_if_it_were_alone",
-    "learning/test_head_on_device.py",
+    "learning/test_gpu_head.py",
     "system/test_system_cuda.py",
     "system/test_system_mathematics.py",
     "system/test_system_own_cuts.py",

@@ -16,7 +16,7 @@ from splitlap.learning.kernels.fused_head import CHUNK
 from splitlap.learning.precision import allows_bf16
 from splitlap.learning.projection import linear
 
-ROWS_A_BLOCK = 2048
+ROWS_A_BLOCK, ROWS_A_GPU = 2048, 16384
 TOKENS_A_CORE, TOKENS_A_GPU = 128, 2048
 DRAFT_ROWS = 2048  # a tokenizer numbers its commonest tokens first
 IMPOSSIBLE = -1e30  # the bias of a row that only pads the vocabulary
@@ -131,6 +131,8 @@ def _in_blocks(weight: Tensor, bias: Tensor, hidden: Tensor) -> tuple[Tensor, Te
 
 
 def _on_gpu(weight: Tensor, bias: Tensor, hidden: Tensor) -> tuple[Tensor, Tensor]:
-    logits = linear(hidden.to(weight.dtype), weight).float().add_(bias)
+    """One softmax over all the logits. Those are fp32: in bf16, `nearest` would confuse rows."""
+    blocks = weight.split(ROWS_A_GPU)
+    logits = torch.cat([linear(hidden.float(), rows.float()) for rows in blocks], 1).add_(bias)
     mean = logits.softmax(1).to(weight.dtype) @ weight
     return mean.float(), logits.logsumexp(1)

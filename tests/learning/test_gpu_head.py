@@ -1,17 +1,29 @@
-"""A server's rounded head, on `--device`, agrees with an office's on a processor."""
+"""A GPU's rounded head agrees with an office's. It is acted out, except with `--device cuda`."""
 
 import pytest
 import torch
 from tiny_models import relative_error
 
-from splitlap.learning.head import Head
+from splitlap.learning.head import Head, _on_gpu
 from splitlap.learning.screening import TripScreen
 
+CPU = torch.device("cpu")
 VOCABULARY, WIDTH, TOKENS = 2048, 256, 256
 
 
-def heads(rows, device):
-    return [Head(rows, None, torch.device(each), rounded=True) for each in ("cpu", device)]
+class ActedOut(Head):
+    """Does a GPU's arithmetic on the processor."""
+
+    def __init__(self, rows):
+        super().__init__(rows, None, CPU, rounded=False)
+        self._weight = self._weight.bfloat16()
+
+    def expected(self, hidden):
+        return _on_gpu(self._weight, self._bias, hidden)
+
+
+def gpu_head(rows, device):
+    return ActedOut(rows) if device == "cpu" else Head(rows, None, torch.device(device), True)
 
 
 @pytest.mark.parametrize("logit", [10, 20, 40, 80])
@@ -21,7 +33,7 @@ def test_the_odds_of_two_likely_tokens_survive_however_large_their_logits(device
     pairs = (rows - rows.mean(0))[: 2 * TOKENS].view(TOKENS, 2, WIDTH)
     hidden = (pairs.pinverse() @ (logit + torch.randn(TOKENS, 2, 1))).squeeze(2)
     true = (hidden @ rows.T).softmax(1) @ (rows - rows.mean(0))
-    mean = heads(rows, device)[1].expected(hidden.to(device))[0].cpu()
+    mean = gpu_head(rows, device).expected(hidden.to(device))[0].cpu()
     assert relative_error(mean - pairs[:, 0], true - pairs[:, 0]) < 0.012
 
 
@@ -32,7 +44,7 @@ def test_an_honest_label_fits_however_near_another_row(device, apart, length):
     labels, twins = torch.arange(64).chunk(2)
     rows[labels] *= length
     rows[twins] = rows[labels] + apart * torch.randn(len(labels), WIDTH)
-    office, server = heads(rows, device)
+    office, server = Head(rows, None, CPU, rounded=True), gpu_head(rows, device)
     screen, refused = TripScreen(server, 0.01), []
     for logit in 0, 5, 10, 20, 40:
         hidden = logit * rows[labels] / rows[labels].square().sum(1, keepdim=True)

@@ -1,0 +1,50 @@
+# One command to check a GPU
+
+**Nothing here ran on a GPU.** An H200 was asked for once, with everything ready, and none was free.
+
+## The problem
+
+`--device cuda` has never served a job. The one time that a GPU was had, 40 of 49 tests stopped at a missing package.
+So the next chance must need no network and no repair.
+
+## The command
+
+`python -m benchmarks.gpu` runs tests, and then an audited job of phi-1_5's shape.
+
+- Tests of their own for CUDA covered no chats, shifts or faulty offices. Copies would drift, so `pytest --device` moves the existing tests' servers.
+- The `gpu-*` arms of `full-size` need a corpus, and their offices send unscreened noise. They time a GPU, but cannot show a wrong gradient. The new job has six real offices, and must learn.
+
+It was tried with `--device cpu --small` on two cores, in a network namespace with only loopback. The environment had Python 3.12, torch 2.11.0 for CUDA 13,
+and only packages that the GPU machine's image lists, at its versions where those were known. Another 39 MB of wheels went on top, with our `transformers` and `peft`.
+
+| try | result |
+|---|---|
+| From reading | Every test would have stopped at `import selenium` in `conftest.py`. The browser's fixture now imports it |
+| First | 73 tests and the job failed: `transformers` 5.27 needs `kernels`, which needs `tomlkit` |
+| Second | 91 passed in 273 s. The 13 that need a GPU were skipped, and passed with `cpu` written for `cuda`. A job of 10 s saved 147 trips with a clean audit, and its loss went from 3.159 to 2.961 |
+
+The readers of PDF and Word files were left out, which saves 14 MB. The job was not run at phi-1_5's full shape.
+
+## What reading found
+
+The worker, blocks, screening, checksums, replica, turns, optimizers and codec showed no tensor on the wrong device.
+
+But a GPU's head rounded its logits to bf16. `Head.nearest` finds a row with logits near 10,000 and more, where bf16's steps are 64 and more.
+It then blends rows that screening must tell apart, and an honest office's answer is declined as a misfit. The tests' random heads have no near rows and no large logits, so they were unlikely to show it.
+
+These figures are from the GPU's function run on a processor. The first two rows are the made-up heads of `test_gpu_head.py`, and the others are on 256 tokens of the licence.
+
+| | logits in bf16 | in fp32 | an office's integers |
+|---|---|---|---|
+| Honest tokens refused, of 320: rows three times the usual length, with a twin 0.2 or 0.3 rows away | 15 | 0 | 0 |
+| A gradient's error at logits of 10, 20, 40 and 80 | 0.9, 1.9, 3.8, 6.8% | 0.3, 0.4, 0.5, 0.9% | under 1.2% |
+| Error of m(h) over the gradient's length, phi-1_5 | 1.4% | 0.5% | 1.1% |
+| The same, SmolLM2-135M-Instruct | 1.3% | 0.7% | 0.8% |
+
+We expected refusals on those two real models too, and saw none.
+
+| option | |
+|---|---|
+| Widen blocks of the bf16 rows, and take that product in fp32 | Chosen, since it can be tested without a GPU. It moves 107 GFLOP a sweep of phi-1_5's trip off the bf16 units. The time is not measured |
+| `torch.mm` with `out_dtype=torch.float32` | It should cost nothing, and its arithmetic gave 0.5% and 0.7% on the real models. It is a CUDA operation, so try it first on a GPU |
+| The whole head in fp32 | Twice the memory, and the second product is slow too |
