@@ -889,6 +889,23 @@ def test_a_job_is_not_taken_back_to_what_no_server_has(cluster, monkeypatch, up)
     assert recovered(BACKUP, number=4) == (first,)
 
 
+@pytest.mark.parametrize("case", ["no server", "servers", "later work", "no registry"])
+def test_a_backup_from_before_a_submit_does_what_the_guide_says(cluster, monkeypatch, case):
+    first = save(cluster, S0, 1)
+    back_up(monkeypatch, S0)
+    ended = save(cluster, S0, int(case == "later work"))
+    next_job(cluster, 2)
+    second = save(cluster, S0, 2)
+    census = {"s0": {copy_name(x.reference) for x in ended + second}} if case != "no server" else {}
+    monkeypatch.setattr(recovery.peers, "census", AsyncMock(return_value=census))
+    if case == "no registry":
+        lose(cluster)
+    with pytest.raises(UserError) if case == "later work" else nullcontext():
+        recovered(BACKUP, number=1)
+    kept = {"no server": [first, ()], "no registry": [first]}.get(case, [ended, second])
+    assert [each.checkpoints for each in cluster.commits()] == kept
+
+
 def test_a_recovery_that_is_refused_takes_no_earlier_job_back(cluster, monkeypatch):
     save(cluster, S0, 1)
     back_up(monkeypatch, S0)
@@ -1111,6 +1128,33 @@ def test_what_only_a_server_that_is_down_may_have_is_awaited(cluster, monkeypatc
     for number, awaited in (None, (best.reference,)), (4, ()):  # only a number gives it up
         recovered(S1, number=number)
         assert look(S1).commit.awaited == awaited
+
+
+@pytest.mark.parametrize("state", ["no leader", "stopped", "ended", "earlier"])
+def test_status_names_an_awaited_copy_once_until_a_server_has_it(
+    cluster, monkeypatch, capsys, state
+):
+    commit(cluster, best := write(S0, 2), write(S1, 4), awaited=(best.reference,))
+    if state != "no leader":
+        now = read_commit(cluster.shared)[0].stopped(JOB)
+        final = now.final if state == "stopped" else replace(ENDED, notice="It is over.")
+        cluster.shared.put(HEAD_KEY, msgspec.json.encode(replace(now, final=final)))
+    if state == "earlier":
+        next_job(cluster, 2)
+
+    def mentions():
+        main(["status", "cluster", "--job", "1"])
+        return "".join(capsys.readouterr()).count(f"checkpoints/{copy_name(best.reference)}")
+
+    assert mentions() == 1
+    cluster.shared.hold("alive/s0", "s0", 600)
+    monkeypatch.setattr(control.profiles, "is_resolved", lambda _: True)
+    told = Mock(names=set(), strays=())
+    monkeypatch.setattr(recovery.peers, "holdings", AsyncMock(return_value={"s0": told}))
+    assert mentions() == 1
+    told.names.add(copy_name(best.reference))
+    monkeypatch.setattr(control, "_record_once", lambda *_: Record(number=4))
+    assert mentions() == 0
 
 
 def test_an_earlier_job_is_not_taken_back_to_what_no_server_has(cluster, monkeypatch):

@@ -12,6 +12,7 @@ from splitlap.operator.cluster import CLUSTER_FILE, Cluster, reaching_registry
 from splitlap.operator.control import require_current
 from splitlap.operator.folders import listed
 from splitlap.protocol.generation import LEAVE_SECONDS
+from splitlap.protocol.lifecycle.state import still_awaiting
 from splitlap.protocol.outage import MEMBERS_LEASE_SECONDS, REGISTRY_SILENCE_SECONDS
 from splitlap.protocol.replication import COPIES, elsewhere, site_name, sites_of
 from splitlap.server import peers
@@ -20,6 +21,7 @@ from splitlap.storage.commit import ALIVE_LEASES, Commit, RegistryLost, read_com
 from splitlap.storage.etcd_gateway import MEMBER_SECONDS
 from splitlap.storage.files import locked
 from splitlap.storage.members_lease import leased_members
+from splitlap.storage.ownership import awaited_notice
 from splitlap.storage.registry import RegistryUnavailable
 from splitlap.text import printable
 
@@ -27,17 +29,22 @@ MOVE_SECONDS = 1800.0  # for one server to get one checkpoint
 SLACK_SECONDS = 4.0  # for the rest of a server's look at the registry, and the gap to its next
 
 
-def shortage(cluster: Cluster, servers: Mapping[str, str], alive: set[str]) -> str:
-    """A notice, if copies are short, or a server has checkpoints that the job has left behind."""
+def shortage(cluster: Cluster, servers: Mapping[str, str], alive: set[str], said: str = "") -> str:
+    """A notice, if copies are awaited or short, or a server has some that the job left behind.
+
+    It names no awaited copy again that the notice `said` has named.
+    """
     commits = cluster.commits()
+    unsaid = [each for each in commits if awaited_notice([each]) not in said]
     if not _kept(commits):
         return ""
     up = {name: address for name, address in servers.items() if name in alive}
     told = asyncio.run(peers.holdings(up, cluster.credentials))
     if up and not told:  # this machine cannot reach them, which says nothing of their disks
-        return ""
+        return awaited_notice(unsaid)
     census = {name: each.names for name, each in told.items()}
     notice = _too_few(cluster, commits, census, min(COPIES, len(servers)) or 1)
+    notice = f"{notice} {awaited_notice(still_awaiting(x, census) for x in unsaid)}".strip()
     if keepers := sorted(name for name, each in told.items() if each.strays):
         newest = max(stray.number for each in told.values() for stray in each.strays)
         notice += (

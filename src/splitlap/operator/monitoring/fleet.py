@@ -48,8 +48,6 @@ def with_fleet(folder: Path, job: int | None, status: Status | None) -> Status |
         if not is_run(folder):
             status = replace(status, data="")  # the job file's is for trials
         declines = read_declines(cluster.registry, read_job(cluster.registry))
-        if not cluster.registry.current:
-            return _with_declines(status, declines)
         roster, seen = cluster.roster.read(), read_sightings(cluster.shared)
         leases = cluster.shared.holders(ALIVE_LEASES)
         alive = {key.removeprefix(ALIVE_LEASES) for key in leases}
@@ -57,8 +55,11 @@ def with_fleet(folder: Path, job: int | None, status: Status | None) -> Status |
         up = {} if alive else asyncio.run(peers.obstacles(roster.servers, cluster.credentials))
         if status.notice == NO_STATUS and any(up.values()):
             status = replace(status, notice=max(up.values()))
-        if not is_run(folder) and (notice := shortage(cluster, roster.servers, {*alive, *up})):
+        if not is_run(folder):
+            notice = shortage(cluster, roster.servers, {*alive, *up}, status.notice)
             status = replace(status, notice=f"{status.notice} {notice}".strip())
+        if not cluster.registry.current:
+            return _with_declines(status, declines)
     return _with_declines(joined(status, roster.members, seen, alive, time.time()), declines)
 
 

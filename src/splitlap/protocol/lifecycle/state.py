@@ -306,6 +306,11 @@ def having(census: Mapping[str, frozenset[str]], reference: Reference) -> list[s
     return sorted(server for server, names in census.items() if copy_name(reference) in names)
 
 
+def still_awaiting(commit: Commit, census: Mapping[str, frozenset[str]]) -> Commit:
+    """Leaves as awaited only the checkpoints that none of these servers has."""
+    return commit.awaiting([each for each in commit.awaited if not having(census, each)])
+
+
 def listed(numbers: Iterable[int]) -> str:
     return ", ".join([str(number) for number in numbers][-20:]) or "none"
 
