@@ -184,6 +184,28 @@ def test_an_issued_key_that_etcd_refuses_replaces_no_invite(tmp_path):
         assert start_server("s0").job == JOB
 
 
+@pytest.mark.parametrize("authority", ["certificate key", "clients clients-key"])
+def test_a_server_is_not_given_the_key_of_etcds_authority(tmp_path, monkeypatch, capsys, authority):
+    """One authority signs etcd's own certificate, and another the operator's."""
+    etcd = LocalEtcd(tmp_path, list(loopback_hosts("a").values()))
+    new = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes"
+    openssl(f"{new} -subj /O=clients -keyout clients-key.pem -out clients.pem")
+    signed = f"{new} -CA clients.pem -CAkey clients-key.pem -addext basicConstraints=CA:FALSE"
+    for name in "operator", "own":
+        openssl(f"{signed} -subj /O={name} -keyout {name}-key.pem -out {name}.pem")
+    Path("both.pem").write_text(etcd.settings.ca + Path("clients.pem").read_text())
+    command = [*etcd.command(0), "--trusted-ca-file=both.pem"]
+    monkeypatch.setattr(etcd, "command", lambda _: command)
+    own, key = Path("operator.pem").read_text(), Path("operator-key.pem").read_text()
+    with etcd:
+        init_cluster(CLUSTER, JOB, replace(etcd.settings, certificate=own, key=key))
+        invite = "invite cluster s2 --server 127.0.0.1:1 --etcd-cert {}.pem --etcd-key {}.pem"
+        assert main(invite.format(*authority.split()).split()) == 2
+        assert "key of etcd's authority" in capsys.readouterr().err
+        assert not Path("s2.invite").exists()
+        assert main(invite.format("own", "own-key").split()) == 0
+
+
 def openssl(words):
     subprocess.run(["openssl", *words.split()], check=True, capture_output=True)
 

@@ -1,8 +1,10 @@
 """Each server's own certificate and key for etcd, so that etcd can shut out one server alone."""
 
+from contextlib import suppress
 from typing import cast
 
 from cryptography import x509
+from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric.types import CertificateIssuerPrivateKeyTypes
 
@@ -46,6 +48,19 @@ def same_key(one: RegistrySettings, other: RegistrySettings) -> bool:
         return False
     first, second = (x509.load_pem_x509_certificate(_pem(x)).public_key() for x in (one, other))
     return first == second
+
+
+def is_authority(one: RegistrySettings, other: RegistrySettings) -> bool:
+    """Whether `one` has the key of an authority that `other` trusts, or was signed by."""
+    if not (has_key(one) and has_key(other)):
+        return False
+    given = x509.load_pem_x509_certificate(_pem(one))
+    own, *authorities = x509.load_pem_x509_certificates(_pem(other) + f"\n{other.ca}".encode())
+    for each in own, *authorities:  # etcd may have one authority for itself, and one for clients
+        with suppress(ValueError, TypeError, InvalidSignature):
+            each.verify_directly_issued_by(given)
+            return True
+    return any(each.public_key() == given.public_key() for each in authorities)
 
 
 def has_key(settings: RegistrySettings) -> bool:

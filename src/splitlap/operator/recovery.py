@@ -20,7 +20,7 @@ from splitlap.operator.folders import Folders, choose
 from splitlap.operator.serials import next_serial
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.lifecycle import backups
-from splitlap.protocol.lifecycle.recovery import NoServerHas, plan_recovery
+from splitlap.protocol.lifecycle.recovery import Evidence, NoServerHas, plan_recovery
 from splitlap.server import peers
 from splitlap.storage import commit as keys
 from splitlap.storage.checkpoints import RECORD_FILE, CheckpointStore, Reference
@@ -38,6 +38,7 @@ from splitlap.storage.jobs import (
 )
 from splitlap.storage.ownership import backup_strays, copy_paths, store_of
 from splitlap.storage.rebuilding import read_evidence, rebuild
+from splitlap.storage.registry import RegistryUnavailable
 from splitlap.storage.registry_copy import REGISTRY_FILE, RegistryCopy, write_copy
 from splitlap.storage.roster import Roster
 
@@ -49,6 +50,10 @@ INCOMING = (
 FORGOTTEN = (
     "The job has trained with %s, which no copy of the roster lists. Invite them again before it "
     "goes on, or it ends without the rest of their text."
+)
+UNREAD = (
+    "The old registry is left out, because %s. Repeat any command that you gave while all servers "
+    "were down."
 )
 LOST = "No server has a good copy of checkpoint %d of job %d, so the backup lacks it."
 
@@ -184,11 +189,14 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
         cluster.require_own_registry()
         for copy in folders.copies.values():
             cluster.roster.remember(copy.members.values())
+        former = _former_evidence(cluster, folders, number) if cluster.is_moving else None
         evidence, revision = read_evidence(shared, folders, number)
         servers = cluster.known_servers()
         census = asyncio.run(peers.census(servers, cluster.credentials))
         now, mark = time.time(), 1 + secrets.randbits(48)
-        evidence = replace(evidence, servers=servers, census=census, now=now, mark=mark)
+        evidence = replace(
+            evidence, former=former, servers=servers, census=census, now=now, mark=mark
+        )
         if number is not None:
             evidence = replace(evidence, serial=next_serial(cluster.folder, shared))
         try:
@@ -210,6 +218,19 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
     for name in plan.given_up:
         _log.warning("A server had gone on to job %d, which is given up.", job_number(name))
     return commit
+
+
+def _former_evidence(cluster: Cluster, folders: Folders, number: int | None) -> Evidence | None:
+    """Reads the registry that a move leaves, and takes in its roster. It writes nothing there."""
+    try:
+        former = cluster.former_registry()
+        if (owner := former.get(keys.OWNER_KEY)) and owner.value != cluster.id.encode():
+            raise RegistryUnavailable("it serves another cluster")
+        cluster.roster.remember(Roster(former).read().members.values())
+        return read_evidence(former, folders, number)[0]
+    except RegistryUnavailable as error:
+        _log.warning(UNREAD, error)
+        return None
 
 
 def _name_forgotten_offices(cluster: Cluster, files: Mapping[str, bytes]) -> None:

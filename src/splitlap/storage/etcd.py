@@ -63,11 +63,11 @@ class MemberList(Struct):
 
 
 class EtcdRegistry:
-    def __init__(self, settings: RegistrySettings) -> None:
+    def __init__(self, settings: RegistrySettings, needs_tls: bool = True) -> None:
         self._entries = f"{settings.prefix}entries/".encode()
         # Only `init` and `recover` make these. Release 0.1.0 named no owner.
         marks = [self._entries + key.encode() for key in (OWNER_KEY, JOB_KEY)]
-        self._gateway = Gateway(settings, marks)
+        self._gateway = Gateway(settings, marks, needs_tls)
         self._leases = f"{settings.prefix}leases/".encode()
         self._receipts = f"{settings.prefix}receipts/".encode()
 

@@ -61,8 +61,10 @@ def _decode(reply: bytes, kind: type[Answer]) -> Answer:
 class Gateway:
     """A call has its connection to itself, and a fork never takes up its parent's."""
 
-    def __init__(self, settings: RegistrySettings, marks: Sequence[bytes] = ()) -> None:
-        """An etcd that has none of the keys `marks` is empty."""
+    def __init__(
+        self, settings: RegistrySettings, marks: Sequence[bytes] = (), needs_tls: bool = True
+    ) -> None:
+        """An etcd that has none of the keys `marks` is empty. Loopback never needs TLS."""
         self._marks, self._home = marks, _Origin()  # the last answer of one that is not
         self._unrivalled = "", -math.inf  # an empty one's endpoint, and until when
         self.endpoints = self._given = settings.endpoints
@@ -72,7 +74,7 @@ class Gateway:
         self._first = ""  # the member that answered last
         self._slow: dict[str, tuple[float, float]] = {}  # its last call's seconds, and when
         for endpoint in self.endpoints:
-            _check_endpoint(endpoint, self._tls_given)
+            _check_endpoint(endpoint, self._tls_given, needs_tls)
 
     def use(self, members: Sequence[str]) -> None:
         """The given endpoints stay as a last resort: they may be the only way to reach etcd."""
@@ -199,7 +201,7 @@ def _still_open(idle: Idle) -> http.client.HTTPConnection | None:
     return None
 
 
-def _check_endpoint(endpoint: str, tls_given: bool) -> None:
+def _check_endpoint(endpoint: str, tls_given: bool, needs_tls: bool = True) -> None:
     try:
         url = urlsplit(endpoint)
         valid = url.scheme in ("http", "https") and url.hostname and url.port and not url.username
@@ -209,7 +211,7 @@ def _check_endpoint(endpoint: str, tls_given: bool) -> None:
         raise UserError(f"{endpoint!r} is not an etcd endpoint. Write https://HOST:2379.")
     if tls_given and url.scheme == "http":
         raise UserError(f"{endpoint} would not use the given certificates. Write https://.")
-    if url.scheme == "http" and not _is_loopback(url.hostname or ""):
+    if needs_tls and url.scheme == "http" and not _is_loopback(url.hostname or ""):
         raise UserError(
             f"{endpoint} has no TLS, so anyone on the network could control the job. Give etcd "
             "certificates and write https://. `splitlap recover --etcd` moves a cluster there."

@@ -7,7 +7,7 @@ from splitlap.storage.interface import RegistrySettings as RegistrySettings
 from splitlap.storage.interface import RegistryUnavailable as RegistryUnavailable
 
 
-def open_registry(settings: RegistrySettings) -> Registry:
+def open_registry(settings: RegistrySettings, needs_tls: bool = True) -> Registry:
     if bool(settings.path) == bool(settings.endpoints):
         raise UserError("a registry is an SQLite file or a list of etcd endpoints. Give one.")
     # Imported here so that an office loads neither back end.
@@ -17,4 +17,4 @@ def open_registry(settings: RegistrySettings) -> Registry:
         return SqliteRegistry(settings.path)
     from splitlap.storage.etcd import EtcdRegistry
 
-    return EtcdRegistry(settings)
+    return EtcdRegistry(settings, needs_tls)

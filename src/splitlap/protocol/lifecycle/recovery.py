@@ -1,6 +1,7 @@
 """`plan_recovery`: what a rebuilt registry holds, from all that is left of the old one.
 
-It takes the latest orders and the furthest progress, each by itself.
+It takes the latest orders and the furthest progress, each by itself. A move to an empty registry
+plans just what a recovery of the former one would, if that answers.
 
 Only a checkpoint's number, given by the operator, gives anything up: what came after it, and in
 every job what is known neither to the folders nor to a running server. Without one, a server that
@@ -19,7 +20,7 @@ from splitlap.job import Job, continued, job_number
 from splitlap.protocol.lifecycle.orders import Orders, merged
 from splitlap.protocol.lifecycle.progress import Census, Progress, final_after
 from splitlap.protocol.lifecycle.sources import Sources
-from splitlap.protocol.lifecycle.state import Commit, Kept, KeptJob, is_held
+from splitlap.protocol.lifecycle.state import Commit, Kept, KeptJob, furthest, is_held
 from splitlap.protocol.lifecycle.witness import Ahead, Seen, still_ahead
 
 
@@ -31,11 +32,16 @@ class Evidence(Struct, frozen=True, kw_only=True):
     ended: Mapping[str, Commit]  # its last commit of each job that it has moved on from
     pending: Job | None  # the settings that a recovery which was cut short was about to store
     words: Mapping[str, Ahead]  # of servers that wait
+    former: "Evidence | None" = None  # of the registry that the cluster moves away from
     servers: Collection[str] = ()  # all in the roster
     census: Census = {}  # of those that answer
     serial: int = 0  # of this command, if it goes back
     now: float = 0
     mark: int = 1  # random, and above 0
+
+    @property
+    def registries(self) -> list["Evidence"]:
+        return [self, self.former] if self.former else [self]
 
 
 class Plan(Struct, frozen=True):
@@ -55,14 +61,15 @@ class NoServerHas(Exception):
 
 def plan_recovery(evidence: Evidence) -> Plan:
     """Raises `UserError` or `NoServerHas` if the operator must bring more, or give something up."""
-    sources, number = evidence.sources, evidence.number
-    known = sources.newest_commit(evidence.current)
+    evidence = _with_former_words(evidence)
+    sources, number, registries = evidence.sources, evidence.number, evidence.registries
+    known = sources.newest_commit(*(each.current for each in registries))
     # Every source but a server's own word may be as old as the registry.
     said = still_ahead(evidence.words, known, evidence.ended).values()
     words = sorted(said, key=lambda x: (x.position, x.orders.resume))
     further = [x for x in words if not x.is_earlier and x.position > known.position]
     ahead = [each for each in further if each.job == known.job]
-    others, rivals = _other_jobs(evidence.stored, sources, known)
+    others, rivals = _other_jobs([each.stored for each in registries], sources, known)
     told = [kept for each in ahead for kept in each.newest]
     based = sources.safe(known, told)
     reached = [(x.job, x.position) for x in words]
@@ -84,6 +91,15 @@ def plan_recovery(evidence: Evidence) -> Plan:
     given_up = {name for name, _ in reached} - {known.job, *(x.commit.job for x in others)}
     current = replace(current, commit=commit)
     return Plan(current, others, rivals, taken_back, sorted(given_up, key=job_number))
+
+
+def _with_former_words(evidence: Evidence) -> Evidence:
+    """Adds the servers that wait on the former registry, and the endings to set them against."""
+    if not (former := evidence.former):
+        return evidence
+    ended = {job: furthest(x, former.ended.get(job, x)) for job, x in evidence.ended.items()}
+    words = {**former.words, **evidence.words}
+    return replace(evidence, words=words, ended={**former.ended, **ended})
 
 
 def _require_all_work(
@@ -141,11 +157,12 @@ def _reopened(
     seen: Sequence[Kept],
 ) -> Commit:
     """Decides whether the job runs, has ended or is stopped, and moves its counters past all."""
-    now, current, positions = evidence.now, evidence.current, [each.position for each in ahead]
+    now, positions = evidence.now, [each.position for each in ahead]
+    stored = [each.current for each in evidence.registries]
     # What has been used of both counters, whoever used it.
     used = [(x.next_checkpoint, x.generation) for x in (based.position, *positions)]
     used += [(each.number + 1, each.reference.generation) for each in seen]
-    used += [(current.next_checkpoint, current.generation)] * (current.job == known.job)
+    used += [(x.next_checkpoint, x.generation) for x in stored if x.job == known.job]
     endings = max(each.endings for each in (known.position, *positions))
     since = [each for each in ahead if each.position.endings > known.endings]
     has_ended_since = bool(since)
@@ -175,9 +192,11 @@ def _reopened(
 
 def _copies_of(evidence: Evidence, job: str) -> list[Seen]:
     """Gathers every copy of a job: the servers' words first, then the registry's, then folders'."""
-    stored = [*evidence.stored]
-    if evidence.pending and all(each.commit.job != evidence.current.job for each in stored):
-        stored.append(KeptJob(evidence.current, evidence.pending))
+    stored: list[KeptJob] = []
+    for registry in evidence.registries:
+        stored += registry.stored
+        if registry.pending and all(x.commit.job != registry.current.job for x in registry.stored):
+            stored.append(KeptJob(registry.current, registry.pending))
     kept = itertools.chain(stored, *evidence.sources.records)
     said = [each.jobs[job] for each in evidence.words.values() if job in each.jobs]
     return said + [Seen.of(each) for each in kept if each.commit.job == job]
@@ -196,11 +215,12 @@ def _settings(evidence: Evidence, known: Commit, based: Commit) -> Job:
 
 def _with_orders(evidence: Evidence, commit: Commit, job: Job) -> KeptJob:
     """Gives a job the latest orders of all its copies, and the settings that those ask for."""
-    copies, stored = _copies_of(evidence, commit.job), evidence.current
+    copies = _copies_of(evidence, commit.job)
     orders = merged([commit.orders, *(each.orders for each in copies)])
-    if stored.orders.is_stopping and stored.turn < commit.turn:
-        # `stop` means the current job, which an outdated registry takes for an earlier one.
-        orders = merged([orders, Orders(stop=stored.orders.stop)])
+    for stored in (each.current for each in evidence.registries):
+        if stored.orders.is_stopping and stored.turn < commit.turn:
+            # `stop` means the current job, which an outdated registry takes for an earlier one.
+            orders = merged([orders, Orders(stop=stored.orders.stop)])
     latest = max(
         copies, key=lambda x: (x.orders.settings, x.orders.resume, x.position), default=None
     )
@@ -221,7 +241,7 @@ def _continued(saved: Job, new: Job) -> Job:
 
 
 def _other_jobs(
-    stored: Sequence[KeptJob], sources: Sources, known: Commit
+    stored: Sequence[Sequence[KeptJob]], sources: Sources, known: Commit
 ) -> tuple[list[KeptJob], list[Commit]]:
     """The newest of each job but `known`, and the rivals that lose their numbers to them.
 
@@ -229,14 +249,14 @@ def _other_jobs(
     furthest on then counts. The current job comes last in each.
     """
     recorded = list(sources.jobs().values())
-    histories = filter(None, [stored, *sources.records])
+    histories = filter(None, [*stored, *sources.records])
     by_recency = sorted(histories, key=lambda jobs: jobs[-1].commit.recency, reverse=True)
     ids = {job_number(known.job): known.job}
     for each in itertools.chain(*by_recency, recorded):
         ids.setdefault(job_number(each.commit.job), each.commit.job)
     others = []
     for job in (ids[number] for number in sorted(ids) if ids[number] != known.job):
-        its = [each for each in (*stored, *recorded) if each.commit.job == job]
+        its = [each for each in itertools.chain(*stored, recorded) if each.commit.job == job]
         turn = max(each.commit.turn for each in its)  # to have been current later is no progress
         level = (replace(each, commit=replace(each.commit, turn=turn)) for each in its)
         kept = max(level, key=lambda each: each.commit.recency)
@@ -246,7 +266,7 @@ def _other_jobs(
     not_given_up = (
         each
         for jobs in by_recency
-        if jobs is stored or jobs[-1].commit.recovered_at == known.recovered_at
+        if jobs in stored or jobs[-1].commit.recovered_at == known.recovered_at
         for each in jobs
     )
     return others, [x.commit for x in not_given_up if x.commit.job not in ids.values()]

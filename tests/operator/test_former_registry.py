@@ -1,0 +1,104 @@
+"""A recovery that moves the cluster takes the registry that it leaves as evidence."""
+
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+from ports import reserved_address
+from test_recovery import JOB, S0, S1, cluster, commit, look, lose, recovered, write  # noqa: F401
+
+from splitlap.errors import UserError
+from splitlap.lab.etcd import LocalEtcd
+from splitlap.lab.simulator.lifecycle import operator
+from splitlap.lab.simulator.lifecycle.world import simulate
+from splitlap.operator import control
+from splitlap.operator.cluster import Cluster, init_cluster
+from splitlap.operator.recovery import recover
+from splitlap.protocol.lifecycle.recovery import NoServerHas, plan_recovery
+from splitlap.protocol.lifecycle.state import Commit
+from splitlap.storage import etcd_gateway
+from splitlap.storage.commit import OWNER_KEY
+from splitlap.storage.registry import RegistrySettings, RegistryUnavailable
+
+CLUSTER, NEW = Path("cluster"), RegistrySettings(path="new.sqlite")
+
+
+def moved(*folders, number=None):
+    return recover(Cluster.open(CLUSTER, NEW), folders, number)
+
+
+def test_a_move_plans_what_a_recovery_in_place_would_in_any_story(monkeypatch):
+    def outcome(evidence):
+        try:
+            return plan_recovery(evidence)
+        except UserError as error:
+            return str(error)
+        except NoServerHas as lack:
+            return lack.commits
+
+    def compared(evidence):
+        empty = replace(evidence, current=Commit(), stored=[], ended={}, pending=None, words={})
+        for new in empty, evidence:  # the second is the same etcd, by another way in
+            assert outcome(replace(new, former=evidence)) == outcome(evidence)
+        assert outcome(replace(evidence, former=empty)) == outcome(evidence)
+        return plan_recovery(evidence)
+
+    monkeypatch.setattr(operator, "plan_recovery", compared)
+    assert sum(simulate(seed)["steps back"] for seed in range(150)) > 100
+
+
+def test_a_move_keeps_a_step_back_and_a_stop_that_no_server_has_seen(cluster):  # noqa: F811
+    commit(cluster, first := write(S0, 1), write(S0, 2)), look(S0)
+    recovered(S0, number=1)
+    control.request_stop(CLUSTER)
+    before = cluster.shared.scan("")
+    after = moved(S0)
+    assert after.checkpoints == (first,) and after.orders.is_stopping
+    assert cluster.shared.scan("") == before
+
+
+@pytest.mark.parametrize("known_to", ["the registry", "a waiting server"])
+def test_a_move_gives_up_no_saved_work_unasked(cluster, monkeypatch, known_to):  # noqa: F811
+    monkeypatch.setattr("splitlap.server.watch.AHEAD_SECONDS", 600)
+    commit(cluster, first := write(S0, 1)), look(S0)
+    commit(cluster, first, write(S1, 2)), look(S1)
+    if known_to == "a waiting server":
+        lose(cluster)
+        with suppress(RegistryUnavailable):
+            look(S1)
+    with pytest.raises(UserError, match="checkpoint 2 was saved"):
+        moved(S0)
+    assert moved(S0, number=1).checkpoints == (first,)
+
+
+def test_a_registry_that_another_cluster_has_taken_is_no_evidence(cluster, caplog):  # noqa: F811
+    commit(cluster, write(S0, 1)), look(S0)
+    control.request_stop(CLUSTER)
+    cluster.shared.put(OWNER_KEY, b"another")
+    assert not moved(S0).orders.is_stopping and "it serves another cluster" in caplog.text
+
+
+@pytest.mark.parametrize("answers", [True, False])
+def test_the_only_roster_is_taken_from_an_etcd_without_tls(
+    tmp_path, monkeypatch, request, caplog, answers
+):
+    monkeypatch.chdir(tmp_path)
+    etcd = LocalEtcd(tmp_path / "etcd", ["127.0.0.1"])
+    etcd.settings = RegistrySettings(endpoints=(f"http://{reserved_address()}",))
+    request.addfinalizer(etcd.stop)
+    etcd.start()
+    old = init_cluster(CLUSTER, JOB, etcd.settings)
+    old.invite_server("s0", reserved_address(), Path("s0.invite"))
+    old.invite_clients({name: Path(name) for name in ("office", "revoked")})
+    old.revoke("revoked")
+    commit(old, write(S0, 1))
+    old.shared.delete(OWNER_KEY), (CLUSTER / "roster.json").unlink()  # 0.1.0 wrote neither
+    monkeypatch.setattr(etcd_gateway, "_is_loopback", lambda _: False)
+    with pytest.raises(UserError, match="has no TLS"):
+        Cluster.open(CLUSTER)
+    if not answers:
+        etcd.stop()
+    assert moved(S0).newest.number == 1
+    assert Cluster.open(CLUSTER, NEW).roster.read().clients == ({"office"} if answers else set())
+    assert ("Repeat any command" in caplog.text) != answers
