@@ -8,7 +8,7 @@ from splitlap import parts
 from splitlap.errors import UserError
 from splitlap.job import DERIVED, Job, Model, continued, keeping_length, with_settings
 from splitlap.profiles import Facts, OfficeProfile, Speed
-from splitlap.recipe import resolve
+from splitlap.recipe import resolve, share_for_padding
 
 PHI, PYTHIA = (2048, 24, 18432), (128, 6, 1152)
 BUSY = Speed(layer_seconds=0.06, fixed_seconds=0.1)
@@ -203,3 +203,9 @@ def test_bits_stay_where_the_largest_office_computes_for_longer_than_it_uploads(
     office = OfficeProfile(10**5, Speed(layer_seconds=0.2, fixed_seconds=0.3), 35e6 / 8, 0.19)
     job = resolve(make_job("model.client_layers=4"), Facts(*PHI, (office,), (BUSY,) * 4))
     assert job.wire.bits == (4, 4, 4, 4)
+
+
+@pytest.mark.parametrize("padding", [0.25, 0.4])
+def test_above_its_floor_soaps_rate_is_cut_by_the_share_of_padding(padding):
+    job = make_job("train.optimizer=soap", "train.sequence_length=128", "train.batch=16")
+    assert share_for_padding(job, padding) == pytest.approx((1 - padding) ** 0.75)
