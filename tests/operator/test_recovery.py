@@ -1369,7 +1369,6 @@ def test_a_backup_outwaits_the_servers_restart_after_a_submit(cluster, monkeypat
     assert Folders([BACKUP]).files(first.reference)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the old etcd has its roster")
 def test_a_cluster_of_the_first_release_keeps_its_offices_on_an_empty_etcd(cluster):
     commit(cluster, write(S0, 1))
     Path("cluster/roster.json").unlink()
