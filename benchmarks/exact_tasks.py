@@ -136,10 +136,12 @@ def exact_shares(base: Path, adapter: Path, test: Path) -> dict[str, float]:
     model = PeftModel.from_pretrained(model, adapter).merge_and_unload().eval()
     turns = [[{"role": "user", "content": chat.question}] for chat in chats]
     prompts = tokenizer.apply_chat_template(turns, add_generation_prompt=True).input_ids
-    longest = max(len(tokenizer.encode(chat.answer)) for chat in chats)
+    # After a prompt that ends in "Assistant:", an answer opens with a space.
+    longest = max(len(tokenizer.encode(gap + chat.answer)) for chat in chats for gap in ("", " "))
     written = continuations(model, prompts, longest + 1, [tokenizer.eos_token_id])
     marks = defaultdict(list)
     for chat, ids in zip(chats, written, strict=True):
+        answer = tokenizer.decode(ids, skip_special_tokens=True).removeprefix(" ")
         for kind in (chat.kind, "all"):
-            marks[kind].append(tokenizer.decode(ids, skip_special_tokens=True) == chat.answer)
+            marks[kind].append(answer == chat.answer)
     return {kind: fmean(each) for kind, each in marks.items()}
