@@ -30,6 +30,22 @@ and that is not reading etcd. If all servers were just killed, nobody frees it, 
 
 **Not covered.** A registry that was lost has lost those leases. A server that reaches neither the new one nor the operator may then train a revoked office for the rest of its five minutes. It can commit none of that.
 
+## Two generations at once
+
+An independent check recorded eight offices' traffic under seven real servers. Three were paused, the other four lost etcd, and the three woke and opened a new generation.
+Nothing of the old one was ever committed. These are single runs.
+
+| what went wrong | cause | change |
+|---|---|---|
+| The old generation kept every office, and the new one trained nothing, though the servers could reach each other. | A leader asked only its own followers whether they had the registry. | Servers with the registry already call the absent ones every 5 s. The call now names the newest generation, and a member of an older one ends it. |
+| With the two sides cut from each other, a restarted office was welcomed by the old generation, and 45 steps that offices had been told were saved were sent again. | An office refuses an older generation, but remembers that only in memory. | A server without the registry takes on no new process. It costs an office that starts during an outage the rest of that outage. |
+| `status` said that the servers were down while they trained without etcd. | It asked the holder of the lease, which had lapsed. | With no holder it asks the commit's leader. |
+
+Two options were not built. Ending the generation on any call from a server with the registry would undo work when etcd is back for a moment; a later generation is proof that the work is lost already.
+Keeping the generation on the office's disk would fail for an office with an old disk.
+
+**Not covered.** A generation that no other server reaches keeps its offices for its five minutes. An office could bring the news, but then one office could end a generation.
+
 ## What the simulator found
 
 Eight of the first 5,000 seeds failed, for two causes.

@@ -23,6 +23,7 @@ from splitlap.job import Job, Model
 from splitlap.learning.model_files import ADAPTER_FILES, adapter_digest
 from splitlap.operator import holdings
 from splitlap.operator.cluster import init_cluster
+from splitlap.operator.control import read_status
 from splitlap.operator.monitoring.fleet import joined, with_fleet
 from splitlap.operator.recovery import recover
 from splitlap.protocol import messages as m
@@ -32,7 +33,7 @@ from splitlap.protocol.lifecycle.commands import Open, Save
 from splitlap.protocol.shard.effects import ToClient
 from splitlap.protocol.status import Status
 from splitlap.server import node as node_module
-from splitlap.server import peers, upkeep, watch
+from splitlap.server import absentees, peers, upkeep, watch
 from splitlap.server.committer import open_generation
 from splitlap.server.enrol import open_server, serve
 from splitlap.server.member import Member
@@ -359,6 +360,43 @@ def test_a_revoked_servers_copy_does_not_count_towards_a_commit(story):
         tier.cluster.revoke("c")
         with pytest.raises(watch.GenerationOver, match="revoked"):
             await leader.apply(saving(kept))
+
+
+def test_status_finds_a_leader_that_trains_on_after_its_lease_has_lapsed(story):
+    @story
+    async def _(tier):
+        await tier.start(*OLD)
+        tier.save(1, OLD, leader="b")
+        assert await asyncio.to_thread(read_status, CLUSTER) is None
+        tier.nodes["b"].tier.notices.publish(Status(mode="async", version=7))
+        status = await asyncio.to_thread(read_status, CLUSTER)
+        assert status and status.version == 7
+
+
+@pytest.mark.parametrize(("generation", "ends"), [(1, False), (2, True)])
+def test_a_member_without_the_registry_is_told_of_a_later_generation(
+    story, monkeypatch, generation, ends
+):
+    @story
+    async def _(tier):
+        await tier.start("a", "b")
+        rider, told, tell = tier.nodes["a"], asyncio.Event(), peers.tell
+        rider.tier.member = SimpleNamespace(generation=1)
+        monkeypatch.setattr(rider.tier._rules, "end", end := Mock())
+        tier.cluster.shared.release(ALIVE_LEASES + "a", rider.watch._place)
+        commit = Commit(generation=generation, model="m")
+        tier.cluster.registry.put(HEAD_KEY, msgspec.json.encode(commit))
+        await (other := tier.nodes["b"].watch).look()
+        other._witness.record = replace(await other.settled_record(), endpoints=("etcd",))
+
+        async def telling(*arguments):
+            await tell(*arguments)
+            told.set()
+
+        monkeypatch.setattr(absentees, "TELL_SECONDS", 0)
+        monkeypatch.setattr(peers, "tell", telling)
+        await first_of(absentees.keep_telling(other), told.wait())
+        assert end.called == ends
 
 
 def test_a_commit_that_the_registry_refuses_says_why(story, monkeypatch):
@@ -754,6 +792,23 @@ def test_a_server_with_no_room_for_a_jobs_model_stays_up_and_says_so(story, monk
         monkeypatch.setattr(server.registry, "hold", hold)
         await tier.nodes["a"]._supplies._ask_around(digest, "adapter")
         assert adapter_digest(Path("a/files", digest)) == digest and "cannot write" in told[0]
+
+
+@pytest.mark.parametrize("is_new", [True, False])
+def test_a_member_without_the_registry_takes_on_no_new_process(story, is_new):
+    """Only an office that has kept running remembers whether a later generation has saved."""
+
+    @story
+    async def _(tier):
+        await tier.start("a")
+        dialler, node = await requests.open_dialler(tier.office()), tier.nodes["a"]
+        node.gathering.over.set()
+        node.tier.member = Training()
+        node.watch.seen_at -= 2 * node_module.CUT_OFF_SECONDS
+        channel, _ = await dialler.greet(dialler.home)
+        channel.send(replace(HELLO, incarnation=0 if is_new else 1))
+        with closing(channel), pytest.raises(ChannelClosed) if is_new else ExitStack():
+            assert await channel.receive(FROM_SERVER) == m.Redirect("taken on")
 
 
 @pytest.mark.parametrize("recovers", [True, False])

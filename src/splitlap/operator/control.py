@@ -78,7 +78,8 @@ def read_status(folder: Path, job: int | None = None) -> Status | None:
     with open_cluster(folder, job) as cluster:
         require_current(cluster)
         commit, _ = read_commit(cluster.registry)
-        leader = cluster.registry.holders(keys.LEADER_LEASE).get(keys.LEADER_LEASE, "")
+        # A leader that trains on without the registry has no lease.
+        leader = cluster.registry.holders(keys.LEADER_LEASE).get(keys.LEADER_LEASE, commit.leader)
         with suppress(UserError):  # looking needs no right to write
             cluster.refresh()
         servers = cluster.roster.read().servers

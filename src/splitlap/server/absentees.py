@@ -1,6 +1,7 @@
 """Tells a server where etcd is, if all the members and servers that it knew have been replaced.
 
 It can call nobody then, but the others have its address. So they call, and it listens.
+The same call tells a server that trains without etcd when its generation has been replaced.
 """
 
 import asyncio
@@ -29,10 +30,12 @@ async def keep_telling(watch: Watch) -> NoReturn:
     while True:
         await asyncio.sleep(TELL_SECONDS)
         if watch.record and watch.record.endpoints and not watch.obstacle:
-            roster = watch.roster
+            roster, commit = watch.roster, watch.commit
             absent = [at for name, at in roster.servers.items() if name not in watch.alive_names]
             servers = [each for each in roster.members.values() if each.role == "server"]
-            news = peers.TellKnown(servers, watch.record.endpoints)
+            news = peers.TellKnown(
+                servers, watch.record.endpoints, job=commit.job, generation=commit.generation
+            )
             await peers.tell(absent, watch.server.credentials, news)
 
 

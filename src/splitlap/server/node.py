@@ -269,6 +269,7 @@ class Node:
                 case peers.TellKnown() as news:
                     self._doubt(news.members)
                     self.watch.hear(channel.peer.serial, news)
+                    self.tier.hear_of(news.job, news.generation)
                 case peers.Leave() if channel.peer.role == "operator":
                     await self.leave()
                     channel.send(peers.Leave())
@@ -373,6 +374,8 @@ class Node:
                     await self._tell_ending(channel, hello, job)
         elif self.watch.commit.resumed_at != resumed_at:
             return  # after a recovery, the ids of the blocks that it has may name others
+        elif not (hello.incarnation or self._is_in_touch):
+            return  # neither this server nor a new process can know of a later generation's saves
         elif came_early and hello.home in self.tier.other_addresses:
             # After an outage, the offices wait at whichever servers were first to listen.
             channel.send(m.Redirect(hello.home))

@@ -124,6 +124,8 @@ class TellKnown(Message, frozen=True):
     endpoints: tuple[str, ...]  # etcd's members, if they were asked for
     process: str = ""  # the one that answers
     serial: str = ""  # of its invite, which the asker takes from the certificate
+    job: str = ""
+    generation: int = 0  # that job's newest, as the registry has it
 
 
 class Leave(Message, frozen=True):

@@ -129,6 +129,11 @@ class Tier:
         ):
             await self._change.wait()
 
+    def hear_of(self, job: str, generation: int) -> None:
+        """Ends this server's generation if that is a later one, since it could never commit."""
+        if self.member and job == self.watch.commit.job and generation > self.member.generation:
+            self._rules.end("another server has become the leader", time.monotonic())
+
     def announce(self) -> None:
         self._change.set()
         self._change = asyncio.Event()
