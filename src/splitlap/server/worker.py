@@ -53,13 +53,14 @@ class Item(Struct, array_like=True):
 
 
 class Task(Struct, array_like=True):
-    kind: Literal["forward", "backward", "held out"]
+    kind: Literal["forward", "backward", "held out", "anchor"]
     items: list[Item]
     spare_bytes: int = 0
     replay: bool = False
     aged: bool = False  # the weights have changed since a forward pass
     draft: bool = False
     screened: bool = True  # all but the made-up tensors of a timing
+    teacher: Any = None  # the weights whose predictions an anchor holds the model to
 
 
 class Done(Struct, array_like=True):
@@ -165,7 +166,7 @@ class Worker(Sizes):
         made, self._checksums = self._checksums, []
         if gradient is not None:  # a GPU repeats trips when its memory runs out
             done.checksum = sum(x for of, x in made if any(of is each for each in done.outcomes))
-        if self._rehearsal and gradient is not None:
+        if self._rehearsal and gradient is not None and task.kind == "backward":
             taken = [item for at, item in enumerate(task.items) if not outcomes[at].refusal]
             tokens = sum(int.from_bytes(item.mask).bit_count() for item in taken)
             seed, before = taken[0].activation[:256], checksum(self._own(gradient))
@@ -182,7 +183,21 @@ class Worker(Sizes):
     def _run_at_one_cut(self, task: Task, weights: Tensor) -> tuple[list[Outcome], Tensor | None]:
         if task.kind == "backward":
             return self._backward(task, task.items, weights)
+        if task.kind == "anchor":
+            return [Outcome() for _ in task.items], self._distil(task, weights)
         return (self._forward if task.kind == "forward" else self._evaluate)(task, weights), None
+
+    def _distil(self, task: Task, weights: Tensor) -> Tensor | None:
+        """Returns the gradient of the divergence from the teacher, on the tokens with a loss."""
+        block, items, cut = self.block, task.items, task.items[0].cut
+        activations = self.codec.decode(1, [item.activation for item in items], self.device)
+        mask, opens = self._mask(items), self._opens(items)
+        taught, _ = block.forward(task.teacher, activations, False, cut, opens)
+        graph = block.trace(weights, activations, cut, opens=opens)
+        drift = torch.zeros_like(taught)
+        drift[mask] = block.expected(graph.outputs.detach()[mask]) - block.expected(taught[mask])
+        weighted = self._weighted(drift, items)
+        return block.backward(weights, activations, weighted, mask, None, graph)[0]
 
     def _evaluate(self, task: Task, weights: Tensor) -> list[Outcome]:
         codec, payloads = self.held_out_codec, [item.activation for item in task.items]
@@ -323,14 +338,12 @@ class Worker(Sizes):
             examined = could_harm or item.examine
             if examined and not screen.fits(*picked(index, tokens_to_fit(learnt))):
                 return MISFIT
-            # Prose also has lines with no loss. Text with no stops has no marks on its chats.
-            answers = learnt & has_chats[index] if item.stops else learnt
-            ends = () if learnt.all() else ends_of_answers(answers)
-            if not (ends and len(ends[0])):
+            if not _has_prompts(learnt):
                 continue
             if not screen.each_fits(*picked(index, longest_tokens(sent[index], learnt))):
                 return MISFIT
-            if item.stops:
+            ends = ends_of_answers(learnt & has_chats[index])  # a form's answers have no stops
+            if item.stops and len(ends[0]):
                 if not screen.ends_in(item.stops, *picked(index, ends)):
                     return SURPRISE
                 if learnt.sum() < FEWEST_TO_FOLLOW:
@@ -372,16 +385,23 @@ class Worker(Sizes):
         return self.codec.decode(output_kind(task.draft), payloads, self.device)
 
     def _paddings(self, items: list[Item]) -> list[float]:
-        """For each trip with chats, the share of places that follow their sequence's last loss."""
-        after = self.codec.decode_masks([item.mask for item in items]).flip(1).cumsum(1) == 0
-        has_chats = self._opens(items).view(len(items), -1).any(1)
-        return (after.view(len(items), -1).double().mean(1) * has_chats).tolist()
+        """For each trip but plain prose, the share of places after their sequence's last loss."""
+        masks = self.codec.decode_masks([item.mask for item in items]).chunk(len(items))
+        shares = []
+        for mask, opens in zip(masks, self._opens(items).chunk(len(items)), strict=True):
+            is_plain = mask.any() and not (opens.any() or _has_prompts(mask))
+            shares.append(0 if is_plain else float((mask.flip(1).cumsum(1) == 0).double().mean()))
+        return shares
 
     def _mask(self, items: list[Item]) -> Tensor:
         return self.codec.decode_masks([item.mask for item in items]).to(self.device)
 
     def _opens(self, items: list[Item]) -> Tensor:
         return self.codec.opens([item.activation for item in items])
+
+
+def _has_prompts(mask: Tensor) -> bool:
+    return not mask.all() and len(ends_of_answers(mask)[0]) > 0
 
 
 def _joined(pieces: tuple[Tensor, ...]) -> Tensor:
