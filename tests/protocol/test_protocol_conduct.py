@@ -56,6 +56,13 @@ def test_two_faulty_offices_that_are_left_last_are_not_a_diverged_model():
     assert status.ending == "incomplete"
 
 
+@pytest.mark.parametrize(("seconds", "ending"), [(6, "complete"), (10_000, "incomplete")])
+def test_nor_is_one_faulty_office_that_the_others_have_left(seconds, ending):
+    faults = (Fault("leave", 1, target=1), Fault("poison", 1, seconds, 0))
+    status = simulate(Scenario(make_job(train()), offices(60, 60), 2, faults)).status
+    assert status.ending == ending
+
+
 def test_a_tiny_faulty_office_is_paused_before_all_its_text_is_retired():
     faults = (Fault("poison", 0, 10_000, 2),)
     status = simulate(Scenario(make_job(train()), offices(30, 30, 4), 2, faults)).status

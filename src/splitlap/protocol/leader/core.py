@@ -141,7 +141,7 @@ class Leader(Core):
         """Bad tensors from most offices are the model's fault. One office alone cannot show it."""
         answered, roster = self.directory.answered, self.measures.roster
         paused = len(self.directory.suspects.keys() & answered & roster)
-        is_several = paused >= min(2, len(roster))
+        is_several = paused >= min(2, len(roster.union(self.directory.accounts)))
         return is_several and 2 * paused > len(self.measures.remaining(answered))
 
     # Events.
