@@ -39,6 +39,7 @@ Nothing of the old one was ever committed. These are single runs.
 |---|---|---|
 | The old generation kept every office, and the new one trained nothing, though the servers could reach each other. | A leader asked only its own followers whether they had the registry. | Servers with the registry already call the absent ones every 5 s. The call now names the newest generation, and a member of an older one ends it. |
 | With the two sides cut from each other, a restarted office was welcomed by the old generation, and 45 steps that offices had been told were saved were sent again. | An office refuses an older generation, but remembers that only in memory. | A server without the registry takes on no new process. It costs an office that starts during an outage the rest of that outage. |
+| With only that change, no saved step was sent again, but the old generation sent 29 welcomes that lacked saved steps, which the offices refused. | It could not know where they had been. | The hello names the office's last generation, and an older one does not answer. |
 | `status` said that the servers were down while they trained without etcd. | It asked the holder of the lease, which had lapsed. | With no holder it asks the commit's leader. |
 
 Two options were not built. Ending the generation on any call from a server with the registry would undo work when etcd is back for a moment; a later generation is proof that the work is lost already.

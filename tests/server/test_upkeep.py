@@ -32,8 +32,8 @@ from splitlap.protocol.ledger import Record
 from splitlap.protocol.lifecycle.commands import Open, Save
 from splitlap.protocol.shard.effects import ToClient
 from splitlap.protocol.status import Status
-from splitlap.server import node as node_module
 from splitlap.server import absentees, peers, upkeep, watch
+from splitlap.server import node as node_module
 from splitlap.server.committer import open_generation
 from splitlap.server.enrol import open_server, serve
 from splitlap.server.member import Member
@@ -664,7 +664,7 @@ def test_going_back_gives_up_nothing_else_that_a_running_server_has(story):
 class Training:
     """Stands in for a server's part in a generation."""
 
-    job = JOB
+    job, generation = JOB, 2
 
     async def serve(self, channel, hello):
         channel.send(m.Redirect("taken on"))
@@ -794,9 +794,9 @@ def test_a_server_with_no_room_for_a_jobs_model_stays_up_and_says_so(story, monk
         assert adapter_digest(Path("a/files", digest)) == digest and "cannot write" in told[0]
 
 
-@pytest.mark.parametrize("is_new", [True, False])
-def test_a_member_without_the_registry_takes_on_no_new_process(story, is_new):
-    """Only an office that has kept running remembers whether a later generation has saved."""
+@pytest.mark.parametrize(("last", "is_taken"), [(0, False), (1, True), (2, True), (3, False)])
+def test_a_cut_off_member_takes_no_office_that_may_have_saved_since(story, last, is_taken):
+    """`last` is the generation that the office was in. A new process does not know, and says 0."""
 
     @story
     async def _(tier):
@@ -806,8 +806,8 @@ def test_a_member_without_the_registry_takes_on_no_new_process(story, is_new):
         node.tier.member = Training()
         node.watch.seen_at -= 2 * node_module.CUT_OFF_SECONDS
         channel, _ = await dialler.greet(dialler.home)
-        channel.send(replace(HELLO, incarnation=0 if is_new else 1))
-        with closing(channel), pytest.raises(ChannelClosed) if is_new else ExitStack():
+        channel.send(replace(HELLO, generation=last))
+        with closing(channel), ExitStack() if is_taken else pytest.raises(ChannelClosed):
             assert await channel.receive(FROM_SERVER) == m.Redirect("taken on")
 
 

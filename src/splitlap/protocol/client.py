@@ -143,6 +143,7 @@ class Client(Core):
             self.held_out,
             self.model,
             rereads=self._rereads,
+            generation=self.generation,
         )
 
     def receive(self, message: m.Message) -> list[Effect]:

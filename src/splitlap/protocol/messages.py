@@ -61,6 +61,7 @@ class Hello(Message, frozen=True):
     held_out_digest: Digest = ""
     compute_seconds: Seconds = 0  # for a trip, so that a hang can be told from a slow box
     lacks_history: bool = False  # the starting model may have learnt its held-out text
+    generation: Number = 0  # the last that welcomed this process
 
 
 class Want(Message, frozen=True):

@@ -374,7 +374,9 @@ class Node:
                     await self._tell_ending(channel, hello, job)
         elif self.watch.commit.resumed_at != resumed_at:
             return  # after a recovery, the ids of the blocks that it has may name others
-        elif not (hello.incarnation or self._is_in_touch):
+        elif hello.generation > member.generation:
+            return  # its ledger may lack steps that the office knows to be saved
+        elif not (hello.generation or self._is_in_touch):
             return  # neither this server nor a new process can know of a later generation's saves
         elif came_early and hello.home in self.tier.other_addresses:
             # After an outage, the offices wait at whichever servers were first to listen.
