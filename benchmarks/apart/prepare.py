@@ -6,6 +6,7 @@ from itertools import chain, cycle
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Any
+from unittest.mock import patch
 
 import msgspec
 from msgspec.structs import replace
@@ -125,7 +126,8 @@ class _Preparing(Bench):
         folder = self.request.out / "arms" / name
         operator = init_cluster(folder, job, RegistrySettings(path=str(folder / "registry.sqlite")))
         operator.settings = etcd
-        for server in (node for node in roles if roles[node] == "server"):
-            operator.invite_server(server, order.address(server), folder / "invites" / server)
+        with patch.object(operator, "try_issued"):
+            for server in (node for node in roles if roles[node] == "server"):
+                operator.invite_server(server, order.address(server), folder / "invites" / server)
         clients = (node for node in roles if roles[node] == "client")
         operator.invite_clients({client: folder / "invites" / client for client in clients})
