@@ -42,6 +42,7 @@ With the servers at 1.4 times the rate they gained 0.3193, 0.3101, 0.3190 and 0.
 | Rank 64 | 0.529 (0.498), 1.5% (1.2) | 0.509 (0.498), 1.2% (1.1) |
 | Rank 16 | 0.524 (0.492), 0.9% (1.0) | 0.512 (0.502), 1.5% (1.3) |
 
-From the ninth that is the trace of 0.01 that there always was. So the first eight merges are levelled whole, as before. The study then gains 0.2718. `crowd` was not run again.
+From the ninth that is the trace of 0.01 that there always was. So the first eight merges are levelled whole, as before. The study then gains 0.2718. At c82a2f0, on 8 busy cores, `crowd` gained 0.3191, 0.3179 and 0.3187, with contributions 4.7 to 5.7 versions late.
+That is 95.1% of the pooled gain. Only seed 1's pooled run was repeated, and it gave 0.3339.
 
 **The target of 97% is missed.** Even with no lateness the study keeps only 96.3%, so the rest is likely the price of a fixed A and of evening.
