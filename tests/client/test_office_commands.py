@@ -11,6 +11,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 from peft import AutoPeftModelForCausalLM
 
 from splitlap.cli.main import main
@@ -24,6 +25,7 @@ from splitlap.learning.card import read_provenance
 from splitlap.operator.control import read_status, resume
 from splitlap.records import snapshot
 from splitlap.records.snapshot import SNAPSHOT, Snapshot
+from splitlap.storage.commit import read_commit, swap_commit
 from splitlap.storage.folder import occupy
 from splitlap.wire.codec import Codec
 from splitlap.wire.sockets import split_address
@@ -148,10 +150,12 @@ def test_an_office_checks_trains_fetches_and_leaves(site, capsys, caplog):
         assert "office" not in site.cluster.roster.read().clients
 
 
-def test_a_held_model_is_fetched_only_once_it_is_approved(site, capsys):
+@pytest.mark.parametrize("is_doubted", [False, True])
+def test_a_held_model_is_fetched_only_once_it_is_approved(site, capsys, is_doubted):
     write_builtin_model(deep := site.folder / "deep", layers=3, width=32)
     site.options = dataclasses.replace(site.options, model=deep)
-    settings = ["clients.fetch=approved", "train.max_tokens=2048", f"model.name='{deep}'"]
+    settings = ["train.max_tokens=2048", f"model.name='{deep}'"]
+    settings += [] if is_doubted else ["clients.fetch=approved"]
     # The office sees another cut than the checkpoint has.
     settings += ["model.client_layers=2", "model.cuts=[{client='office',layers=1,window=2}]"]
     resume(site.cluster.folder, with_settings(site.job, settings))
@@ -162,6 +166,10 @@ def test_a_held_model_is_fetched_only_once_it_is_approved(site, capsys):
     with started("server", site.folder / "server-0.invite", "--cores=1") as server:
         wait_until_listening(server, site.addresses[0])
         assert main(site.words("client", "--data", str(site.options.data))) == 0
+        if is_doubted:
+            commit, revision = read_commit(site.cluster.registry)
+            verdict = replace(commit.verdict, is_doubted=True)
+            assert swap_commit(site.cluster.registry, revision, replace(commit, verdict=verdict))
         assert main(fetch) == 2
         assert "yet to approve" in capsys.readouterr().err
         assert main(approve) == 0

@@ -1,5 +1,7 @@
 """An office with no record of what it taught the starting model may only see that forgotten."""
 
+from random import Random
+
 import pytest
 from msgspec.structs import replace
 from test_protocol_scenarios import offices, train
@@ -7,7 +9,7 @@ from test_verdicts import loss_by_steps, scored  # noqa: F401
 
 from splitlap.lab.simulator.scenario import Scenario, make_job
 from splitlap.lab.simulator.world import simulate
-from splitlap.protocol.evaluation import Candidate, History, Sums
+from splitlap.protocol.evaluation import FINAL_NATS, Candidate, History, Sums
 
 START, BASE, TOKENS = 2, 4, 3000
 
@@ -54,6 +56,44 @@ def test_an_ending_that_goes_back_says_that_the_starting_model_may_only_forget(
     assert status.ending == ending and ("its forgetting" in status.notice) == bool(start)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like forgetting")
 def test_damage_that_stops_short_of_the_base_model_is_not_handed_over():
     assert after([BASE - 0.01] * 3).better_than(1) == 0
+
+
+def started(records):
+    first = {x: Sums(START * TOKENS, TOKENS, BASE, has) for x, has in records.items()}
+    return History().with_scores(Candidate(0, scores=first), len(records))
+
+
+@pytest.mark.parametrize("seed", range(300))
+def test_no_rise_short_of_the_base_ends_a_job_early_or_is_handed_over(seed):
+    rng = Random(seed)
+    share = rng.choice([0, 0, 0.3, 1])
+    records = {f"office{n}": rng.random() < share for n in range(rng.randint(1, 7))}
+    history, losses = started(records), [dict.fromkeys(records, START)]
+    for last in range(1, rng.randint(2, 6)):
+        level = rng.choice([0.1, 0.3, 1, BASE - START])
+        losses.append({x: START + level * rng.uniform(0.3, 1) for x in records})
+        history = scored(history, last, len(records), TOKENS, **losses[last])
+        assert not history.diverged
+        for model in last, history.best_checkpoint:
+            worse = {x for x, loss in losses[model].items() if loss > START + FINAL_NATS}
+            assert history.doubters(model) == (worse if 2 * len(worse) > len(records) else set())
+        assert any(records.values()) or not history.ends_badly(last)
+
+
+def test_a_ruin_does_not_go_back_to_a_lesser_one_in_silence():
+    history = scored(after([3] * 3), 2, 3, TOKENS, office0=5, office1=5, office2=5)
+    assert history.diverged and len(history.doubters(history.best_checkpoint)) == 3
+
+
+def test_offices_with_a_record_judge_a_rise_short_of_the_base_at_the_end():
+    history = scored(started({"a": True, "b": True}), 1, 2, TOKENS, a=3, b=3)
+    assert history.ends_badly(1) and history.forgetters == {"a", "b"}
+
+
+@pytest.mark.parametrize("has_record", [False, True])
+def test_a_rise_after_a_clear_gain_ends_the_job_early(has_record):
+    history = scored(started({"a": has_record}), 1, 1, TOKENS, a=1.9)
+    history = scored(history, 2, 1, TOKENS, a=3)
+    assert history.diverged and history.best_checkpoint == 1 and not history.doubters(1)

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from splitlap.cli.main import main
 from splitlap.errors import UserError
 from splitlap.records.held_out import choice_in
 from splitlap.records.snapshot import Snapshot
@@ -85,3 +86,19 @@ def test_offices_with_no_record_score_the_base_model_too_and_so_catch_a_ruin(lab
         assert (float(base), summary.offices[name].loss_before) == pytest.approx(
             (then.loss_before, then.loss_after), abs=0.02
         )
+
+
+def test_a_model_between_the_starting_one_and_the_base_waits_for_approval(lab, capsys):
+    lab.write_notes(offices=2, notes=4)
+    settings = "local.servers=1", "train.optimizer=adam"
+    lab.complete(lab.job(*settings, "train.learning_rate=1e-2", "train.epochs=3"))
+    start, lab.out = shutil.copytree(lab.out / "model", lab.folder / "export"), lab.folder / "new"
+    summary = lab.run(lab.job(*settings, f"model.start_from={start}", "train.learning_rate=2"))
+    assert summary.ending == "complete" and summary.saved == summary.micro_batches
+    assert not (summary.succeeded or (lab.out / "model").exists())
+    assert f"worse than the starting model at {', '.join(summary.offices)}." in summary.notice
+    export = ["export", str(lab.out), "--out"]
+    assert main([*export, str(lab.folder / "a")]) == 2
+    assert f"--checkpoint {summary.checkpoint}" in capsys.readouterr().err
+    assert main([*export, str(lab.folder / "a"), f"--checkpoint={summary.checkpoint}"]) == 0
+    assert main(["approve", str(lab.out)]) == main([*export, str(lab.folder / "b")]) == 0

@@ -9,8 +9,8 @@ from splitlap.job import job_number
 from splitlap.operator.cluster import Cluster, reaching_registry
 from splitlap.operator.control import cluster_folder
 from splitlap.operator.recovery import recover
-from splitlap.protocol.lifecycle.state import Commit, is_held
-from splitlap.storage.commit import is_approved, read_job
+from splitlap.protocol.lifecycle.state import Commit
+from splitlap.storage.commit import read_job
 from splitlap.storage.jobs import JobRegistry
 from splitlap.storage.ownership import awaited_notice
 from splitlap.storage.registry import Registry
@@ -35,9 +35,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def _is_held(shared: Registry, commit: Commit) -> bool:
-    registry = JobRegistry(shared, commit.job)
-    has_approval = commit.preferred is not None and is_approved(registry, commit.preferred)
-    return is_held(read_job(registry)) and not has_approval
+    return commit.awaits_approval(read_job(JobRegistry(shared, commit.job)))
 
 
 def run(arguments: argparse.Namespace) -> int:

@@ -50,7 +50,7 @@ def export_model(folders_json: bytes) -> None:
     from splitlap.operator.control import export_checkpoint, last_commit
 
     out, base = map(Path, msgspec.json.decode(folders_json, type=tuple[str, str]))
-    if last_commit(out).preferred:
+    if (commit := last_commit(out)).preferred and not commit.is_doubted:
         export_checkpoint(out, out / "model", model=base)
 
 

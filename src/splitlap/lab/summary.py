@@ -27,6 +27,7 @@ class Summary(msgspec.Struct, kw_only=True):
     mode: str
     chosen: Choices = {}
     ending: Ending
+    is_doubted: bool = False  # its model scores worse than the starting one, and is not exported
     notice: str = ""
     started: float  # Unix time of the last run's start
     seconds: float
@@ -54,7 +55,7 @@ class Summary(msgspec.Struct, kw_only=True):
 
     @property
     def succeeded(self) -> bool:
-        return self.ending in ("complete", "limit", "stopped")
+        return self.ending in ("complete", "limit", "stopped") and not self.is_doubted
 
     def describe(self) -> str:
         outcome = {
@@ -146,6 +147,7 @@ def summarise(status: Status, nodes: Path, starts: Sequence[float], ended: float
         mode=status.mode,
         chosen=status.chosen,
         ending=status.ending or "failed",
+        is_doubted=status.is_doubted,
         notice=status.notice,
         started=starts[-1],
         seconds=sum(end - start for start, end in zip(starts, ends, strict=True)),

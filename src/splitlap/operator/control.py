@@ -182,7 +182,7 @@ def approve(folder: Path, job: int | None = None) -> int:
         commit = read_commit(cluster.registry)[0]
         if commit.final is None or not commit.checkpoints:
             raise UserError("the job has no finished model yet. Approve it when it has ended.")
-        reference = pick(commit, None, folder)
+        reference = commit.preferred or pick(commit, None, folder)
         _order(cluster, Approve(reference))
         return reference.number
 

@@ -97,6 +97,11 @@ def pick(commit: Commit, choice: Choice, where: Path | str) -> Reference:
             f"no checkpoint of the job in {where} is known to score better than the base model. "
             "`--checkpoint last` gives the newest all the same."
         )
+    if choice in (None, "best") and commit.is_doubted:
+        raise UserError(
+            f"the model of the job in {where} scores worse than the one that it started from, as "
+            f"`status` explains. Export it with --checkpoint {number}, and `evaluate` both."
+        )
     lost = {each.number: each for each in commit.lost}  # a backup may have a good copy
     if number and number in lost.keys() - {each.reference.number for each in commit.checkpoints}:
         return lost[number]

@@ -16,6 +16,9 @@ ever compared with its own earlier one.
 7. Whatever becomes of the best, one that most chose or an ending handed over is held until most
    find a later one no worse. Losing scores frees none, and lowers no bar. Beyond three, one's own
    scorers can free it for any other that is held, unless it is the oldest, the latest or the best.
+8. A starting model may have learnt an office's held-out text, and no score tells its forgetting
+   from damage until the loss passes the base model's. Such a rise ends no job early. But a model
+   that most find worse than the starting one is in doubt, and waits for the operator's approval.
 """
 
 from collections.abc import Callable, Collection, Iterable
@@ -46,6 +49,7 @@ class Sums(Struct, frozen=True, array_like=True):
     loss: float
     tokens: int
     base: float | None = None  # the mean with no adapter, if the starting one may know this text
+    has_record: bool = False  # by which the office knows that it did not teach this text itself
 
     @property
     def mean(self) -> float:
@@ -302,6 +306,7 @@ class History(Struct, frozen=True):
 
     def with_kept(self, number: int, scores: Scores) -> "History":
         """More scores of the base, or of a checkpoint that is kept."""
+        scores = self._with_bases(scores) if number else scores
         history, more = self._on_same_text(scores), Candidate(number, scores=_sane(scores))
         if (level := self.loss_of(number)) is not None:
             history = replace(history, ratios=_ratios(more.scores, level) | history.ratios)
@@ -313,7 +318,17 @@ class History(Struct, frozen=True):
 
     def _with_latest(self, scored: Candidate) -> Candidate:
         earlier = self.latest if scored.number == self.latest_checkpoint else {}
-        return replace(scored, scores=earlier | scored.scores)
+        return replace(scored, scores=earlier | self._with_bases(scored.scores))
+
+    def _with_bases(self, scores: Scores) -> Scores:
+        """Marks the scores that do not beat the starting model's, from which forgetting goes on."""
+        return scores | {
+            name: replace(first, loss=sums.loss)
+            for name, sums in scores.items()
+            if (first := self.first.get(name))
+            and first.tokens == sums.tokens
+            and first.loss <= sums.loss
+        }
 
     def with_base(self, scores: Scores) -> "History":
         """For a job whose weights before training nobody had scored."""
@@ -463,7 +478,36 @@ class History(Struct, frozen=True):
 
     @property
     def diverged(self) -> bool:
-        return self._is_far_worse and not self.is_early
+        return self._is_far_worse and not (self.is_early or self._may_be_forgetting)
+
+    @property
+    def forgetters(self) -> set[str]:
+        """The offices whose latest rise may be forgetting, with no clear gain before it."""
+        return {
+            name
+            for name, first in self.first.items()
+            if name in self.latest
+            and first.mean < self.latest[name].mean <= (first.base or 0)
+            and first.mean - self.best.get(name, first).mean < CLEAR_NATS
+        }
+
+    @property
+    def _may_be_forgetting(self) -> bool:
+        others = _rises(self.best, _but(self.latest, forgetters := self.forgetters))
+        return bool(forgetters) and median_high(others or [0]) <= DIVERGED_NATS
+
+    def doubters(self, checkpoint: int) -> set[str]:
+        """Names the offices that find it worse than the starting model, if most do.
+
+        `checkpoint` is the best or the last. An office that missed the last gives its best's score.
+        """
+        scores = self.best if checkpoint == self.best_checkpoint else self.best | self.latest
+        start = Candidate(0, scores=_but(self.first, _differing(self.first, scores)))
+        scored = Candidate(checkpoint, scores=scores).compared_with(start)
+        if not (checkpoint and any(start.scores[name].base for name in scored.scores)):
+            return set()
+        worse = scored.worse_for(start, max(FINAL_NATS, _chance(start, scored)))
+        return worse if 2 * len(worse) > len(scored.scores) else set()
 
     @property
     def may_have_diverged(self) -> bool:
@@ -485,7 +529,7 @@ class History(Struct, frozen=True):
     def better_than(self, checkpoint: int) -> int | None:
         """The best, if it is clearly better than the weights that this checkpoint first had.
 
-        0 is the base model.
+        0 is the model that the job started from, which scores better than any that is in doubt.
         """
         if self.judged >= checkpoint:
             is_worse = self.rise > max(CLEAR_NATS, self.chance)
@@ -493,7 +537,9 @@ class History(Struct, frozen=True):
             is_worse = False  # scoring is off, so nothing could ever have cleared an old rise
         else:  # later steps mend a little
             is_worse = self.heeds_doubt or self.rise > max(FINAL_NATS, self.chance)
-        return self.best_checkpoint if is_worse else None
+        if is_worse:
+            return self.best_checkpoint
+        return 0 if self.doubters(checkpoint) else None
 
     def loss_of(self, checkpoint: int) -> float | None:
         return next((each.loss for each in self.points if each.checkpoint == checkpoint), None)
@@ -573,10 +619,10 @@ def _rises(before: Scores, after: Scores) -> list[float]:
     """Compares each office's scores, but for a rise that may be the starting model's forgetting.
 
     That cannot go beyond the base model's loss. Up to there, it counts only as far as offices
-    with surely new text see it too.
+    with a record of what they taught see it too.
     """
     rises = {name: after[name].mean - before[name].mean for name in before.keys() & after.keys()}
-    bases = {name: base for name in rises if (base := before[name].base) is not None}
+    bases = {x: base for x in rises if (base := before[x].base) and not before[x].has_record}
     seen = max(0, median_low([rises[name] for name in rises.keys() - bases.keys()] or [0]))
     unsure = {name for name, base in bases.items() if after[name].mean <= base}
     return [min(rise, seen) if name in unsure else rise for name, rise in rises.items()]

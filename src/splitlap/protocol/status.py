@@ -108,6 +108,7 @@ class Status(Struct, kw_only=True):
     chosen: Choices = {}  # empty until the job has begun
     time: float = 0  # Unix seconds, when the leader made it
     ending: Ending | None = None
+    is_doubted: bool = False  # its model scores worse than the one that it started from
     notice: str = ""  # why nothing is being saved, whom the job waits for, or why it ended
     leader: str = ""
     generation: int = 0

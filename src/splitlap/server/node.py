@@ -449,7 +449,7 @@ class Node:
         registry = JobRegistry(self.watch.server.registry, commit.job)
         source = self.upkeep.copies_of(reference)
         try:
-            held = job.clients.fetch == "approved"
+            held = commit.awaits_approval(job)
             held = held and not await asyncio.to_thread(is_approved, registry, reference)
         except RegistryUnavailable:
             return

@@ -26,6 +26,7 @@ def overview(leader: Leader, tokens_per_second: float, progress_per_second: floa
     loads = {client: load for report in reports.values() for client, load in report.clients.items()}
     before, after = leader.history.before_and_after(leader.measures.record.number)
     ended = leader.measures.ending() is not None
+    doubt = _doubt(leader)
     servers = [
         ServerStatus(
             server,
@@ -40,7 +41,8 @@ def overview(leader: Leader, tokens_per_second: float, progress_per_second: floa
         model=leader.job.model.name,
         has_limit=leader.job.train.has_limit,
         chosen=choices(leader.job),
-        notice=_notice(leader),
+        is_doubted=bool(doubt),
+        notice=f"{doubt} {_notice(leader)}".strip(),
         leader=leader.servers[0],
         generation=leader.generation,
         version=leader.version,
@@ -129,7 +131,8 @@ def _notice(leader: Leader) -> str:
         sign = "Held-out loss rose" if rose else "Most offices' tensors blew up"
         good = leader.history.best_checkpoint
         cure = "a lower learning rate" + " or fewer epochs" * (rose and leader.job.train.epochs > 1)
-        best = f"Checkpoint {good} is the best" if good else "No checkpoint beat the base model"
+        first = "starting" if leader.job.model.start_from else "base"
+        best = f"Checkpoint {good} is the best" if good else f"No checkpoint beat the {first} model"
         last = leader.measures.record.number
         kept = f" `export --checkpoint last` still gives checkpoint {last}." * (last != good)
         return f"{sign}. {best}: resume with {cure}.{kept} {_forgetting(leader) * rose}".rstrip()
@@ -150,7 +153,7 @@ def _notice(leader: Leader) -> str:
         _shortfall(leader) if leader.finished else "",
         _non_scorers(leader) if leader.finished else "",
         _without_history(leader) if leader.finished else "",
-        _forgetting(leader) if leader.finished and goes_back else "",
+        _forgetting(leader) if leader.finished and goes_back and not _doubt(leader) else "",
         _absences(leader),
     ]
     return " ".join(filter(None, parts))
@@ -212,18 +215,35 @@ def _non_scorers(leader: Leader) -> str:
 
 
 def _without_history(leader: Leader) -> str:
-    if not (names := sorted(name for name, sums in leader.history.first.items() if sums.base)):
+    first = leader.history.first.items()
+    if not (names := sorted(name for name, sums in first if sums.base and not sums.has_record)):
         return ""
     return (
-        "These have no record of what they taught the starting model, so they had no vote "
-        f"against it unless their loss rose above the base model's: {_some(names)}."
+        "These have no record of what they taught the starting model, so they could end the job "
+        f"only with a loss above the base model's: {_some(names)}."
+    )
+
+
+def _doubt(leader: Leader) -> str:
+    history, last = leader.history, leader.measures.record
+    model = history.better_than(last.weights_from) or last.number
+    model = history.best_checkpoint if leader.has_diverged else model
+    if not (names := sorted(history.doubters(model))):
+        return ""
+    return (
+        f"Checkpoint {model} is not handed over, since it scores worse than the starting model at "
+        f"{_some(names)}. That is damage, unless the starting model had learnt their held-out "
+        f"text. To tell, use `export --checkpoint {model}`, and `evaluate` both on new files. "
+        "`approve` then releases the finished model."
     )
 
 
 def _forgetting(leader: Leader) -> str:
     """No office knows what the others taught, and some not even what they did themselves."""
+    names = sorted(leader.history.forgetters)
+    text = f"the held-out text of {_some(names)}" if names else "that held-out text"
     return (
-        "If the starting model had learnt that held-out text, as from another office, the rise may "
+        f"If the starting model had learnt {text}, as from another office, the rise may "
         "be only its forgetting. Use `evaluate` on new files to tell."
     ) * bool(leader.job.model.start_from)
 

@@ -94,6 +94,7 @@ class Save(Struct, frozen=True):
     best: int
     spared: frozenset[int]  # those that a later verdict may hand over
     has_work: bool
+    is_doubted: bool = False
 
 
 class Score(Struct, frozen=True):
@@ -232,14 +233,14 @@ def _step(state: State, step: Step) -> Commit:
             _require_in_roster(state, step.kept.holders)
             return _saved(commit, step)
         case Score(history, number):
-            verdict = Verdict(commit.newest, history.best_checkpoint, number, number, history)
+            verdict = _verdict(commit, history, number, number)
             verdict = replace(verdict, absent_seconds=step.absent_seconds)
             return replace(commit, verdict=verdict, gathered_seconds=step.gathered_seconds)
         case Arrive(reference):
             return commit.awaiting({*commit.awaited} - {reference})
         case Close(history, start, preferred, score_in_seconds, lost, end):
             commit = commit.without(lost)
-            verdict = Verdict(commit.newest, history.best_checkpoint, start, preferred, history)
+            verdict = _verdict(commit, history, start, preferred)
             if not end:  # a job that is resumed goes by its checkpoint's
                 verdict = replace(verdict, absent_seconds=step.absent_seconds)
             commit = replace(
@@ -253,13 +254,19 @@ def _step(state: State, step: Step) -> Commit:
             return replace(commit, final=final, endings=commit.endings + counts)
 
 
+def _verdict(commit: Commit, history: History, start: int, preferred: int) -> Verdict:
+    verdict = Verdict(commit.newest, history.best_checkpoint, start, preferred, history)
+    return replace(verdict, is_doubted=bool(history.doubters(preferred)))
+
+
 def _saved(commit: Commit, save: Save) -> Commit:
     kept, reference = (*commit.checkpoints, save.kept), save.kept.reference
     older, newer, number = kept[: -save.keep], kept[-save.keep :], reference.number
+    verdict = Verdict(reference, save.best, number, number, spared=tuple(sorted(save.spared)))
     return replace(
         commit,
         checkpoints=(*(each for each in older if each.number in save.pinned), *newer),
-        verdict=Verdict(reference, save.best, number, number, spared=tuple(sorted(save.spared))),
+        verdict=replace(verdict, is_doubted=save.is_doubted),
         next_checkpoint=number + 1,
         gathers=commit.gathers and not save.has_work,
         renews_grace=False,

@@ -54,6 +54,7 @@ class Verdict(Struct, frozen=True):
     history: History | None = None  # if that of `start` is outdated
     spared: tuple[int, ...] = ()  # from pruning, since a later verdict may hand them over
     absent_seconds: dict[str, float] | None = None  # if those of `start` are outdated
+    is_doubted: bool = False  # `preferred` scores worse than the model that the job started from
 
 
 class Timeline(Struct, frozen=True):
@@ -118,6 +119,18 @@ class Commit(Struct, frozen=True, kw_only=True):
     def preferred(self) -> Reference | None:
         """The job's model: the newest checkpoint, unless a scored one is clearly better."""
         return self._numbered(verdict.preferred) if (verdict := self._verdict) else self.newest
+
+    @property
+    def is_approved(self) -> bool:
+        return self.preferred is not None and self.preferred.digest == self.orders.approval[1]
+
+    @property
+    def is_doubted(self) -> bool:
+        """Whether the job's model scores worse than its starting one, and has no approval."""
+        return bool(self._verdict and self._verdict.is_doubted) and not self.is_approved
+
+    def awaits_approval(self, job: Job) -> bool:
+        return self.is_doubted or (is_held(job) and not self.is_approved)
 
     @property
     def best(self) -> int | None:
@@ -243,7 +256,7 @@ class Commit(Struct, frozen=True, kw_only=True):
         best = next((v.best for record, v in judged if is_left(record, v.best)), None)
         if best is None or self.newest is None:
             return self
-        last = self.newest.number
+        last, doubt = self.newest.number, any(verdict.is_doubted for _, verdict in judged)
         spared = tuple(sorted({number for record, _ in judged for number in record.spared}))
         for record, verdict in judged:
             # It has seen the last one, and prefers none that came later.
@@ -253,9 +266,10 @@ class Commit(Struct, frozen=True, kw_only=True):
                     start, history = verdict.start, verdict.history
                 else:  # after a divergence, both are the best
                     start, history = preferred if verdict.start < last else last, None
-                verdict = Verdict(self.newest, best, start, preferred, history, spared)
+                verdict = Verdict(self.newest, best, start, preferred, history, spared, None, doubt)
                 return replace(self, verdict=verdict)
-        return replace(self, verdict=Verdict(self.newest, best, last, last, spared=spared))
+        verdict = Verdict(self.newest, best, last, last, spared=spared, is_doubted=doubt)
+        return replace(self, verdict=verdict)
 
     def descends_from(self, earlier: "Commit", checkpoint: Reference | None = None) -> bool:
         """Whether it is known to have come by way of that one of `earlier`, or of its newest."""

@@ -222,7 +222,8 @@ class Shard(Core):
             admit.lead,
             starting=bool(self.pipeline.bound),
             stops=hello.stops,
-            lacks_history=hello.lacks_history and bool(self.job.model.start_digest),
+            may_be_known=bool(self.job.model.start_is_export),
+            lacks_history=hello.lacks_history,
             announced_seconds=hello.compute_seconds,
             block=self.feed.best_of(hello),
         )

@@ -57,7 +57,7 @@ class Scoring:
         while self.needs_room and self.budget.reserve(self.costs.evaluation_bytes):
             session = next(iter(self.due))
             del self.due[session]
-            session.scores_base = session.lacks_history and self._order.is_untrained
+            session.scores_base = session.may_be_known and self._order.is_untrained
             session.base_loss = None
             self._begin(session, now)
         if not self.due and not self._under_way:
@@ -88,7 +88,8 @@ class Scoring:
     def take_score(self, session: Session, score: m.Score, now: float) -> None:
         session.heard_at = now
         if 0 < score.tokens <= self.most_tokens:
-            sums = Sums(score.loss, score.tokens, session.base_loss)
+            has_record = session.base_loss is not None and not session.lacks_history
+            sums = Sums(score.loss, score.tokens, session.base_loss, has_record)
             if session.scores_base:
                 session.scores_base, session.base_loss = False, sums.mean
                 self._begin(session, now)

@@ -52,7 +52,8 @@ class Session:
     starting: bool = False  # until its first Result: after a regrouping, each gets one trip first
     stops: tuple[int, ...] = ()  # the tokens that end its answers
     announced_seconds: float = 0  # of its own computing for a trip, until it reports its load
-    lacks_history: bool = False  # so it scores the base model before the starting one
+    may_be_known: bool = False  # its text to the starting model, so it scores the base model first
+    lacks_history: bool = False  # it cannot tell what it taught that model itself
     scores_base: bool = False  # now
     base_loss: float | None = None  # in this evaluation
     confirmed: bool = False
