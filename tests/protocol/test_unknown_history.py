@@ -77,13 +77,14 @@ def test_no_rise_short_of_the_base_ends_a_job_early_or_is_handed_over(seed):
         history = scored(history, last, len(records), TOKENS, **losses[last])
         assert not history.diverged
         for model in last, history.best_checkpoint:
-            worse = {x for x, loss in losses[model].items() if loss > START + FINAL_NATS}
+            allowed = START + FINAL_NATS * (model == last)
+            worse = {x for x, loss in losses[model].items() if loss > allowed}
             assert history.doubters(model) == (worse if 2 * len(worse) > len(records) else set())
         assert any(records.values()) or not history.ends_badly(last)
 
 
 def test_a_ruin_does_not_go_back_to_a_lesser_one_in_silence():
-    history = scored(after([3] * 3), 2, 3, TOKENS, office0=5, office1=5, office2=5)
+    history = scored(after([2.1] * 3), 2, 3, TOKENS, office0=5, office1=5, office2=5)
     assert history.diverged and len(history.doubters(history.best_checkpoint)) == 3
 
 

@@ -500,13 +500,15 @@ class History(Struct, frozen=True):
         """Names the offices that find it worse than the starting model, if most do.
 
         `checkpoint` is the best or the last. An office that missed the last gives its best's score.
+        An earlier one has no allowance, since the job could as well go back to its start.
         """
         scores = self.best if checkpoint == self.best_checkpoint else self.best | self.latest
         start = Candidate(0, scores=_but(self.first, _differing(self.first, scores)))
         scored = Candidate(checkpoint, scores=scores).compared_with(start)
         if not (checkpoint and any(start.scores[name].base for name in scored.scores)):
             return set()
-        worse = scored.worse_for(start, max(FINAL_NATS, _chance(start, scored)))
+        goes_back = checkpoint == self.best_checkpoint != self.latest_checkpoint
+        worse = scored.worse_for(start, 0 if goes_back else max(FINAL_NATS, _chance(start, scored)))
         return worse if 2 * len(worse) > len(scored.scores) else set()
 
     @property

@@ -1,0 +1,29 @@
+# A rise over the starting model: forgetting or damage?
+
+**Problem.** Release 0.2.0 ended a sound job as diverged if its starting model had learnt the held-out text. The cure in `held-out-families.md` let an office with no record vote only past the base model's loss.
+That handed over damaged models: 3.80 to 4.49 on the built-in model, whose base has 6.59. It also left three holes. A ruin went back to a lesser ruin, as "the best". Forgetting between two later checkpoints still ended a job. And an office with a record took moved text for new.
+
+**No score tells the two apart.** Both give a start, a later loss above it, and a base above that. These were considered, and none was built:
+
+| evidence | why not |
+|---|---|
+| The loss on training text | It rises under too high a rate, but falls under too many epochs, just as in a sound job. It can convict, and never acquit. |
+| An office's gain over the base, against the one that the earlier job measured | No export records that gain, and offices differ by more than the 0.15 in question. |
+| Asking the other offices what they taught | Either could then test a guess at the other's text. |
+
+**So the doubt gets its own ending.** All offices score the base model if the job starts from an export. A rise short of it, with no clear gain before, ends no job early. That costs a truly damaged job the rest of its time, and `status` shows the doubt meanwhile.
+At the end, offices with a record call it diverged, as in 0.2.0. Otherwise the model is kept but held, by the approval that `clients.fetch` already had. The bar is 0.2.0's for a divergence, 0.15 nats.
+
+Built-in model, two offices, a start at 3.85, one run each:
+
+| rate | with no record | with a record |
+|---|---|---|
+| 0.01 | 3.80, handed over | 3.83, handed over |
+| 0.3 | 3.96, handed over with a notice of the rise | Diverged |
+| 1 | 4.27, in doubt | Diverged |
+| 3 | 4.31, in doubt | Diverged |
+
+**A wrong guess.** The first version gave the 0.15 to whichever checkpoint was handed over. On pythia-14m, with two offices' opinions swapped after 12 epochs, a second job overfitted, went back to its first checkpoint, and exported that: 2.887, from a start of 2.761.
+A job that goes back could as well go back to its start, so an earlier checkpoint now has no allowance.
+
+**Not chosen.** Calling the doubtful job diverged makes `resume` start again and gives offices no way to fetch a sound model. A bar of 0.03 would hold back sound jobs that 0.2.0 handed over, such as the 3.652 to 3.735 of `bug-next-job-scored-on-taught-text.md`.
