@@ -59,6 +59,19 @@ A pattern that was mistyped during a job, such as `smith/`, was never named, sin
 
 A link was judged by its own path and its last target. With `SEALED` itself a link to a share, a link to `SEALED/x.txt` was read. Each path on the way is now judged.
 
+## A file that is edited and then moved
+
+Its size and time no longer show it, and an excluded file may not be opened. Only the last of these was built.
+
+| a file that has gone is taken to be | why not |
+|---|---|
+| One with its inode | Editors save by replacing the file, and a move between disks copies it. |
+| Any excluded file that was written since | With a busy `SEALED`, any deletion, or the instant of a save, would withdraw a file for the rest of the job. |
+| Any excluded file of its name | Every matter has a `notes.docx`. |
+| An excluded file of its name that was written since it was read, unless it is found unchanged elsewhere | Chosen. A stamp now has the time of its reading, less an hour for a share's clock. |
+
+Nothing links a file that is both edited and renamed, so an office that has exclusions is told at once of each file that cannot be traced.
+
 ## Left open
 
 Where it is unsure, the office withdraws. That takes a file that was moved out of a folder which is then excluded, and a renamed one that has a copy of the same size and time in an excluded folder.

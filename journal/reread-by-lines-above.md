@@ -46,7 +46,7 @@ What 0.2.0 taught without its lead stays so until it is edited. It did not recor
 **The problem.** A passage ends where a sentence and a line end together, so wrapping moves its bounds. A reread then withdrew the old passages and taught the new. At the next wrapping the old ones "came back", and waited.
 There was a second cause: one edited line was stored under its whole paragraph's digest, so a rewrap erased the other lines and took the paragraph as taught.
 
-**The rule** (`rewrapping.py`). A passage is always a run of whole sentences. Where taught passages make up new ones exactly, they stay and nothing is added. A passage whose words are still in a file is never noted as withdrawn, and a part of a paragraph does not stand for it.
+**The first rule.** A passage is always a run of whole sentences. Where taught passages make up new ones exactly, they stay and nothing is added. A passage whose words are still in a file is never noted as withdrawn, and a part of a paragraph does not stand for it.
 Knowing all text by its sentences was rejected by reasoning: a line that loses one sentence would be erased, and the rest taken as taught. Ending passages only at blank lines fails for files that have none.
 
 100 court opinions, 272,279 tokens of pythia's and 9,461 distinct words, first read at 70 columns. One run each, on a busy machine.
@@ -59,6 +59,29 @@ Knowing all text by its sentences was rejected by reasoning: a line that loses o
 
 The missing words that were looked at are in paragraphs with a hyphen such as "Slaughter-House". At a line's end that reads like the blood group "O-". The report names those three files.
 A first draft failed 15 of 80 random histories, since it did not look for a passage that is wrapped into short lines only. This one passes 400.
+
+**The rule now** (`rewrapping.py`). The first rule matched digests after the text was cut into lines, so each kind of line needed its own case. Three had none: a paragraph whose lines lay in two segments,
+a short sentence on a line of its own, and a break at a hyphen. The lost words were the last of these: the passage had another digest, was noted as withdrawn, and waited when it came back.
+
+Now each reading records where its lines break. A reread first gives every run of old passages its old breaks, and all else sees unchanged text. Only breaks move, so this step cannot lose a word.
+The passages must have stood in a row, or a list of single words would break up every new line.
+
+The first 100 opinions, filled by `textwrap` at its defaults: 270,432 tokens and 8,763 distinct words. This sample and wrapping are not those above. One run each, on busy cores.
+
+| rewrapped to | tokens added, first rule / now | distinct words missing | CPU seconds |
+|---|---|---|---|
+| 50 | 34,646 / 0 | 0 / 0 | 6.2 / 2.0 |
+| none | 13,829 / 0 | 0 / 0 | 5.3 / 2.5 |
+| 70 | 12,783 / 0 | 7 / 0 | 3.9 / 1.9 |
+
+The manifest grew from 1.36 to 1.49 MB. A snapshot of 0.2.0 has no record, so its passages get only their bounds back: 34,233 tokens at its first rewrap, none after it, and no word missing.
+
+| also tried or weighed | why not |
+|---|---|
+| One record for each block between blank lines | It needs no search. But in a file with no blank lines, one edit after a rewrap would teach the whole file again. Not built. |
+| Breaking a new line wherever an old passage ends in it | "It is false that" before an old line would leave that line standing. Not built. |
+| Sparing a passage from `withdrawn` if it is still said, as the first rule did | It lost words in 1 of 40 histories: a line inside a passage can come back too. Now a withdrawn line waits only if one of its sentences left the folder. |
+| Judging that by the last reading alone | A line that came back and waited was taught at the next edit, in 7 of 60 histories. `Contents.returned` keeps those sentences. |
 
 **Chats.** A short answer was left out if any earlier version of its chat had taught it. Now the version at the last reading must have had it. A source lists only the answers that it taught, so `Contents.chats` keeps all those of a chat that was taught in part.
 Taking an answer as replaced when a later source answers the same question was rejected by reasoning: other clients' chats ask it too.

@@ -5,7 +5,9 @@ import os
 import random
 import shutil
 import subprocess
+from itertools import permutations
 from pathlib import Path
+from time import time as time_now
 from unittest.mock import patch
 
 import pytest
@@ -309,6 +311,49 @@ def test_a_move_by_copying_is_seen_among_links_that_loop(data, start, monkeypatc
     shutil.copystat(data / "Müller/c.txt", data / "SEALED/c.txt")
     (data / "Müller/c.txt").unlink()
     assert watch.finds_any()
+
+
+def save(path, text):
+    """Replaces a file as an editor does, with a later time than any that it had."""
+    write(path.parent, {".new": text})
+    os.utime(path.with_name(".new"), (time_now() + 1,) * 2)
+    return path.with_name(".new").replace(path)
+
+
+@pytest.mark.parametrize("order", ["".join(each) for each in permutations("emx")])
+def test_a_file_is_withdrawn_that_is_edited_moved_and_excluded_in_any_order(
+    data, start, monkeypatch, order
+):
+    monkeypatch.setattr(excluded_later, "REST_A_LOOK", 0)
+    write(data, {"Müller/c.txt": SHARED, "Closed/.keep": ""})
+    watch, path = ExclusionWatch(start().manifest, data, ()), data / "Müller/c.txt"
+    for at, step in enumerate(order, 1):
+        if step == "e":
+            save(path, f"{SHARED} It is settled.")
+        elif step == "m":
+            path = path.rename(data / "Closed/c.txt")
+        else:
+            (data / IGNORE_FILE).write_text("Closed/")
+        assert watch.finds_any() == ({*order[:at]} >= {"m", "x"})
+    assert "Müller/c.txt" not in start().report.read
+
+
+def test_a_file_is_not_withdrawn_for_an_excluded_one_that_only_shares_its_name(data, start):
+    write(data, {"SEALED/a.txt": SHARED, "SEALED/c.txt": SHARED})
+    for time, name in enumerate(["a.txt", "Müller/c.txt", "SEALED/a.txt"]):
+        os.utime(data / name, (time, time))
+    before = start("SEALED")
+    (data / "a.txt").unlink()
+    (data / "Müller/c.txt").rename(data / "d.txt")
+    assert start("SEALED").manifest == before.manifest
+
+
+def test_a_file_that_is_edited_and_renamed_as_it_is_excluded_is_named(data, start, caplog):
+    write(data, {"a.txt": SHARED})
+    start("SEALED")
+    save(data / "a.txt", "Edited.").rename(data / "SEALED/other.txt")
+    start("SEALED")
+    assert "Gone from the folder, and still trained on: a.txt." in caplog.text
 
 
 @pytest.mark.xfail(strict=True, reason="a file is also judged by the place that it has left")

@@ -4,6 +4,7 @@ It stays at the office, since whoever has it can test a guess at a passage.
 """
 
 import hashlib
+import time
 from collections.abc import Collection, Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -51,6 +52,7 @@ class Stamp(NamedTuple):
     size: int
     modified: int
     digest: bytes
+    read: int = 0  # when the digest was taken; release 0.2.0 did not note that
 
 
 class Source(msgspec.Struct, array_like=True):
@@ -90,6 +92,8 @@ class Contents(msgspec.Struct):
     chats: dict[bytes, tuple[Answer, ...]] = field(default_factory=dict)
     # By reason, the documents whose pseudonyms are to be checked. A reread draws none again.
     doubts: dict[str, set[bytes]] = field(default_factory=dict)
+    wrappings: dict[bytes, bytes] = field(default_factory=dict)  # see `wrapping_of`; by document
+    returned: set[int] = field(default_factory=set)  # sentences that were withdrawn and came back
 
     @property
     def present(self) -> set[bytes]:
@@ -189,7 +193,7 @@ def stamps(
                 if stamp is None or stamp[:2] != (seen.st_size, seen.st_mtime_ns):
                     with path.open("rb") as file:
                         digest = hashlib.file_digest(file, "sha256").digest()[:16]
-                    stamp = Stamp(seen.st_size, seen.st_mtime_ns, digest)
+                    stamp = Stamp(seen.st_size, seen.st_mtime_ns, digest, time.time_ns())
                 stamped[name] = stamp
     return stamped
 

@@ -13,12 +13,17 @@ from splitlap.errors import UserError
 from splitlap.records.contents import Stamp
 from splitlap.records.exclusions import IGNORE_FILE, Exclusions
 from splitlap.records.folder import is_clutter, list_files
-from splitlap.records.report import PLACES_NAMED, Report
+from splitlap.records.report import PLACES_NAMED, Report, some
 from splitlap.records.snapshot_file import Manifest
 
 QUICK_SECONDS = 0.005  # a look at every folder that is this quick is made before each trip
 REST_A_LOOK = 50  # a slower one takes a fiftieth of the time
+CLOCK_SKEW = 3600 * 10**9  # nanoseconds by which a file server's clock may be behind
 ESCAPE = re.compile(r"\\(?:[nrt]|x[0-9a-f]{2}|u[0-9a-f]{4}|U00(?:0[0-9a-f]|10)[0-9a-f]{4})")
+UNTRACED = (
+    "Gone from the folder, and still trained on: %s. If one was excluded under a new name, exclude "
+    "its old name too, or start `client` with --reread."
+)
 
 Files = dict[str, Stamp | None]  # release 0.1.0 kept no stamps
 Signature = tuple[int, ...]
@@ -67,25 +72,31 @@ class ExclusionWatch:
 
 
 class _Search:
-    """Follows files through the changes to a folder. A moved one is known by its size and time."""
+    """Follows files through the changes to a folder.
+
+    A file that has left its place is any other with its size and time. If there is none, it is any
+    with its name that has been written since it was read.
+    """
 
     def __init__(self, files: Files, data: Path, patterns: Sequence[str]) -> None:
         self.data, self.patterns, self.top = data, patterns, Path(os.path.abspath(data))
         self._paths = _paths(files, data)
         self._by_folder: dict[str, list[str]] = defaultdict(list)
         self._by_stamp: dict[tuple[int, int], set[str]] = defaultdict(set)
+        self._by_name: dict[str, dict[str, int]] = defaultdict(dict)  # with when each was read
         for name, path in self._paths.items():
             for folder in {os.path.dirname(f(path)) for f in (os.path.abspath, os.path.realpath)}:
                 self._by_folder[folder].append(name)
             if stamp := files[name]:
                 self._by_stamp[stamp[:2]].add(name)
+                self._by_name[path.name][name] = max(stamp.modified, stamp.read - CLOCK_SKEW)
         near = (self.top, *map(Path, self._by_folder))
         folders = {each for x in near for each in (x, *x.parents)}
         # The ignore files and folders at which a change may exclude a file.
         self.seen: dict[Path, Signature] = {x / IGNORE_FILE: () for x in folders}
         self.seen |= {x: () for x in folders if x.is_relative_to(self.top)}
-        self._gone: set[str] = set()
-        # Once a file is gone, every folder is listed, for the files there that have a known stamp.
+        self._gone, self._named = set[str](), set[str]()
+        # Once a file is gone, every folder is listed, for the files there that it may be.
         self._listed: dict[Path, dict[str, tuple[int, int]]] = {}
 
     def after(self, changed: dict[Path, Signature]) -> set[str]:
@@ -99,19 +110,36 @@ class _Search:
         names = set(self._paths if is_broad else near)
         found = {name for name in names if exclusions.excludes(self._paths[name])}
         gone = {name for name in names - found if not os.path.exists(self._paths[name])}
-        if gone - self._gone:  # one that was moved by copying got its time with no folder changing
+        if is_broad or gone - self._gone:  # a file can get a new time with no folder changing
             self._listed.clear()
         self._gone = (self._gone - names) | gone
         if self._gone or self._listed:
             fresh = self._list(changed.keys() & self._listed if self._listed else [self.top])
-            for folder, files in self._listed.items():
-                if sought := self._gone if folder in fresh else gone:
-                    for file, stamp in files.items():
-                        alike = self._by_stamp[stamp] & sought
-                        found |= alike if alike and exclusions.excludes(folder / file) else set()
+            found |= self._moved_in(exclusions, fresh, gone)
         if not found:
             self.seen |= changed
         return found
+
+    def _moved_in(self, exclusions: Exclusions, fresh: set[Path], gone: set[str]) -> set[str]:
+        """Finds the excluded among `gone`, and among all that may now be in the `fresh` folders."""
+        unchanged, moved, edited = set[str](), set[str](), set[str]()
+        for folder, files in self._listed.items():
+            sought = self._gone if folder in fresh else gone
+            for file, stamp in files.items():
+                unchanged |= (alike := self._by_stamp.get(stamp, set()) & self._gone)
+                read = self._by_name.get(file, {})
+                older = {name for name in read.keys() & sought if read[name] < stamp[1]}
+                if (older or alike & sought) and exclusions.excludes(folder / file):
+                    moved |= alike
+                    edited |= older
+        untraced = gone - unchanged - edited - self._named
+        if untraced and (self.patterns or any(map(os.path.exists, self._ignore_files()))):
+            self._named |= untraced
+            _log.warning(UNTRACED, some(untraced))
+        return moved | edited - unchanged
+
+    def _ignore_files(self) -> list[Path]:
+        return [path for path in self.seen if path.name == IGNORE_FILE]
 
     def _list(self, folders: Iterable[Path]) -> set[Path]:
         """Lists these again, and those inside them that are new. Returns all of them."""
@@ -125,7 +153,8 @@ class _Search:
                     with suppress(OSError):
                         if not entry.is_dir():
                             stamp = entry.stat().st_size, entry.stat().st_mtime_ns
-                            files |= {entry.name: stamp} if stamp in self._by_stamp else {}
+                            if stamp in self._by_stamp or entry.name in self._by_name:
+                                files[entry.name] = stamp
                         elif self._enters(path := Path(entry), followed):
                             queue.append(path)
         return set(queue)

@@ -57,6 +57,7 @@ class Line(NamedTuple):
     size: int  # characters
     piece: Piece
     is_wrapped: bool  # in a paragraph of prose
+    has_stayed: bool = False  # its words were in the folder at the last reading, if not as a line
 
 
 def split_lines(text: str) -> list[str]:
@@ -69,7 +70,7 @@ def lines_of(text: str) -> list[Line]:
     lines = list(_by_words(text))
     keys, starts = [x.key for x in lines], [0, *accumulate(x.size for x in lines)]
     for at, (name, near, far) in enumerate(settings(keys, [x.is_short for x in lines])):
-        _, is_short, _, (digest, breaks, may_recur, passage, *_), _ = lines[at]
+        _, is_short, _, (digest, breaks, may_recur, passage, *_), *_ = lines[at]
         reach = bisect_left(starts, starts[at] - (SHORT_LEAD if is_short else LONG_LEAD), far)
         if is_short:
             piece = Piece(name, breaks, False, passage, b"", at - min(near, reach))
@@ -81,7 +82,7 @@ def lines_of(text: str) -> list[Line]:
 
 def digests_of(lines: Sequence[Line]) -> set[bytes]:
     """Lists all that a reread may ask of these lines."""
-    return {x for *_, each, _ in lines for x in (each.digest, each.passage, each.setting) if x}
+    return {x for y in lines for x in (y.piece.digest, y.piece.passage, y.piece.setting) if x}
 
 
 def settings(keys: Sequence[bytes], shorts: Sequence[bool]) -> Iterator[tuple[bytes, int, int]]:

@@ -88,7 +88,7 @@ class Repeats:
                 # An answer that is changed back must be taught again, with the lines below it.
                 # A wrapped line comes and goes with the margin, while its words stay.
                 known = piece.digests - {piece.digest * line.is_wrapped}
-                waits = not (is_short or self._withdrawn.isdisjoint(known))
+                waits = not (is_short or line.has_stayed or self._withdrawn.isdisjoint(known))
                 is_unseen = self._seen.isdisjoint(piece.digests)
                 new.append(is_unseen and not waits)
                 self.has_waiting |= is_unseen and waits

@@ -28,7 +28,6 @@ from splitlap.records.contents import Contents, Source
 from splitlap.records.packing import LEAD, OWNER, Owned
 from splitlap.records.prose_tokens import ERASED, ProseTokens
 from splitlap.records.report import Report
-from splitlap.records.rewrapping import still_said
 from splitlap.records.snapshot_file import NAMES_KEPT, Manifest, Part, Recipe, Writer
 from splitlap.records.tokenising import NO_LOSS, Tokeniser, Tokens
 
@@ -135,7 +134,7 @@ class Earlier:
             tokens, source.pieces = np.full_like(tokens, ERASED), []
         kept = {piece.digest for piece in source.pieces}
         erased = (name for piece in had if piece.digest not in kept for name in piece.digests)
-        self.contents.withdrawn.update(x for x in erased if still_said(x) not in present)
+        self.contents.withdrawn.update(erased)
         return tokens
 
 

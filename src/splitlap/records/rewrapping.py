@@ -1,67 +1,158 @@
-"""Finds the taught paragraphs that a document still has, though its lines now break elsewhere.
+"""Undoes a rewrap: text that was read before gets back the line breaks that it was read with.
+
+All else in a reread then sees unchanged lines. Only line breaks move, so no word can be lost.
 
 A passage ends wherever a sentence and a line end together, so wrapping moves its bounds. But it is
 always a run of whole sentences, and is looked for among those.
 """
 
 import re
-from collections.abc import Container, Iterator
+from bisect import bisect_left, bisect_right
+from collections import defaultdict
+from collections.abc import Collection, Iterator
+from functools import cached_property
 from itertools import accumulate, pairwise
+from typing import NamedTuple
+from zlib import crc32
 
-from splitlap.records.lines import LINE, PASSAGE, Line, digest, words_of
+import msgspec
 
-BETWEEN_SENTENCES = re.compile(r"(?<=[.?!:])[\"'\u201d)]?[ \n]+")
-MOST_SENTENCES = 64  # in a passage that is looked for
+from splitlap.records.contents import Contents
+from splitlap.records.lines import KEY_BYTES, Line, digest, words_of
 
+# A line may also break beside a dash or a slash, so each of those is a word.
+WORD_AND_GAP = re.compile(r"([^- \n/\u2013\u2014]+|[^ \n])( *(?:\n[> ]*)*)")
+STOPS = tuple(stop + close for stop in ".?!:" for close in ("", '"', "'", "\u201d", ")"))
+MOST_SENTENCES = 64  # in a passage of release 0.2.0 that is looked for
 
-def still_said(name: bytes) -> bytes:
-    """Derives the digest which notes that a passage's words are in a file, if not as its lines."""
-    return digest(b"said" + name)
-
-
-def match(text: str, lines: list[Line], taught: Container[bytes]) -> set[bytes]:
-    """Makes repeats of the `lines` that taught passages make up exactly.
-
-    Returns those passages, and `still_said` of all that were found.
-    """
-    passages = [(each, words_of(each)[0]) for each in PASSAGE.findall(text)]
-    held = {still_said(name) for _, words in passages if (name := digest(words)) in taught}
-    for sentences, line_at in _unknown_runs(passages, taught):
-        # By sentence: the line from which taught passages lead up to it, and those passages.
-        paths: dict[int, tuple[int, list[bytes]]] = {}
-        for start in range(len(sentences) + 1):
-            if start in line_at:
-                first, names = paths.get(start, (line_at[start], []))
-                held.update(names)
-                for at in range(first, line_at[start]):
-                    lines[at] = lines[at]._replace(piece=lines[at].piece._replace(passage=names[0]))
-                paths[start] = line_at[start], []
-            runs = accumulate(sentences[start : start + MOST_SENTENCES], _joined)
-            for end, name in enumerate(map(digest, runs), start + 1):
-                if name in taught:
-                    held.add(still_said(name))
-                    if start in paths:
-                        paths.setdefault(end, (paths[start][0], [*paths[start][1], name]))
-    return held
+Gaps = dict[int, str]  # those that are not one space, by the words before them in their passage
 
 
-def _unknown_runs(
-    passages: list[tuple[str, bytes]], taught: Container[bytes]
-) -> Iterator[tuple[list[bytes], dict[int, int]]]:
-    """Yields the sentences of adjacent untaught passages, and the line at each passage's bound."""
-    bounds = pairwise([0, *accumulate(len(LINE.findall(each)) for each, _ in passages)])
-    run: list[bytes] = []
-    line_at = {0: 0}
-    for (passage, whole), (first, end) in zip(passages, bounds, strict=True):
-        if is_unknown := digest(whole) not in taught:
-            own = [x for each in BETWEEN_SENTENCES.split(passage) if (x := words_of(each)[0])[1:]]
-            run += own if own and _joined(*own) == whole else [whole]
-            line_at[len(run)] = end
-        if not is_unknown or passage.count("\n") > end - first:
-            yield run, line_at
-            run, line_at = [], {0: end}
-    yield run, line_at
+class Passage(NamedTuple):
+    key: bytes
+    marks: list[int]  # a checksum of each sentence
+    gaps: Gaps
 
 
-def _joined(first: bytes, *others: bytes) -> bytes:
-    return b" ".join([first, *(each.removeprefix(b"\n") for each in others)])
+class _Sentences:
+    """A text as words and the gaps after them. Its methods take a run of sentences."""
+
+    def __init__(self, text: str) -> None:
+        found = WORD_AND_GAP.findall(rest := text.lstrip("> \n"))
+        self.indent = text[: len(text) - len(rest)]
+        self.words, self.gaps = [word for word, _ in found], [gap for _, gap in found]
+        ends = (
+            at
+            for at, (word, gap) in enumerate(found, 1)
+            if word.endswith(STOPS) or gap.count("\n") > 1 or at == len(found)
+        )
+        self.starts = [0, *ends]
+        self.count = len(self.starts) - 1
+        self.marks = [crc32(self.said(n, n + 1)) for n in range(self.count)]
+        inner = (n for n in range(1, self.count) if "\n" in self.gaps[self.starts[n] - 1])
+        self.passages = list(pairwise([0, *inner, self.count])) if found else []
+
+    @property
+    def texts(self) -> list[str]:
+        return [self.written(n, self.gaps[a:b]) for n, (a, b) in enumerate(pairwise(self.starts))]
+
+    @cached_property
+    def plain(self) -> list[bytes]:
+        """The `words_of` each sentence, after a space."""
+        return [words_of(text)[0].replace(b"\n", b" ").rstrip() for text in self.texts]
+
+    def said(self, first: int, end: int) -> bytes:
+        return " ".join(self.words[self.starts[first] : self.starts[end]]).encode()
+
+    def key(self, first: int, end: int) -> bytes:
+        return digest(self.said(first, end))[:KEY_BYTES]
+
+    def odd_gaps(self, first: int, end: int) -> Gaps:
+        inner = self.gaps[self.starts[first] : self.starts[end] - 1]
+        return {at: gap for at, gap in enumerate(inner) if gap != " "}
+
+    def moved(self, first: int, end: int, old: Gaps) -> list[str]:
+        """Its gaps with the line breaks of `old`. A change of spaces alone may change a sign."""
+        *inner, last = self.gaps[self.starts[first] : self.starts[end]]
+        pairs = ((old.get(at, " "), now) for at, now in enumerate(inner))
+        last = last if "\n" in last or end == self.count else "\n"
+        return [*(was if "\n" in was + now else now for was, now in pairs), last]
+
+    def written(self, first: int, gaps: list[str]) -> str:
+        start = self.starts[first]
+        return "".join(map(str.__add__, self.words[start : start + len(gaps)], gaps))
+
+
+def wrapping_of(text: str) -> bytes:
+    """Records where a document's lines break, with none of its words."""
+    own = _Sentences(text)
+    passages = [Passage(own.key(*x), own.marks[slice(*x)], own.odd_gaps(*x)) for x in own.passages]
+    return msgspec.msgpack.encode(passages)
+
+
+class Wrappings:
+    def __init__(self, earlier: Contents, taught: Collection[bytes]) -> None:
+        """Indexes the passages of the last reading, and drops older records from `earlier`.
+
+        Release 0.2.0 kept no record. Its `taught` passages get only their bounds back.
+        """
+        earlier.wrappings = {
+            x: earlier.wrappings[x] for x in sorted(earlier.present & earlier.wrappings.keys())
+        }
+        self._earlier, self._marks = earlier, set[int]()
+        self._unrecorded = () if earlier.wrappings else taught
+        self._lengths: dict[int, set[int]] = defaultdict(set)
+        self._gaps: dict[bytes, list[Gaps]] = defaultdict(list)
+        self._neighbours: set[tuple[bytes, bytes]] = set()
+        for record in earlier.wrappings.values():
+            passages = msgspec.msgpack.decode(record, type=list[Passage])
+            self._neighbours.update(pairwise(each.key for each in passages))
+            for key, marks, gaps in passages:
+                self._marks.update(marks)
+                self._lengths[marks[0]].add(len(marks))
+                self._gaps[key] += [gaps] * (gaps not in self._gaps[key])
+
+    def undo(self, text: str) -> str:
+        """Moves breaks back wherever passages that stood in a row make up new ones exactly."""
+        own = _Sentences(text)
+        gaps, ends = own.gaps.copy(), dict(own.passages)
+        counts = accumulate(own.key(*each) not in self._gaps for each in own.passages)
+        new_before = {0: 0} | {end: n for (_, end), n in zip(own.passages, counts, strict=True)}
+        # By sentence and last key: old passages that lead there from the start of a new one.
+        paths: dict[int, dict[bytes, tuple[int, list[list[str]]]]] = defaultdict(dict)
+        for at in range(own.count):
+            arrived = paths.pop(at, {})
+            for end, key, old in self._passages_at(own, at):
+                moved = own.moved(at, end, old)
+                ways = [x for y, x in arrived.items() if not key or (y, key) in self._neighbours]
+                for first, before in [(at, []), *ways] if at in new_before else ways:
+                    if end not in new_before:
+                        paths[end][key] = first, [*before, moved]
+                    elif new_before[end] > new_before[first] or ends[first] == end > first == at:
+                        joined = [gap for each in (*before, moved) for gap in each]
+                        gaps[own.starts[first] : own.starts[end]] = joined
+        return own.indent + own.written(0, gaps)
+
+    def mark_stayed(self, text: str, lines: list[Line]) -> None:
+        """Marks the withdrawn lines whose sentences never left. Notes those that have come back."""
+        own = _Sentences(text)
+        ends = list(accumulate(map(len, own.texts), initial=len(own.indent)))[1:]
+        spans = pairwise(accumulate((line.size for line in lines), initial=0))
+        withdrawn, returned = self._earlier.withdrawn, self._earlier.returned
+        for at, (start, end) in enumerate(spans):
+            if lines[at].piece.digests & withdrawn:
+                marks = set(own.marks[bisect_right(ends, start) : bisect_left(ends, end) + 1])
+                returned |= marks - self._marks
+                lines[at] = lines[at]._replace(has_stayed=returned.isdisjoint(marks))
+
+    def _passages_at(self, own: _Sentences, at: int) -> Iterator[tuple[int, bytes, Gaps]]:
+        """Yields the end, key and gaps of each old passage that starts at this sentence."""
+        for end in sorted(at + n for n in self._lengths.get(own.marks[at], ())):
+            if end <= own.count and (known := self._gaps.get(key := own.key(at, end))):
+                now = own.odd_gaps(at, end)
+                yield end, key, now if now in known else known[0]
+        if self._unrecorded:
+            for end, run in enumerate(accumulate(own.plain[at : at + MOST_SENTENCES]), at + 1):
+                if digest(b"\n" + run[1:]) in self._unrecorded:
+                    words = own.words[own.starts[at] : own.starts[end]]
+                    yield end, b"", {n: "" for n, word in enumerate(words) if word == "-"}

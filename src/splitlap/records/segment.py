@@ -22,7 +22,6 @@ from typing import IO, NamedTuple, Never
 import msgspec
 from tqdm import tqdm
 
-from splitlap.records import rewrapping
 from splitlap.records.contents import Contents
 from splitlap.records.documents import Chat, Document, Text, Unusable, strings, with_strings
 from splitlap.records.edited_chats import Answer, EditedChats, answers
@@ -33,6 +32,7 @@ from splitlap.records.packing import FEWEST_MICRO_BATCHES
 from splitlap.records.pseudonyms.options import Privacy, listed_names
 from splitlap.records.repeats import Repeats, Stretch
 from splitlap.records.report import Report
+from splitlap.records.rewrapping import Wrappings, wrapping_of
 from splitlap.records.skipped_rows import SkippedRows
 from splitlap.text import printable
 
@@ -82,7 +82,7 @@ class Segment:
     ) -> None:
         """Keeps what `screen` makes of each document, and skips those for which it raises.
 
-        Brings `earlier.chats` up to date, and with `documents` also `earlier.doubts`.
+        Brings the `chats` and `wrappings` of `earlier` up to date, and `documents` its `doubts`.
         """
         self._scratch, self._report, self._privacy = scratch, report, privacy
         self.replaced: Counter[tuple[str, str]] = Counter()  # by kind and original
@@ -94,12 +94,15 @@ class Segment:
         earlier.chats = {name: own for name, own in earlier.chats.items() if name in present}
         self._partly_taught = earlier.chats
         lines: dict[bytes, list[Line]] = {}  # of the documents that are not known
-        self.families, skipped = Families(), SkippedRows(earlier)
+        wrappings = Wrappings(earlier, seen)
+        self.families, skipped = Families(), SkippedRows(earlier, wrappings)
         for file, place, document in found:
             if isinstance(document, Unusable):
                 skipped.add(file, document)
                 continue
-            digest = digest_of(document)
+            digest, in_file = digest_of(document), self.held.setdefault(file, set())
+            if isinstance(document, Text) and seen and digest not in present:
+                digest = digest_of(document := Text(wrappings.undo(document.text)))
             entry = Entry(digest, file, place, isinstance(document, Chat))
             try:
                 document = screen(document)
@@ -109,11 +112,13 @@ class Segment:
                 report.repeats += digest in digests
                 usable += [self._write(entry, document)] if digest not in digests else []
             own = [] if isinstance(document, Chat) else lines_of(document.text)
-            self.held.setdefault(file, set()).update([digest], digests_of(own))
+            in_file.update([digest], digests_of(own))
             if isinstance(document, Chat):
-                self.held[file].update(answer.piece for _, answer in answers(document))
-            elif seen:
-                self.held[file] |= rewrapping.match(document.text, own, seen)
+                in_file.update(answer.piece for _, answer in answers(document))
+            elif digest not in earlier.wrappings:
+                earlier.wrappings[digest] = wrapping_of(document.text)
+                if earlier.withdrawn:
+                    wrappings.mark_stayed(document.text, own)
             if digest not in digests:
                 self.families.enter(digest, document, own, digest in known)
                 lines[digest] = [] if digest in known else own

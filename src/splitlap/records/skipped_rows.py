@@ -14,18 +14,20 @@ from splitlap.records.contents import Contents
 from splitlap.records.documents import Message, Unusable, tidy
 from splitlap.records.layouts import BAD_ANSWER, NO_ANSWER
 from splitlap.records.lines import digest, digests_of, lines_of, sentences
+from splitlap.records.rewrapping import Wrappings
 
 
 class SkippedRows:
-    def __init__(self, earlier: Contents) -> None:
-        self._earlier = earlier
+    def __init__(self, earlier: Contents, wrappings: Wrappings) -> None:
+        self._earlier, self._wrappings = earlier, wrappings
         self._found: dict[str, set[bytes]] = defaultdict(set)
 
     def add(self, file: str, row: Unusable) -> None:
         if file in self._earlier.held and not str(row).startswith((BAD_ANSWER, NO_ANSWER)):
             for text in map(tidy, _strings(row.cells)):
                 said = digest(msgspec.json.encode(Message("assistant", text)))
-                self._found[file].update(digests_of(lines_of(text)), sentences(text), [said])
+                lines = lines_of(self._wrappings.undo(text))
+                self._found[file].update(digests_of(lines), sentences(text), [said])
 
     def still_held(self) -> dict[str, set[bytes]]:
         """By file, the lines that those rows have, and the chats of which they have every word."""

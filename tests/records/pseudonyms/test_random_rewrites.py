@@ -10,6 +10,8 @@ import pytest
 from reread_oracle import Rereads
 from test_rereading import KEEP_NAMES, Folder
 
+from splitlap.records.contents import Contents
+
 WIDTHS = 30, 44, 50, 52, 70, 72, 10_000
 
 
@@ -50,7 +52,54 @@ def test_wrapping_long_sentences_otherwise_adds_nothing(office, seed):
         assert not rereads.snapshot.manifest.later
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its lines are in two segments")
+def uneven_sentence(draw, numbers):
+    """One of any length, with the marks beside which a line may break."""
+    gaps = draw.choices(
+        [" ", "-", "--", " - ", "/"], [12, 3, 1, 1, 1], k=draw.choice([0, 1, 5, 20])
+    )
+    return "".join(f"Name{next(numbers)}of{gap}" for gap in gaps) + f"Word{next(numbers)}."
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_wrapping_changes_no_token_whatever_was_edited_before(office, seed):
+    draw, numbers = random.Random(seed), count(100)
+    rereads, width = Rereads(office, gap="\n" * (1 + seed % 2)), draw.choice(WIDTHS)
+    paragraphs = [[uneven_sentence(draw, numbers) for _ in range(n)] for n in (1, 3, 6, 9)]
+    for _ in range(4):
+        learnt = " ".join(learnt_words(rereads, paragraphs, width).elements())
+        assert Counter(re.findall(r"\w+", learnt)) == Counter(re.findall(r"\w+", str(paragraphs)))
+        before = rereads.snapshot.rows.tobytes()
+        for width in draw.sample(WIDTHS, 2):
+            learnt_words(rereads, paragraphs, width)
+            assert rereads.snapshot.rows.tobytes() == before
+        at = draw.randint(0, len(own := draw.choice(paragraphs)))
+        own[at : at + draw.randrange(2)] = [uneven_sentence(draw, numbers)]
+
+
+@pytest.mark.parametrize(
+    ("old", "new"),
+    [
+        (["Paid.", "Roof.", "Owed."], ["Paid. Owed."]),
+        (
+            ["The balance of the rent account is now - 500."],
+            ["The balance of the rent account is now -500."],
+        ),
+    ],
+    ids=["sentences that were no neighbours", "a space that makes a sign"],
+)
+def test_the_same_words_are_not_always_a_rewrap(office, old, new):
+    Rereads(office).check([old], [new])
+
+
+def test_a_rewrap_adds_nothing_to_a_snapshot_with_no_record_of_its_breaks(office, monkeypatch):
+    draw, numbers, rereads = random.Random(0), count(10_000), Rereads(office)
+    paragraphs = [[sentence(draw, numbers, 7) for _ in range(9)] for _ in range(4)]
+    first = learnt_words(rereads, paragraphs, 70)
+    monkeypatch.setattr(Contents, "upgrade", lambda contents: contents.wrappings.clear())
+    assert learnt_words(rereads, paragraphs, 50) == first
+    assert not rereads.snapshot.manifest.later
+
+
 def test_wrapping_an_edited_paragraph_otherwise_adds_nothing(office):
     rereads, text = Rereads(office), sentence(random.Random(0), count(), 40)
     for last, width in ("Paid.", 70), ("Owed.", 70), ("Owed.", 50):
