@@ -73,6 +73,7 @@ def timed_run(
         **from_logs(folder),
         "seconds": seconds,
         "peak_office_mib": max((mib for series in offices for _, mib in series), default=None),
+        "violations": int(audit.returncode != 0),  # at the least
         "notes": [f"the audit found: {audit.stdout.decode()}"] if audit.returncode else [],
     }
 

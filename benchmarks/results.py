@@ -22,7 +22,9 @@ FORMATS = {
     "nats": "{:.4f} nats",
     "tokens/s": "{:,.0f} tokens/s",
     "MiB": "{:,.0f} MiB",
-    "days": "{:.1f} days",
+    "days": "{:.2f} days",
+    "trips/s": "{:.3f} trips/s",
+    "versions": "{:.2f}",
 }
 
 
