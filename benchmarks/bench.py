@@ -52,6 +52,7 @@ class Request:
     settings: list[str]
     only: list[str]
     again: bool
+    seconds: float | None = None  # of a slice, after which separate machines stop the job
 
 
 class Bench:

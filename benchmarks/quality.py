@@ -18,7 +18,7 @@ from typing import Any
 import msgspec
 
 from benchmarks.bench import Bench, Figures, path_setting
-from benchmarks.corpora import RANDOM_MODEL, made, texts, write_texts
+from benchmarks.corpora import RANDOM_SHAPES, made, texts, write_texts
 from benchmarks.footprint import watch_footprint
 from benchmarks.results import Measure, ratio
 from benchmarks.runs import from_logs
@@ -80,7 +80,7 @@ def timed_run(
 
 def gain(job: Job, adapter: Path) -> float:
     assert job.local.data
-    if Path(job.model.name).name == RANDOM_MODEL:
+    if Path(job.model.name).name in RANDOM_SHAPES:
         return math.nan
     held_out, length = Path(job.local.data).with_name(HELD_OUT_FILE), job.train.sequence_length
     loss = partial(_loss, job.model.name, held_out, length)

@@ -19,7 +19,6 @@ from splitlap.storage.events import read_events
 
 # A client's step is timed without the pipeline's filling and draining.
 STEADY = (0.1, 0.9)
-LATE = (0.3, 0.95)  # of a slice's trips: after the first scoring, and before the drain
 
 
 def train(job: Job, folder: Path, faults: FaultPlan | None = None) -> dict[str, Any]:
@@ -83,12 +82,10 @@ def from_logs(folder: Path) -> dict[str, Any]:
     if not finished:
         return {}
     trips = [at - accepted[step] for step, at in finished.items() if step in accepted]
-    begin, end = map(float, np.quantile(list(finished.values()), LATE))
     return {
         "accepted": len(accepted),
         "training_seconds": max(finished.values()) - min(accepted.values()),
         "step_seconds": _step_seconds(finished),
-        "late_trips_a_second": len(finished) * (LATE[1] - LATE[0]) / max(1e-9, end - begin),
         "trip_median_seconds": float(np.median(trips)),
         "trip_p99_seconds": float(np.quantile(trips, 0.99)),
         **{f"{side}_median_age": float(np.median(ages[side])) for side in ages},

@@ -1,7 +1,7 @@
 """The pace, the lanes' busy share and the ages in a slice of a run, from its servers' logs.
 
-A slice begins when the first scoring has ended, and ends with the last trip that is taken in, since
-the pipeline only drains after that. Only events that release 0.2 also logs are read.
+A slice begins when the first scoring has ended, and ends with `stop` or with the last trip that is
+taken in, since the pipeline only drains after that. Release 0.2 logs the same events.
 """
 
 import math
@@ -20,30 +20,30 @@ Event = dict[str, Any]
 
 
 class Slice:
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, stopped: float = math.inf) -> None:
         self._logged: dict[str, list[Event]] = defaultdict(list)
         for event in sorted(events(folder, "server-*"), key=lambda event: event["time"]):
             if event.get("side", "server") == "server":
                 self._logged[event["event"]].append(event)
         firsts = self._logged["apply"][:1] + self._logged["evaluate"][:1]
         self.begin = max((event["time"] for event in firsts), default=math.inf)
-        self.end = max((event["time"] for event in self._logged["accept"]), default=0)
+        self.end = min(stopped, max((x["time"] for x in self._logged["accept"]), default=0))
         if not self._within("apply", self.begin, self.end):
             raise RunError(f"{folder} has no trip after its first scoring. Let it run longer.")
 
-    def figures(self, begin: float | None = None, end: float | None = None) -> dict[str, Any]:
-        """Measures the slice, or a part of it. A rollback is charged to the part that it is in."""
-        begin, end = begin or self.begin, end or self.end
-        trips, undone = self._within("apply", begin, end), self._undone(begin, end)
-        counts = Counter(trip["client"] for trip in trips)
-        counts.subtract(trip["client"] for trip in undone)
+    def figures(self) -> dict[str, Any]:
+        begin, end, middle = self.begin, self.end, (self.begin + self.end) / 2
+        trips, loads = (self._within(kind, begin, end) for kind in ("apply", "load"))
         ages = [trip["applied_at"] - trip["computed_at"] for trip in trips]
-        loads = self._within("load", begin, end)
+        undone = self._undone(trips)
+        saved = Counter(x["client"] for x in trips) - Counter(x["client"] for x in undone)
         return {
             "slice_seconds": end - begin,
-            "trips_a_second": counts.total() / (end - begin),
-            "office_paces": {office: count / (end - begin) for office, count in counts.items()},
+            "trips_a_second": saved.total() / (end - begin),
+            "office_trips": saved,
             "undone": len(undone),
+            # With those that were undone later, to compare with a fault in the second half.
+            "first_half_pace": len(self._within("apply", begin, middle)) / (middle - begin),
             "lanes_busy": _mean([load["busy_share"] for load in loads]),
             "mean_age": _mean(ages),
             "fresh_share": _mean([age == 0 for age in ages]),
@@ -53,16 +53,14 @@ class Slice:
     def _within(self, kind: str, begin: float, end: float) -> list[Event]:
         return [event for event in self._logged[kind] if begin < event["time"] <= end]
 
-    def _undone(self, begin: float, end: float) -> list[Event]:
-        """The trips past the version from which the next generation resumed."""
-        starts = {resume["generation"]: resume for resume in reversed(self._logged["resume"])}
-        undone = []
-        for trip in self._logged["apply"]:
-            if later := [number for number in starts if number > trip["generation"]]:
-                start = starts[min(later)]
-                if begin < start["time"] <= end and trip["applied_at"] >= start["version"]:
-                    undone.append(trip)
-        return undone
+    def _undone(self, trips: list[Event]) -> list[Event]:
+        """Picks the trips past a version from which a later generation resumed."""
+        starts = {resume["generation"]: resume["version"] for resume in self._logged["resume"]}
+        return [
+            trip
+            for trip in trips
+            if any(trip["generation"] < n and trip["applied_at"] >= starts[n] for n in starts)
+        ]
 
 
 def _mean(values: list[Any]) -> float | None:

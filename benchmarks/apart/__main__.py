@@ -7,6 +7,7 @@
 Servers are dealt to their machines, and offices to the others, behind the stream shaper. The first
 of those also runs etcd. `--set local.shaper=packet` gives offices real loss, but no cut links.
 Nothing is exported or scored. Links between machines are not shaped, and cannot be cut.
+To time another version, from 0.2 on, run all three steps with its `src` on PYTHONPATH.
 """
 
 import argparse
@@ -37,7 +38,9 @@ def parse() -> argparse.Namespace:
     step.add_argument(
         "--alone", type=int, default=0, metavar="N", help="offices with 4 cores of their own"
     )
-    step.add_argument("--seconds", type=float, help="stops each arm then, without telling the job")
+    step.add_argument(
+        "--seconds", type=float, help="stops each arm this long after its first scoring"
+    )
     step = steps.add_parser("start")
     step.add_argument("out", type=Path, metavar="DIR")
     step.add_argument("--address", type=IPv4Address, required=True, help="this machine's")

@@ -6,21 +6,24 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 from typing import Any
+from unittest.mock import patch
 
 import msgspec
 
-from benchmarks.apart.machine import FIGURES_FILE
+from benchmarks.apart.machine import FIGURES_FILE, RECORDS
 from benchmarks.apart.prepare import Order
 from benchmarks.bench import Bench, Request
 from benchmarks.capacity import add_up
 from benchmarks.results import report
 from benchmarks.runs import fault_figures, run_figures
+from benchmarks.slices import Slice
 from splitlap.errors import RunError, UserError
 from splitlap.job import Job
 from splitlap.lab.outputs import FAULTS
 from splitlap.lab.summary import summarise
 from splitlap.operator.cluster import Cluster
 from splitlap.operator.control import read_status
+from splitlap.storage.checkpoints import RECORD_FILE, Reference
 from splitlap.storage.commit import HEAD_FILE, HEAD_KEY, Commit
 
 
@@ -60,11 +63,14 @@ class _Gathering(Bench):
                 (folder / FAULTS).unlink()
         (folder / FAULTS).write_bytes(b"".join(lines))
         _restore_registry(self.request.out / "arms" / name, folder)
-        status = read_status(folder)
-        assert status is not None
         started = min(each["started"] for each in machines.values())
         ended = max(each["ended"] for each in machines.values())
-        figures = run_figures(summarise(status, folder / "nodes", [started], ended), folder)
+        with patch("splitlap.operator.control.fetch_copy", _verified_record):
+            status = read_status(folder)
+            assert status is not None
+            figures = run_figures(summarise(status, folder / "nodes", [started], ended), folder)
+        if stopped := machines[order.offices[0]]["stopped"]:
+            figures |= Slice(folder, stopped).figures() | {"stop_seconds": ended - stopped}
         busy = {host: each["busy_share"] for host, each in machines.items()}
         busiest = max(busy.get(host, 0) for host in order.offices)
         figures["notes"].append(f"the busiest machine of offices was {busiest:.0%} busy")
@@ -76,9 +82,15 @@ class _Gathering(Bench):
             raise UserError(f"{file} is not among the logs. Copy it from that machine.")
         with tarfile.open(self.files[file]) as tar:
             tar.extractall(folder, filter="data")
-            if f"./{FIGURES_FILE}" not in tar.getnames():
+            if FIGURES_FILE not in tar.getnames():
                 raise RunError(f"{host} did not finish {name}. Its nodes' output is in {folder}.")
         return msgspec.json.decode((folder / FIGURES_FILE).read_bytes())
+
+
+def _verified_record(run: Path, reference: Reference) -> dict[str, bytes] | None:
+    """Stands in for a whole checkpoint, which a machine that held it has verified."""
+    record = run / RECORDS / reference.digest
+    return {RECORD_FILE: record.read_bytes()} if record.exists() else None
 
 
 def _restore_registry(prepared: Path, run: Path) -> None:

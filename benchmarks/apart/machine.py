@@ -15,14 +15,21 @@ from benchmarks.apart.prepare import Arm, Order
 from benchmarks.apart.training import Training
 from benchmarks.capacity import measure_capacity
 from splitlap.errors import RunError, UserError
+from splitlap.job import Job
 from splitlap.lab.etcd import LocalEtcd
+from splitlap.lab.nodes import LOG
+from splitlap.lab.outputs import FAULTS
 from splitlap.operator.cluster import Cluster
-from splitlap.storage.files import write_file
+from splitlap.storage.checkpoints import RECORD_FILE, BadCopy, CheckpointStore
+from splitlap.storage.commit import CHECKPOINTS_FOLDER, HEAD_FILE, STATUS_FILE
+from splitlap.storage.files import replacing, write_file
 from splitlap.storage.registry import Registry, RegistryUnavailable, open_registry
 
 MEETING_SECONDS = 600
 FIGURES_FILE = "machine.json"
-LEFT_BEHIND = ("dealt", "snapshot", "moments")  # large, and no measure reads them
+RECORDS = "records"
+OF_A_NODE = ("events*", LOG, HEAD_FILE, STATUS_FILE)
+PACKED = (FIGURES_FILE, FAULTS, RECORDS, *(f"nodes/*/{name}" for name in OF_A_NODE))
 
 
 def take_part(out: Path, address: str, only: list[str], work: Path, logs: Path) -> None:
@@ -38,16 +45,19 @@ def take_part(out: Path, address: str, only: list[str], work: Path, logs: Path) 
             run = Path(scratch) / "run"
             run.mkdir()
             try:
-                figures = _run_arm(order, name, address, out, run)
+                job = order.arms[name].job_in(out, work)
+                figures = _run_arm(order, name, job, address, out, run)
+                _extract_records(run)
                 write_file(run / FIGURES_FILE, msgspec.json.encode(figures))
             finally:
                 _pack(run, logs / f"{name}@{address}.tar.xz")
         print(f"{name} is done.", flush=True)
 
 
-def _run_arm(order: Order, name: str, address: str, out: Path, run: Path) -> dict[str, Any]:
+def _run_arm(
+    order: Order, name: str, job: Job, address: str, out: Path, run: Path
+) -> dict[str, Any]:
     arm, cluster = order.arms[name], out / "arms" / name
-    job = arm.job_in(out)
     registry, machines = open_registry(arm.etcd), len(order.servers + order.offices)
     figures: dict[str, Any] = {}
     with ExitStack() as etcd:
@@ -58,7 +68,7 @@ def _run_arm(order: Order, name: str, address: str, out: Path, run: Path) -> dic
             training = takes_part and Training(nodes, order, job, address, cluster, run)
             _meet(registry, "ready", address, machines)
             if training:
-                figures = training.run(registry, arm.faults)
+                figures = training.run(registry, arm.faults, run.parent / "cluster")
             elif not arm.trains and address in order.servers:
                 figures = measure_capacity(job, run)
         _meet(registry, "done", address, machines if keeps_etcd else 0)
@@ -76,6 +86,7 @@ def _etcd(arm: Arm, address: str, cluster: Path, scratch: Path) -> Iterator[None
         registry = open_registry(arm.etcd)
         for key, entry in prepared.scan("").items():
             registry.put(key, entry.value)
+        Cluster.open(scratch / "cluster", arm.etcd).keep_settings()
         yield
 
 
@@ -91,6 +102,16 @@ def _meet(registry: Registry, point: str, address: str, machines: int) -> None:
     raise RunError(f"not every machine was {point} in {MEETING_SECONDS} s. Read their output.")
 
 
+def _extract_records(run: Path) -> None:
+    """Verifies each checkpoint here and keeps its record, which is all that the audit reads."""
+    (run / RECORDS).mkdir()
+    for store in map(CheckpointStore, run.glob(f"nodes/*/{CHECKPOINTS_FOLDER}")):
+        for reference in store.references():
+            with suppress(BadCopy):
+                write_file(run / RECORDS / reference.digest, store.read(reference)[RECORD_FILE])
+
+
 def _pack(run: Path, archive: Path) -> None:
-    with tarfile.open(archive, "w:xz", preset=1) as tar:
-        tar.add(run, ".", filter=lambda file: None if Path(file.name).name in LEFT_BEHIND else file)
+    with replacing(archive) as packed, tarfile.open(None, "w:xz", packed, preset=1) as tar:
+        for file in (file for pattern in PACKED for file in run.glob(pattern)):
+            tar.add(file, file.relative_to(run))

@@ -11,8 +11,9 @@ from unittest.mock import patch
 import msgspec
 from msgspec.structs import replace
 
-from benchmarks.bench import Bench, Request
+from benchmarks.bench import Bench, Request, path_setting
 from benchmarks.capacity import measure_capacity
+from benchmarks.corpora import with_random_weights
 from benchmarks.quality import scored_run, timed_run
 from benchmarks.results import Measure
 from benchmarks.runs import endure, train
@@ -34,10 +35,13 @@ class Arm(msgspec.Struct):
     faults: FaultPlan
     etcd: RegistrySettings
 
-    def job_in(self, out: Path) -> Job:
-        """The folder may lie elsewhere than where it was prepared."""
-        paths = {"model.name": self.job.model.name, "local.data": self.job.local.data or ""}
-        return with_settings(self.job, [f"{k}='{out / Path(v).name}'" for k, v in paths.items()])
+    def job_in(self, out: Path, work: Path) -> Job:
+        """Finds the job's files in `out`, which may have moved. A random model goes in `work`."""
+        data, model = (out / Path(x).name for x in (self.job.local.data or "", self.job.model.name))
+        job = with_settings(self.job, [path_setting("local.data", data)])
+        if model.exists():
+            return with_settings(job, [path_setting("model.name", model)])
+        return with_random_weights(job, data, work)
 
 
 class Order(msgspec.Struct):
@@ -60,7 +64,7 @@ class Order(msgspec.Struct):
     def request(self, corpus: Path, out: Path, only: list[str]) -> Request:
         # Capacity is timed on each machine for one server's cores.
         settings = ["local.shaper=stream", "capacity:local.servers=1", *self.settings]
-        return Request(self.scenario, corpus, out, settings, only, again=True)
+        return Request(self.scenario, corpus, out, settings, only, again=True, seconds=self.seconds)
 
     def measure(self, bench: Bench) -> list[Measure]:
         name = self.scenario.replace("-", "_")
@@ -126,7 +130,7 @@ class _Preparing(Bench):
         folder = self.request.out / "arms" / name
         operator = init_cluster(folder, job, RegistrySettings(path=str(folder / "registry.sqlite")))
         operator.settings = etcd
-        with patch.object(operator, "try_issued"):
+        with patch.object(operator, "try_issued", create=True):  # which release 0.2 lacks
             for server in (node for node in roles if roles[node] == "server"):
                 operator.invite_server(server, order.address(server), folder / "invites" / server)
         clients = (node for node in roles if roles[node] == "client")

@@ -11,7 +11,8 @@ from msgspec.structs import replace
 
 from benchmarks.apart.links import own_links
 from benchmarks.apart.prepare import Order, role
-from splitlap.job import FIRST_JOB, Job
+from splitlap.job import Job
+from splitlap.lab import local_cluster
 from splitlap.lab.cores import plan_cores, usable_cores
 from splitlap.lab.deal import prepare_offices
 from splitlap.lab.faults.injector import Injector
@@ -19,20 +20,19 @@ from splitlap.lab.faults.plan import FaultPlan
 from splitlap.lab.forked_steps import check_model, start_step
 from splitlap.lab.forkserver import Launch
 from splitlap.lab.launcher import Launcher
-from splitlap.lab.local_cluster import ANY_JOB
 from splitlap.lab.nodes import LOG, Node, Supervisor
 from splitlap.lab.outputs import FAULTS
 from splitlap.lab.run import CLIENT_EXIT_SECONDS, HEAVY_MODULES, NODE_MODULES
-from splitlap.protocol.lifecycle.commands import Stop
+from splitlap.operator.control import request_stop
 from splitlap.protocol.status import Status
-from splitlap.storage.changes import change
-from splitlap.storage.commit import STATUS_FILE, JobRegistry
+from splitlap.storage.commit import STATUS_FILE
 from splitlap.storage.registry import Registry, RegistryUnavailable
-from splitlap.storage.roster import Roster
 
 STATUS_KEY = "bench/status"
 TICK_SECONDS = 0.25
 OFFICE_CORES = 4  # at most
+# The offices of release 0.2 take no policy.
+POLICY = ["--policy", str(local_cluster.ANY_JOB)] if hasattr(local_cluster, "ANY_JOB") else []
 
 
 class Elsewhere(Node):
@@ -49,7 +49,7 @@ class Training:
     ) -> None:
         """Does all that takes long, so that the machines can start their nodes together."""
         self._run, self._passed_on = run, dict[Path, bytes]()
-        self._seconds = order.seconds if address == order.offices[0] else None
+        self._seconds, self._stops = order.seconds, address == order.offices[0]
         hosts = order.hosts(job)
         launcher = cleanup.enter_context(Launcher())
         launcher.preload([*HEAVY_MODULES, *NODE_MODULES])
@@ -82,7 +82,7 @@ class Training:
             else:
                 cores = own if is_alone else shared
                 words += ["--data", str(data[name]), "--proxy", self._network.proxy(name) or "none"]
-                words += ["--policy", str(ANY_JOB)]
+                words += POLICY
                 words += [] if job.local.pseudonymise else ["--keep-names"]
             share = min(OFFICE_CORES, max(1, len(cores) // neighbours))
             threads = str(len(cores) if is_alone else share)
@@ -99,17 +99,22 @@ class Training:
             self._nodes[name] = Node(name, role(name), folder, launcher, launch)
             self._supervisor.add(self._nodes[name])
 
-    def run(self, registry: Registry, faults: FaultPlan) -> dict[str, Any]:
+    def run(self, registry: Registry, faults: FaultPlan, operator: Path) -> dict[str, Any]:
+        """Runs until the job ends. A slice, and the times of its faults, begin after a scoring."""
         started, status, busy, peak = time.time(), None, [], 0.0
+        began = stopped = None
         with Injector(faults, self._nodes, self._network, self._run / FAULTS) as injector:
             while not (status and status.ending):
                 time.sleep(TICK_SECONDS)
                 with suppress(RegistryUnavailable):
                     status = self._share_status(registry)
-                    if self._seconds and time.time() > started + self._seconds:
-                        change(JobRegistry(registry, FIRST_JOB), Roster(registry).read, Stop())
-                        self._seconds = None
-                injector.tick(time.monotonic(), status)
+                if began or not self._seconds or (status and status.losses and status.version):
+                    began = began or time.time()
+                    injector.tick(time.monotonic(), status)
+                    is_over = self._seconds and time.time() > began + self._seconds
+                    if is_over and self._stops and not stopped:
+                        stopped = time.time()
+                        request_stop(operator)
                 self._supervisor.tend(time.monotonic())
                 peak = max(peak, self._largest_office_mib())
                 percent = psutil.cpu_percent()
@@ -119,7 +124,8 @@ class Training:
             self._supervisor.stop("client", CLIENT_EXIT_SECONDS)
             self._supervisor.stop("server")
         share = sum(busy) / max(1, len(busy))
-        return {"started": started, "ended": ended, "busy_share": share, "peak_office_mib": peak}
+        times = {"started": started, "stopped": stopped, "ended": ended}
+        return times | {"busy_share": share, "peak_office_mib": peak}
 
     def _largest_office_mib(self) -> float:
         with suppress(OSError, ValueError, psutil.Error):

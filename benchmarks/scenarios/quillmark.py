@@ -1,29 +1,73 @@
 """The cooperative's own job on CPU servers: a slice of it, and the days that this projects.
 
-It needs separate machines: `python -m benchmarks.apart prepare quillmark --seconds 500`. The job is
+It needs separate machines: `python -m benchmarks.apart prepare quillmark --seconds 600`. The job is
 not told of that end, so it gets the settings of a whole one. The model is random, and only timed.
+Names are kept, so the days leave out the offices' preparation.
 """
 
 from collections.abc import Iterator
 
-from benchmarks.bench import Bench
-from benchmarks.corpora import equal_data, use_random_weights_if_asked
-from benchmarks.quality import release_run, timed_run
+from benchmarks.bench import LOCKSTEP, Bench, Figures
+from benchmarks.corpora import equal_data
 from benchmarks.results import Measure, ratio
-from benchmarks.runs import endure
-from benchmarks.scenarios.full_size import DAY, SERVERS, TOKENS
+from benchmarks.runs import endure, train
+from benchmarks.scenarios.full_size import DAY, TOKENS
+from benchmarks.slices import slice_measures
 from benchmarks.stages import batch_tokens
+from splitlap.errors import UserError
 from splitlap.lab.faults.plan import Fault, FaultPlan
 
 SEEDS = (1,)
 TURNS, TURN_SECONDS = 10, 30
+FEWEST_TIMED_TRIPS = 50  # that an office is due in the slice, or its pace is mostly chance
 
 
 def measure(bench: Bench) -> Iterator[Measure]:
+    if not (seconds := bench.request.seconds):
+        raise UserError("quillmark is a slice. Use `benchmarks.apart prepare` with --seconds.")
     bench.use(equal_data(bench))
-    use_random_weights_if_asked(bench)
     local = bench.job.local
-    naps = tuple(
+    # Just past the middle, so that the first half gives the pace without it.
+    death = Fault(kind="kill", target=f"server-{local.servers - 1}", at=seconds / 2 + 1)
+    runs = {
+        "async": bench.arm("async", train),
+        "lockstep": bench.arm("lockstep", train, *LOCKSTEP),
+        "death": bench.arm("death", endure, faults=FaultPlan(fault=(death,))),
+        "one-layer": bench.arm("one-layer", train, "model.client_layers=1", optional=True),
+        "auto": bench.arm("auto", train, "model.client_layers=auto", optional=True),
+        "naps": bench.arm("naps", endure, optional=True, faults=_naps(local.clients or 0)),
+    }
+    days_at_one_a_second = TOKENS / batch_tokens(bench.job) / DAY
+    for name, run in runs.items():
+        if run:
+            yield from slice_measures(name, run)
+            yield Measure(f"{name}: stop", run["stop_seconds"], "s")
+            for by, pace in ("tier", run["trips_a_second"]), ("last office", _last_pace(run)):
+                days = ratio(days_at_one_a_second, pace)
+                yield Measure(f"{name}: a billion tokens, by the {by}", days, "days")
+    if run := runs["death"]:
+        yield Measure("death: trips undone", run["undone"])
+        yield Measure("death: until the next update", run["kill"], "s")
+        kept = ratio(run["trips_a_second"], run["first_half_pace"])
+        yield Measure("death: its cost, at the pace before", (1 - kept) * run["slice_seconds"], "s")
+    lead = ratio(runs["async"]["trips_a_second"], runs["lockstep"]["trips_a_second"])
+    yield Measure("pace over lockstep", lead, "x", 4)
+
+
+def _last_pace(run: Figures) -> float:
+    """The job's trips a second, if all offices moved through their text as the slowest one does."""
+    trips, paces = run["office_trips"], []
+    sizes = {name: office["micro_batches"] for name, office in run["offices"].items()}
+    total, largest = sum(sizes.values()), max(sizes.values())
+    for name, size in sizes.items():
+        if size == largest or size / total * sum(trips.values()) >= FEWEST_TIMED_TRIPS:
+            paces.append(trips.get(name, 0) * total / size / run["slice_seconds"])
+    return min(paces)
+
+
+def _naps(offices: int) -> FaultPlan:
+    """A tenth of the offices are paused at any time."""
+    naps = (
         Fault(
             kind="pause",
             target=f"client-{number}",
@@ -31,18 +75,6 @@ def measure(bench: Bench) -> Iterator[Measure]:
             every=TURNS * TURN_SECONDS,
             seconds=TURN_SECONDS,
         )
-        for number in range(local.clients or 0)
+        for number in range(offices)
     )
-    runs = {
-        "async": bench.arm("async", endure, faults=FaultPlan(fault=naps)),
-        "release": release_run(bench, "release", timed_run),
-    }
-    lead = ratio(runs["async"]["late_trips_a_second"], runs["release"]["late_trips_a_second"])
-    yield Measure("a whole epoch's pace, over the release", lead, "x", 2.5)
-    for name, run in runs.items():
-        speed = run["late_trips_a_second"] * batch_tokens(bench.job)
-        yield Measure(f"{name}: throughput", speed, "tokens/s")
-        days = ratio(TOKENS, speed * SERVERS / local.servers) / DAY
-        # The largest office has only one server, so it may take longer: `splitlap plan` tells.
-        yield Measure(f"{name}: a billion tokens, if {SERVERS} servers are the limit", days, "days")
-        yield Measure(f"{name}: slowest 1% of steps", run["trip_p99_seconds"], "s")
+    return FaultPlan(fault=tuple(naps))
