@@ -1,0 +1,79 @@
+"""The pace, the lanes' busy share and the ages in a slice of a run, from its servers' logs.
+
+A slice begins when the first scoring has ended, and ends with `stop` or with the last trip that is
+taken in, since the pipeline only drains after that. Release 0.2 logs the same events.
+"""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from pathlib import Path
+from statistics import fmean
+from typing import Any
+
+from benchmarks.bench import Figures
+from benchmarks.results import Measure
+from benchmarks.runs import events
+from splitlap.errors import RunError
+
+Event = dict[str, Any]
+
+
+class Slice:
+    def __init__(self, folder: Path, stopped: float = math.inf) -> None:
+        self._logged: dict[str, list[Event]] = defaultdict(list)
+        for event in sorted(events(folder, "server-*"), key=lambda event: event["time"]):
+            if event.get("side", "server") == "server":
+                self._logged[event["event"]].append(event)
+        firsts = self._logged["apply"][:1] + self._logged["evaluate"][:1]
+        self.begin = max((event["time"] for event in firsts), default=math.inf)
+        self.end = min(stopped, max((x["time"] for x in self._logged["accept"]), default=0))
+        if not self._within("apply", self.begin, self.end):
+            raise RunError(f"{folder} has no trip after its first scoring. Let it run longer.")
+
+    def figures(self) -> dict[str, Any]:
+        begin, end, middle = self.begin, self.end, (self.begin + self.end) / 2
+        trips, loads = (self._within(kind, begin, end) for kind in ("apply", "load"))
+        ages = [trip["applied_at"] - trip["computed_at"] for trip in trips]
+        undone = self._undone(trips)
+        saved = Counter(x["client"] for x in trips) - Counter(x["client"] for x in undone)
+        return {
+            "slice_seconds": end - begin,
+            "trips_a_second": saved.total() / (end - begin),
+            "office_trips": saved,
+            "undone": len(undone),
+            # With those that were undone later, to compare with a fault in the second half.
+            "first_half_pace": len(self._within("apply", begin, middle)) / (middle - begin),
+            "lanes_busy": _mean([load["busy_share"] for load in loads]),
+            "mean_age": _mean(ages),
+            "fresh_share": _mean([age == 0 for age in ages]),
+            "oldest": max(ages, default=None),
+        }
+
+    def _within(self, kind: str, begin: float, end: float) -> list[Event]:
+        return [event for event in self._logged[kind] if begin < event["time"] <= end]
+
+    def _undone(self, trips: list[Event]) -> list[Event]:
+        """Picks the trips past a version from which a later generation resumed."""
+        starts = {resume["generation"]: resume["version"] for resume in self._logged["resume"]}
+        return [
+            trip
+            for trip in trips
+            if any(trip["generation"] < n and trip["applied_at"] >= starts[n] for n in starts)
+        ]
+
+
+def _mean(values: list[Any]) -> float | None:
+    return fmean(values) if values else None
+
+
+def slice_measures(arm: str, run: Figures) -> Iterator[Measure]:
+    yield Measure(f"{arm}: audit's violations", run["violations"], most=0)
+    yield Measure(f"{arm}: first update", run["start_up_seconds"], "s")
+    yield Measure(f"{arm}: a server's memory", run["peak_server_rss_mib"], "MiB")
+    yield Measure(f"{arm}: slice", run["slice_seconds"], "s")
+    yield Measure(f"{arm}: pace", run["trips_a_second"], "trips/s")
+    yield Measure(f"{arm}: lanes busy", run["lanes_busy"], "%")
+    yield Measure(f"{arm}: trips of age 0", run["fresh_share"], "%")
+    yield Measure(f"{arm}: mean age", run["mean_age"], "versions")
+    yield Measure(f"{arm}: highest age", run["oldest"])
