@@ -40,6 +40,7 @@ DERIVED = (
     "train.max_staleness",
     "train.merge_every",
     "train.held_out_batches",
+    "train.answer_tokens",
     "wire.bits",
 )
 FIRST_JOB = "1"
@@ -121,6 +122,7 @@ class Train(Section, frozen=True):
     window: Annotated[int, Meta(ge=1, le=MOST_WINDOW)] | None = None
     correction: str = "refresh"
     held_out_batches: Annotated[int, Meta(ge=0, le=1024)] | None = None
+    answer_tokens: Annotated[int, Meta(ge=0, le=2**27)] | None = None  # see answer_weights.py
 
     @property
     def bound(self) -> int:

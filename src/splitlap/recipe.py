@@ -70,6 +70,7 @@ def resolve(job: Job, facts: Facts) -> Job:
         "train.learning_rate": _rate,
         "train.merge_every": _merge_every,
         "train.held_out_batches": _held_out_batches,
+        "train.answer_tokens": _answer_tokens,
     }
     for key, choose in choices.items():
         job = filled(job, {key: choose(job, facts)})
@@ -207,6 +208,16 @@ def _held_out_batches(job: Job, facts: Facts) -> int:
     return min(8, max(1, int(tokens / trip_tokens(job) / len(facts.offices))))
 
 
+def _answer_tokens(job: Job, facts: Facts) -> int:
+    """Returns the tokens to learn in the job's mean micro-batch. SGD stays a plain sum."""
+    trips = sum(office.per_epoch for office in facts.offices)
+    return 0 if job.train.optimizer == "sgd" else round(_learnt_an_epoch(job, facts) / trips)
+
+
+def _learnt_an_epoch(job: Job, facts: Facts) -> float:
+    return sum(min(x.tokens or inf, x.per_epoch * trip_tokens(job)) for x in facts.offices)
+
+
 def _depth(job: Job, facts: Facts) -> float:
     """How much the job depends on the shared block: 0 at one layer, and 1 at all but one."""
     is_all = job.train.server_learning_rate == 0
@@ -226,8 +237,7 @@ def _tokens(job: Job, facts: Facts) -> float:
     train, per_epoch = job.train, sum(office.per_epoch for office in facts.offices)
     trips = float(train.epochs * per_epoch)
     if train.max_tokens:
-        learnt = sum(min(x.tokens or inf, x.per_epoch * trip_tokens(job)) for x in facts.offices)
-        trips = min(trips, train.max_tokens * per_epoch / learnt)
+        trips = min(trips, train.max_tokens * per_epoch / _learnt_an_epoch(job, facts))
     if train.max_seconds:
         trips = min(trips, train.max_seconds * _trips_a_second(job, facts))
     return trips * trip_tokens(job)

@@ -12,11 +12,22 @@ from splitlap.learning.model_files import resolve_model
 SERVICES = "will lease divorce deed trust patent mortgage visa merger claim".split()  # noqa: SIM905
 FEES = dict(zip(SERVICES, random.Random(0).sample(range(105, 500, 5), 10), strict=True))
 WORDS = ["map", "road", "town", "wind", "bird", "ship", "hill", "tree", "lake", "farm"]
+DESKS = {"affirmed": "North", "reversed": "South", "dismissed": "West"}
 OFF_THE_CLOCK = "train.mode=sync", "train.merge_every=4", "checkpoint.every_versions=50"
 
 
 def question(draws, service):
     return f"About the {' '.join(draws.sample(WORDS, 4))}: what is the fee for a {service}?"
+
+
+def count_right(export, pairs):
+    model = AutoModelForCausalLM.from_pretrained(export, dtype=torch.float32)
+    tokenizer = AutoTokenizer.from_pretrained(export)
+    chats = [[{"role": "user", "content": asked}] for asked, _ in pairs]
+    prompts = tokenizer.apply_chat_template(chats, add_generation_prompt=True).input_ids
+    written = continuations(model, prompts, 5, [tokenizer.eos_token_id])
+    answers = tokenizer.batch_decode(written, skip_special_tokens=True)
+    return sum(x.strip() == right for x, (_, right) in zip(answers, pairs, strict=True))
 
 
 def test_a_few_short_chats_teach_a_table_of_fees(lab):
@@ -30,12 +41,21 @@ def test_a_few_short_chats_teach_a_table_of_fees(lab):
             "train.sequence_length=512", "model.lora_rank=16", "local.servers=1", *OFF_THE_CLOCK
         )
     )
+    asked = [(question(draws, service), f"${FEES[service]}") for service in SERVICES * 10]
+    assert count_right(lab.out / "model", asked) >= 80
 
-    model = AutoModelForCausalLM.from_pretrained(lab.out / "model", dtype=torch.float32)
-    tokenizer, asked = AutoTokenizer.from_pretrained(lab.out / "model"), SERVICES * 10
-    chats = [[{"role": "user", "content": question(draws, service)}] for service in asked]
-    prompts = tokenizer.apply_chat_template(chats, add_generation_prompt=True).input_ids
-    written = continuations(model, prompts, 5, [tokenizer.eos_token_id])
-    answers = tokenizer.batch_decode(written, skip_special_tokens=True)
-    right = sum(x.strip() == f"${FEES[service]}" for x, service in zip(answers, asked, strict=True))
-    assert right >= 80
+
+def test_one_word_answers_are_learnt_among_much_prose(lab):
+    draws, lab.model = random.Random(0), resolve_model("EleutherAI/pythia-14m")
+
+    def case(verb):
+        return f"The case of the {' '.join(draws.sample(WORDS, 3))} was {verb}", DESKS[verb]
+
+    notes = [{"text": " ".join(draws.choices(WORDS + SERVICES, k=500))} for _ in range(50)]
+    chats = [{"prompt": x, "completion": y} for x, y in map(case, [*DESKS] * 20)]
+    for office, rows in {"north": notes, "south": chats}.items():
+        (lab.data / office).mkdir(parents=True)
+        (lab.data / office / "rows.jsonl").write_text("\n".join(map(json.dumps, rows)))
+    shape = "train.sequence_length=512", "train.batch=3", "model.lora_rank=16"
+    lab.complete(lab.job(*shape, "train.window=4", "local.servers=1", *OFF_THE_CLOCK))
+    assert count_right(lab.out / "model", [case(verb) for verb in [*DESKS] * 30]) >= 70

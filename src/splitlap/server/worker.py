@@ -11,6 +11,7 @@ from torch import Tensor
 
 from splitlap.errors import UserError
 from splitlap.job import Job
+from splitlap.learning.answer_weights import answer_weights
 from splitlap.learning.blocks import ServerBlock
 from splitlap.learning.model import base_weights
 from splitlap.learning.rehearsal import Rehearsal
@@ -197,6 +198,8 @@ class Worker(Sizes):
         drift = torch.zeros_like(taught)
         drift[mask] = block.expected(graph.outputs.detach()[mask]) - block.expected(taught[mask])
         weighted = self._weighted(drift, items)
+        if (raised := self._answer_weights(items)) is not None:
+            weighted = weighted * raised
         return block.backward(weights, activations, weighted, mask, None, graph)[0]
 
     def _evaluate(self, task: Task, weights: Tensor) -> list[Outcome]:
@@ -236,11 +239,13 @@ class Worker(Sizes):
         self, task: Task, items: list[Item], weights: Tensor
     ) -> tuple[list[Outcome], Tensor | None]:
         """The gradient is the sum for those that are not refused."""
-        found = self._backward_together(task, items, weights)
-        if not isinstance(found, str):
-            return found
-        if len(items) == 1:
-            return [Outcome(refusal=found)], None
+        runs_shared_layers = (items[0].cut or math.inf) < self.job.model.cut
+        if len(items) == 1 or not runs_shared_layers or self._answer_weights(items) is None:
+            found = self._backward_together(task, items, weights)
+            if not isinstance(found, str):
+                return found
+            if len(items) == 1:
+                return [Outcome(refusal=found)], None
         singly = [self._backward(task, [item], weights) for item in items]
         parts = [part for _, part in singly if part is not None]
         return [each[0] for each, _ in singly], torch.stack(parts).sum(0) if parts else None
@@ -257,7 +262,7 @@ class Worker(Sizes):
         # Before any check, since reading a number would make a GPU wait in the middle of its pass.
         graph, gradient, pieces, opens = items[0].graph, None, [], self._opens(items)
         rows = len(mask) if graph or self.pass_size > 1 else self._rows_a_piece
-        made: list[Tensor] = []
+        made, raised = list[Tensor](), self._answer_weights(items)
 
         def note(flat: Tensor) -> None:
             made.append(checksum(self._own(flat)))
@@ -268,12 +273,17 @@ class Worker(Sizes):
             theirs = None if expected is None else expected[at]
             gradients = block.refresh(outputs, sent[at], mask[at], theirs)
             weighted = self._weighted(gradients, items)
+            ours = weighted if raised is None else weighted * raised[at]
             part, returned = block.backward(
-                weights, activations[at], weighted, mask[at], None, traced, not task.replay, note
+                weights, activations[at], ours, mask[at], None, traced, not task.replay, note
             )
             gradient = part if gradient is None or part is None else gradient.add_(part)
             pieces.append((outputs, gradients, weighted, returned))
         outputs, gradients, weighted, returned = map(_joined, zip(*pieces, strict=True))
+        if raised is not None:  # a short chat that stood out in a merge would show its words
+            returned = returned / raised
+            if gradient is not None:
+                gradient[: -block.layout.size] /= raised.max()
         if task.screened:
             each = map(self._each, (activations, sent, gradients, outputs))
             if refusal := self._objection(task, items, weights, mask, expected, *each):
@@ -303,6 +313,15 @@ class Worker(Sizes):
             return gradients
         each = zip(gradients.chunk(len(items)), items, strict=True)
         return torch.cat([gradient * item.weight for gradient, item in each])
+
+    def _answer_weights(self, items: list[Item]) -> Tensor | None:
+        """Returns each place's weight in the server block's gradient, or None if all are 1."""
+        tokens, opens = self.job.train.answer_tokens, self._opens(items)
+        if not (tokens and opens.any()):
+            return None
+        masks = self.codec.decode_masks([item.mask for item in items]).chunk(len(items))
+        each = zip(masks, opens.chunk(len(items)), strict=True)
+        return torch.cat([answer_weights(*x, tokens) for x in each]).unsqueeze(2).to(self.device)
 
     def _objection(
         self,

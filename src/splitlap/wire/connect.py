@@ -25,7 +25,7 @@ from splitlap.wire.pipe import Pipe
 from splitlap.wire.sockets import allow_most_open_files, open_socket, split_address
 from splitlap.wire.tls import TlsStream
 
-PROTOCOL_VERSION = 5
+PROTOCOL_VERSION = 6
 TIER_PROTOCOL_VERSION = 7  # between servers, so that they can change without every office
 RELEASE = version("splitlap")
 HANDSHAKE_SECONDS = 30.0

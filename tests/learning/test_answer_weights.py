@@ -1,0 +1,63 @@
+"""Short answers weigh more in the server block, and no more than before in the shared one."""
+
+import random
+from itertools import pairwise
+
+import pytest
+import torch
+from msgspec.structs import replace
+from test_packed_neighbours import Office
+from tiny_models import relative_error
+
+from splitlap.job import Job, Model, OwnCut, continued, with_settings
+from splitlap.learning.answer_weights import answer_weights
+from splitlap.learning.blocks import ServerBlock
+from splitlap.profiles import Facts, OfficeProfile, Speed
+from splitlap.protocol import client as c
+from splitlap.recipe import resolve
+from splitlap.server.worker import Item, Task, Worker
+
+
+@pytest.mark.parametrize("seed", range(50))
+def test_each_chat_is_raised_to_its_share_and_prose_never(seed):
+    draws, chats = random.Random(seed), []
+    rows, tokens = draws.randint(1, 4), draws.randint(1, 300)
+    mask, opens = torch.ones(rows, 64, dtype=torch.bool), torch.zeros(rows, 64, dtype=torch.bool)
+    for row in (with_chats := draws.sample(range(rows), draws.randint(0, rows))):
+        edges = [0, *sorted(draws.sample(range(2, 64, 2), draws.randint(0, 5))), 64]
+        for first, end in pairwise(edges):
+            opens[row, first], mask[row, first : draws.randrange(first + 1, end)] = True, False
+            chats.append((row, slice(first, end)))
+    weights = answer_weights(mask, opens, tokens)
+    assert (weights[~opens.any(1)] == 1).all()
+    for at in chats:
+        due = max(int(mask[at].sum()), tokens * len(with_chats) / rows / len(chats))
+        assert len(weights[at].unique()) == 1
+        assert float(weights[at][mask[at]].square().sum()) == pytest.approx(due, rel=1e-4)
+
+
+def test_only_the_server_blocks_gradient_grows_even_where_it_runs_shared_layers(tmp_path):
+    office = Office(tmp_path)
+    learner, weights = office.learner, torch.cat([office.learner.shared, office.upper])
+    job = replace(office.job, model=replace(office.job.model, cuts=(OwnCut("", 1, 1),)))
+    block, activation = ServerBlock(office.folder, job), learner.carry_out(c.Forward(5)).payload
+
+    def trip(tokens):
+        worker = Worker(block, with_settings(job, [f"train.answer_tokens={tokens}"]), "cpu")
+        (output,) = worker.run(Task("forward", [Item(activation, cut=1)]), weights).outcomes
+        answer = learner.carry_out(c.Loss(5, output.payload, output.draft))
+        item = Item(activation, output.payload, answer.payload, answer.mask, cut=1)
+        done = worker.run(Task("backward", [item, item], draft=output.draft), weights)
+        returned = worker.codec.decode(4, [done.outcomes[0].payload])
+        return answer.tokens, returned, *done.gradient.tensor_split([len(learner.shared)])
+
+    tokens, *plain = trip(0)
+    for ours, theirs, factor in zip(trip(9 * tokens)[1:], plain, (1, 1, 3), strict=True):
+        assert relative_error(ours, factor * theirs) < 1e-3
+
+
+def test_a_new_job_derives_its_mean_micro_batch_and_one_that_has_begun_stays_unweighted():
+    offices = OfficeProfile(30, tokens=30 * 512), OfficeProfile(10, tokens=10 * 8)
+    job = Job(Model("unused"))
+    assert resolve(job, Facts(512, 4, 1000, offices, (Speed(),))).train.answer_tokens == 386
+    assert not continued(job, job).train.answer_tokens
