@@ -76,7 +76,7 @@ def _rates(
     train, device, rates = job.train, job.local.device, {}
     for name, passes in _candidates(model, job):
         for size in PASS_SIZES:
-            shape = (size * train.micro_batch, train.sequence_length, width)
+            shape = (size * train.micro_batch, train.length, width)
             if size > 1 and torch.Size(shape).numel() > LARGEST_PASS_VALUES[device]:
                 break
             activations, gradients = torch.randn(2, *shape, device=device)

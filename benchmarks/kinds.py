@@ -72,7 +72,7 @@ def gains(job: Job, test: Path, adapter: Path, kinds: Sequence[str] = KINDS) -> 
     The text is cut into rows here and not by an office's reader, or a change to that reader would
     move the measure (journal/bug-crowd-measure-moved.md).
     """
-    source, length = resolve_model(job.model.name), job.train.sequence_length
+    source, length = resolve_model(job.model.name), job.train.length
     tokenizer = Tokenizer.from_file(str(source / "tokenizer.json"))
     with quiet():
         base = AutoModelForCausalLM.from_pretrained(source, dtype=torch.float32)

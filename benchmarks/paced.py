@@ -36,7 +36,7 @@ class NoiseBlock:
         shape = describe(folder, job)
         self.layout, self.width = shape.client, shape.width
         self.known_answer = b""
-        self._activation = torch.randn(job.train.micro_batch, job.train.sequence_length, self.width)
+        self._activation = torch.randn(job.train.micro_batch, job.train.length, self.width)
         self._output_gradient = self._activation * 1e-3
         self._gradient = torch.randn(self.layout.size)
 

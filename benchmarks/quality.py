@@ -56,7 +56,7 @@ def timed_run(
     python = os.environ[RELEASE] if release else sys.executable
     chosen = _changes(msgspec.to_builtins(job), msgspec.to_builtins(_defaults(job)))
     chosen["model"]["name"] = job.model.name
-    chosen["train"]["sequence_length"] = job.train.sequence_length
+    chosen["train"]["sequence_length"] = job.train.length
     if release and job.model.client_layers == "auto":  # which it lacks
         del chosen["model"]["client_layers"]
     started = time.monotonic()
@@ -81,7 +81,7 @@ def gain(job: Job, adapter: Path) -> float:
     assert job.local.data
     if Path(job.model.name).name == RANDOM_MODEL:
         return math.nan
-    held_out, length = Path(job.local.data).with_name(HELD_OUT_FILE), job.train.sequence_length
+    held_out, length = Path(job.local.data).with_name(HELD_OUT_FILE), job.train.length
     loss = partial(_loss, job.model.name, held_out, length)
     kept = held_out.with_name(f"base-loss-{Path(job.model.name).name}-{length}")
     base = made(kept, lambda draft: draft.write_text(str(loss(None))))

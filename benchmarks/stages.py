@@ -62,7 +62,7 @@ def slowest_stages(job: Job, stages: Figures, capacity: Figures) -> dict[str, fl
 
 
 def batch_tokens(job: Job) -> int:
-    return job.train.micro_batch * job.train.sequence_length
+    return job.train.micro_batch * job.train.length
 
 
 def _goodputs(job: Job, upward: bool) -> dict[str, float]:

@@ -58,10 +58,10 @@ class Nodes(ExitStack):
                 "benchmarks/federated/__init__.py describes."
             )
         super().__init__()
-        round_tokens = job.local.clients * recipe["steps"] * job.train.sequence_length
+        round_tokens = job.local.clients * recipe["steps"] * job.train.length
         self._settings = recipe | {
             "model": str(resolve_model(job.model.name)),
-            "length": job.train.sequence_length,
+            "length": job.train.length,
             "rounds": math.ceil(job.train.max_tokens / round_tokens),
             "seconds": job.train.max_seconds or math.inf,
             "offices": job.local.clients,

@@ -36,7 +36,7 @@ class Simulation:
     def __init__(self, job: Job, folder: Path) -> None:
         self.job, self.model = job, resolve_model(job.model.name)
         self.data = [each / "documents.jsonl" for each in prepare_offices(job, folder).values()]
-        length = job.train.sequence_length
+        length = job.train.length
         self.held_out = held_out_rows(job.model.name, folder / HELD_OUT_FILE, length).split(1)
         base = Base(self.model, job)
         (lower, upper), depth, self.stem = base.layouts(), len(base.layers), Stem(base)
@@ -63,7 +63,7 @@ class Simulation:
     def run(self, recipe: dict[str, object]) -> None:
         job, soap = self.job, find_spec("splitlap.learning.soap").origin
         given = SimpleNamespace(
-            **recipe, model=self.model, length=job.train.sequence_length, seed=job.seed, soap=soap
+            **recipe, model=self.model, length=job.train.length, seed=job.seed, soap=soap
         )
         server = rules.Server(given, self.shapes)
         shared = server.weights.clone()

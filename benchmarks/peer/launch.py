@@ -82,7 +82,7 @@ def run_hivemind(job: Job, folder: Path, codec: str, calls: int) -> dict[str, An
         "model": str(model),
         "client_layers": job.model.cut,
         "rank": job.model.rank,
-        "length": job.train.sequence_length,
+        "length": job.train.length,
         "rate": job.train.learning_rate,
         "batch": (job.train.batch or len(offices)) * job.train.micro_batch,
         "seed": job.seed,

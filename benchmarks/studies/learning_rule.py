@@ -69,7 +69,7 @@ class Study:
         self.job = job = with_settings(
             Job(model=Model(name="EleutherAI/pythia-14m")), options.settings
         )
-        folder, length = resolve_model(job.model.name), job.train.sequence_length
+        folder, length = resolve_model(job.model.name), job.train.length
         tokens = read_tokens(options.corpus, folder)
         held_out, self.text = (each.unfold(0, length + 1, length) for each in tokens)
         count = options.held_out // length
@@ -140,7 +140,7 @@ class Study:
 
     def pooled(self) -> Iterator[tuple[Tensor, Tensor]]:
         (client, server), (lower, upper) = self.start, self.layouts
-        job, tokens = self.job, self.batch * self.job.train.sequence_length
+        job, tokens = self.job, self.batch * self.job.train.length
         learning = 2 if job.train.server_learning_rate != 0 else 1
         whole = Layout(lower.names + upper.names, lower.shapes + upper.shapes)
         optimizer = BlockOptimizer(whole if learning == 2 else lower, job)
@@ -156,7 +156,7 @@ class Study:
 
     def split(self) -> Iterator[tuple[Tensor, Tensor]]:
         (client, server), job, learnt = self.start, self.job, self.learnt
-        length, every = job.train.sequence_length, job.train.merge_every or 1
+        length, every = job.train.length, job.train.merge_every or 1
         upper, lower = (
             BlockOptimizer(self.layouts[1], job),
             BlockOptimizer(learnt.layout, job, True),

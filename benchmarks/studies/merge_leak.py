@@ -82,7 +82,7 @@ def measure(study: Study, first: int) -> None:
     job, learnt, server = study.job, study.learnt, study.start[1]
     counts = study.text[:, 1:].flatten().bincount()
     rare = ((counts > 0) & (counts <= RARE * counts.sum())).nonzero().flatten()
-    inputs, tokens = rare_inputs(study, rare), study.batch * job.train.sequence_length
+    inputs, tokens = rare_inputs(study, rare), study.batch * job.train.length
     present, unseen, attacks = [], [], defaultdict(list)
     batches = (torch.cat(list(groups.values())) for groups in study.batches())
     for number, (rows, spare) in enumerate(zip(batches, batches, strict=False)):

@@ -140,7 +140,7 @@ class _Model:
     def _stages(self, office: OfficeProfile, cut: int) -> tuple[float, float]:
         """Its seconds of computing and of uploading, with a trip's share of a contribution."""
         train, rate, width = self.job.train, office.upload_bytes_a_second, self.facts.width
-        tokens, (first, _, third, _) = train.micro_batch * train.sequence_length, SLOW_LINK_BITS
+        tokens, (first, _, third, _) = train.micro_batch * train.length, SLOW_LINK_BITS
         share = min(1, tokens * len(self.facts.offices) / TOKENS_A_MERGE)
         sent = tokens * width * (first + third) / 8 + share * self._change_bytes(cut)
         learnt = self._change_bytes(cut) / CHANGE_BYTES

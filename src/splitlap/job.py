@@ -32,6 +32,8 @@ DERIVED = (
     "model.cuts",
     "model.lora_rank",
     "model.rehearsal",
+    "train.sequence_length",
+    "train.prose_length",
     "train.batch",
     "train.learning_rate",
     "train.schedule",
@@ -48,6 +50,7 @@ MOST_KEPT = 2000  # checkpoints: the commit record lists them, and etcd limits i
 
 JobId = Annotated[str, Meta(pattern=r"\A(1|[0-9]{1,9}-[0-9a-f]{6})\Z")]  # it names a folder
 Count = Annotated[int, Meta(ge=1, le=2**40)]
+Length = Annotated[int, Meta(ge=2, le=131_072)]
 Positive = Annotated[float, Meta(gt=0, le=1e12)]
 NonNegative = Annotated[float, Meta(ge=0, le=1e12)]
 Percent = Annotated[float, Meta(ge=0, lt=100)]
@@ -109,7 +112,8 @@ class Train(Section, frozen=True):
     epochs: Annotated[int, Meta(ge=1, le=100_000)] = 1
     max_tokens: Count | None = None
     max_seconds: Positive | None = None
-    sequence_length: Annotated[int, Meta(ge=2, le=131_072)] = SEQUENCE_LENGTH
+    sequence_length: Length | None = None
+    prose_length: Length | None = None
     micro_batch: Annotated[int, Meta(ge=1, le=1024)] = 1
     batch: Count | None = None
     merge_every: Count | None = None
@@ -123,6 +127,16 @@ class Train(Section, frozen=True):
     correction: str = "refresh"
     held_out_batches: Annotated[int, Meta(ge=0, le=1024)] | None = None
     answer_tokens: Annotated[int, Meta(ge=0, le=2**27)] | None = None  # see answer_weights.py
+
+    @property
+    def longest(self) -> int:
+        """The most tokens in a sequence. Only one that is a single chat has more than `length`."""
+        return self.sequence_length or max(SEQUENCE_LENGTH, self.prose_length or 0)
+
+    @property
+    def length(self) -> int:
+        """The tokens in a sequence of prose or of short chats."""
+        return min(self.longest, self.prose_length or self.longest)
 
     @property
     def bound(self) -> int:
@@ -235,7 +249,7 @@ class Job(Section, frozen=True):
     @property
     def fewest_merged(self) -> int:
         """Micro-batches in a step of the shared client block. SGD stays a plain sum."""
-        tokens = self.train.micro_batch * self.train.sequence_length
+        tokens = self.train.micro_batch * self.train.length
         hidden = max(HIDING_TRIPS, -(-HIDING_TOKENS * self.model.rank // tokens))
         return 1 if self.train.optimizer == "sgd" else hidden
 
@@ -307,7 +321,8 @@ def require_resumable(saved: Job, new: Job) -> None:
     fixed = ["seed", "model.client_layers", "model.adapter", "model.lora_rank", "model.name"]
     fixed += ["model.lora_targets", "model.cuts"]
     fixed += ["model.start_from", "model.start_digest", "model.start_rank"]
-    fixed += ["train.sequence_length", "train.micro_batch", "train.optimizer", "train.correction"]
+    fixed += ["train.sequence_length", "train.prose_length", "train.micro_batch"]
+    fixed += ["train.optimizer", "train.correction"]
     for key in fixed:
         before, after = attrgetter(key)(saved), attrgetter(key)(new)
         if not _is_unset(new, key) and before != after:

@@ -59,6 +59,7 @@ LEAST_SCORED, SCORED_SHARE = 4096, 0.01  # tokens at all the offices together, a
 def resolve(job: Job, facts: Facts) -> Job:
     """For a job that has not begun, once its cut is chosen. A key that is set stays as it is."""
     choices = {
+        "train.sequence_length": _sequence_length,
         "model.rehearsal": _rehearsal,
         "train.optimizer": _optimizer,
         "train.schedule": _schedule,
@@ -75,6 +76,10 @@ def resolve(job: Job, facts: Facts) -> Job:
     for key, choose in choices.items():
         job = filled(job, {key: choose(job, facts)})
     return job
+
+
+def _sequence_length(job: Job, facts: Facts) -> int:
+    return job.train.longest
 
 
 def _rehearsal(job: Job, facts: Facts) -> float | None:
@@ -320,7 +325,7 @@ def _value_bytes(job: Job, bits: int) -> float:
 
 
 def trip_tokens(job: Job) -> int:
-    return job.train.micro_batch * job.train.sequence_length
+    return job.train.micro_batch * job.train.length
 
 
 def _bytes_a_second(office: OfficeProfile) -> float:

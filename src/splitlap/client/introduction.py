@@ -35,7 +35,7 @@ async def introduce(
     _log.info("Getting the base model, and measuring this box, its link and your text.")
     folder = await loop.run_in_executor(compute, base_model, options, settings)
     base = await loop.run_in_executor(compute, Base, folder, job)
-    trip_bytes = job.train.micro_batch * job.train.sequence_length * base.width  # sent, roughly
+    trip_bytes = job.train.micro_batch * job.train.length * base.width  # sent, roughly
     timing = loop.run_in_executor(compute, _speed, base, job)
     size = asyncio.create_task(_size(options, folder, job, compute))
     speed, (per_epoch, tokens), rate = await asyncio.gather(

@@ -340,7 +340,7 @@ class Office:
         text = snapshot.account(train.epochs)
         self.core = c.Client(dialler.name, train, text, snapshot.held_out, settings.model)
         self.other_text: Account | None = None  # the servers' account, if it is not of this text
-        values = train.micro_batch * train.sequence_length * learner.block.width
+        values = train.micro_batch * train.longest * learner.block.width
         self._largest_message = LEDGER_BYTES + 4 * max(values, learner.size)
         self._loop = asyncio.get_running_loop()
         self._tracer = Tracer()

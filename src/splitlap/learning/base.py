@@ -238,7 +238,7 @@ class Base:
         return config
 
     def _check_job(self) -> None:
-        model, length = self.job.model, self.job.train.sequence_length
+        model, length = self.job.model, self.job.train.longest
         if model.cut >= len(self.layers):
             raise UserError(
                 f"model.client_layers is {model.cut}, but {model.name} has "

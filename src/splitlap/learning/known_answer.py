@@ -68,7 +68,7 @@ def _error(given: Tensor, exact: Tensor) -> float:
 
 
 def _question(base: Base, stem: Stem) -> Tensor:
-    count = min(TOKENS, base.job.train.sequence_length)
+    count = min(TOKENS, base.job.train.length)
     return stem.embed((torch.arange(1, count + 1) * 113 % base.head.out_features).view(1, -1))
 
 

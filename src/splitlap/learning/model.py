@@ -83,7 +83,7 @@ def check_split(folder: Path, job: Job) -> None:
     plain = replace(job.model, client_layers=1, cuts=None, rehearsal=None, precision="fp32")
     short = Base(folder, replace(job, model=replace(plain, lora_targets=None)), TRIP_LAYERS)
     generator = torch.Generator().manual_seed(0)
-    length = min(PROBE_TOKENS, job.train.sequence_length)
+    length = min(PROBE_TOKENS, job.train.length)
     input_ids, labels = torch.randint(whole.head.out_features, (2, 1, length), generator=generator)
     labels[0, 0] = NO_LOSS
     # Stock transformers does not see the last tokens, which stand for a sequence's padding.
@@ -114,7 +114,7 @@ def check_split(folder: Path, job: Job) -> None:
 def _require_one_rotary_table(base: Base) -> None:
     """LongRoPE chooses its table by the input's length, which packing and padding change."""
     rope = getattr(base.config, "rope_parameters", None) or {}
-    length = base.job.train.sequence_length
+    length = base.job.train.longest
     for each in (rope, *rope.values()):
         if isinstance(each, dict) and each.get("rope_type") == "longrope":
             most = each["original_max_position_embeddings"]

@@ -83,7 +83,7 @@ class _Probe:
 
     def __init__(self, base: Base, stem: Stem, span: range, device: torch.device) -> None:
         self._base, self._stem, self._span, self._device = base, stem, span, device
-        size = (1, min(PROBE_TOKENS, base.job.train.sequence_length))
+        size = (1, min(PROBE_TOKENS, base.job.train.length))
         vocabulary = min(COMMON_TOKENS, base.head.out_features)
         tokens = torch.randint(vocabulary, size, generator=torch.Generator().manual_seed(0))
         self._inputs = stem.embed(tokens).to(device)

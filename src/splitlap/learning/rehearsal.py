@@ -36,7 +36,7 @@ class Rehearsal:
 
     def __init__(self, block: ServerBlock, job: Job) -> None:
         self._block, self._job, self._chats = block, job, _chats(block.folder)
-        trip, batch = job.train.micro_batch * job.train.sequence_length, job.train.batch or 1
+        trip, batch = job.train.micro_batch * job.train.length, job.train.batch or 1
         self._chats_a_trip = math.sqrt(batch * trip / TOKENS_A_CHAT) / batch
         self._share = (job.model.rehearsal or 0) / fmean(len(x) - at for x, at in self._chats)
         self._targets: dict[int, Tensor] = {}

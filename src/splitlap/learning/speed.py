@@ -15,7 +15,7 @@ TRIALS = 4  # the quickest counts, since the first warms up and others may share
 
 
 def made_up_tokens(job: Job, block: ClientBlock) -> torch.Tensor:
-    shape = (job.train.micro_batch, job.train.sequence_length)
+    shape = (job.train.micro_batch, job.train.length)
     return torch.randint(block.vocabulary, shape, generator=torch.Generator().manual_seed(0))
 
 

@@ -309,7 +309,7 @@ def _require_usable(saved: Job, new: Job, model: str, is_resolved: bool, cluster
 
     def shape(job: Job) -> tuple[object, ...]:
         train = job.train
-        return job.model, job.server, train.sequence_length, train.micro_batch, train.optimizer
+        return job.model, job.server, train.longest, train.micro_batch, train.optimizer
 
     revision = new.model.revision
     if revision and revision != saved.model.revision and not is_model(model, base_folder(new)):

@@ -15,6 +15,7 @@ from typing import IO, Literal, NamedTuple, TypeVar
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from splitlap.errors import UserError
@@ -318,10 +319,10 @@ def open_snapshot(
     """
     train, job_dir = job.train, job_dir or node_dir
     path, tokenizer = job_dir / SNAPSHOT, _tokenizer_digest(model_folder)
-    recipe = Recipe(FORMAT, tokenizer, train.sequence_length, train.micro_batch, job.seed)
+    recipe = Recipe(FORMAT, tokenizer, train.length, train.micro_batch, job.seed)
     with _writing_in(node_dir):
         make_folder(path.parent)
-        earlier, kept = None, _kept(path, recipe)
+        earlier, kept = None, _kept(path, recipe, train.sequence_length is None)
         if choice and not (kept and choice_in(kept.digest) == choice):
             kept = other = None  # the choice may be all that differs
         else:
@@ -520,10 +521,13 @@ def _writing_in(node_dir: Path) -> Iterator[None]:
         ) from error
 
 
-def _kept(path: Path, recipe: Recipe) -> Snapshot | None:
+def _kept(path: Path, recipe: Recipe, any_length: bool) -> Snapshot | None:
+    """A job file that leaves its length unset may be of a job that has begun at any."""
     try:
         with suppress(FileNotFoundError):
             snapshot = Snapshot(path)
+            if any_length:
+                recipe = replace(recipe, sequence_length=snapshot.recipe.sequence_length)
             return snapshot if snapshot.recipe == recipe else None
     except Damaged:
         log.warning("%s is damaged. Making it again from the files.", path)

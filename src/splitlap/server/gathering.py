@@ -75,7 +75,7 @@ class Gathering:
         """A GPU counts as taking no time, which leaves the offices one layer."""
         speed, job = Speed(), self.watch.job
         if device == "cpu" and has_choice(job, base.width, len(base.layers)):
-            values = job.train.micro_batch * job.train.sequence_length * base.width
+            values = job.train.micro_batch * job.train.length * base.width
             lanes = count_lanes(base.folder, values, cores)
             with executor("timing", cores // lanes) as threads:
                 one = await asyncio.wrap_future(threads.submit(measure_speed, base.folder, job))

@@ -88,7 +88,7 @@ class Sizes:
     def __init__(self, job: Job, width: int, device: str) -> None:
         train = job.train
         self.codec, self.held_out_codec = Codec(job, width), held_out_codec(job, width)
-        self.shape = (train.micro_batch, train.sequence_length, width)
+        self.shape = (train.micro_batch, train.length, width)
         self.values = math.prod(self.shape)
         self.mask_bytes = self.codec.mask_bytes
         kind = torch.device(device).type

@@ -40,8 +40,8 @@ class Codec:
         train = job.train
         bits = job.wire.bits or _BITS
         self._compact = job.wire.codec == "compact"
-        self._shape = (train.micro_batch, train.sequence_length, width)
-        self._rows = train.micro_batch * train.sequence_length
+        self._shape = (train.micro_batch, train.length, width)
+        self._rows = train.micro_batch * train.length
         self.mask_bytes = math.ceil(self._rows / 8)
         self._seeds = random.Random(seed)
         self._plain = torch.float32 if job.wire.codec == "fp32" else torch.bfloat16

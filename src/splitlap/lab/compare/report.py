@@ -168,7 +168,7 @@ def _settings(jobs: dict[str, Job]) -> Iterator[tuple[str, ...]]:
             "Correction": train.correction if train.bound else "not needed",
             "Learning rate": f"{job.rate:g}, {train.schedule or 'constant'}",
             "Codec": " ".join([job.wire.codec, "/".join(map(str, job.wire.bits or ()))]),
-            "Tokens a micro-batch": train.sequence_length * train.micro_batch,
+            "Tokens a micro-batch": train.length * train.micro_batch,
             "Servers": local.servers,
             **(links if local.shaper != "none" else {}),
         }

@@ -5,7 +5,7 @@ from pathlib import Path
 
 from splitlap.choices import Choices
 from splitlap.errors import UserError
-from splitlap.job import Job, filled
+from splitlap.job import SEQUENCE_LENGTH, Job, filled
 from splitlap.lab.deal import changes
 from splitlap.lab.outputs import RECORD
 from splitlap.lab.run import run_job
@@ -89,7 +89,8 @@ def finish(job: Job, run: Path, *, progress: bool) -> Summary:
 
 
 def clear_unless_same_job(job: Job, run: Path) -> None:
-    if (record := _record(run)) and record.job != job:
+    as_once_recorded = filled(job, {"train.sequence_length": SEQUENCE_LENGTH})  # by release 0.2.0
+    if (record := _record(run)) and record.job not in (job, as_once_recorded):
         shutil.rmtree(run)
 
 

@@ -37,7 +37,7 @@ def fair_sample(sizes: Sequence[int], most: int) -> list[tuple[int, int]]:
 def held_out_sample(job: Job, run: Path, most_tokens: int) -> tuple[Tensor, ...]:
     """Token ids, labels and where chats open, from a run's offices, in a shuffled order."""
     snapshots = [Snapshot.load(run / "nodes" / name) for name in offices(run)]
-    most = math.ceil(most_tokens / (job.train.sequence_length * job.train.micro_batch))
+    most = math.ceil(most_tokens / (job.train.length * job.train.micro_batch))
     picks = fair_sample([snapshot.held_out for snapshot in snapshots], most)
     if not picks:
         raise UserError(

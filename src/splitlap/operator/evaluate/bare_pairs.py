@@ -51,9 +51,7 @@ def tokenizer_if_better(
     model, layouts, gain = load(), (Tokeniser(own.folder), Tokeniser(folder)), 0.0
     for pair in pairs:
         with suppress(Unusable):
-            templated, bare = (
-                _loss(model, each, pair, job.train.sequence_length) for each in layouts
-            )
+            templated, bare = (_loss(model, each, pair, job.train.longest) for each in layouts)
             gain += templated - bare
     return ModelTokenizer(folder) if gain > 0 else None
 

@@ -142,7 +142,7 @@ def plan_job(
             replace(x, calendar_seconds=hours.end_of(x.seconds, now) - now) for x in forecasts
         ]
     # Names are looked for in a chat's questions too, which `tokens` leaves out.
-    size = job.train.micro_batch * job.train.sequence_length * job.local.pseudonymise
+    size = job.train.micro_batch * job.train.length * job.local.pseudonymise
     largest = size * max(each.micro_batches for each in holdings.values())
     finding_names = largest / (NAMES_TOKENS_A_CORE_SECOND * office_cores)
     return Plan(len(cores.servers[0]), office_cores, finding_names, forecasts)
@@ -286,7 +286,7 @@ def _counted(job: Job, model: Path) -> dict[str, Holding]:
 
 def _dealt(job: Job, tokens: int) -> dict[str, Holding]:
     weights = [(n + 1) ** -job.local.skew for n in range(job.local.clients or DEFAULT_CLIENTS)]
-    unit, size = tokens / sum(weights), job.train.micro_batch * job.train.sequence_length
+    unit, size = tokens / sum(weights), job.train.micro_batch * job.train.length
     return {
         f"client-{n}": Holding(
             math.ceil(unit * weight / size), unit * weight, job.train.scored_batches
@@ -325,7 +325,7 @@ def _run_model(
     in_miniature = replace(
         train,
         epochs=1,
-        max_tokens=train.max_tokens and modelled * train.micro_batch * train.sequence_length,
+        max_tokens=train.max_tokens and modelled * train.micro_batch * train.length,
         max_seconds=train.max_seconds and train.max_seconds / scale,
     )
     model = Model(replace(job, train=in_miniature), machines, offices)

@@ -231,7 +231,7 @@ class Office:
         self.done = 0
         self._computed_at = 0.0
         self._arrivals = {self.up: 0.0, self.down: 0.0}
-        tokens = model.job.train.micro_batch * model.job.train.sequence_length
+        tokens = model.job.train.micro_batch * model.job.train.length
         self._mask = (2**tokens - 1).to_bytes(-(-tokens // 8))
         self._send(self.core.hello())
 

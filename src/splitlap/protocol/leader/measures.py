@@ -46,7 +46,7 @@ class Measures:
     def tokens_a_trip(self) -> float:
         tokens, results = self.batching.total("result_tokens"), self.batching.total("results")
         train = self.job.train
-        return tokens / results if tokens else train.micro_batch * train.sequence_length
+        return tokens / results if tokens else train.micro_batch * train.length
 
     @property
     def epochs_trained(self) -> float:

@@ -27,7 +27,7 @@ class Scoring:
     def __init__(self, core: Core, budget: Budget, costs: Costs, train: Train, feed: Feed) -> None:
         self.feed, self._block = feed, feed.saved
         self.core, self.budget, self.costs = core, budget, costs
-        self.most_tokens = MOST_HELD_OUT_BATCHES * train.micro_batch * train.sequence_length
+        self.most_tokens = MOST_HELD_OUT_BATCHES * train.micro_batch * train.longest
         self.due: dict[Session, None] = {}  # these wait for room in the budget
         self._under_way: dict[Session, float] = {}  # when each was last asked for something
         self._most_under_way = 1
