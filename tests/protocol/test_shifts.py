@@ -15,6 +15,7 @@ from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.leader.effects import Finish, ToShard
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.messages import Score
+from splitlap.protocol.shard.anchors import Anchors
 from splitlap.protocol.tier_messages import Close, StartEvaluation
 from splitlap.server.turns import Turns
 from splitlap.storage.contents import read_sealed, to_file
@@ -133,6 +134,35 @@ def test_a_shift_that_never_comes_back_is_awaited_for_its_grace_and_the_ending_s
     result = run(sizes, *faults, *gone)
     assert (result.status.ending, events(result, "balance")) == ("complete", [])
     assert "has not been balanced" in result.status.notice
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_a_shift_never_trains_without_the_others_anchors_whichever_servers_restart(
+    monkeypatch, seed
+):
+    draws, unheld, close_version = Random(seed), {}, Anchors.close_version
+
+    def noting(anchors, close):
+        if close.absent and close.trips:
+            key = anchors.core.generation, anchors.core.pipeline.version
+            has_any = any(each.anchors for each in anchors.kept.of(1 - close.shift))
+            unheld[key] = unheld.get(key, True) and not has_any
+        return close_version(anchors, close)
+
+    monkeypatch.setattr(Anchors, "close_version", noting)
+    at = TURN_SECONDS * (2 + seed % 3) + draws.uniform(-3, 3)
+    crashes = [Fault("crash_server", at, 1, each) for each in ([0], [1], [0, 1], [0, 1])[seed % 4]]
+    result = run([60] * 4, *taking_turns(4, draws.choice([[0], [1, 2, 3]])), *crashes, seed=seed)
+    assert result.status.ending == "complete" and unheld and not any(unheld.values())
+
+
+def test_an_office_that_restarts_in_a_moment_makes_no_second_shift():
+    attendance, _ = attend(SIZES, "a")
+    attendance.present = set("bcd")
+    for seconds, anchored in (2, 0), (10, 1 / 3):
+        attendance.count({"a"}, seconds)
+        attendance.weigh(dict.fromkeys(SIZES, (80, 100)), 1)
+        assert (attendance.shifts.are_two, attendance.anchored) == (bool(anchored), anchored)
 
 
 def attend(sizes, *turns):

@@ -623,12 +623,25 @@ def test_an_office_that_ends_a_job_alone_compares_it_with_the_others_best():
 
 
 @pytest.mark.parametrize("shift", [0, 1])
-def test_a_rise_ends_a_job_of_two_shifts_only_at_its_end(shift):
-    history = scored(scored(History(), 0, 4, **at(9, "abcd")), 1, 4, **at(3, "bcd"))
-    leader = leader_with(history, 1, "abcd")
+@pytest.mark.parametrize("steps_since", [0, 1])
+def test_a_rise_is_excused_only_if_another_shift_has_trained_since_the_best(shift, steps_since):
+    leader = leader_with(scored(History(), 0, 4, **at(9, "abcd")), 0, "abcd")
     leader.measures.attendance.shifts = Shifts({"a": shift, **at(0, "bcd")})
+    evaluate(leader, 1, **at(3, "bcd"))
+    train_up_to(leader, a=1 + steps_since, **at(3, "bcd"))
     evaluate(leader, 2, **at(6, "bcd"))
-    assert leader.history.ends_badly(2) and leader.has_diverged == (not shift)
+    assert leader.history.ends_badly(2) and leader.has_diverged == (not (shift and steps_since))
+
+
+@pytest.mark.parametrize(("steps", "diverged"), [((2, 4), True), ((2, 3), False), ((3, 4), False)])
+def test_a_rise_that_outlasts_a_tenth_of_its_own_shifts_work_ends_the_job(steps, diverged):
+    leader = leader_with(scored(History(), 0, 4, **at(9, "abcd")), 0, "abcd")
+    leader.measures.attendance.shifts = Shifts({"a": 1, **at(0, "bcd")})
+    for number, (other, own), loss in (1, (1, 1), 3), (2, (2, 3), 6), (3, steps, 6):
+        assert not leader.has_diverged
+        train_up_to(leader, a=other, **at(own, "bcd"))
+        evaluate(leader, number, **at(loss, "bcd"))
+    assert leader.has_diverged == diverged
 
 
 def test_an_absent_newcomer_does_not_hide_the_ruin_of_a_finished_model():

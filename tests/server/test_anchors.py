@@ -1,6 +1,7 @@
 """What stands in for the absent shift: which trips are kept, their weight, and their gradient."""
 
 from random import Random
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -10,39 +11,54 @@ from splitlap.job import Job, Model, with_settings
 from splitlap.learning.blocks import ServerBlock
 from splitlap.learning.builtin import write_builtin_model
 from splitlap.learning.model import initial_weights
+from splitlap.protocol.effects import Core
+from splitlap.protocol.shard.admission import Budget, Costs
+from splitlap.protocol.shard.anchors import Anchors, Kept
 from splitlap.protocol.tier_messages import Close
-from splitlap.server.anchors import Anchors
 from splitlap.server.worker import Item, Task, Worker
 
 JOB = Job(model=Model(name="any"))
 
 
-def close(shift, absent, *withdrawn):
-    return Close(8, 0, False, None, shift=shift, absent=absent, withdrawn=withdrawn)
+def anchors_within(total=2**20):
+    """Each takes one byte."""
+    anchors = Anchors(Core(), Budget(total), Costs(1, 1, 1, 1, 1), JOB, Kept())
+    version(anchors, 1, 0, [], 0)
+    return anchors
+
+
+def version(anchors, shift, absent, trips, tier_trips, *withdrawn):
+    for office, text in trips:
+        anchors.advance(0)
+        session = SimpleNamespace(client=office)
+        anchors.note(SimpleNamespace(session=session, activation=text, mask=b""))
+        assert len(anchors) <= anchors.budget.held <= anchors.budget.total / 16
+    close = Close(8, 0, False, None, 1, shift, None, absent, withdrawn, tier_trips)
+    return anchors.close_version(close)
 
 
 @pytest.mark.parametrize("seed", range(8))
 def test_each_servers_anchors_weigh_what_its_absent_offices_would_have_sent(seed):
     draws, versions = Random(seed), 4000
     own, batch, absent = draws.randint(1, 4), draws.randint(4, 40), 2 ** draws.uniform(-3, 3)
-    anchors = Anchors(JOB, 1)
+    anchors = anchors_within()
     for _ in range(100):
-        assert not anchors.for_version(close(1, 0), [("a", Item(b"day"))] * own, batch)
-    trips = [("b", Item(b"night"))] * draws.randint(0, 4)
-    drawn = [
-        x for _ in range(versions) for x in anchors.for_version(close(0, absent), trips, batch)
-    ]
+        assert not version(anchors, 1, 0, [("a", b"day")] * own, batch)
+    trips = [("b", b"night")] * draws.randint(0, 4)
+    drawn = [x for _ in range(versions) for x in version(anchors, 0, absent, trips, batch)]
     assert {each.activation for each in drawn} == {b"day"}
     assert sum(each.weight for each in drawn) / versions == pytest.approx(own * absent, rel=0.15)
 
 
-def test_anchors_stay_within_their_memory_and_go_once_withdrawn_or_not_needed():
-    anchors = Anchors(with_settings(JOB, ["server.memory_mib=96"]), 2**20)
-    anchors.for_version(close(1, 0), [(str(n), Item(bytes([n]))) for n in range(100)], 100)
-    assert {x.activation[0] for x in anchors.for_version(close(0, 1), [], 100)} == {97, 98, 99}
-    assert {x.activation[0] for x in anchors.for_version(close(0, 1, "98"), [], 100)} == {97, 99}
-    anchors.for_version(close(None, None), [], 100)
-    assert not anchors.for_version(close(0, 1), [], 100)
+def test_anchors_stay_within_the_budget_and_go_once_withdrawn_or_not_needed():
+    anchors = anchors_within(128)
+    for n in range(100):
+        version(anchors, 1, 0, [(str(n), bytes([n]))], 1)
+    assert {x.activation[0] for x in version(anchors, 0, 1, [], 100)} == {97, 98, 99}
+    assert {x.activation[0] for x in version(anchors, 0, 1, [], 100, "98")} == {97, 99}
+    version(anchors, None, None, [], 100)
+    anchors.advance(0)
+    assert not anchors.budget.held and not version(anchors, 0, 1, [], 100)
 
 
 def test_an_anchors_gradient_is_that_of_the_divergence_from_the_turns_first_weights(tmp_path):
@@ -67,8 +83,8 @@ def test_an_anchors_gradient_is_that_of_the_divergence_from_the_turns_first_weig
 
 
 def test_a_later_turn_is_sampled_whole_and_replaces_the_outputs_of_an_older_shared_block():
-    anchors = Anchors(JOB, 1)
-    for absent, text in (0, b"old"), (1, b"early"), (1, b"late"):
-        anchors.for_version(close(1, absent), [("a", Item(text))] * 500, 500)
-    kept = [each.activation for each in anchors.for_version(close(0, 1), [], 256)]
+    anchors = anchors_within()
+    for absent, text in [(0, b"old")] * 10 + [(1, b"early")] * 10 + [(1, b"late")] * 10:
+        version(anchors, 1, absent, [("a", text)] * 50, 50)
+    kept = [each.activation for each in version(anchors, 0, 1, [], 256)]
     assert set(kept) == {b"early", b"late"} and 20 < kept.count(b"early") < 44

@@ -4,13 +4,27 @@ from pathlib import Path
 
 from splitlap.cli.main import main
 from splitlap.client.hours import Hours
+from splitlap.protocol.leader import attendance
 from splitlap.protocol.leader.core import Leader
+from splitlap.server.engine import Engine
 
 SHIFTS = {"client-0"}, {"client-1", "client-2"}
 IDLE_SECONDS = 1.5
 
 
-def start(words):
+def start_and_forget_each_night(words):
+    """Between turns the servers regroup, and lose what a restart would take from their memory."""
+    member = Engine.member
+
+    def forgetful(engine, *given):
+        engine._anchors = engine._anchored_for = None
+        return member(engine, *given)
+
+    Engine.member = forgetful
+    return start(words, regroups=True)
+
+
+def start(words, regroups=False):
     folder = Path(words[words.index("--dir") + 1])
     clock = folder.parent.parent.parent / "clock"  # its length counts dawns and dusks
     clock.touch()
@@ -29,7 +43,10 @@ def start(words):
         elif now - busy_at[0] > IDLE_SECONDS:
             with clock.open("a") as file:
                 file.write(".")
+            if regroups and awake():
+                leader.request("regroup")
         return effects
 
     Leader.poll, Hours.are_now = watching, lambda _: folder.name in awake()
+    attendance.SHORTEST_TURN_SECONDS = IDLE_SECONDS / 2  # as a night is short here
     return main(words)

@@ -4,6 +4,7 @@ import json
 from itertools import pairwise
 from random import Random
 
+import pytest
 import torch
 from safetensors.torch import load_file
 from transformers import AutoModelForCausalLM, AutoTokenizer
@@ -13,7 +14,8 @@ from splitlap.operator.control import load_checkpoint
 from splitlap.storage.files import write_file
 
 
-def test_the_export_gives_every_offices_answer_even_with_no_balance(lab):
+@pytest.mark.parametrize("entry", ["start", "start_and_forget_each_night"])
+def test_the_export_gives_every_offices_answer_even_with_no_balance(lab, entry):
     draws, answers = Random(0), {"snow": "north", "sand": "south", "rice": "east"}
 
     def question(cue):
@@ -27,7 +29,7 @@ def test_the_export_gives_every_offices_answer_even_with_no_balance(lab):
         *("train.sequence_length=32", "train.batch=4", "train.held_out_batches=0"),
         *("checkpoint.every_seconds=30", "clients.gather_seconds=1"),
     )
-    lab.complete(job, entry="taking_turns:start")
+    lab.complete(job, entry=f"taking_turns:{entry}")
 
     model = AutoModelForCausalLM.from_pretrained(lab.out / "model", dtype=torch.float32)
     tokenizer = AutoTokenizer.from_pretrained(lab.out / "model")

@@ -118,6 +118,9 @@ class Learner:
         match work:
             case c.Forward(seq):
                 return self._forward(seq)
+            case c.Recall(seq):
+                payload = self._forward(seq).payload
+                return m.Recalled(seq, self._held.pop(seq).mask, payload)
             case c.Loss(seq, payload, draft):
                 return self._loss(seq, payload, draft)
             case c.Backward(seq, payload):

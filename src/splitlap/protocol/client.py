@@ -34,6 +34,13 @@ class Forward(Effect):
 
 
 @dataclass(slots=True)
+class Recall(Effect):
+    """Run the client block, keep nothing, and send Recalled."""
+
+    seq: int
+
+
+@dataclass(slots=True)
 class Loss(Effect):
     """Run the head on the Output, and send the Gradient."""
 
@@ -163,6 +170,9 @@ class Client(Core):
                 self._collects, held = number, self._unmerged.get(number)
                 offer = m.Contribution(number, held.seqs if held else Ranges())
                 self.emit(Contribute(offer) if held else Send(offer))
+            case m.SendAgain(seq):
+                has = self.account.has(seq, self.train.epochs) and seq not in self._rereads.withdrawn
+                self.emit(Recall(seq) if has and seq not in self.flights else Send(m.Recalled(seq)))
             case m.Taken(number, merge) if held := self._unmerged.get(number):
                 held.merge = merge
                 self.log("contribute", merge=merge, seqs=held.seqs.edges, base=held.base)

@@ -98,6 +98,14 @@ class HeldOutActivation(Message, frozen=True):
     number: Number = 0  # of its Evaluate
 
 
+class Recalled(Message, frozen=True):
+    """Answers SendAgain. It is empty if that text has been withdrawn, or is on a trip now."""
+
+    seq: Number
+    mask: bytes = b""
+    payload: bytes = b""
+
+
 class Score(Message, frozen=True):
     loss: Loss
     tokens: Number
@@ -230,6 +238,12 @@ class Collect(Message, frozen=True):
     number: int  # counted from 1 in each session
 
 
+class SendAgain(Message, frozen=True):
+    """Credit for tensor 1 of a micro-batch that has been learnt, to be kept as an anchor."""
+
+    seq: Number
+
+
 class Taken(Message, frozen=True):
     number: int
     merge: int  # the one that it joins
@@ -296,6 +310,7 @@ FromClient = (
     | Gradient
     | Contribution
     | HeldOutActivation
+    | Recalled
     | Score
     | Load
     | Fetch
@@ -316,6 +331,7 @@ FromServer = (
     | Declined
     | Paused
     | Collect
+    | SendAgain
     | Taken
     | Rejected
     | Saved

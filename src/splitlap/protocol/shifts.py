@@ -7,7 +7,7 @@
 3. Both shifts train at the larger one's share of the rate, so every micro-batch counts alike.
 4. Shifts that do a third of their work together are mixed well enough, and become one.
 
-Each turn would pull the model toward its own text. `server/anchors.py` pushes back meanwhile, and
+Each turn would pull the model toward its own text. `shard/anchors.py` pushes back meanwhile, and
 `leader/balancer.py` mends what is left at the end.
 """
 
@@ -17,7 +17,9 @@ from msgspec import Struct
 
 SETTLED = 0.1  # of an office's work
 MIXED = 1 / 3  # of shift 1's work
-LEAST_ANCHORED = 1 / 16  # of the text at work: anchors stop the offices' layers from learning
+LEAST_ANCHORED = 1 / 16  # of the text at work: anchors all but stop the offices' layers learning
+ANCHORED_RATE = 1 / 64  # for those layers. Anchors are their old outputs, and cannot hold them
+MOST_UNANCHORED = 1 / 8  # of the absent shift's text, so that a large tier can lose a server
 
 
 class Shifts(Struct, frozen=True):
@@ -89,6 +91,13 @@ class Shifts(Struct, frozen=True):
         at_work = _text(work, self.members(self.current) | here)
         ratio = _text(work, self.members(1 - self.current) - here) / at_work if at_work else 0
         return ratio if ratio >= LEAST_ANCHORED else 0
+
+    def unanchored(self, work: Mapping[str, tuple[int, int]], lacking: set[str]) -> set[str]:
+        """Returns the other shift's offices that lack anchors, if they are too many to go on."""
+        other = self.members(1 - self.current)
+        goes_on = self.are_two and any(work[office][0] for office in work.keys() - other)
+        is_much = _text(work, other & lacking) > MOST_UNANCHORED * _text(work, other)
+        return other & lacking if goes_on and is_much else set()
 
 
 def _text(work: Mapping[str, tuple[int, int]], offices: Collection[str]) -> int:

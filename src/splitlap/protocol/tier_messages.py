@@ -88,6 +88,13 @@ class Scored(Message, frozen=True):
     scores: Scores = field(default_factory=dict)
 
 
+class Anchored(Message, frozen=True):
+    """The offices for which a server's anchors stand: at its start, and after each change."""
+
+    offices: frozenset[str]
+    recalled: str = ""  # the office whose Recall has just ended
+
+
 class Report(Message, frozen=True):
     load: ServerLoad
     clients: dict[str, ClientLoad]  # those with work left
@@ -144,6 +151,12 @@ class Weigh(Message, frozen=True):
     others: float = 1
 
 
+class Recall(Message, frozen=True):
+    client: str
+    shift: int
+    share: float  # of that shift's text
+
+
 class Slots(Message, frozen=True):
     count: int
 
@@ -158,6 +171,7 @@ class Close(Message, frozen=True):
     blend: Blend | None = None  # applied to both blocks first
     absent: float | None = None  # the other shift's text over that at work. None: keep no anchors
     withdrawn: tuple[str, ...] = ()  # offices that took text back or left, whose anchors must go
+    trips: int = 0  # in this version, as far as the leader has heard
 
 
 class Committed(Message, frozen=True):
@@ -175,7 +189,9 @@ class StartEvaluation(Message, frozen=True):
     blend: Blend | None = None  # of the weights of `kept`, which is then the newest
 
 
-ToLeaderMessage = Claim | Confirm | Release | Tally | Closed | Copied | BlownUp | Scored | Report
+ToLeaderMessage = (
+    Claim | Confirm | Release | Tally | Closed | Copied | BlownUp | Scored | Anchored | Report
+)
 ToShardMessage = (
-    Admit | Deny | Evict | Move | Plan | Weigh | Slots | Close | Committed | StartEvaluation
+    Admit | Deny | Evict | Move | Plan | Weigh | Recall | Slots | Close | Committed | StartEvaluation
 )

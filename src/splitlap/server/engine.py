@@ -14,7 +14,7 @@ from splitlap.job import Job, require_resumable
 from splitlap.learning.model import describe, initial_weights
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.messages import Message
-from splitlap.server.anchors import Anchors
+from splitlap.protocol.shard.anchors import Kept
 from splitlap.server.collective import Collective
 from splitlap.server.lanes import SHARE_OF_TRIP, Lanes
 from splitlap.server.member import Member
@@ -48,7 +48,7 @@ class Engine:
         self.shape = describe(folder, job)
         self._loaded_for = job
         self._took_part_in = 0
-        self._anchors: Anchors | None = None  # outlive a generation, as only memory has them
+        self._anchors, self._anchored_for = Kept(), job
 
     def require_model(self, commit: Commit) -> None:
         if commit.model not in ("", self.fingerprint):
@@ -93,8 +93,8 @@ class Engine:
         replica = await asyncio.to_thread(
             Replica, self.shape.server, job, collective, start.server, start.optimizer
         )
-        if not (self._anchors and self._anchors.job == job and record.number):
-            self._anchors = Anchors(job, self.sizes.codec.size(1))
+        if self._anchored_for != job or not record.number:
+            self._anchors, self._anchored_for = Kept(), job
         member = Member(
             begin, start, self.sizes, replica, self.lanes, self._anchors, log, to_leader, earlier
         )

@@ -24,13 +24,12 @@ from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Effect, Log, Send
 from splitlap.protocol.ledger import BlockId, place
 from splitlap.protocol.shard import effects as s
+from splitlap.protocol.shard.anchors import Kept
 from splitlap.protocol.shard.conduct import OVERFLOW, WRONG_ANSWER
 from splitlap.protocol.shard.core import Shard
 from splitlap.protocol.shard.pipeline import Pass
-from splitlap.protocol.shard.session import Session
 from splitlap.protocol.shifts import Blend
 from splitlap.protocol.status import ServerLoad
-from splitlap.server.anchors import Anchor, Anchors
 from splitlap.server.checksums import Term, change, checksum, step_event
 from splitlap.server.lanes import Lanes
 from splitlap.server.log_heads import LogHeads
@@ -69,7 +68,7 @@ class Member:
         sizes: Sizes,
         replica: Replica,
         lanes: Lanes,
-        anchors: Anchors,
+        anchors: Kept,
         log: EventLog,
         to_leader: Callable[[m.Message], None],
         earlier: Callable[[int], Awaitable[Contents | None]],
@@ -82,7 +81,7 @@ class Member:
         self.log, self.to_leader, self._earlier = log, to_leader, earlier
         block = self._whole_block(start)
         self.shard = Shard(
-            begin.job, self.costs, begin.generation, start.record, block, begin.members
+            begin.job, self.costs, begin.generation, start.record, block, begin.members, anchors
         )
         self.shard.set_pace(lanes.seconds_per_micro_batch)
         self.poller = Poller(self._poll)
@@ -104,8 +103,7 @@ class Member:
         self._carried: dict[int, int] = {}  # bytes on each link, at the last report
         self._hang_ups: dict[int, s.HangUp] = {}
         self._links = itertools.count()
-        self._turns, self._anchors = Turns(start.optimizer), anchors
-        self._version_trips: list[Anchor] = []
+        self._turns = Turns(start.optimizer)
         # Apart from compute, so that a slow pass does not hold up the other servers.
         self._tier = executor("tier", 1)
         self._merger = executor("merge", 1)
@@ -246,13 +244,15 @@ class Member:
                 padding = int.from_bytes(mask) % 2 ** (-positions % 8)
                 sized = len(mask) == sizes.mask_bytes and not padding
                 return sized and len(payload) == sizes.codec.size(3)
+            case m.Recalled(_, mask, payload) if mask or payload:
+                return (len(mask), len(payload)) == (sizes.mask_bytes, sizes.codec.size(1))
             case m.HeldOutActivation(payload):
                 return sizes.held_out_codec.check(1, payload)
         return True
 
     def _is_finite(self, message: m.Message) -> bool:
         match message:
-            case m.Activation(_, payload):
+            case m.Activation(_, payload) | m.Recalled(_, _, payload) if payload:
                 return self.sizes.codec.check(1, payload)
             case m.Gradient(_, _, payload):
                 return self.sizes.codec.check(3, payload)
@@ -333,10 +333,10 @@ class Member:
                 if len(lower):
                     ours = lower, trips, done.rehearsed
                     self._run(self._merger, None, self._fold_own, self._merge, *ours)
-            case s.Step(close, ages):
-                self._step(close, ages)
+            case s.Step(close, ages, anchors):
+                self._step(close, ages, anchors)
             case s.HeldOutPass(requests, of_base):
-                task = Task("held out", [self._item(*request) for request in requests])
+                task = Task("held out", [self._item(x.client, payload) for x, payload in requests])
                 weights = self._scored_weights
                 self._start(effect, task, torch.zeros_like(weights) if of_base else weights)
             case s.Fold(client):
@@ -353,13 +353,16 @@ class Member:
                     channel.send(last_words)
                     self.poller.spawn(channel.finish())
 
-    def _step(self, close: t.Close, ages: int) -> None:
+    def _step(self, close: t.Close, ages: int, anchors: list[s.Anchor]) -> None:
         # Passes wait for a merge that they may run on, or one so large that it would stall them.
         waits = self.job.model.serves_shared_block or self.job.model.cut > 1
         terms, self._version_terms = self._version_terms, []
-        trips, self._version_trips = self._version_trips, []
+        items = [
+            replace(self._item(x.office, x.activation), mask=x.mask, weight=x.weight)
+            for x in anchors
+        ]
         then = None if waits else self._stepped
-        self._run(self._tier, then, self._step_server, terms, trips, close)
+        self._run(self._tier, then, self._step_server, terms, items, close)
         if close.merge:
             part, self._merge = self._merge, PartialMerge.empty(self._learnt_size, self.job)
             folded = self._merger.submit(self._take_merge_terms)  # after the folds before it
@@ -370,9 +373,9 @@ class Member:
             self.at_cut = self._run(self._tier, None, self._copy_state)
             self.poller.spawn(self._report_copied(self.at_cut))
 
-    def _step_server(self, terms: list[Term], trips: list[Anchor], close: t.Close) -> Tensor:
+    def _step_server(self, terms: list[Term], anchors: list[Item], close: t.Close) -> Tensor:
         self.replica.weights = self._turns.before_step(close, self.replica.weights)
-        if anchors := self._anchors.for_version(close, trips, self.replica.last_count):
+        if anchors:
             for gradient in self._pull_back(anchors):
                 self.replica.accumulate(gradient, 0, 0)
                 terms.append(Term(checksum(gradient)))
@@ -413,14 +416,14 @@ class Member:
     def _layers_at(self, link: int) -> int:
         return self._cut_of(self._channels[link].peer.name).layers
 
-    def _item(self, session: Session, activation: bytes) -> Item:
-        own, weights = self._cut_of(session.client), self.shard.weights
-        weight = weights.raised.get(session.client, weights.others)
+    def _item(self, client: str, activation: bytes) -> Item:
+        own, weights = self._cut_of(client), self.shard.weights
+        weight = weights.raised.get(client, weights.others)
         return Item(activation, cut=own.layers, cost=own.cost, weight=weight)
 
     def _task(self, work: Pass) -> Task:
         trips = work.trips
-        items = [self._item(trip.session, trip.activation) for trip in trips]
+        items = [self._item(trip.session.client, trip.activation) for trip in trips]
         if work.kind == "forward":
             return Task("forward", items, work.spare_bytes)
         for item, trip in zip(items, trips, strict=True):
@@ -455,10 +458,6 @@ class Member:
         if isinstance(effect, Pass) and done.gradient is not None:
             done = self._corrected(done, effect.version)
             self._screen.note_pass(done.length, ((x.session.client, x.seq) for x in effect.trips))
-            for trip, outcome in zip(effect.trips, done.outcomes, strict=True):
-                if trip.alive and not outcome.refusal:
-                    item = replace(self._item(trip.session, trip.activation), mask=trip.mask)
-                    self._version_trips.append((trip.session.client, item))
         self._done = done
         self.shard.set_pace(self.lanes.seconds_per_micro_batch)
         self.shard.pass_finished(effect, done.outcomes, time.monotonic())

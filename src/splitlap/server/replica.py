@@ -77,7 +77,6 @@ class Replica:
     """
 
     summed: Summed  # by the last step
-    last_count = 0.0  # of the micro-batches in it, at all the servers
 
     def __init__(
         self,
@@ -151,7 +150,6 @@ class Replica:
         if sent is not self._gradient:  # so that rounding needs no wider tolerance
             terms.append(Term(checksums.change(checksum(self._gradient), checksum(sent))))
         total = self._reduce(sent)
-        self.last_count = total.micro_batches
         if self._waiting:
             terms.append(Term(self.summed.checksum))
             total, self._waiting = self._waiting.joined_by(total, batch), None

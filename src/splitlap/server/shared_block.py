@@ -7,7 +7,7 @@ from torch import Tensor
 
 from splitlap.job import Job
 from splitlap.learning.layout import Learnt
-from splitlap.protocol.shifts import Blend
+from splitlap.protocol.shifts import ANCHORED_RATE, Blend
 from splitlap.protocol.tier_messages import Close
 from splitlap.server.collective import Collective
 from splitlap.server.replica import Replica, no_layer_counts
@@ -76,8 +76,7 @@ class SharedBlock:
         self.replica.accumulate(
             part.gradient, part.tokens, part.count, ages, part.layers, part.rehearsed, part.padding
         )
-        # Anchors are this block's old outputs. If it moved, the model would know them by their age.
-        share = 0 if close.absent else close.share
+        share = close.share * (ANCHORED_RATE if close.absent else 1)
         weights = self.replica.step(close.batch, close.progress, share).cpu()
         if not weights.abs().max() <= LARGEST_WEIGHT:
             self.has_blown_up, weights = True, learnt.take(self.held)

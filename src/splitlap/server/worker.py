@@ -128,6 +128,7 @@ class Sizes:
             contribution_bytes=len(self.codec.encode_change(torch.zeros(client_size))),
             pass_size=self.pass_size,
             lanes=lanes,
+            anchor_bytes=size(1) + self.mask_bytes,
         )
 
 

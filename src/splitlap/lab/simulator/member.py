@@ -25,6 +25,7 @@ from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Effect, Log, Send
 from splitlap.protocol.failover_messages import SILENCE_SECONDS
 from splitlap.protocol.shard import effects as s
+from splitlap.protocol.shard.anchors import Kept
 from splitlap.protocol.shard.conduct import OVERFLOW
 from splitlap.protocol.shard.core import Shard
 from splitlap.protocol.shard.pipeline import Outcome, Pass
@@ -100,6 +101,7 @@ class Member:
         referee: Referee,
         rng: Random,
         to_leader: Callable[[t.ToLeaderMessage], None],
+        anchors: Kept,
     ) -> None:
         self.name, self.generation, self.replicas = name, generation, replicas
         self.referee, self.rng, self.to_leader = referee, rng, to_leader
@@ -108,7 +110,7 @@ class Member:
         job, costs = self.scenario.job, self.scenario.costs
         block = Symbol.of(shared=replicas.shared[start.merges], size=NEWS_A_BLOCK)
         addresses = {server: server for server in replicas.servers}
-        self.shard = Shard(job, costs, generation, start.record, block, addresses)
+        self.shard = Shard(job, costs, generation, start.record, block, addresses, anchors)
         self.poller = Poller(self.process, rng.choice([1e-4, 2e-3]), self._poll)
         self.slowdown = 1.0
         self.links: dict[Connection, int] = {}
@@ -185,12 +187,14 @@ class Member:
         for task in shard.running:
             work = task.trips if isinstance(task, Pass) else task.requests
             shard.pass_finished(task, [Outcome() for _ in work], self.clock.now)
-        require(not shard.budget.held, "accepted", "{} bytes were never freed", shard.budget.held)
+        unfreed = shard.budget.held - shard.anchors.held_bytes
+        require(not unfreed, "accepted", "{} bytes were never freed", unfreed)
 
     def _poll(self) -> float | None:
         for effect in self.shard.poll(self.clock.now):
             self._carry_out(effect)
-        trips = len(self._accepted) + sum(self._unflushed.values())
+        anchors = sum(len(each.anchors) for each in self.shard.anchors.kept.of(0, 1))
+        trips = len(self._accepted) + sum(self._unflushed.values()) + anchors
         costs, budget = self.scenario.costs, self.shard.budget
         held = trips * costs.trip_bytes + len(self._asked) * costs.contribution_bytes
         within = held <= budget.held <= budget.total

@@ -13,6 +13,7 @@ from splitlap.protocol import failover_messages as f
 from splitlap.protocol.effects import Effect, Log
 from splitlap.protocol.generation import Failover
 from splitlap.protocol.outage import MEMBERS_LEASE_SECONDS
+from splitlap.protocol.shard.anchors import Kept
 
 if TYPE_CHECKING:
     from splitlap.lab.simulator.tier import Tier
@@ -44,6 +45,7 @@ class Server:
         self.poller = Poller(self.process, 1e-4, self._poll)
         self.links: dict[str, End] = {}
         self.member: Member | None = None
+        self.anchors = Kept()
         self.commit = Commit()  # as it last read it to change it
         self._leads: Generation | None = None
         self._early: list[tuple[str, Any]] = []

@@ -20,6 +20,7 @@ from splitlap.protocol.ledger import Record
 FULL_RESERVE_FROM = 1 / 16  # of the text; a hundredth of it then holds back 1.3%
 NEARLY_DONE = 0.2  # of an office's work: so little cannot take over, and is not worth a wait
 BRIEF_ABSENCE_SECONDS = 10  # a move or a regrouping
+SHORTEST_TURN_SECONDS = BRIEF_ABSENCE_SECONDS
 LEAST_UNSAVED_SECONDS = 30
 SAVES_A_GRACE = 10
 FIRST_NOTE_SECONDS = 3
@@ -36,6 +37,9 @@ class Attendance:
         self.keep, self.share = 0.0, 1.0
         self.shifts = start.shifts
         self.anchored: float | None = None  # see `Close.absent`
+        self.lacking_anchors: set[str] = set()
+        self.owing_anchors: set[str] = set()  # those of them for which training waits
+        self._gone_seconds = {x: start.absent_seconds.get(x, 0) for x in start.accounts}
         self._saved_seconds = self._noted_seconds = self._waited_seconds = 0.0  # in this generation
 
     def grace_left(self, client: str) -> float:
@@ -72,6 +76,10 @@ class Attendance:
 
     def count(self, absent: set[str], seconds: float) -> None:
         self.absent = absent
+        gone = {client: before + seconds for client, before in self._gone_seconds.items()}
+        self._gone_seconds = gone | dict.fromkeys(self.present, 0)
+        for client in self.present - self.lacking_anchors if self.owing_anchors else ():
+            self.away_seconds.pop(client, None)  # it would have saved steps, had it been let
         for client in (awaited := self.awaited):
             self.away_seconds[client] = self.away_seconds.get(client, 0) + seconds
         self._waited_seconds += seconds if awaited else 0
@@ -104,12 +112,25 @@ class Attendance:
             # Otherwise all are ending together, and it is chance who is first.
             here = {client: (left, size) for client, (left, size) in here.items() if left}
         share = sum(size for _, size in here.values()) / total
+        near = self.present | self._restarting()
         if limit_left:  # one that comes only to score takes no turn
-            self.shifts = self.shifts.observe(known, self.present, unknown)
+            seen = self.shifts.observe(known, self.present, unknown)
+            is_same_turn = seen.current == self.shifts.current
+            if is_same_turn or seen.current == self.shifts.observe(known, near, unknown).current:
+                self.shifts = seen
         # With nobody here, what is still to be applied is from those who were.
         self.share = self.shifts.share_of_rate(share, known, self.present) or self.share
         may_take_turns = self.keep or self.shifts.at_work is not None
-        self.anchored = self.shifts.absent_text(known, self.present) if may_take_turns else None
+        self.anchored = self.shifts.absent_text(known, near) if may_take_turns else None
+        lacking = filter(self.grace_left, self.lacking_anchors if self.anchored else ())
+        self.owing_anchors = self.shifts.unanchored(known, {*lacking}) if limit_left else set()
+        if self.owing_anchors:
+            self.keep = 1
+
+    def _restarting(self) -> set[str]:
+        """Returns the offices that have been gone too briefly to show that there are two shifts."""
+        gone = {} if self.shifts.are_two else self._gone_seconds
+        return {client for client, seconds in gone.items() if seconds < SHORTEST_TURN_SECONDS}
 
     def is_away(self, client: str) -> bool:
         return client in self.absent and self.away_seconds.get(client, 0) > BRIEF_ABSENCE_SECONDS

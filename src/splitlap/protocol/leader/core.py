@@ -23,6 +23,7 @@ from splitlap.job import Job
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Core, Effect
 from splitlap.protocol.evaluation import History
+from splitlap.protocol.leader.anchoring import Anchoring
 from splitlap.protocol.leader.attendance import FIRST_NOTE_SECONDS
 from splitlap.protocol.leader.balancer import Balancer
 from splitlap.protocol.leader.batching import Batching
@@ -85,6 +86,7 @@ class Leader(Core):
         self.cadence = Cadence(job.checkpoint, now, record.version, now, now)
         self.evaluator = Evaluator(self, servers, self.directory, self.measures)
         self.balancer = Balancer(self.evaluator)
+        self.anchoring = Anchoring(self, servers, self.directory, self.measures)
         self.plan, self.weights, self._weighting = t.Plan(), t.Weigh(), Weighting()
         self._withdrawn: set[str] = set()  # for the next `Close`
         self._shut: set[str] = set()  # servers whose plan has no credit
@@ -164,10 +166,12 @@ class Leader(Core):
                 self.directory.confirm(message, now)
                 self.placement.arrived(message.client)
                 self.evaluator.note_arrival(message.client)
+                self.anchoring.recall()
             case t.Release(client, account):
                 self._note_accounts(server, {client: account})
                 self.evaluator.note_release(client, now)
                 self.balancer.note_release(client)
+                self.anchoring.note_release(client)
                 self.directory.release(message, now)
             case t.Copied(digest) if self.open is not None:
                 digests = self.open.digests
@@ -183,6 +187,9 @@ class Leader(Core):
                 self.balancer.take(server, message)
             case t.Scored():
                 self.evaluator.take(server, message, now)
+            case t.Anchored():
+                if self.anchoring.take(server, message) and self.anchoring.lacking():
+                    self._take_attendance(0)
             case t.Report():
                 if self.plan.admitting:
                     self._weighting.count(message.sketches)
@@ -269,7 +276,8 @@ class Leader(Core):
         paused = max(0, elapsed - LONGEST_SWEEP_SECONDS)
         # A stop or a regrouping can wait long for its save, and nobody may train meanwhile.
         is_halted = self._request and not (self.plan.admitting or self.batching.total("open_trips"))
-        self.measures.run_clock(bool(self.directory.owners) and not is_halted, paused)
+        may_train = not (is_halted or self.measures.attendance.owing_anchors)
+        self.measures.run_clock(bool(self.directory.owners) and may_train, paused)
         self._take_attendance(0 if is_halted else elapsed - paused)
         self._servers_limit = servers_limit(
             self.placement.reports.values(), self.measures, self._servers_limit
@@ -285,8 +293,12 @@ class Leader(Core):
 
     def _take_attendance(self, elapsed: float) -> None:
         present = {*self.directory.owners, *self._moving()}
-        self.measures.count_absence(present, self.balancer.owing(), elapsed)
+        attendance = self.measures.attendance
+        attendance.lacking_anchors = self.anchoring.lacking()
+        owing = self.balancer.owing() | attendance.owing_anchors
+        self.measures.count_absence(present, owing, elapsed)
         self.measures.count_work()
+        self.anchoring.recall()
 
     def _move_clients(self) -> None:
         owners, started_at = self.directory.owners, self.measures.started_at
@@ -479,9 +491,9 @@ class Leader(Core):
         self.cadence.closed_at = self.now
         number = self._next_checkpoint if cut else None
         share, shifts = self.measures.attendance.share, self.measures.attendance.shifts
-        is_frozen = self.job.train.server_learning_rate == 0  # anchors act on the server block
-        absent = None if is_frozen else self.measures.attendance.anchored
-        turn = shifts.at_work, blend, absent, tuple(sorted(self._withdrawn))
+        absent = self.measures.attendance.anchored if self.anchoring.is_used else None
+        withdrawn, trips = tuple(sorted(self._withdrawn)), self.batching.total("done")
+        turn = shifts.at_work, blend, absent, withdrawn, trips
         self._broadcast(t.Close(self.batch, self.progress, merge, number, share, *turn))
         self._withdrawn.clear()
         self.batching.closing = set(self.servers)

@@ -13,6 +13,7 @@ from splitlap.protocol.leader.directory import Directory
 from splitlap.protocol.leader.effects import KeepScores, ToShard
 from splitlap.protocol.leader.measures import Measures
 from splitlap.protocol.ledger import Record, count_unsent
+from splitlap.protocol.shifts import SETTLED
 
 LEAST_EVALUATION_GAP_SECONDS = 45
 POINTS_A_JOB = 15  # at the least, if checkpoints come often enough
@@ -32,7 +33,8 @@ class Evaluator:
         self.core, self.servers, self.directory, self.measures = core, servers, directory, measures
         self._start = start = measures.record
         self.history = start.history.with_batches(measures.job.train.scored_batches)
-        self.loss_rose = self.history.diverged and not self._takes_turns
+        self._rose_at: Candidate | None = None  # the first of this turn's scores that rose
+        self.loss_rose = self.history.diverged and not measures.attendance.shifts.are_two
         self._start_was_scored = start.history.latest_checkpoint == start.trained > 0
         self.scoring: Record | None = None
         self.due_at = self._began_at = self._kept_at = self._rests_until = measures.now
@@ -52,10 +54,22 @@ class Evaluator:
         self._stage: int | None = None  # of the epochs, when a checkpoint was last cut for a score
         self._outdated: set[str] = set()  # who may have scored other text in this evaluation
 
-    @property
-    def _takes_turns(self) -> bool:
-        """Each shift's loss rises in the other's turn, so only such a job's ending is judged."""
-        return self.measures.attendance.shifts.are_two
+    def _is_ruin(self, scored: Candidate) -> bool:
+        """Whether the job has diverged. A shift's loss also rises in the other's turn.
+
+        So with two shifts, a rise counts only if the other has not trained since the best, or if
+        it outlasts a tenth of the work of those who see it.
+        """
+        shifts, history, first = self.measures.attendance.shifts, self.history, self._rose_at
+        self._rose_at = None
+        if not (history.diverged and shifts.are_two):
+            return history.diverged
+        other = min(map(shifts.members, (0, 1)), key=lambda x: len(x & scored.scores.keys()))
+        self._rose_at = scored if not first or scored.steps_since(first, other) else first
+        own = scored.scores.keys() - other
+        work = sum(scored.steps.get(x, 0) + scored.left.get(x, 0) for x in own)
+        has_lasted = scored.steps_since(self._rose_at, own) >= max(1, SETTLED * work)
+        return has_lasted or not scored.steps_since(Candidate(0, steps=history.best_steps), other)
 
     @property
     def fallbacks(self) -> set[int]:
@@ -265,7 +279,8 @@ class Evaluator:
         left = {client: count_unsent(record.accounts[client], epochs) for client in expected}
         scored = replace(record.candidate, scores=scores, left=left)
         history = self.history.with_scores(scored, voters, is_open)
-        self.history, self.loss_rose = history, history.diverged and not self._takes_turns
+        self.history = history
+        self.loss_rose = self._is_ruin(scored)
         if scores and (loss := history.loss_of(scored.number)) is not None:
             self.core.log("evaluate", checkpoint=record.number, loss=loss)
         elif record is self._start and not history.points:

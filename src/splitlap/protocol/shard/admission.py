@@ -18,6 +18,7 @@ class Costs:
     contribution_bytes: int
     pass_size: int  # micro-batches in the largest pass
     lanes: int = 1  # passes that can run at once
+    anchor_bytes: int = 0  # if fewer than a trip's
 
 
 class Budget:

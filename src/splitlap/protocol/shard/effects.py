@@ -1,6 +1,7 @@
 """What a shard asks of its server, besides the passes of its pipeline."""
 
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from splitlap.protocol import messages as m
 from splitlap.protocol import tier_messages as t
@@ -32,6 +33,15 @@ class Accumulate(Effect):
     padding: float  # in micro-batches
 
 
+class Anchor(NamedTuple):
+    """Tensor 1 of an earlier trip, and which of its places had a loss."""
+
+    office: str
+    activation: bytes
+    mask: bytes
+    weight: float = 1
+
+
 @dataclass(slots=True)
 class Step(Effect):
     """Update the weights together with the other servers, and answer with `stepped`.
@@ -41,6 +51,7 @@ class Step(Effect):
 
     close: t.Close
     ages: int  # in versions, summed over the micro-batches in this server's part of the merge
+    anchors: list[Anchor]  # whose gradients join the step
 
 
 @dataclass(slots=True)

@@ -11,6 +11,7 @@ from splitlap.protocol import messages as m
 from splitlap.protocol.effects import Core
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.shard.admission import Budget, Costs
+from splitlap.protocol.shard.anchors import Anchors
 from splitlap.protocol.shard.collection import Collection
 from splitlap.protocol.shard.credit import CreditDesk
 from splitlap.protocol.shard.effects import Accumulate, ToClient
@@ -31,7 +32,9 @@ class Trips:
         costs: Costs,
         desk: CreditDesk,
         collection: Collection,
+        anchors: Anchors,
     ) -> None:
+        self.anchors = anchors
         self.core, self.pipeline, self.budget = core, pipeline, budget
         self.costs, self.desk, self.collection = costs, desk, collection
         self.done = 0  # gradients in the open version
@@ -127,6 +130,7 @@ class Trips:
         for trip, outcome in trips.items():
             session = trip.session
             session.conduct.accept()
+            self.anchors.note(trip)
             if not trip.replay:
                 session.server_set = session.server_set.plus(trip.seq)
                 self.ages[self.pipeline.age(trip)] += 1

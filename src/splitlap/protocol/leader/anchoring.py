@@ -1,0 +1,50 @@
+"""Has offices send their anchors again when the servers have lost them.
+
+Only a server's memory may hold anchors. Until an absent shift's are back, `Attendance` keeps the
+other from training: a restart then costs a turn, and never what that shift has taught.
+"""
+
+from collections.abc import Sequence
+
+from splitlap.protocol import tier_messages as t
+from splitlap.protocol.effects import Core
+from splitlap.protocol.leader.directory import Directory
+from splitlap.protocol.leader.effects import ToShard
+from splitlap.protocol.leader.measures import Measures
+
+
+class Anchoring:
+    def __init__(
+        self, core: Core, servers: Sequence[str], directory: Directory, measures: Measures
+    ) -> None:
+        self.core, self.servers, self.directory, self.measures = core, servers, directory, measures
+        self.is_used = measures.job.train.server_learning_rate != 0  # they act on the server block
+        self._held: dict[str, frozenset[str]] = {}  # by server
+        self._asked: set[str] = set()
+
+    def take(self, server: str, report: t.Anchored) -> bool:
+        """Returns whether this completes the generation's first reports."""
+        is_last = server not in self._held and len(self._held) == len(self.servers) - 1
+        self._held[server] = report.offices
+        self._asked.discard(report.recalled)
+        return is_last
+
+    def note_release(self, office: str) -> None:
+        self._asked.discard(office)
+
+    def lacking(self) -> set[str]:
+        """Returns the shifts' offices for which no server's anchors stand."""
+        shifts = self.measures.attendance.shifts
+        if shifts.at_work is None or len(self._held) < len(self.servers) or not self.is_used:
+            return set()
+        return (shifts.of.keys() & self.measures.roster).difference(*self._held.values())
+
+    def recall(self) -> None:
+        """Asks those of them that are here, each for its share of its shift's anchors."""
+        shifts, directory = self.measures.attendance.shifts, self.directory
+        for office in sorted(self.lacking() & directory.owners.keys() - self._asked):
+            shift, accounts = shifts.of[office], directory.accounts
+            text = sum(accounts[each].size(1) for each in shifts.members(shift) & accounts.keys())
+            order = t.Recall(office, shift, min(1, max(0, accounts[office].size(1)) / max(1, text)))
+            self._asked.add(office)
+            self.core.emit(ToShard(directory.owners[office], order))
