@@ -26,7 +26,7 @@ from splitlap.operator.control import request_stop
 from splitlap.protocol import ledger
 from splitlap.protocol import messages as m
 from splitlap.protocol.client import Client
-from splitlap.protocol.leader import directory
+from splitlap.protocol.leader import attendance, directory
 from splitlap.protocol.shard import scoring, session
 from splitlap.records.snapshot import Snapshot
 from splitlap.server import peers
@@ -44,6 +44,7 @@ FOR_EVER = 3600
 KILLED_AT = "killed-at"  # in an office's folder
 FAULTS_DUE = "faults-due"  # beside the run's folder
 LAST_STRETCH = 100  # micro-batches
+HEAD_START = 60
 
 
 def folder_of(words):
@@ -84,6 +85,8 @@ def with_known_gradients(words):
     ServerBlock.forward = lambda self, weights, inputs, *_, **__: (torch.zeros_like(inputs), None)
 
     def server_backward(self, weights, inputs, *more):
+        if not callable(more[-1]):  # an anchor's pass, which is no micro-batch's
+            return torch.zeros(self.layout.size), inputs
         more[-1](flat := gradient(self, inputs))  # the witness
         return flat, inputs
 
@@ -105,6 +108,30 @@ def with_once_broken(words):
         return real_receive(self, message)
 
     ledger.is_new, Client.receive = lambda applied, offered: True, receive
+    return with_known_gradients(words)
+
+
+def with_a_head_start_and_a_crash(words):
+    """client-0 trains alone at first. Once the others train, it dies with work in an open merge."""
+    folder, real_receive = folder_of(words), Client.receive
+    mark = folder / KILLED_AT
+
+    def logged(event):
+        return [line for line in read_events(folder.parent / "server-0") if line["event"] == event]
+
+    def receive(self, message):
+        may_die = isinstance(message, m.Taken) and not mark.exists()
+        if may_die and any(line["client"] != self.name for line in logged("fold")):
+            mark.touch()
+            os.kill(os.getpid(), signal.SIGKILL)
+        return real_receive(self, message)
+
+    if folder.name == "client-0":
+        Client.receive = receive
+    elif folder.name.startswith("client"):
+        while not any(line["saved"] >= HEAD_START for line in logged("commit")):
+            time.sleep(0.2)
+    attendance.BRIEF_ABSENCE_SECONDS = FOR_EVER  # however long a busy machine takes to restart it
     return with_known_gradients(words)
 
 

@@ -65,6 +65,16 @@ def test_each_micro_batch_is_in_each_block_once_whatever_fails(lab):
     torch.testing.assert_close(client, due, rtol=0, atol=1e-4)
 
 
+def test_no_half_is_lost_when_the_office_that_came_first_restarts(lab):
+    lab.write_notes(offices=3, notes=30)
+    job = lab.job(*COUNTABLE, "local.servers=1", "train.epochs=2", "clients.gather_seconds=0")
+    assert not lab.complete(job, entry="altered_nodes:with_a_head_start_and_a_crash").rollbacks
+    assert (lab.out / "nodes/client-0" / KILLED_AT).exists()
+    due, client, server = times_counted(lab, job)
+    torch.testing.assert_close(server, due, rtol=0, atol=1e-4)
+    torch.testing.assert_close(client, due, rtol=0, atol=1e-4)
+
+
 def test_the_weights_and_the_audit_both_show_a_broken_ledger(lab):
     lab.write_notes(offices=2, notes=12)
     job = lab.job(*COUNTABLE, "local.servers=1", "checkpoint.every_seconds=30")
