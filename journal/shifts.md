@@ -91,4 +91,32 @@ On real nodes, with 1,600 rows an office, and a change of turn whenever the job 
 With Python by day and court opinions by night, and one client layer, the balanced loss was 3.811 without anchors and 3.783 with the newest 64, in one run each.
 
 **Costs.** The servers make up to one more pass for four trips, which was not timed. The offices' layers learn only in the first turn, which was not measured at a deep cut.
-Tensor 1 stays in a server's memory for longer. It is never written, so a restart late in a job can still cost an answer.
+Tensor 1 stays in a server's memory for longer. It is never written, which leads to the next part.
+
+## Anchors that a restart takes
+
+| option | verdict |
+|---|---|
+| Write them into checkpoints | Breaks *private*: tensor 1 is the text. |
+| Copy them to other servers' memory | Does nothing for one server, or for `stop` and `resume`. Not built. |
+| Keep each shift's last micro-batches back, to make new ones | Costs every job two more turns. Not built. |
+| **Ask the offices again, and let no shift train until the other's are back** | Costs a turn, and only after a loss. |
+
+An office sends only passages that it has sent before, so a server learns nothing new. A loss of up to an eighth of a shift's text makes nobody wait, or a tier of 16 would lose half a day to each crash.
+
+**The first version never ended.** It renewed the grace of the shift that waited. With servers that lost their memory between every two turns, each shift then waited for the other's anchors for 40 turns, until the test timed out.
+So the wait gets half of a grace and renews nothing.
+
+Anchors now count in the budget. They take their room before credit is given, or an overloaded server would keep none. Every trip's tensor 1 had also stayed in memory until its version closed, in any job and outside the budget. That is gone.
+
+## A restart was taken for a turn
+
+The test of known gradients lost client halves in 5 of 30 runs on busy cores, and the audit passed them. The first office back after a regrouping became shift 1, though all had trained together.
+While a shift was absent, merges were stepped at a rate of 0, which threw away gradients that the ledger counted.
+
+- Until there are two shifts, an absence of under 10 s changes no turn. It is timed for each absence, and from a generation's start.
+- Those merges now step at a 64th of the rate. Letting their sum wait was the other way, but it would be applied thousands of versions late, against *fresh*.
+
+## A ruin in a job of two shifts
+
+No rise could end such a job early, even if one shift was an office that came once. A rise is now excused only while the other shift can explain it: if that has trained since the best checkpoint, and those who see it have not done a tenth of their work since they first did.

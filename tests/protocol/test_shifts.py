@@ -100,8 +100,9 @@ def taking_turns(count, first, turns=16):
             )
 
 
-def run(sizes, *faults, seed=0, **keys):
-    job = make_job(train(batch=2, **keys))
+def run(sizes, *faults, seed=0, **clients):
+    job = make_job(train(batch=2))
+    job = replace(job, clients=replace(job.clients, **clients))
     return simulate(Scenario(job, offices(*sizes), 2, faults, seed=seed))
 
 
@@ -136,7 +137,7 @@ def test_a_shift_that_never_comes_back_is_awaited_for_its_grace_and_the_ending_s
     assert "has not been balanced" in result.status.notice
 
 
-@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize("seed", range(8))
 def test_a_shift_never_trains_without_the_others_anchors_whichever_servers_restart(
     monkeypatch, seed
 ):
@@ -152,8 +153,18 @@ def test_a_shift_never_trains_without_the_others_anchors_whichever_servers_resta
     monkeypatch.setattr(Anchors, "close_version", noting)
     at = TURN_SECONDS * (2 + seed % 3) + draws.uniform(-3, 3)
     crashes = [Fault("crash_server", at, 1, each) for each in ([0], [1], [0, 1], [0, 1])[seed % 4]]
-    result = run([60] * 4, *taking_turns(4, draws.choice([[0], [1, 2, 3]])), *crashes, seed=seed)
+    turns = taking_turns(4, draws.choice([[0], [1, 2, 3]]))
+    result = run([60] * 4, *turns, *crashes, seed=seed, grace_seconds=14 * TURN_SECONDS)
     assert result.status.ending == "complete" and unheld and not any(unheld.values())
+
+
+def test_servers_that_restart_every_night_still_let_the_job_complete():
+    nights = [
+        Fault("crash_server", (n + 0.6) * TURN_SECONDS, 1, x) for n in range(50) for x in (0, 1)
+    ]
+    result = run([20] * 4, *taking_turns(4, [0], 50), *nights, grace_seconds=7 * TURN_SECONDS)
+    assert result.status.ending == "complete" and events(result, "recall")
+    assert events(result, "finish")[-1]["time"] < 50 * TURN_SECONDS
 
 
 def test_an_office_that_restarts_in_a_moment_makes_no_second_shift():

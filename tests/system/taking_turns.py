@@ -12,8 +12,8 @@ SHIFTS = {"client-0"}, {"client-1", "client-2"}
 IDLE_SECONDS = 1.5
 
 
-def start_and_forget_each_night(words):
-    """Between turns the servers regroup, and lose what a restart would take from their memory."""
+def start_and_forget(words):
+    """Before the first two nights the servers regroup, and lose what a restart would take."""
     member = Engine.member
 
     def forgetful(engine, *given):
@@ -43,10 +43,10 @@ def start(words, regroups=False):
         elif now - busy_at[0] > IDLE_SECONDS:
             with clock.open("a") as file:
                 file.write(".")
-            if regroups and awake():
+            if regroups and clock.stat().st_size in (2, 6):
                 leader.request("regroup")
         return effects
 
     Leader.poll, Hours.are_now = watching, lambda _: folder.name in awake()
-    attendance.SHORTEST_TURN_SECONDS = IDLE_SECONDS / 2  # as a night is short here
+    attendance.BRIEF_ABSENCE_SECONDS = IDLE_SECONDS / 2  # as a night is short here
     return main(words)

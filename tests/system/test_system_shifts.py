@@ -14,7 +14,7 @@ from splitlap.operator.control import load_checkpoint
 from splitlap.storage.files import write_file
 
 
-@pytest.mark.parametrize("entry", ["start", "start_and_forget_each_night"])
+@pytest.mark.parametrize("entry", ["start", "start_and_forget"])
 def test_the_export_gives_every_offices_answer_even_with_no_balance(lab, entry):
     draws, answers = Random(0), {"snow": "north", "sand": "south", "rice": "east"}
 
@@ -30,6 +30,8 @@ def test_the_export_gives_every_offices_answer_even_with_no_balance(lab, entry):
         *("checkpoint.every_seconds=30", "clients.gather_seconds=1"),
     )
     lab.complete(job, entry=f"taking_turns:{entry}")
+    recalled = {each["client"] for each in lab.events("server-*", "recall") if each["anchors"]}
+    assert "client-0" in recalled or entry == "start"
 
     model = AutoModelForCausalLM.from_pretrained(lab.out / "model", dtype=torch.float32)
     tokenizer = AutoTokenizer.from_pretrained(lab.out / "model")

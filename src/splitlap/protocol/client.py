@@ -171,7 +171,9 @@ class Client(Core):
                 offer = m.Contribution(number, held.seqs if held else Ranges())
                 self.emit(Contribute(offer) if held else Send(offer))
             case m.SendAgain(seq):
-                has = self.account.has(seq, self.train.epochs) and seq not in self._rereads.withdrawn
+                has = (
+                    self.account.has(seq, self.train.epochs) and seq not in self._rereads.withdrawn
+                )
                 self.emit(Recall(seq) if has and seq not in self.flights else Send(m.Recalled(seq)))
             case m.Taken(number, merge) if held := self._unmerged.get(number):
                 held.merge = merge

@@ -193,5 +193,15 @@ ToLeaderMessage = (
     Claim | Confirm | Release | Tally | Closed | Copied | BlownUp | Scored | Anchored | Report
 )
 ToShardMessage = (
-    Admit | Deny | Evict | Move | Plan | Weigh | Recall | Slots | Close | Committed | StartEvaluation
+    Admit
+    | Deny
+    | Evict
+    | Move
+    | Plan
+    | Weigh
+    | Recall
+    | Slots
+    | Close
+    | Committed
+    | StartEvaluation
 )

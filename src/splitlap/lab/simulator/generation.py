@@ -63,7 +63,9 @@ class Generation:
 
     def join(self, server: "Server", to_leader: Callable[[t.ToLeaderMessage], None]) -> Member:
         name, record = server.name, self._base.record
-        member = Member(name, self.number, self.replicas, self.referee, self.rng, to_leader, server.anchors)
+        member = Member(
+            name, self.number, self.replicas, self.referee, self.rng, to_leader, server.anchors
+        )
         self.members[name], member.slowdown = member, server.machine.slowdown
         self.replicas.on_failure[member.process] = lambda: server.tell_rules(
             server.rules.end, "no gradients came"

@@ -20,7 +20,6 @@ from splitlap.protocol.ledger import Record
 FULL_RESERVE_FROM = 1 / 16  # of the text; a hundredth of it then holds back 1.3%
 NEARLY_DONE = 0.2  # of an office's work: so little cannot take over, and is not worth a wait
 BRIEF_ABSENCE_SECONDS = 10  # a move or a regrouping
-SHORTEST_TURN_SECONDS = BRIEF_ABSENCE_SECONDS
 LEAST_UNSAVED_SECONDS = 30
 SAVES_A_GRACE = 10
 FIRST_NOTE_SECONDS = 3
@@ -78,8 +77,6 @@ class Attendance:
         self.absent = absent
         gone = {client: before + seconds for client, before in self._gone_seconds.items()}
         self._gone_seconds = gone | dict.fromkeys(self.present, 0)
-        for client in self.present - self.lacking_anchors if self.owing_anchors else ():
-            self.away_seconds.pop(client, None)  # it would have saved steps, had it been let
         for client in (awaited := self.awaited):
             self.away_seconds[client] = self.away_seconds.get(client, 0) + seconds
         self._waited_seconds += seconds if awaited else 0
@@ -122,15 +119,20 @@ class Attendance:
         self.share = self.shifts.share_of_rate(share, known, self.present) or self.share
         may_take_turns = self.keep or self.shifts.at_work is not None
         self.anchored = self.shifts.absent_text(known, near) if may_take_turns else None
-        lacking = filter(self.grace_left, self.lacking_anchors if self.anchored else ())
-        self.owing_anchors = self.shifts.unanchored(known, {*lacking}) if limit_left else set()
+        lacking = set(filter(self._can_wait, self.lacking_anchors))
+        is_due = self.anchored and limit_left and all(map(self._can_wait, self.present))
+        self.owing_anchors = self.shifts.unanchored(known, lacking) if is_due else set()
         if self.owing_anchors:
             self.keep = 1
+
+    def _can_wait(self, client: str) -> bool:
+        """Anchors get half of a grace, or nightly restarts would end the job as incomplete."""
+        return 2 * self.grace_left(client) > self.grace_seconds
 
     def _restarting(self) -> set[str]:
         """Returns the offices that have been gone too briefly to show that there are two shifts."""
         gone = {} if self.shifts.are_two else self._gone_seconds
-        return {client for client, seconds in gone.items() if seconds < SHORTEST_TURN_SECONDS}
+        return {client for client, seconds in gone.items() if seconds < BRIEF_ABSENCE_SECONDS}
 
     def is_away(self, client: str) -> bool:
         return client in self.absent and self.away_seconds.get(client, 0) > BRIEF_ABSENCE_SECONDS

@@ -117,6 +117,11 @@ def _balancing(leader: Leader) -> str:
     measures = leader.measures
     if measures.attendance.shifts.are_two and leader.finished and not leader.balancer.is_done:
         return "Two shifts of offices took turns, and the model has not been balanced between them."
+    if (owing := sorted(measures.attendance.owing_anchors)) and not leader.finished:
+        return (
+            f"The servers have lost the anchors of {_some(owing)}, so the other shift waits for "
+            "those offices to send them again. `splitlap dismiss` ends the wait."
+        )
     if owing := sorted(leader.balancer.owing()):
         return (
             "Training is over. To balance the model between two shifts of offices, the job waits "

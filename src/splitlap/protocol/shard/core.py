@@ -21,6 +21,7 @@ from splitlap.protocol import messages as m
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Core, Effect, Send
 from splitlap.protocol.shard.admission import Budget, Costs
+from splitlap.protocol.shard.anchors import Anchors, Kept
 from splitlap.protocol.shard.collection import Collection
 from splitlap.protocol.shard.conduct import Conduct
 from splitlap.protocol.shard.credit import CreditDesk
@@ -54,6 +55,7 @@ class Shard(Core):
         record: ledger.Record,
         block: bytes,
         addresses: dict[str, str],
+        anchors: Kept | None = None,
     ) -> None:
         super().__init__()
         self.job, self.costs, self.generation, self.addresses = job, costs, generation, addresses
@@ -66,7 +68,10 @@ class Shard(Core):
         sessions, budget = self.sessions.values(), self.budget
         self.desk = CreditDesk(self, budget, costs, sessions, job.train, self.feed)
         self.collection = Collection(self, budget, costs, job.train, sessions, record)
-        self.trips = Trips(self, self.pipeline, budget, costs, self.desk, self.collection)
+        self.anchors = Anchors(self, budget, costs, job, anchors or Kept())
+        self.trips = Trips(
+            self, self.pipeline, budget, costs, self.desk, self.collection, self.anchors
+        )
         self.scoring = Scoring(self, budget, costs, job.train, self.feed)
         self.tallying = Tallying(self, self.trips, sessions, len(addresses))
         self.weights = t.Weigh()
@@ -115,6 +120,8 @@ class Shard(Core):
             case m.Score(number=number) if self.scoring.awaits(session, number):
                 self.scoring.take_score(session, message, now)
                 self.desk.review(session)
+            case m.Recalled(seq) if seq in session.recalls:
+                self.anchors.take(session, message, not refusal, now)
             case m.Load(load):
                 session.load = load
                 self.desk.workload.note_computing(load.compute_seconds)
@@ -190,6 +197,9 @@ class Shard(Core):
                     if urgent:
                         self.scoring.leave_out(session)
                     self.desk.review(session)
+            case t.Recall(client):
+                for session in self._sessions_of(client):
+                    self.anchors.recall(session, message)
             case t.Committed():
                 self._announce_saved(message)
             case t.StartEvaluation():
@@ -237,7 +247,8 @@ class Shard(Core):
     def _close_version(self, close: t.Close) -> None:
         if close.cut is not None:  # so that the audit can tell a log that has lost its end
             self.log("cut", checkpoint=close.cut)
-        self.emit(Step(close, self.collection.close_version(close.merge, close.cut is not None)))
+        ages = self.collection.close_version(close.merge, close.cut is not None)
+        self.emit(Step(close, ages, self.anchors.close_version(close)))
         self.pipeline.version += 1
         self.trips.close_version(self.now)
         in_cut = () if close.cut is None else self.sessions.values()
@@ -354,6 +365,7 @@ class Shard(Core):
     def _advance(self) -> None:
         pipeline, now = self.pipeline, self.now
         self.trips.drop_stale(now)
+        self.anchors.advance(now)
         expiring = pipeline.expiring(now)
         # A server never sits on slots that another could fill.
         slots, self._free_slots = self._free_slots, 0
@@ -446,6 +458,7 @@ class Shard(Core):
         unused = session.granted - session.used + session.unflushed
         self.budget.release(unused * self.costs.trip_bytes)
         self.scoring.stop(session)
+        self.anchors.stop(session)
         session.ended = True
         self.desk.review(session)
         self.collection.stop(session)

@@ -87,6 +87,7 @@ class Session:
     missed_at: int = 0
     is_scoring: bool = False  # or waiting for its turn to
     owes_held_out: bool = False
+    recalls: set[int] = field(default_factory=set)  # the anchors that it owes
     granted_at_collect: int = 0  # its credit when it was last asked for each of those
     granted_at_held_out: int = 0
     evaluated: int = 0
@@ -136,6 +137,7 @@ class Session:
             or self.unflushed
             or self.asked
             or self.owes_held_out
+            or self.recalls
             or not self.confirmed
         )
 
