@@ -26,7 +26,7 @@ from splitlap.wire.sockets import allow_most_open_files, open_socket, split_addr
 from splitlap.wire.tls import TlsStream
 
 PROTOCOL_VERSION = 6
-TIER_PROTOCOL_VERSION = 7  # between servers, so that they can change without every office
+TIER_PROTOCOL_VERSION = 8  # between servers, so that they can change without every office
 RELEASE = version("splitlap")
 HANDSHAKE_SECONDS = 30.0
 MAX_HANDSHAKE_BYTES = 32 * 1024  # then reading waits until there is a channel
