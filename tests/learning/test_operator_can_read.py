@@ -19,7 +19,7 @@ def test_a_server_cannot_rebuild_the_tokens(tmp_path):
     job = Job(Model(str(tmp_path)))
     office, server = ClientBlock(tmp_path, job), ServerBlock(tmp_path, job)
     (own, servers), codec = initial_weights(tmp_path, job), Codec(job, office.width, seed=0)
-    shape = job.train.micro_batch, job.train.sequence_length + 1
+    shape = job.train.micro_batch, job.train.length + 1
     tokens = torch.randint(200, shape, generator=torch.Generator().manual_seed(0))
 
     def sent(kind, tensor):

@@ -35,7 +35,7 @@ from splitlap.server.worker import Item, Sizes, Task, Worker
 from splitlap.wire.codec import output_kind
 
 JOB = Job(model=Model(name="EleutherAI/pythia-14m"))
-LENGTH = JOB.train.sequence_length
+LENGTH = JOB.train.length
 WAYS = {
     "drafts": [],
     "two bits": ["wire.bits=[2,2,2,2]"],
