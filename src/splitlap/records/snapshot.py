@@ -83,7 +83,7 @@ ONLY_WHOLE = (
 NO_HISTORY = (
     "This office has no record of an earlier job, so it cannot tell what the starting model has "
     "learnt of its text. It trains and scores as usual, but a rise over the starting model's loss "
-    "counts only if it goes beyond the base model's."
+    "ends the job only if it goes beyond the base model's."
 )
 
 log = logging.getLogger(__name__)
