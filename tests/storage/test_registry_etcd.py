@@ -6,6 +6,7 @@ import random
 import signal
 import tempfile
 import threading
+import zlib
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from types import SimpleNamespace
 
@@ -24,7 +25,7 @@ from splitlap.protocol.status import ClientLoad, ClientStatus, Status
 from splitlap.storage import etcd_gateway
 from splitlap.storage.checkpoints import Reference
 from splitlap.storage.commit import Commit, Kept, read_commit, swap_commit
-from splitlap.storage.etcd import Answer
+from splitlap.storage.etcd import PACKED, PAGE_KEYS, PART_BYTES, Answer
 from splitlap.storage.etcd_gateway import Gateway
 from splitlap.storage.registry import Entry, RegistrySettings, RegistryUnavailable, open_registry
 from splitlap.wire.credentials import Authority, Identity, SelfIssuedCredentials
@@ -259,17 +260,88 @@ def test_a_new_run_ends_the_members_that_a_killed_run_left(tmp_path):
             assert open_registry(resumed.settings).get("commit").value == b"saved"
 
 
-def test_the_largest_commit_record_fits_in_one_request(etcd_settings):
+def test_the_ending_of_ten_thousand_offices_is_committed(etcd_settings):
     draw = random.Random(0)
-    names = [draw.randbytes(MAX_NAME_BYTES // 2).hex() for _ in range(2016)]
-    servers, kept, offices = names[2000:], [], []
+    names = [draw.randbytes(MAX_NAME_BYTES // 2).hex() for _ in range(10_016)]
+    servers, kept, offices = names[10_000:], [], []
     for number in range(MOST_KEPT + 2):
         reference = Reference(10**6 + number, 1000, draw.randbytes(32).hex())
         kept.append(Kept(reference, tuple(draw.sample(servers, 3))))
-    for name in names[:2000]:
+    for name in names[:10_000]:
         load = ClientLoad(*(draw.random() for _ in range(5)))
         offices.append(ClientStatus(name, "departed", draw.choice(servers), 10**7, 10**7, load))
     head = Commit(checkpoints=tuple(kept), final=Status(mode="async", clients=offices))
     registry = open_registry(etcd_settings)
     assert swap_commit(registry, 0, head)
     assert read_commit(registry)[0] == head
+
+
+def large(seed):
+    return random.Random(seed).randbytes(2 * PART_BYTES)
+
+
+def count_parts(settings):
+    parts = f"{settings.prefix}parts/".encode()
+    request = {"key": parts, "range_end": parts + b"\xff", "keys_only": True}
+    return len(Gateway(settings).call("kv/range", request, Answer).kvs)
+
+
+def put_plain(settings, values):
+    puts = [{"key": f"{settings.prefix}entries/{x}".encode(), "value": y} for x, y in values]
+    Gateway(settings).call("kv/txn", {"success": [{"request_put": x} for x in puts]}, Answer)
+
+
+def test_a_value_leaves_no_parts_behind(registry, etcd_settings):
+    registry.put("key2", large(0))
+    for value, parts in (large(1), 6), (large(2), 6), (b"small", 3), (large(3), 6):
+        registry.put("key", value)
+        assert (registry.get("key").value, count_parts(etcd_settings)) == (value, parts)
+    registry.delete("key")
+    assert registry.hold("lease", holder := large(4).hex() * 2, 60) == holder
+    registry.release("lease", holder)
+    assert (registry.scan("")["key2"].value, count_parts(etcd_settings)) == (large(0), 3)
+
+
+@pytest.mark.parametrize("written", range(4))
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_a_rival_between_the_parts_of_a_write_leaves_no_torn_value(
+    registry, etcd_settings, monkeypatch, written, is_deleted
+):
+    rival, call, done = open_registry(etcd_settings), registry._call, []
+
+    def overtaken(method, **request):
+        if method == "kv/txn" and done.count(method) == written:
+            rival.put("key", large(1))
+            if is_deleted:
+                rival.delete("key")
+        done.append(method)
+        return call(method, **request)
+
+    monkeypatch.setattr(registry, "_call", overtaken)
+    has_won = registry.swap("key", 0, large(2))
+    expected = [large(2)] if has_won else [] if is_deleted else [large(1)]
+    assert [each.value for each in rival.scan("").values()] == expected
+    assert is_deleted or (not has_won and count_parts(etcd_settings) == 3)
+
+
+def test_a_scan_of_many_pages_shows_one_instant(registry, etcd_settings, monkeypatch):
+    values = {f"key/{n:04}": b"old" for n in range(2 * PAGE_KEYS + 100)}
+    for first in range(0, len(values), 100):
+        put_plain(etcd_settings, list(values.items())[first : first + 100])
+    rival, call, sizes = open_registry(etcd_settings), registry._call, []
+    rival.put("key/large", large(1))
+
+    def overtaken(method, **request):
+        sizes.append(len((answer := call(method, **request)).kvs))
+        rival.put("key/large", large(2))
+        rival.delete(max(values))
+        return answer
+
+    monkeypatch.setattr(registry, "_call", overtaken)
+    found = {key: entry.value for key, entry in registry.scan("key/").items()}
+    assert found == values | {"key/large": large(1)} and max(sizes) == PAGE_KEYS
+
+
+def test_a_value_that_release_0_2_0_compressed_is_read(registry, etcd_settings):
+    put_plain(etcd_settings, [("key", PACKED + zlib.compress(large(1)))])
+    assert registry.get("key").value == large(1)

@@ -2,6 +2,9 @@
 
 A request that timed out may still be applied, at any later time. So every write is conditional on
 what was read before it, and a late one cannot undo a newer one.
+
+etcd refuses a request of 1.5 MiB, and some releases an answer of 4 MiB. So a large value is written
+in parts, and its key only names them. The transaction that changes a key removes its other parts.
 """
 
 import contextlib
@@ -17,10 +20,14 @@ from splitlap.storage.commit import JOB_KEY, OWNER_KEY
 from splitlap.storage.etcd_gateway import MEMBER_LIST, Gateway
 from splitlap.storage.interface import Entry, RegistrySettings, RegistryUnavailable
 
+Op = dict[str, Any]  # of a transaction
+
 RECEIPT_SECONDS = 60
 LEASE_TRIES = 5
-LARGEST_PLAIN_BYTES = 1 << 20  # etcd refuses a request of 1.5 MiB, so larger values are compressed
-PACKED = b"\0zlib:"
+LARGEST_PLAIN_BYTES, PAGE_KEYS = 8 << 10, 400
+PART_BYTES, PAGE_PARTS = 256 << 10, 8
+IN_PARTS = b"\0parts:"
+PACKED = b"\0zlib:"  # how release 0.2.0 stored a large value
 
 
 class Pair(Struct):
@@ -31,9 +38,7 @@ class Pair(Struct):
 
     @property
     def entry(self) -> Entry:
-        is_packed = self.value.startswith(PACKED)
-        value = zlib.decompress(self.value.removeprefix(PACKED)) if is_packed else self.value
-        return Entry(value, self.mod_revision)
+        return Entry(self.value, self.mod_revision)
 
 
 class Header(Struct):
@@ -46,6 +51,7 @@ class Answer(Struct, rename={"ttl": "TTL", "lease": "ID"}):
     header: Header
     kvs: list[Pair] = []
     succeeded: bool = False
+    more: bool = False
     lease: int = 0
     ttl: int = 0
 
@@ -70,6 +76,8 @@ class EtcdRegistry:
         self._gateway = Gateway(settings, marks, needs_tls)
         self._leases = f"{settings.prefix}leases/".encode()
         self._receipts = f"{settings.prefix}receipts/".encode()
+        self._parts = f"{settings.prefix}parts/".encode()
+        self._joined: dict[bytes, tuple[bytes, bytes]] = {}  # by key: as last stored, and whole
 
     def get(self, key: str) -> Entry | None:
         pair = self._read(self._entries + key.encode())
@@ -98,11 +106,8 @@ class EtcdRegistry:
         """
         name = self._entries + key.encode()
         receipt = self._receipts + secrets.token_hex(16).encode()
-        if len(value) > LARGEST_PLAIN_BYTES or value.startswith(PACKED):
-            value = PACKED + zlib.compress(value)
         lease = self._grant(RECEIPT_SECONDS)
-        writes = _put(name, value), _put(receipt, b"", lease)
-        answer = self._change(name, revision, *writes)
+        answer = self._write(name, revision, value, 0, _put(receipt, b"", lease))
         new_revision: int | None
         if answer.succeeded:
             new_revision = answer.header.revision
@@ -122,7 +127,7 @@ class EtcdRegistry:
             pair = self._read(name)
             if pair is None:
                 lease = self._grant(math.ceil(ttl))
-                self._change(name, 0, _put(name, holder.encode(), lease))
+                self._write(name, 0, holder.encode(), lease)
             elif pair.value != holder.encode() or self._renew(pair.lease):
                 return pair.value.decode()
         raise RegistryUnavailable(f"the lease {key} has ended, and etcd has yet to remove it")
@@ -150,19 +155,63 @@ class EtcdRegistry:
         return self._gateway.call(MEMBER_LIST, {}, MemberList, check_quorum=True).members
 
     def _read(self, name: bytes) -> Pair | None:
-        return next(iter(self._call("kv/range", key=name).kvs), None)
+        answer = self._call("kv/range", key=name)
+        return self._whole(answer.kvs[0], answer.header.revision) if answer.kvs else None
 
     def _read_all(self, space: bytes, prefix: str) -> dict[str, Pair]:
-        start = space + prefix.encode()
-        pairs = self._call("kv/range", key=start, range_end=start + b"\xff").kvs  # not in UTF-8
-        return {pair.key.removeprefix(space).decode(): pair for pair in pairs}
+        pairs, revision = self._range(space + prefix.encode(), PAGE_KEYS)
+        return {x.key.removeprefix(space).decode(): self._whole(x, revision) for x in pairs}
 
-    def _change(self, name: bytes, revision: int, *writes: dict[str, Any]) -> Answer:
-        unchanged = {"key": name, "target": "MOD", "result": "EQUAL", "mod_revision": revision}
-        return self._call("kv/txn", compare=[unchanged], success=writes)
+    def _range(self, prefix: bytes, limit: int, revision: int = 0) -> tuple[list[Pair], int]:
+        """Reads the keys under a prefix in pages, all at one revision: by default the newest."""
+        pairs: list[Pair] = []
+        while True:
+            start, end = pairs[-1].key + b"\0" if pairs else prefix, _after(prefix)
+            page = self._call("kv/range", key=start, range_end=end, limit=limit, revision=revision)
+            pairs, revision = pairs + page.kvs, revision or page.header.revision
+            if not page.more:
+                return pairs, revision
+
+    def _whole(self, pair: Pair, revision: int) -> Pair:
+        """Puts a value together. Parts never change, so polling a key fetches them only once."""
+        if pair.value.startswith(IN_PARTS):
+            stored, whole = self._joined.get(pair.key, (b"", b""))
+            if stored != pair.value:
+                place = self._parts_of(pair.key) + pair.value.removeprefix(IN_PARTS)
+                parts = self._range(place, PAGE_PARTS, revision)[0]
+                try:
+                    whole = zlib.decompress(b"".join(each.value for each in parts))
+                except zlib.error as error:  # etcd was restored between the two reads
+                    raise RegistryUnavailable(f"{pair.key.decode()} lacks a part") from error
+                self._joined[pair.key] = pair.value, whole
+            pair.value = whole
+        elif pair.value.startswith(PACKED):
+            pair.value = zlib.decompress(pair.value.removeprefix(PACKED))
+        return pair
+
+    def _parts_of(self, name: bytes) -> bytes:
+        return self._parts + name + b"\0"
+
+    def _write(self, name: bytes, revision: int, value: bytes, lease: int, *more: Op) -> Answer:
+        """Writes a value, and `more` in the same transaction, if its key is at that revision."""
+        unchanged, every = _compare(name, "EQUAL", revision), self._parts_of(name)
+        conditions, removals = [unchanged], [_delete(every, _after(every))]
+        if len(value) > LARGEST_PLAIN_BYTES or value.startswith((IN_PARTS, PACKED)):
+            packed, token = zlib.compress(value, 1), secrets.token_hex(16).encode()
+            for start in range(0, len(packed), PART_BYTES):
+                key, part = every + token + b"/%010d" % start, packed[start : start + PART_BYTES]
+                self._call("kv/txn", compare=[unchanged], success=[_put(key, part, lease)])
+                # A rival may make the key and delete it again, and the parts with it.
+                conditions.append(_compare(key, "GREATER", 0))
+            value, own = IN_PARTS + token, every + token
+            removals = [_delete(every, own), _delete(_after(own), _after(every))]
+        writes = [_put(name, value, lease), *removals, *more]
+        return self._call("kv/txn", compare=conditions, success=writes)
 
     def _remove(self, pair: Pair) -> None:
-        self._change(pair.key, pair.mod_revision, {"request_delete_range": {"key": pair.key}})
+        unchanged, parts = _compare(pair.key, "EQUAL", pair.mod_revision), self._parts_of(pair.key)
+        removals = [_delete(pair.key), _delete(parts, _after(parts))]
+        self._call("kv/txn", compare=[unchanged], success=removals)
 
     def _grant(self, seconds: int) -> int:
         return self._call("lease/grant", TTL=seconds).lease
@@ -174,5 +223,17 @@ class EtcdRegistry:
         return self._gateway.call(method, request, Answer)
 
 
-def _put(name: bytes, value: bytes, lease: int = 0) -> dict[str, Any]:
+def _put(name: bytes, value: bytes, lease: int) -> Op:
     return {"request_put": {"key": name, "value": value, "lease": str(lease)}}
+
+
+def _delete(start: bytes, end: bytes = b"") -> Op:
+    return {"request_delete_range": {"key": start, "range_end": end}}
+
+
+def _compare(name: bytes, result: str, revision: int) -> Op:
+    return {"key": name, "target": "MOD", "result": result, "mod_revision": revision}
+
+
+def _after(prefix: bytes) -> bytes:
+    return prefix + b"\xff"  # which UTF-8 never has
