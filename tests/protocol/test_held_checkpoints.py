@@ -105,7 +105,7 @@ def test_no_loss_of_scores_frees_a_good_checkpoint_or_crowns_a_worse_one(seed):
             promised |= {number} if is_most and before.best_checkpoint in loaded else set()
         elif is_last and history.judged < number and is_most:
             assert history.latest_is_open and history.is_unchecked
-        held = {each.number for each in (*before.held, *history.held)}
+        held = {*before.held, *history.held}
         if is_last or leader.has_diverged:
             finish = end(leader)
             history = finish.history
@@ -114,7 +114,7 @@ def test_no_loss_of_scores_frees_a_good_checkpoint_or_crowns_a_worse_one(seed):
         assert min(truth[each] for each in history.to_keep) <= lowest + 1e-9
         if is_most:
             promised -= {x for x in promised if x < number and truth[number] <= truth[x] + 1e-9}
-        if len(still := {each.number for each in history.held}) >= 3:
+        if len(still := {*history.held}) >= 3:
             # For want of room, one may go for another that is no worse. Never the first or last.
             inner = {x for x in held - still if min(still) < x < number}
             promised -= {x for x in inner if min(map(truth.get, still)) <= truth[x] + 1e-9}
@@ -137,8 +137,9 @@ def test_the_oldest_the_best_and_the_latest_never_go_for_want_of_room():
     """One office prefers checkpoint 3 to each of them."""
     losses = {1: 5, 2: 4, 3: 2, 4: 3}
     *held, last = (Candidate(n, scores={"a": Sums(300 * x, 300)}) for n, x in losses.items())
-    history = replace(finished("abc").with_best(held[1]), batches=1, held=tuple(held))
-    assert [each.number for each in history.handing_over(4, last).held] == [1, 2, 3, 4]
+    table = {each.number: each for each in held}
+    history = replace(finished("abc"), table=table, best_checkpoint=2, batches=1, held=(1, 2, 3))
+    assert history.handing_over(4, last).held == (1, 2, 3, 4)
 
 
 def test_stops_with_no_step_between_them_hold_no_more_than_three_checkpoints():
@@ -175,13 +176,32 @@ def test_new_text_joins_the_curve_at_weights_that_are_on_it(again):
     assert scored(history, 3, 1, a=10).loss_of(3) == pytest.approx(6)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any of them may be the best")
-def test_stops_that_no_office_can_compare_hold_no_more_than_three_checkpoints():
-    history = finished("abc")
-    for number in range(2, 8):
-        for name in "abc":
+def stopped_often(losses, there, can_load=True):
+    """All offices reread before each stop. `losses(checkpoint, office)` is on the newest text."""
+    history = finished("abcdefg")
+    for number in range(2, 30):
+        for name in "abcdefg":
             history = history.without(name)
-        leader = leader_with(history, number, "abc")
-        score_last(leader, {number: at(3, "abc")})
-        history = end(leader).history
-    assert len(history.held) <= 3
+        leader = leader_with(history, number, {*"abcdefg", *there(number)})
+        loaded = {number, *(history.to_keep if can_load else ())}
+        score_last(leader, {n: {x: losses(n, x) for x in there(number)} for n in loaded})
+        yield (history := end(leader).history)
+
+
+@pytest.mark.parametrize("there", ["abcdefg", "ab", "a"])
+@pytest.mark.parametrize("disagree", [False, True])
+def test_stops_with_a_reread_before_each_hold_no_more_than_three_checkpoints(there, disagree):
+    def losses(number, office):
+        return 3 + number / 2000 * (-1 if disagree and office == "b" else 1)
+
+    assert max(len(each.held) for each in stopped_often(losses, lambda _: there)) == 3
+
+
+def test_stops_that_each_have_another_office_hold_a_bounded_number():
+    histories = stopped_often(lambda number, _: 3 + number / 2000, lambda number: [f"new{number}"])
+    assert max(len(each.held) for each in histories) <= 4
+
+
+def test_a_held_checkpoint_that_no_server_can_load_is_not_freed_unseen():
+    *_, history = stopped_often(lambda *_: 3, lambda _: "abcdefg", can_load=False)
+    assert history.held == tuple(range(1, 30))

@@ -137,7 +137,7 @@ def test_one_offices_overflow_is_left_out_of_the_reported_loss():
 
 def test_the_best_checkpoint_of_release_0_1_0_stays_until_one_is_better():
     best, points = {"a": Sums(2000, 1000)}, (LossPoint(0, 0, 0, 3), LossPoint(4, 0, 0, 2))
-    history = History(best=best, best_checkpoint=4, latest_checkpoint=4, points=points)
+    history = History(latest_checkpoint=4, points=points).with_best(Candidate(4, scores=best))
     history = scored(history, 9, 1, 1000, a=2.2)
     assert history.better_than(9) == 4
     assert scored(history, 10, 1, 1000, a=2.1).best_checkpoint == 4

@@ -178,7 +178,7 @@ def test_a_recovery_shows_no_figures_of_a_model_that_it_lacks(story, is_lost, is
         assert ("handed over" in commit.final.notice) != is_lost
 
 
-@pytest.mark.parametrize("fields", [{"spared": (3,)}, {"history": History(held=(Candidate(3),))}])
+@pytest.mark.parametrize("fields", [{"spared": (3,)}, {"history": History(held=(3,))}])
 def test_a_backup_has_the_checkpoints_that_are_held(story, fields):  # noqa: F811
     @story
     async def _(tier):

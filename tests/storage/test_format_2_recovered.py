@@ -19,11 +19,11 @@ from splitlap.learning.builtin import write_builtin_model
 from splitlap.learning.export import export
 from splitlap.learning.export_folder import ExportFolder
 from splitlap.operator import control
+from splitlap.operator.folders import read_head
 from splitlap.records.pseudonyms.options import KEEP_NAMES
 from splitlap.records.snapshot import Snapshot, open_snapshot, read_accepted
 from splitlap.records.tokenising import NO_LOSS, Tokeniser
-from splitlap.storage.commit import HEAD_FILE, Commit
-from splitlap.storage.files import read_sealed
+from splitlap.storage.commit import HEAD_FILE
 from splitlap.storage.ownership import strays_left
 from splitlap.storage.registry_copy import read_copy
 
@@ -40,10 +40,10 @@ def model(tmp_path):
 def test_a_servers_record_still_has_its_history_and_what_was_given_up():
     copy = read_copy(SERVER)
     commit, (stray,) = copy.commit, strays_left(SERVER, copy)
-    assert commit == replace(read_sealed(SERVER / HEAD_FILE, Commit), orders=commit.orders)
+    assert commit == replace(read_head(SERVER / HEAD_FILE), orders=commit.orders)
     assert (commit.best, commit.preferred.number, commit.gone_back_to) == (12, 12, (12,))
     assert ([number for number, _ in commit.lineage], len(commit.marks)) == ([1, 10, 13], 3)
-    assert commit.verdict.history.best_saved == commit.final.saved == 329
+    assert commit.verdict.history.row(12).saved == commit.final.saved == 329
     assert (stray.number, commit.orders.dismissed) == (13, {"south"})
     assert control.kept_checkpoints(SERVER) == [12]
 

@@ -297,7 +297,8 @@ def test_a_value_leaves_no_parts_behind(registry, etcd_settings):
         registry.put("key", value)
         assert (registry.get("key").value, count_parts(etcd_settings)) == (value, parts)
     registry.delete("key")
-    assert registry.hold("lease", holder := large(4).hex() * 2, 60) == holder
+    holder = large(4).hex() * 2
+    assert registry.hold("lease", holder, 60) == holder
     registry.release("lease", holder)
     assert (registry.scan("")["key2"].value, count_parts(etcd_settings)) == (large(0), 3)
 

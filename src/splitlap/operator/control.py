@@ -22,7 +22,7 @@ from splitlap.learning.model_files import base_folder, fingerprint, has_digest, 
 from splitlap.learning.start import with_start
 from splitlap.operator.cluster import CLUSTER_FILE, Cluster, reaching_registry
 from splitlap.operator.delivery import deliver, deliver_wanted, given_folder, keep_start, note_given
-from splitlap.operator.folders import Choice, Folders, is_server_folder, listed, pick
+from splitlap.operator.folders import Choice, Folders, is_server_folder, listed, pick, read_head
 from splitlap.operator.serials import give, last_serial
 from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.leader.overview import overview
@@ -55,6 +55,7 @@ from splitlap.storage.jobs import (
     numbered,
     other_jobs,
 )
+from splitlap.storage.migration import read_record
 from splitlap.storage.ownership import awaited_notice
 from splitlap.storage.registry import Registry, RegistryUnavailable
 from splitlap.wire.channel import ChannelClosed
@@ -73,7 +74,7 @@ STOP_POLL_SECONDS, STOP_WAIT_SECONDS = 0.2, 120
 def read_status(folder: Path, job: int | None = None) -> Status | None:
     """None while no server leads."""
     if is_run(folder) and job in (None, 1):
-        statuses = _published(folder, keys.STATUS_FILE, Status)
+        statuses = _published(folder, keys.STATUS_FILE, lambda x: read_sealed(x, Status))
         return max(statuses, key=lambda s: (s.generation, bool(s.ending), s.time), default=None)
     with open_cluster(folder, job) as cluster:
         require_current(cluster)
@@ -367,7 +368,7 @@ def load_checkpoint(folder: Path, number: Choice = "last", job: int | None = Non
 
 
 def load_record(folder: Path, number: int, job: int | None = None) -> Record:
-    return msgspec.json.decode(_good_copy(folder, number, job)[RECORD_FILE], type=Record)
+    return read_record(_good_copy(folder, number, job)[RECORD_FILE])
 
 
 def _good_copy(folder: Path, number: Choice, job: int | None) -> dict[str, bytes]:
@@ -470,22 +471,22 @@ def last_commit(folder: Path, job: int | None = None) -> Commit:
             return commits[-1] if job is None else numbered(commits, job)
         except RegistryUnavailable:
             # A run's etcd stops with the run, and its leaders leave a copy of each commit.
-            copies = _published(folder, keys.HEAD_FILE, Commit)
+            copies = _published(folder, keys.HEAD_FILE, read_head)
             if not copies:
                 raise
             return max(copies, key=lambda commit: commit.position)
 
 
-def _published(folder: Path, name: str, kind: type[T]) -> list[T]:
+def _published(folder: Path, name: str, read: Callable[[Path], T]) -> list[T]:
     found = []
     for path in folder.glob(f"nodes/server-*/{name}"):
         try:
-            found.append(read_sealed(path, kind))
+            found.append(read(path))
         except OSError:
             continue
         except ValueError as error:
             # An older commit of another server would be exported as the newest.
-            if kind is Commit:
+            if name == keys.HEAD_FILE:
                 raise UserError(
                     f"{path} is damaged ({error}). Remove it, or export from {path.parent}."
                 ) from error

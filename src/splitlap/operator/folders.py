@@ -15,6 +15,7 @@ from splitlap.storage.checkpoints import BadCopy, CheckpointStore, Reference
 from splitlap.storage.commit import CHECKPOINTS_FOLDER, HEAD_FILE, Commit, Kept
 from splitlap.storage.files import read_sealed
 from splitlap.storage.jobs import job_folder, job_folders
+from splitlap.storage.migration import from_fields
 from splitlap.storage.ownership import store_of
 from splitlap.storage.registry_copy import REGISTRY_FILE, RegistryCopy, read_copy
 
@@ -62,11 +63,15 @@ class Folders(Sources):
         return Source(found, heads=heads, is_damaged=(folder / REGISTRY_FILE).exists())
 
 
+def read_head(path: Path) -> Commit:
+    return from_fields(read_sealed(path, dict))
+
+
 def _head(folder: Path, job: str) -> Commit:
     """All that the first release kept. Without that too, the last job is current."""
     path = job_folder(folder, job) / HEAD_FILE
     with _unless_damaged(path), suppress(FileNotFoundError):
-        return read_sealed(path, Commit)
+        return read_head(path)
     return Commit(job=job, turn=job_number(job) - 1)
 
 

@@ -9,7 +9,6 @@ from collections.abc import Callable, Mapping, Sequence
 from contextlib import ExitStack
 from pathlib import Path
 
-import msgspec
 from msgspec.structs import replace
 
 from splitlap.errors import UserError
@@ -18,7 +17,6 @@ from splitlap.operator.cluster import Cluster, reaching_registry, writing
 from splitlap.operator.control import fetch_copy, open_cluster, require_current
 from splitlap.operator.folders import Folders, choose
 from splitlap.operator.serials import next_serial
-from splitlap.protocol.ledger import Record
 from splitlap.protocol.lifecycle import backups
 from splitlap.protocol.lifecycle.recovery import Evidence, NoServerHas, plan_recovery
 from splitlap.server import peers
@@ -36,6 +34,7 @@ from splitlap.storage.jobs import (
     JobRegistry,
     other_jobs,
 )
+from splitlap.storage.migration import read_record
 from splitlap.storage.ownership import backup_strays, copy_paths, store_of
 from splitlap.storage.rebuilding import read_evidence, rebuild
 from splitlap.storage.registry import RegistryUnavailable
@@ -235,7 +234,7 @@ def _former_evidence(cluster: Cluster, folders: Folders, number: int | None) -> 
 
 def _name_forgotten_offices(cluster: Cluster, files: Mapping[str, bytes]) -> None:
     if RECORD_FILE in files:
-        trained = msgspec.json.decode(files[RECORD_FILE], type=Record).accounts
+        trained = read_record(files[RECORD_FILE]).accounts
         if names := sorted(trained.keys() - cluster.roster.last_read().members.keys()):
             _log.warning(FORGOTTEN, ", ".join(map(repr, names)))
 

@@ -5,12 +5,10 @@ Old parts are deleted, and `audit` then takes up the history from the first ledg
 
 from collections.abc import Mapping
 
-import msgspec
-
-from splitlap.protocol.ledger import Record
 from splitlap.server.peers import Begin
 from splitlap.storage.checkpoints import RECORD_FILE
 from splitlap.storage.events import EventLog
+from splitlap.storage.migration import read_record
 
 
 class LogHeads:
@@ -28,7 +26,7 @@ class LogHeads:
         if self._part_at_cut == self._part_with_ledger:
             return
         self._part_with_ledger, begin = self._part_at_cut, self._begin
-        record = msgspec.json.decode(files[RECORD_FILE], type=Record)
+        record = read_record(files[RECORD_FILE])
         accounts = record.accounts.items()
         self._log.write(
             "ledger",

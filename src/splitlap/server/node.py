@@ -11,7 +11,6 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import NoReturn
 
-import msgspec
 import psutil
 from msgspec.structs import asdict, replace
 
@@ -21,7 +20,7 @@ from splitlap.learning.model_files import require_unchanged
 from splitlap.learning.threads import executor, use_cores
 from splitlap.protocol import messages as m
 from splitlap.protocol.generation import LEAVE_SECONDS
-from splitlap.protocol.ledger import Record, unsent
+from splitlap.protocol.ledger import unsent
 from splitlap.protocol.status import ServerLoad
 from splitlap.protocol.terms import Decline
 from splitlap.recipe import trip_tokens
@@ -55,6 +54,7 @@ from splitlap.storage.declines import add_decline, remove_decline
 from splitlap.storage.events import LOG_NAME, BackgroundLog
 from splitlap.storage.folder import occupy
 from splitlap.storage.jobs import JobRegistry, job_path
+from splitlap.storage.migration import read_record
 from splitlap.storage.registry import RegistryUnavailable
 from splitlap.storage.roster import Member
 from splitlap.text import counted
@@ -395,7 +395,7 @@ class Node:
         if commit.final.ending == "complete" and commit.start and hello.rereads.added:
             if not (files := await self.copies.lend(commit.start)):
                 return
-            record, epochs = msgspec.json.decode(files[RECORD_FILE], type=Record), job.train.epochs
+            record, epochs = read_record(files[RECORD_FILE]), job.train.epochs
             account = record.accounts.get(channel.peer.name)
             if account and (left := len(unsent(account.after(hello.rereads, epochs), epochs))):
                 channel.send(m.Refused(ADDED_TOO_LATE.format(counted(left, "step"))))
@@ -434,7 +434,7 @@ class Node:
         if is_over or not commit.start:
             channel.send(m.TellAccount(None))
         elif files := await self.copies.lend(commit.start):
-            record = msgspec.json.decode(files[RECORD_FILE], type=Record)
+            record = read_record(files[RECORD_FILE])
             channel.send(m.TellAccount(record.accounts.get(channel.peer.name)))
 
     async def _send_weights(self, channel: Channel, job: Job, commit: Commit) -> None:
@@ -456,7 +456,7 @@ class Node:
         if held:
             channel.send(m.Refused("the operator has yet to approve this model. Try again later."))
         elif files := await source.lend(reference):
-            record = msgspec.json.decode(files[RECORD_FILE], type=Record)
+            record = read_record(files[RECORD_FILE])
             steps = _steps_for(channel.peer.name, record.steps)
             whole = m.Weights(reference.number, files[WEIGHTS_FILE], steps, record.older_split)
             await send_in_pieces(channel, whole)

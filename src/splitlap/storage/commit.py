@@ -118,9 +118,8 @@ def read_commit(registry: Registry) -> tuple[Commit, int]:
 
 
 def _decode(registry: Registry, stored: bytes) -> Commit:
-    commit = msgspec.json.decode(stored, type=Commit)
     shared = registry.shared if isinstance(registry, JobRegistry) else registry
-    return migration.from_keys(commit, stored, JobRegistry(shared, commit.job))
+    return migration.from_keys(stored, lambda job: JobRegistry(shared, job))
 
 
 def swap_commit(registry: Registry, revision: int, commit: Commit) -> int | None:

@@ -19,6 +19,7 @@ from splitlap.job import Job
 from splitlap.learning.layout import Layout
 from splitlap.protocol.ledger import Record
 from splitlap.storage.checkpoints import JOB_FILE, RECORD_FILE
+from splitlap.storage.migration import read_record
 
 WEIGHTS_FILE = "weights.safetensors"
 OPTIMIZER_FILE = "optimizer.safetensors"
@@ -63,7 +64,7 @@ class Contents:
         """`files` have passed their checksums."""
         weights = read_sealed(files[WEIGHTS_FILE])
         return cls(
-            msgspec.json.decode(files[RECORD_FILE], type=Record),
+            read_record(files[RECORD_FILE]),
             msgspec.json.decode(files[JOB_FILE], type=Job),
             weights["client"],
             weights["server"],

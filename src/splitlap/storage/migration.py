@@ -1,21 +1,45 @@
-"""Reads the operator's orders as releases 0.1.0 and 0.2.0 stored them.
+"""Reads commits and checkpoints' records, also as releases 0.1.0 and 0.2.0 stored them.
+
+Those had no table of scores, but a copy of a checkpoint's scores for each part that it played.
 
 They kept a stop, an approval and each dismissal in a key of its own, and dated a `resume` by the
 clock. That date becomes its serial number, and whatever still stood comes just after it. Reading
 writes nothing. Once a commit has been written with its orders, the old keys count no more.
 """
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+from typing import Any
 
 import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
+from splitlap.protocol.ledger import Record
 from splitlap.protocol.lifecycle.orders import Orders
 from splitlap.protocol.lifecycle.state import Commit, Reference
+from splitlap.protocol.scores import Candidate, Scores
+from splitlap.protocol.status import LossPoint
 from splitlap.storage.interface import Registry
 
 _STOP, _APPROVED, _DISMISSED = "stop", "approved", "dismissed/"
+
+
+class _OldHistory(Struct):
+    """The fields that the table has replaced."""
+
+    first: Scores
+    latest: Scores = {}
+    best: Scores = {}
+    latest_checkpoint: int = -1
+    best_checkpoint: int = 0
+    best_saved: int = 0
+    best_tokens: int = 0
+    best_steps: dict[str, int] = {}
+    best_added: int = 0
+    best_lacks: tuple[str, ...] = ()
+    rival: Candidate | None = None
+    held: tuple[Candidate, ...] = ()
+    points: tuple[LossPoint, ...] = ()
 
 
 class _OldCommit(Struct):
@@ -23,28 +47,71 @@ class _OldCommit(Struct):
     resume_asked_at: float = 0
 
 
-class OldCopy(Struct):
-    """What those releases had in a folder's `registry.json`, and in each of its other jobs."""
+class _OldCopy(Struct):
+    """A folder's `registry.json`, or one of its other jobs."""
 
-    commit: _OldCommit
+    commit: dict[str, Any]
     dismissed: frozenset[str] = frozenset()
-    other_jobs: tuple["OldCopy", ...] = ()
+    other_jobs: tuple[dict[str, Any], ...] = ()
 
 
-def from_keys(commit: Commit, stored: bytes, keys: Registry) -> Commit:
-    """Gives a commit the orders in its job's keys, unless it was `stored` with its own."""
+def read_record(stored: bytes) -> Record:
+    fields = _with_table(msgspec.json.decode(stored, type=dict))
+    return msgspec.convert(fields, Record, str_keys=True)
+
+
+def from_fields(fields: dict[str, Any]) -> Commit:
+    """Reads a bare commit, such as a `head.json`."""
+    fields = fields | {"verdict": _with_table(fields.get("verdict"))}
+    return msgspec.convert(fields, Commit, str_keys=True)
+
+
+def from_keys(stored: bytes, keys_of: Callable[[str], Registry]) -> Commit:
+    """Reads the registry's commit, with the orders in its job's keys unless it has its own."""
     old = msgspec.json.decode(stored, type=_OldCommit)
     if old.orders is not None:
-        return commit
+        return msgspec.json.decode(stored, type=Commit)
+    commit = from_fields(msgspec.json.decode(stored))
+    keys = keys_of(commit.job)
     approved = keys.get(_APPROVED)
     digest = msgspec.json.decode(approved.value, type=Reference).digest if approved else ""
     dismissed = (key.removeprefix(_DISMISSED) for key in keys.scan(_DISMISSED))
     return _with_orders(commit, old, dismissed, keys.get(_STOP) is not None, digest)
 
 
-def from_copy(commit: Commit, old: OldCopy) -> Commit:
-    """The same for a folder's copy, which had neither a stop nor an approval."""
-    return _with_orders(commit, old.commit, old.dismissed) if old.commit.orders is None else commit
+def from_copy(fields: dict[str, Any]) -> dict[str, Any]:
+    """Reads the commits in a folder's copy, which had neither a stop nor an approval."""
+    copy = msgspec.convert(fields, _OldCopy)
+    commit, old = from_fields(copy.commit), msgspec.convert(copy.commit, _OldCommit)
+    if old.orders is None:
+        commit = _with_orders(commit, old, copy.dismissed)
+    return fields | {"commit": commit, "other_jobs": [*map(from_copy, copy.other_jobs)]}
+
+
+def _with_table(fields: Any) -> Any:
+    """Rewrites the `history` of a record or a verdict, if it has an old one."""
+    match fields:
+        case {"history": {"first": _} as history}:
+            return {**fields, "history": history | _table(msgspec.convert(history, _OldHistory))}
+    return fields
+
+
+def _table(old: _OldHistory) -> dict[str, Any]:
+    figures = old.best_tokens, 0, old.best_saved, old.best_steps
+    rows = [
+        Candidate(old.points[0].checkpoint if old.points else 0, scores=old.first),
+        Candidate(old.latest_checkpoint, scores=old.latest) if old.latest else None,
+        Candidate(old.best_checkpoint, *figures, old.best, old.best_added),
+        old.rival,
+        *old.held,
+    ]
+    table: dict[int, Candidate] = {}
+    for row in filter(None, rows):
+        lacks = old.best_lacks if row.number == old.best_checkpoint else ()
+        earlier = table.get(row.number, row).scores
+        table[row.number] = replace(row, lacks=lacks).joined_by(earlier | row.scores)
+    held, rival = [each.number for each in old.held], old.rival and old.rival.number
+    return {"table": {str(n): row for n, row in table.items()}, "held": held, "rival": rival}
 
 
 def _with_orders(

@@ -8,14 +8,13 @@ from pathlib import Path
 
 import msgspec
 from msgspec import Struct
-from msgspec.structs import replace
 
 from splitlap.job import Job
 from splitlap.storage.checkpoints import Reference
 from splitlap.storage.commit import Commit
 from splitlap.storage.files import encode_sealed, read_sealed, write_file
 from splitlap.storage.jobs import KeptJob
-from splitlap.storage.migration import OldCopy, from_copy
+from splitlap.storage.migration import from_copy
 from splitlap.storage.roster import Member
 
 REGISTRY_FILE = "registry.json"
@@ -48,14 +47,7 @@ def read_copy(folder: Path) -> RegistryCopy | None:
         fields = read_sealed(folder / REGISTRY_FILE, dict)
     except FileNotFoundError:
         return None
-    copy = msgspec.convert(fields, RegistryCopy, str_keys=True)
-    old = msgspec.convert(fields, OldCopy)
-    others = zip(copy.other_jobs, old.other_jobs, strict=True)
-    return replace(
-        copy,
-        commit=from_copy(copy.commit, old),
-        other_jobs=tuple(replace(x, commit=from_copy(x.commit, was)) for x, was in others),
-    )
+    return msgspec.convert(from_copy(fields), RegistryCopy, str_keys=True)
 
 
 def write_copy(folder: Path, copy: RegistryCopy) -> None:

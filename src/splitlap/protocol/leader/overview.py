@@ -76,13 +76,13 @@ def overview(leader: Leader, tokens_per_second: float, progress_per_second: floa
 
 def _go_back_to_best(status: Status, history: History) -> None:
     """The figures of a job that has diverged are those of the checkpoint that it hands over."""
-    status.checkpoint, status.saved = history.best_checkpoint, history.best_saved
-    status.tokens_saved = history.best_tokens
+    best = history.row(history.best_checkpoint)
+    status.checkpoint, status.saved, status.tokens_saved = best.number, best.saved, best.tokens
     status.loss_before, status.loss_after = history.before_and_after(history.best_checkpoint)
-    is_known = history.best_steps or not history.best_saved  # release 0.1.0 kept only the sum
+    is_known = best.steps or not best.saved  # release 0.1.0 kept only the sum
     for office in status.clients:
         office.loss_after = None
-        office.saved = history.best_steps.get(office.name, 0) if is_known else office.saved
+        office.saved = best.steps.get(office.name, 0) if is_known else office.saved
 
 
 def _client(leader: Leader, name: str, has_work: bool, ended: bool) -> ClientStatus:
