@@ -13,7 +13,8 @@ from splitlap.errors import RunError, UserError
 from splitlap.job import Job, Link, Model, load_job, with_settings
 from splitlap.lab.compare.comparison import HELD_OUT_TOKENS, compare_modes
 from splitlap.lab.compare.measures import Comparison
-from splitlap.lab.compare.study import Study, study_modes
+from splitlap.lab.compare.study import study_modes
+from splitlap.lab.compare.study_figures import Study
 from splitlap.lab.given import Data, write_data, write_model
 from splitlap.lab.run import run_job
 from splitlap.lab.summary import Summary

@@ -61,6 +61,8 @@ MUTATIONS = {
         172,
     ),
     "a backup guesses the best": (backups.wanted, "commit.is_unjudged", "False", 318),
+    "a backup lacks its start": (backups.require_start, "in missing or unreached", "in ()", 0),
+    "a running job is approved": (commands._ordered, "commit.final is None or", "", 0),
 }
 
 

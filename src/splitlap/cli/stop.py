@@ -3,8 +3,8 @@
 import argparse
 
 from splitlap.cli.common import add_folder_argument, add_job_number_argument
-from splitlap.lab.run_folder import is_in_use
 from splitlap.operator.control import is_run, read_status, request_stop
+from splitlap.operator.runs import is_in_use
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

@@ -4,12 +4,12 @@ import os
 from pathlib import Path
 
 from splitlap.errors import UserError
+from splitlap.operator.runs import FAULTS as FAULTS
+from splitlap.operator.runs import LOCK as LOCK
+from splitlap.operator.runs import RECORD as RECORD
 from splitlap.records.folder import is_clutter
 from splitlap.records.formats.readers import reader
 
-FAULTS = "faults.jsonl"
-LOCK = "run.lock"
-RECORD = "run.json"
 SUMMARY = "summary.json"
 MADE_BEFORE_NODES = ("cluster", "etcd", "dealt")
 MADE_BY_A_RUN = (*MADE_BEFORE_NODES, "nodes", "model", RECORD, SUMMARY, FAULTS)

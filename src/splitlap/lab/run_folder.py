@@ -11,13 +11,15 @@ from tempfile import mkdtemp
 
 import msgspec
 
-from splitlap.choices import Choices, choices, with_choices
+from splitlap.choices import Choices, choices
 from splitlap.errors import UserError
 from splitlap.job import Job, require_resumable
 from splitlap.lab.outputs import LOCK, MADE_BEFORE_NODES, MADE_BY_A_RUN, RECORD, SUMMARY
 from splitlap.lab.summary import Summary
 from splitlap.learning.model_files import relocated
 from splitlap.operator.cluster import writing
+from splitlap.operator.runs import Record as Record
+from splitlap.operator.runs import read_run
 from splitlap.storage.files import make_folder, write_file
 
 UNBEGUN = ".run-has-not-begun"
@@ -26,35 +28,9 @@ REMOVED_IF_UNBEGUN = (*MADE_BEFORE_NODES, "nodes")
 log = logging.getLogger(__name__)
 
 
-class Record(msgspec.Struct):
-    """Written before the text is prepared, so that a run which is stopped keeps that work."""
-
-    job: Job
-    nodes: list[str]
-    starts: list[float]
-    revision: str | None = None  # the commit that `job.model.revision` meant at the first start
-    chosen: Choices = {}  # for the keys that `job` leaves unset, once that is known
-
-    @property
-    def resolved(self) -> Job:
-        return with_choices(self.job, self.chosen)
-
-    def is_for(self, job: Job) -> bool:
-        """A derived key that `job` leaves out keeps its value, and so is no change."""
-        return with_choices(job, choices(self.resolved)) == self.resolved
-
-
 class RunFolder:
     def __init__(self, path: Path) -> None:
-        self.path = path
-        self.record: Record | None = None
-        if (path / RECORD).exists():
-            try:
-                self.record = msgspec.json.decode((path / RECORD).read_bytes(), type=Record)
-            except msgspec.DecodeError as error:
-                raise UserError(
-                    f"{path / RECORD} is damaged ({error}). Restore it, or use a new folder."
-                ) from error
+        self.path, self.record = path, read_run(path)
 
     def make(self, name: str) -> None:
         """One of `MADE_BEFORE_NODES`. Until the job begins, a mark in it says whose it is."""
@@ -131,16 +107,6 @@ class RunFolder:
 
     def _write(self, name: str, value: msgspec.Struct) -> None:
         write_file(self.path / name, msgspec.json.format(msgspec.json.encode(value)) + b"\n")
-
-
-def is_in_use(path: Path) -> bool:
-    if (path / LOCK).exists():
-        with (path / LOCK).open() as lock:
-            try:
-                fcntl.flock(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
-            except BlockingIOError:
-                return True
-    return False
 
 
 @contextmanager

@@ -180,12 +180,9 @@ def approve(folder: Path, job: int | None = None) -> int:
     """Returns the checkpoint's number. A later one, after `resume`, needs its own approval."""
     with open_cluster(folder, job) as cluster:
         require_current(cluster)
-        commit = read_commit(cluster.registry)[0]
-        if commit.final is None or not commit.checkpoints:
-            raise UserError("the job has no finished model yet. Approve it when it has ended.")
-        reference = commit.preferred or pick(commit, None, folder)
-        _order(cluster, Approve(reference))
-        return reference.number
+        model = _order(cluster, Approve()).preferred
+        assert model is not None
+        return model.number
 
 
 def current_job(folder: Path, job: int | None = None) -> Job:

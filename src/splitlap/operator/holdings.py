@@ -12,6 +12,7 @@ from splitlap.operator.cluster import CLUSTER_FILE, Cluster, reaching_registry
 from splitlap.operator.control import require_current
 from splitlap.operator.folders import listed
 from splitlap.protocol.generation import LEAVE_SECONDS
+from splitlap.protocol.lifecycle import state
 from splitlap.protocol.lifecycle.state import still_awaiting
 from splitlap.protocol.outage import MEMBERS_LEASE_SECONDS, REGISTRY_SILENCE_SECONDS
 from splitlap.protocol.replication import COPIES, elsewhere, site_name, sites_of
@@ -58,7 +59,7 @@ def _too_few(
     cluster: Cluster, commits: Sequence[Commit], census: Mapping[str, frozenset[str]], needed: int
 ) -> str:
     kept = _kept(commits)
-    having = {reference: peers.having(census, reference) for reference in kept}
+    having = {reference: state.having(census, reference) for reference in kept}
     still_kept = _kept(cluster.commits())  # one may have been pruned meanwhile
     if short := [each for each in kept if len(having[each]) < needed and each in still_kept]:
         worst = min(short, key=lambda each: len(having[each]))
@@ -215,7 +216,7 @@ def hand_over(cluster: Cluster, name: str, count: int) -> list[str]:
     sites = cluster.roster.read().sites
 
     async def spread(reference: Reference, census: dict[str, frozenset[str]]) -> int:
-        having, holders = peers.having(census, reference), list[str]()
+        having, holders = state.having(census, reference), list[str]()
         for other in sorted(census.keys() - {name}, key=lambda x: (x not in having, x)):
             if len(holders) < count or (count > 1 and elsewhere([other], holders, sites)):
                 request = peers.AskCopies(secure=reference)

@@ -80,12 +80,7 @@ def back_up(folder: Path, out: Path) -> Commit:
             whole, commit = commit, _with_copies(folder, out, commit, earlier)
             if not _missing(out, whole, backups.wanted):
                 break
-        missing = _missing(out, commit)
-        if commit.newest in missing or _unreached(cluster, out, commit):
-            raise UserError(
-                f"no good copy of checkpoint {missing[-1].number} can be reached. Start the "
-                "servers that hold it, and run this again."
-            )
+        backups.require_start(commit, _missing(out, commit), _unreached(cluster, out, commit))
         registry = JobRegistry(cluster.shared, commit.job)
         copy = RegistryCopy(
             cluster=cluster.id,
@@ -109,18 +104,10 @@ def back_up(folder: Path, out: Path) -> Commit:
         shutil.rmtree(out / INCOMING, ignore_errors=True)
         for job in copy.jobs:
             _store(out, job.commit).prune(backups.holding(job.commit, copy.strays))
-        if lacking := [x.commit.job for x in copy.other_jobs if _unreached(cluster, out, x.commit)]:
-            raise UserError(
-                f"no good copy of job {job_number(lacking[-1])}'s model can be reached. {out} has "
-                "all else, and what it had of that job. Start the servers, and run this again."
-            )
-        for each in whole, *(other.commit for other in others):
-            for reference in _unreached(cluster, out, each, backups.wanted):
-                raise UserError(
-                    f"no good copy of checkpoint {reference.number} of job {job_number(each.job)} "
-                    f"can be reached. {out} has the job's model, and the older checkpoints that it "
-                    "had. Start the servers, and run this again."
-                )
+        commits = [whole, *(other.commit for other in others)]
+        unreached = [(each, _unreached(cluster, out, each, backups.wanted)) for each in commits]
+        backups.require_whole(unreached, str(out))
+        for each in commits:
             for reference in _missing(out, each, backups.wanted):
                 _log.warning(LOST, reference.number, job_number(each.job))
     return commit

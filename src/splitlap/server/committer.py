@@ -5,7 +5,6 @@ import secrets
 import time
 from collections import deque
 from collections.abc import Callable, Mapping
-from functools import partial
 from pathlib import Path
 from typing import cast
 
@@ -19,11 +18,12 @@ from splitlap.protocol.effects import Log
 from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.leader.effects import Finish, KeepScores, Persist, ToShard
 from splitlap.protocol.leader.overview import overview
+from splitlap.protocol.lifecycle import endings
 from splitlap.protocol.lifecycle.commands import Arrive, Close, End, Open, Save, Score
 from splitlap.protocol.lifecycle.retention import may_give_up
 from splitlap.protocol.lifecycle.state import TIMELINE_FILE, Timeline
 from splitlap.protocol.messages import Message
-from splitlap.protocol.status import Status
+from splitlap.protocol.status import Ending, Status
 from splitlap.server.copies import Copies, Files, without_tensors
 from splitlap.server.engine import Engine
 from splitlap.server.member import Member
@@ -55,34 +55,24 @@ def waiting_status(job: Job, commit: Commit, notice: str) -> Status:
 async def newest_files(
     job: Job, watch: Watch, copies: Copies, sources: Mapping[str, str], notices: Notices
 ) -> Files | None:
-    """Of the checkpoint to start from, and never of an older one: that would lose saved steps.
-
-    None if a server that is down or cannot read may have them, or the operator does. If nobody
-    can, it ends the job.
-    """
+    """Gets the checkpoint to start from. Without it, says what the job waits for, or ends it."""
     commit = watch.own_commit
     reference = commit.start
     assert reference is not None
     search = await copies.find(reference, sources)
     if search.files:
         return search.files
-    absent = sorted(sources.keys() - search.lacking)
-    notice = f"No server that is up has a good copy of checkpoint {reference.number}. "
-    status = waiting_status(job, commit, notice + f"Waiting for {', '.join(absent)}.")
-    # With no holders named, a missing folder counts as empty. A stop still ends the wait.
-    is_gone = partial(is_lost, watch, copies, Kept(reference, ()), READING_SECONDS)
-    if reference in commit.awaited:
-        status.notice = f"Waiting for checkpoint {reference.number}. {awaited_notice([commit])}"
-        if watch.stop_requested:
-            await watch.apply(End(replace(status, ending="stopped", notice=""), job))
-            raise GenerationOver("the job was stopped")
-    elif not (absent or watch.stop_requested or await is_gone()):
-        status.notice = notice + "Waiting for a server that cannot read its copy."
-    elif not absent:
-        status.ending = "failed"
-        status.notice = notice + "Restore a server's folder and resume, or export an older one."
-        await watch.apply(End(status, job))
-        raise GenerationOver(status.notice)
+    silent, stops = sorted(sources.keys() - search.lacking), watch.stop_requested
+    ending, notice = endings.without_start(commit, silent, False, stops)
+    if (if_lost := endings.without_start(commit, silent, True, stops)) != (ending, notice):
+        unheld = Kept(reference, ())  # with no holders named, a missing folder counts as empty
+        if await is_lost(watch, copies, unheld, READING_SECONDS):  # slow, so only if it matters
+            ending, notice = if_lost
+    status = waiting_status(job, commit, notice)
+    if ending:
+        await watch.apply(End(replace(status, ending=ending), job))
+        raise GenerationOver(notice or "the job was stopped")
+    status.notice = f"{notice} {awaited_notice([commit])}".strip()
     notices.publish(status)
     return None
 
@@ -261,41 +251,24 @@ class Committer:
     async def _finish(self, effect: Finish, offices: frozenset[str]) -> None:
         await self._swapping.acquire()  # for good
         if lost := [x.reference for x in self._fallbacks() if await self._is_lost(x, effect)]:
-            # The next generation judges what is left, and ends the job if that is still due.
-            left = (each.number for each in self.watch.own_commit.without(lost).checkpoints)
-            last = self.leader.measures.record
-            history = self.leader.history.among(left, last.candidate)
-            effect = Finish("regroup", history, last.number, last.number)
-        close = Close(
-            effect.history, effect.start, effect.preferred, effect.score_in_seconds, tuple(lost)
-        )
-        if effect.ending != "regroup":
-            await prune_everywhere(self.watch, self.copies)
-            final = self._figures()
-            final.ending, final.seconds_left, final.bottleneck = effect.ending, None, None
-            final.tokens_per_second = self.leader.measures.record.tokens_saved / (
-                final.seconds or 1
-            )
-            if effect.ending in ("complete", "limit"):
-                final.progress = 1
-            if effect.ending != "diverged":
-                await self._say_if_untrained(final)
-            close = replace(close, end=End(final, self.job, offices))
+            leader, commit = self.leader, self.watch.own_commit
+            close = endings.after_losing(commit, lost, leader.history, leader.measures.record)
+        else:
+            close = Close(effect.history, effect.start, effect.preferred, effect.score_in_seconds)
+            if effect.ending != "regroup":
+                await prune_everywhere(self.watch, self.copies)
+                close = replace(close, end=End(await self._final(effect.ending), self.job, offices))
         await self.watch.apply(replace(close, absent_seconds=self._absences()))
         self.finished.set()
 
-    async def _say_if_untrained(self, final: Status) -> None:
-        is_older = self.leader.measures.record.older_split  # its merges counted no steps
-        if is_older or not await self.member.shared_block_is_untrained():
-            return
+    async def _final(self, ending: Ending) -> Status:
+        record = self.leader.measures.record
+        final = endings.final_status(self._figures(), ending, record.tokens_saved)
+        is_unknown = ending == "diverged" or record.older_split  # whose merges counted no steps
+        if is_unknown or not await self.member.shared_block_is_untrained():
+            return final
         is_frozen = self.job.train.server_learning_rate == 0 and not self.member.replica.has_stepped
-        if is_frozen and final.ending in ("complete", "limit"):
-            final.ending = "failed"
-        others = "are frozen, so nothing was learnt" if is_frozen else "were trained"
-        final.notice = (
-            f"{final.notice} The offices' layers had too little text for a change that hides its "
-            f"words, and are as they began. The servers' {others}. Give it more text or epochs."
-        ).strip()
+        return endings.with_offices_untrained(final, is_frozen)
 
 
 def _losses(commit: Commit) -> str:

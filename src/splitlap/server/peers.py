@@ -21,7 +21,7 @@ from splitlap.protocol.failover_messages import Join as Join
 from splitlap.protocol.messages import Message
 from splitlap.protocol.status import Ending, Status
 from splitlap.protocol.tier_messages import ToLeaderMessage, ToShardMessage
-from splitlap.storage.checkpoints import Reference, copy_name
+from splitlap.storage.checkpoints import Reference
 from splitlap.storage.commit import Kept
 from splitlap.storage.roster import Member
 from splitlap.wire.channel import PIECE_BYTES, Channel, ChannelClosed
@@ -293,10 +293,6 @@ async def obstacles(servers: Mapping[str, str], credentials: Credentials) -> dic
     """Of each server that answers at once."""
     answers = (await _ask_each(servers, credentials, AskStatus(), KNOCK_SECONDS)).items()
     return {server: told.obstacle for server, told in answers if isinstance(told, TellStatus)}
-
-
-def having(census: Mapping[str, frozenset[str]], reference: Reference) -> list[str]:
-    return sorted(server for server, names in census.items() if copy_name(reference) in names)
 
 
 async def answer_knock(channel: Channel) -> None:

@@ -18,6 +18,7 @@ from pathlib import Path
 from typing import NoReturn
 
 from splitlap.errors import UserError
+from splitlap.protocol.lifecycle import state
 from splitlap.protocol.replication import next_holders
 from splitlap.server import peers
 from splitlap.server.copies import Copies
@@ -73,7 +74,7 @@ class Upkeep:
         self._rounds_short, self._retries = Counter(), {}
         for commit, kept in lacking:
             reference = kept.reference
-            having = peers.having(census, reference)
+            having = state.having(census, reference)
             copies, sites = self._copies[commit.job], self._watch.roster.sites
             without, turn = {*census, copies.name} - {*having}, rounds[reference] + 1
             if takers := next_holders(reference.digest, having, without, sites, turn):
@@ -127,7 +128,7 @@ class Upkeep:
         """A server that was away at a job's end still has the copies of its own time."""
         if record := self._watch.record:
             for commit in (job.commit for job in record.jobs):
-                if commit.newest and peers.having(census, commit.newest):
+                if commit.newest and state.having(census, commit.newest):
                     await self._copies[commit.job].make_room(commit, record.strays)
 
     async def _secure(self, reference: Reference, sources: Mapping[str, str]) -> bool:
@@ -182,7 +183,7 @@ async def find_lost(watch: Watch, copies: Copies, among: Iterable[Kept]) -> list
     census = await peers.census(_others(watch), watch.server.credentials) if lacking else {}
     if census.keys() != _others(watch).keys():
         return []
-    missed = (each for each in lacking if not peers.having(census, each.reference))
+    missed = (each for each in lacking if not state.having(census, each.reference))
     return [x.reference for x in missed if await is_lost(watch, copies, x, peers.READING_SECONDS)]
 
 

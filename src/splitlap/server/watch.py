@@ -18,7 +18,7 @@ from splitlap.errors import RunError, UserError
 from splitlap.job import Job
 from splitlap.protocol.generation import LEASE_SECONDS
 from splitlap.protocol.lifecycle.commands import Lead, Step, Superseded
-from splitlap.protocol.lifecycle.witness import word
+from splitlap.protocol.lifecycle.witness import have_changed, must_restart, word
 from splitlap.protocol.status import Sighting, Status
 from splitlap.server.enrol import ServerIdentity
 from splitlap.server.peers import TellKnown
@@ -118,8 +118,8 @@ class Witness:
         commit = self._read_any_commit(copy.jobs if copy else ())[0]
         if copy is None:
             require_known(folder, commit)
-        self.registry, self._turn = JobRegistry(server.registry, commit.job), commit.turn
-        self._resumed_at, self._recovered_at = commit.resumed_at, commit.recovered_at
+        self.registry = JobRegistry(server.registry, commit.job)
+        self._began, self._resumed_at = commit, commit.resumed_at
         self._was_resolved = False
         with _unless_lost():
             self.other_jobs = other_jobs(server.registry, self.registry.job)
@@ -142,19 +142,13 @@ class Witness:
     def read_commit(self) -> tuple[Commit, int]:
         asked_at, was_resolved = time.monotonic(), self._was_resolved
         commit, revision = self._read_any_commit()
-        if (commit.job, commit.turn) != (self.registry.job, self._turn):  # away and back counts too
+        has_settings = commit.has_begun or is_resolved(self.registry)
+        if must_restart(self._began, commit, lost_settings=was_resolved and not has_settings):
             raise JobChanged
-        # The layers are loaded for settings that were derived, and may now be derived again.
-        if commit.recovered_at != self._recovered_at:
-            raise JobChanged
-        if commit.has_begun or is_resolved(self.registry):
+        if has_settings:
             self._was_resolved = True
-        elif was_resolved:
-            raise JobChanged
-        if commit.resumed_at != self._resumed_at:  # `recover` may have mended an earlier job too
-            now = other_jobs(self._server.registry, commit.job)
-            was = [(each.commit.position, each.job) for each in self.other_jobs]
-            if [(each.commit.position, each.job) for each in now] != was:
+        if commit.resumed_at != self._resumed_at:  # as after every recovery
+            if have_changed(self.other_jobs, other_jobs(self._server.registry, commit.job)):
                 raise JobChanged
             self._resumed_at = commit.resumed_at
         self.note_commit(commit, revision, asked_at)

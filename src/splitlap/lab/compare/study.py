@@ -7,44 +7,15 @@ from statistics import median
 from urllib.parse import quote
 
 import msgspec
-from msgspec import Struct
 
 from splitlap.errors import UserError
 from splitlap.job import Job, with_settings
 from splitlap.lab.compare.comparison import HELD_OUT_TOKENS, compare_modes
 from splitlap.lab.compare.jobs import is_shared, mode_jobs
-from splitlap.lab.compare.measures import About, Comparison
+from splitlap.lab.compare.measures import Comparison
+from splitlap.lab.compare.study_figures import Row, Spread, Study
 from splitlap.operator.pages import require_own_report
 from splitlap.storage.files import write_file
-
-
-class Spread(Struct, frozen=True):
-    """Of one figure over the seeds."""
-
-    by_seed: list[float | None]
-    median: float | None  # None if a seed has no figure, since the others alone would flatter
-    lowest: float | None
-    highest: float | None
-
-
-class Row(Struct, kw_only=True):
-    value: str
-    time_to_quality_speedup: Spread
-    throughput_speedup: Spread
-    gain_kept: Spread
-    folders: list[str]  # of each seed's own comparison
-
-
-class Study(Struct, kw_only=True):
-    """The content of study.json."""
-
-    about: About
-    shaper: str
-    key: str
-    seeds: list[int]
-    rows: list[Row]
-    notes: list[str]
-    succeeded: bool
 
 
 def spread(by_seed: list[float | None]) -> Spread:

@@ -13,7 +13,7 @@ from rich.text import Text
 
 from splitlap.lab.compare import plots
 from splitlap.lab.compare.report import SHAPERS, embedded
-from splitlap.lab.compare.study import Row, Spread, Study
+from splitlap.lab.compare.study_figures import Row, Spread, Study
 from splitlap.operator.monitoring.words import figure
 from splitlap.operator.pages import fill
 from splitlap.text import counted, printable

@@ -6,12 +6,11 @@ import msgspec
 
 from splitlap.errors import UserError
 from splitlap.job import FIRST_JOB
-from splitlap.lab.outputs import FAULTS, RECORD
-from splitlap.lab.run_folder import RunFolder, is_in_use
 from splitlap.operator import control
 from splitlap.operator.audit import Report, audit_events
 from splitlap.operator.audit.handed_in import SUFFIX, read_ledger
 from splitlap.operator.audit.report import listed
+from splitlap.operator.runs import FAULTS, is_in_use, read_run
 from splitlap.storage.events import LOG_NAME, is_complete, read_together
 from splitlap.storage.jobs import job_folder
 
@@ -36,7 +35,7 @@ def audit_folder(folder: Path, which: int | None = None) -> Report:
         )
     if is_in_use(folder):  # logs that are read in turn while they grow would contradict each other
         raise UserError(f"the job in {folder} is running. Wait for it, or use `splitlap stop`.")
-    run = RunFolder(folder).record if (folder / RECORD).exists() else None
+    run = read_run(folder)
     job = run.resolved if run else control.current_job(folder, which)
     numbers = control.kept_checkpoints(folder, which)[-CHECKPOINTS_READ:]
     records, unreadable = [], []

@@ -2,7 +2,8 @@
 
 - `state.py`: the commit record, with the operator's `orders.py` in it.
 - `commands.py`: `apply(state, command)`, for the operator's commands and the leader's steps.
-- `witness.py`: when a server must not follow the registry.
+- `endings.py`: when a job waits for its checkpoint, and how it ends.
+- `witness.py`: when a server must not follow the registry, or must restart.
 - `sources.py`, `recovery.py`: `plan_recovery(evidence)`. `backups.py`: what a backup holds.
 - `retention.py`: `may_delete(state, copy)`.
 """

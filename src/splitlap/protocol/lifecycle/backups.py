@@ -1,9 +1,11 @@
-"""Which checkpoints a backup holds and lists."""
+"""Which checkpoints a backup holds and lists, and when it is refused."""
 
 from collections.abc import Collection, Sequence
 
 from msgspec.structs import replace
 
+from splitlap.errors import UserError
+from splitlap.job import job_number
 from splitlap.protocol.lifecycle.retention import Holding
 from splitlap.protocol.lifecycle.state import Commit, KeptJob, Reference
 from splitlap.protocol.lifecycle.witness import is_behind, lacking
@@ -26,6 +28,32 @@ def is_newer(backup: Sequence[KeptJob], commit: Commit, others: Sequence[KeptJob
     """Whether writing the registry's jobs over this backup would lose work or an order."""
     stored = [*(each.commit for each in others), commit]
     return is_behind(commit, backup[-1].commit) or bool(lacking(stored, backup))
+
+
+def require_start(
+    commit: Commit, missing: Sequence[Reference], unreached: Sequence[Reference]
+) -> None:
+    """Refuses to write a backup that lacks the newest checkpoint, or a needed one that exists."""
+    if commit.newest in missing or unreached:
+        raise UserError(
+            f"no good copy of checkpoint {missing[-1].number} can be reached. Start the "
+            "servers that hold it, and run this again."
+        )
+
+
+def require_whole(jobs: Sequence[tuple[Commit, Sequence[Reference]]], out: str) -> None:
+    """Fails a backup that is written, if any job has wanted checkpoints that were out of reach."""
+    for commit in (each for each, unreached in reversed(jobs) if {*needed(each)} & {*unreached}):
+        raise UserError(
+            f"no good copy of job {job_number(commit.job)}'s model can be reached. {out} has "
+            "all else, and what it had of that job. Start the servers, and run this again."
+        )
+    for commit, unreached in (each for each in jobs if each[1]):
+        raise UserError(
+            f"no good copy of checkpoint {unreached[0].number} of job {job_number(commit.job)} "
+            f"can be reached. {out} has the job's model, and the older checkpoints that it "
+            "had. Start the servers, and run this again."
+        )
 
 
 def holding(commit: Commit, strays: Collection[Reference]) -> Holding:

@@ -61,7 +61,7 @@ class Dismiss(Order, frozen=True):
 
 
 class Approve(Order, frozen=True):
-    model: Reference
+    """Releases the model that the job has ended with, and no later one."""
 
 
 class MoveOn(Order, frozen=True):
@@ -173,7 +173,11 @@ def _ordered(state: State, order: Order) -> Commit:
                     f"this job has no office named {name!r}. `splitlap status --all` lists them."
                 )
             orders = replace(orders, dismissals=orders.dismissals | dict.fromkeys(offices, serial))
-        case Approve(model):
+        case Approve():
+            if commit.final is None or not commit.checkpoints:
+                raise UserError("the job has no finished model yet. Approve it when it has ended.")
+            if (model := commit.preferred) is None:
+                raise UserError("no checkpoint beat the base model. See `splitlap status`.")
             orders = replace(orders, approval=(serial, model.digest))
         case MoveOn(to, at):
             turn, recovered_at = ended(state).turn + 1, commit.recovered_at

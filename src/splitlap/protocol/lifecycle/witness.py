@@ -61,6 +61,22 @@ def lacking(commits: Iterable[Commit], seen: Iterable[KeptJob]) -> list[Commit]:
     return [x.commit for x in seen if is_behind(stored.get(x.commit.job, x.commit), x.commit)]
 
 
+def must_restart(began: Commit, commit: Commit, lost_settings: bool) -> bool:
+    """Whether a server's process, which loads one job's layers once, is out of date.
+
+    To move to another job and back counts too. After a step back, or if the registry has lost the
+    derived settings, they may be derived anew.
+    """
+    then, now = ((each.job, each.turn, each.recovered_at) for each in (began, commit))
+    return then != now or lost_settings
+
+
+def have_changed(then: Sequence[KeptJob], now: Sequence[KeptJob]) -> bool:
+    """Whether a recovery has mended the earlier jobs, which a process also reads only once."""
+    before, after = ([(x.commit.position, x.job) for x in jobs] for jobs in (then, now))
+    return before != after
+
+
 def still_ahead(
     words: Mapping[str, Ahead], commit: Commit, ended: Mapping[str, Commit]
 ) -> dict[str, Ahead]:

@@ -58,9 +58,9 @@ class Operator:
         self._give(self._current(), Dismiss((office,)), **{office: True})
 
     def approve(self) -> None:
-        commit = self._state(registry := self._any_job()).commit
-        if commit.final and commit.preferred:
-            self._give(registry, Approve(commit.preferred), approval=commit.preferred.digest)
+        commit = self._give(registry := self._any_job(), Approve())
+        self._referee.check_approval(commit)
+        self._registry.knows |= self._note(registry.job, approval=commit.orders.approval[1])
 
     def resume(self) -> None:
         current, registry, rng = self._current(), self._any_job(), self._rng
@@ -100,8 +100,9 @@ class Operator:
         sources, listed = [old, *(x.folder for x in self._tier if x.is_listening)], []
         for job in jobs:
             fetched = [x for x in backups.wanted(job.commit) if any(y.has(x) for y in sources)]
-            if job is current and {*backups.needed(job.commit)} - {*fetched}:
-                return
+            if job is current:
+                missing = [x for x in backups.needed(job.commit) if x not in fetched]
+                backups.require_start(job.commit, missing, missing)
             for each in fetched:
                 folder = folder.with_copy(job.commit.job, each)
             listed.append(replace(job, commit=backups.listing(job.commit, fetched, old.jobs)))
@@ -114,7 +115,7 @@ class Operator:
                     folder = folder.without(copy)
         all_kept = {x.commit.job: tuple(y.number for y in x.commit.checkpoints) for x in jobs}
         self.backup = Folder(folder.copies, tuple(listed), strays, all_kept, self._registry.knows)
-        self._referee.counts["backups"] += 1
+        self._referee.check_backup(current.commit, folder)
 
     def recover(self, folders: Sequence[Folder], number: int | None) -> None:
         _again_if_cut(lambda: self._recover(folders, number))

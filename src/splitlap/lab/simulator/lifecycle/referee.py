@@ -12,7 +12,7 @@ from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass
 
 from splitlap.job import Job
-from splitlap.lab.simulator.lifecycle.stores import Checkpoint
+from splitlap.lab.simulator.lifecycle.stores import Checkpoint, Folder
 from splitlap.protocol.lifecycle.commands import State
 from splitlap.protocol.lifecycle.state import Commit, Reference
 
@@ -67,6 +67,15 @@ class Referee:
                 promise = "a hold lifted itself" if subject == "hold" else "a command was undone"
                 raise Broken(f"{promise}: {subject} is {found}, after {order}")
             self.counts["orders checked"] += 1
+
+    def check_approval(self, commit: Commit) -> None:
+        if commit.final is None:
+            raise Broken("a hold lifted itself: a model was approved before the job had ended")
+
+    def check_backup(self, commit: Commit, backup: Folder) -> None:
+        self.counts["backups"] += 1
+        if not all(map(backup.has, filter(None, [commit.start, commit.preferred]))):
+            raise Broken("saved work was given up: a backup lacks its job's start or model")
 
     def check_deletion(self, copy: Reference, commits: Sequence[Commit]) -> None:
         self.counts["deletions"] += 1

@@ -8,7 +8,8 @@ import msgspec
 from splitlap.lab.simulator.lifecycle.referee import Referee
 from splitlap.lab.simulator.lifecycle.stores import Checkpoint, Folder, MemoryRegistry
 from splitlap.protocol.evaluation import Candidate, History, Sums
-from splitlap.protocol.lifecycle import retention
+from splitlap.protocol.ledger import Account, Record
+from splitlap.protocol.lifecycle import endings, retention
 from splitlap.protocol.lifecycle.commands import (
     Arrive,
     Close,
@@ -22,6 +23,7 @@ from splitlap.protocol.lifecycle.commands import (
 )
 from splitlap.protocol.lifecycle.state import JOB_FILE, TIMELINE_FILE, Commit, Kept, Reference
 from splitlap.protocol.lifecycle.witness import word
+from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.status import Ending, Status
 from splitlap.storage.changes import change, read_state
 from splitlap.storage.commit import AHEAD_LEASES, RegistryLost, read_commit
@@ -35,6 +37,7 @@ ROSTER = RosterView(
     {x: Member(role="server", name=x, serial=x, address=x) for x in SERVERS}
     | {x: Member(role="client", name=x, serial=x) for x in OFFICES}
 )
+BEGUN = dict.fromkeys(OFFICES, Account("", 1, Ranges.below(1)))
 BASE_LOSS, TOKENS = 9.0, 10_000
 
 
@@ -190,8 +193,7 @@ class Server:
         doubted = retention.may_give_up(commit, history.to_keep - {last})
         lost = tuple(each.reference for each in doubted if not self._can_get(each.reference))
         if lost and all(each.is_listening for each in self._tier):
-            left = (each.number for each in commit.without(lost).checkpoints)
-            close = Close(history.among(left, Candidate(last)), last, last, lost=lost)
+            close = endings.after_losing(commit, lost, history, Record(number=last, accounts=BEGUN))
         else:
             ending: Ending = self._rng.choice(["complete", "incomplete"])
             ending = "stopped" if self._view.commit.is_stopping else ending

@@ -1,0 +1,62 @@
+"""When a job ends for want of its checkpoint, and what a leader commits once it has finished."""
+
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from splitlap.protocol.evaluation import History
+from splitlap.protocol.ledger import Record
+from splitlap.protocol.lifecycle.commands import Close
+from splitlap.protocol.lifecycle.state import Commit, Reference
+from splitlap.protocol.status import Ending, Status
+
+
+def without_start(
+    commit: Commit, silent: Sequence[str], is_lost: bool, is_stopping: bool
+) -> tuple[Ending | None, str]:
+    """Ends or keeps waiting a job whose starting checkpoint no server has sent, with a notice.
+
+    It never starts from an older one, which would lose saved steps. So it waits while the operator
+    or any server may have a copy. `is_lost` says that every server is sure that it has none.
+    """
+    assert commit.start is not None
+    name = f"checkpoint {commit.start.number}"
+    lack = f"No server that is up has a good copy of {name}."
+    if commit.start in commit.awaited:
+        return ("stopped", "") if is_stopping else (None, f"Waiting for {name}.")
+    if silent:
+        return None, f"{lack} Waiting for {', '.join(silent)}."
+    if is_lost or is_stopping:
+        return "failed", f"{lack} Restore a server's folder and resume, or export an older one."
+    return None, f"{lack} Waiting for a server that cannot read its copy."
+
+
+def after_losing(
+    commit: Commit, lost: Sequence[Reference], history: History, last: Record
+) -> Close:
+    """Ends only the generation. The next judges what is left, and ends the job if that is due."""
+    left = (each.number for each in commit.without(lost).checkpoints)
+    return Close(history.among(left, last.candidate), last.number, last.number, lost=tuple(lost))
+
+
+def final_status(figures: Status, ending: Ending, tokens: int) -> Status:
+    """Turns the last figures of a job that has saved so many tokens into its ending."""
+    return replace(
+        figures,
+        ending=ending,
+        seconds_left=None,
+        bottleneck=None,
+        tokens_per_second=tokens / (figures.seconds or 1),
+        progress=1 if ending in ("complete", "limit") else figures.progress,
+    )
+
+
+def with_offices_untrained(final: Status, is_frozen: bool) -> Status:
+    """Says that their layers never changed. If the servers' are frozen, the job has failed."""
+    others = "are frozen, so nothing was learnt" if is_frozen else "were trained"
+    notice = (
+        f"{final.notice} The offices' layers had too little text for a change that hides its "
+        f"words, and are as they began. The servers' {others}. Give it more text or epochs."
+    )
+    has_failed = is_frozen and final.ending in ("complete", "limit")
+    return replace(final, ending="failed" if has_failed else final.ending, notice=notice.strip())
