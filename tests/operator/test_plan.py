@@ -11,11 +11,11 @@ from splitlap.cli.main import main
 from splitlap.client.introduction import LEAST_TIMED_BYTES
 from splitlap.job import Job, Model, with_settings
 from splitlap.lab.network.links import LinkSettings
+from splitlap.lab.plan import forecasts, timing
+from splitlap.lab.plan.forecasts import Holding, forecast
+from splitlap.lab.plan.model import Depth, Machines, PassTime
+from splitlap.lab.plan.timing import Timing
 from splitlap.learning.builtin import write_builtin_model
-from splitlap.operator.plan import forecasts, timing
-from splitlap.operator.plan.forecasts import Holding, forecast
-from splitlap.operator.plan.model import Depth, Machines, PassTime
-from splitlap.operator.plan.timing import Timing
 from splitlap.protocol.messages import PROBE_BYTES
 from splitlap.protocol.shard.admission import Costs
 

@@ -11,9 +11,11 @@ import pytest
 
 from splitlap.lab.simulator.lifecycle.stores import MemoryRegistry
 from splitlap.protocol.lifecycle.commands import Resume
+from splitlap.protocol.scores import Candidate, Sums
 from splitlap.storage.changes import change
 from splitlap.storage.commit import JobRegistry, is_approved, read_commit, read_job
 from splitlap.storage.jobs import Outdated, other_jobs, read_followed
+from splitlap.storage.migration import read_record
 from splitlap.storage.registry_copy import read_copy
 from splitlap.storage.roster import RosterView
 
@@ -69,3 +71,16 @@ def test_a_stop_of_the_first_release_stands_until_a_resume(shared, head):
     shared.put("head", head) if head else shared.delete("head")
     shared.put("stop", b"stop")
     assert read_commit(shared)[0].is_stopping and not resume(shared).is_stopping
+
+
+def test_stored_scores_lead_to_the_verdicts_that_their_release_gave():
+    """Seven offices chose checkpoint 1. Three chose 2 and scored 3, and one of those has reread."""
+    history = read_record(STORED.with_name("scores-0.2.0.json").read_bytes()).history
+    assert (history.best_checkpoint, history.rival, history.held) == (2, 1, (1, 2))
+    best = history.row(2)
+    assert (best.tokens, best.saved, best.steps, best.lacks) == (200, 20, {"a": 20}, ("z",))
+    assert history.befores == dict.fromkeys("abcdxy", 9) and history.before_and_after(3) == (9, 2.5)
+    ruin = Candidate(4, scores=dict.fromkeys("abcdz", Sums(1200, 300)))
+    assert history.lacking(ruin, 7) == {2: {*"abcdz"}}
+    history = history.with_scores(ruin.without({"z"}), 7)
+    assert (history.diverged, history.best_checkpoint) == (True, 2)

@@ -14,8 +14,8 @@ from splitlap.choices import in_words
 from splitlap.cli.common import add_job_arguments, positive_count
 from splitlap.client.hours import Hours
 from splitlap.job import load_job
+from splitlap.lab.plan.forecasts import Forecast, Plan, plan_job
 from splitlap.operator.monitoring.words import duration
-from splitlap.operator.plan.forecasts import Forecast, Plan, plan_job
 from splitlap.text import printable
 
 OFFICES_SHOWN = 12

@@ -15,13 +15,13 @@ from torch import Tensor
 
 from splitlap.client.trial import try_block, usual_seconds
 from splitlap.job import Job
+from splitlap.lab.plan.model import Machines, PassTime
 from splitlap.learning.blocks import ClientBlock
 from splitlap.learning.layout import Layout, Learnt
 from splitlap.learning.model import describe, initial_weights
 from splitlap.learning.optimizer import owners
 from splitlap.learning.speed import made_up_tokens, measure_speed
 from splitlap.learning.threads import use_cores
-from splitlap.operator.plan.model import Machines, PassTime
 from splitlap.profiles import Speed
 from splitlap.server.collective import Collective
 from splitlap.server.lanes import Lanes

@@ -20,11 +20,11 @@ from splitlap.job import Job
 from splitlap.lab.cores import plan_cores, usable_cores
 from splitlap.lab.deal import DEFAULT_CLIENTS, prepare_offices
 from splitlap.lab.network.links import HEADER_BYTES, SEGMENT_BYTES, LinkSettings, draw_links
+from splitlap.lab.plan.model import Depth, Model, Office, Share
+from splitlap.lab.plan.timing import Bench, Timing
 from splitlap.learning.base import Base
 from splitlap.learning.model_files import base_folder
 from splitlap.learning.start import with_start
-from splitlap.operator.plan.model import Depth, Model, Office, Share
-from splitlap.operator.plan.timing import Bench, Timing
 from splitlap.profiles import OfficeProfile, Speed
 from splitlap.protocol.leader.checkpointing import interval
 from splitlap.protocol.leader.evaluator import (
