@@ -11,3 +11,5 @@
 **Tests.** `test_stops_hold_no_more_than_three_checkpoints` and `test_stops_with_no_step_between_them_hold_no_more_than_three_checkpoints`. The seeded test had demanded that every handed-over checkpoint stays. It now lets one go only beyond three, and only if one is kept that is truly no worse.
 
 **Cost.** A model that a stop handed over can be pruned sooner. `record.json` has each held one's `same_as`.
+
+**Afterwards.** `table-of-scores.md` closes the open case, and replaces that test.

@@ -74,4 +74,13 @@ Each of 27 mutations of the rules is caught: 20 within the first 200 seeds, and 
 ## Not done
 
 - The timeline is only added to checkpoints. `lineage`, `marks`, `restores`, `gone_back_to`, `recovered_at` and `resumed_at` remain, since offices and the audit read them. So the code has grown by about 950 lines, beside the simulator's 800, where the plan was to lose 1,100 lines.
-- The scores are still a `History` in the commit record, which grows with the offices.
+- A second look did not build the timeline either. The six fields are not one thing. `lineage` follows from checkpoints' digests, so it covers an unlisted copy of 0.2.0, which has no generation's id. `marks` has the last 16 generations whether or not they saved, and `restores` is never trimmed.
+  `recovered_at` orders jobs as well as histories, and `resumed_at` is on the wire. One list would keep all those rules, and add a migration to the code that decides what is deleted.
+- Most branches for 0.1.0 stand for something that it never stored, such as digests or an owner, which no migration can supply. `storage/migration.py` has the orders and the scores.
+- The simulator's `Tier`, `Server` and `Generation` name each other in annotations.
+
+## The last five rules
+
+When a server restarts, when a job waits for its checkpoint, how it ends, what may be approved and when a backup is refused have since moved from the shells. An approval now takes its checkpoint inside the swap.
+The simulator runs the real rules for approvals, a backup's start and a lost best, and two more mutations are caught, 29 in all. Seeds 0 to 4,999 pass. It runs neither the restart nor the wait, which `test_endings.py` covers.
+The scores are in `table-of-scores.md`, and the record's size in `large-values.md`.
