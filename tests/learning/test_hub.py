@@ -50,12 +50,21 @@ class Hub(BaseHTTPRequestHandler):
         elif "resolve" in parts:
             status, body = 200, files[parts[-1]]
             headers["ETag"] = blob_id(body)
+            if asked := self.headers["Range"]:
+                first, last = asked.removeprefix("bytes=").split("-")
+                headers["Content-Range"] = f"bytes {first}-{last or len(body) - 1}/{len(body)}"
+                status, body = 206, body[int(first) : int(last or len(body)) + 1]
         else:
             status, body = 200, json.dumps({"id": NAME, "sha": commit}).encode()
         self.send_response(status)
         for key, value in (headers | {"Content-Length": str(len(body))}).items():
             self.send_header(key, value)
         self.end_headers()
+        if self.command == "GET" and parts[-1].endswith(".safetensors"):
+            with hub.counting:
+                whole, body = body, body[: hub.most_sent - hub.sent]
+                hub.sent += len(body)
+                hub.failures += [503] * 100 * (body != whole)
         self.wfile.write(body if self.command == "GET" else b"")
 
     do_HEAD = do_GET
@@ -70,6 +79,7 @@ def hub(tmp_path, monkeypatch):
     with ThreadingHTTPServer(("127.0.0.1", 0), Hub) as server:
         server.commits = {FIRST: {f.name: f.read_bytes() for f in (tmp_path / "model").iterdir()}}
         server.failures, server.fingerprint = [], fingerprint(tmp_path / "model")
+        server.sent, server.most_sent, server.counting = 0, 2**40, threading.Lock()  # of weights
         url = f"http://127.0.0.1:{server.server_port}"
         template = constants.HUGGINGFACE_CO_URL_TEMPLATE.replace(constants.ENDPOINT, url)
         monkeypatch.setattr(constants, "HUGGINGFACE_CO_URL_TEMPLATE", template)
@@ -113,6 +123,29 @@ def test_a_cache_that_another_program_began_is_not_taken_as_whole(hub):
     assert fingerprint(resolve_model(NAME)) == hub.fingerprint
     hub.failures = [503]
     assert resolve_model(NAME) == resolve_model(NAME, FIRST) and hub.failures == [503]
+
+
+def test_a_whole_cache_with_no_list_of_files_is_used_while_the_hub_is_down(hub):
+    for name in hub.commits[FIRST].keys() - {"model.safetensors"}:
+        hf_hub_download(NAME, name)
+    hub.failures = [503] * 100
+    with pytest.raises(RunError, match="did not supply"):
+        resolve_model(NAME)
+    hub.failures = []
+    hf_hub_download(NAME, "model.safetensors")
+    hub.failures = [503] * 100
+    assert fingerprint(resolve_model(NAME)) == hub.fingerprint
+
+
+def test_a_broken_download_carries_on(hub, tmp_path, monkeypatch):
+    monkeypatch.setattr(constants, "DOWNLOAD_CHUNK_SIZE", 1024)
+    hub.most_sent = 40 * 1024
+    with pytest.raises(RunError):
+        resolve_model(NAME)
+    hub.failures, hub.most_sent = [], 2**40
+    assert fingerprint(resolve_model(NAME)) == hub.fingerprint
+    assert hub.sent == len(hub.commits[FIRST]["model.safetensors"])
+    assert not any(tmp_path.rglob("*.incomplete"))
 
 
 def test_a_flipped_bit_in_the_cache_is_healed(hub):

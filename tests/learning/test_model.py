@@ -60,8 +60,6 @@ def test_relatives_pass_too_from_shards_in_bf16(tmp_path, family):
 @pytest.mark.parametrize(
     ("family", "settings", "reason"),
     [
-        ("gemma2", GROUPED, "soft-caps"),
-        ("mixtral", GROUPED, "mixture of experts"),
         ("jetmoe", {"kv_channels": 8, **GROUPED}, "mixture of experts"),
         ("opt", {"do_layer_norm_before": False}, "no final norm"),
         ("opt", {"word_embed_proj_dim": 16}, "projects"),
@@ -74,7 +72,7 @@ def test_an_inexact_model_is_refused_by_name(tmp_path, family, settings, reason)
 
 
 def test_a_model_with_arithmetic_that_the_split_misses_is_refused(model_folder, monkeypatch):
-    monkeypatch.setattr("splitlap.learning.base.Base._measure_logit_scale", lambda _: 1)
+    monkeypatch.setattr("splitlap.learning.base.Base._measure_logits", lambda _: (1, 0))
     with pytest.raises(UserError, match=r"\(granite\).*differ by"):
         check_split(folder := model_folder("granite"), job_for(folder))
 

@@ -38,6 +38,10 @@ def write_model(folder, family, shard_size="1GB", dtype=torch.float32, **setting
     tokens = {"vocab_size": VOCABULARY, "bos_token_id": 0, "eos_token_id": 0, "pad_token_id": 0}
     torch.manual_seed(0)
     model = AutoModelForCausalLM.from_config(AutoConfig.for_model(family, **tokens | settings))
+    return save_model(model, folder, shard_size, dtype)
+
+
+def save_model(model, folder, shard_size, dtype):
     with torch.no_grad():
         for parameter in model.parameters():  # so that no bias is zero and no norm is one
             parameter += 0.1 * torch.randn_like(parameter)
@@ -70,12 +74,12 @@ def relative_error(got, true):
 class Unsplit:
     """Uses none of the project's code but the names in its layouts."""
 
-    def __init__(self, folder, job):
-        self.model = AutoModelForCausalLM.from_pretrained(folder, dtype=torch.float32)
+    def __init__(self, folder, job, loader=AutoModelForCausalLM, targets="all-linear"):
+        self.model = loader.from_pretrained(folder, dtype=torch.float32)
         if job.model.adapter == "lora":
             rank, transposed = job.model.lora_rank, self.model.config.model_type == "gpt2"
             lora = LoraConfig(
-                r=rank, lora_alpha=rank, target_modules="all-linear", fan_in_fan_out=transposed
+                r=rank, lora_alpha=rank, target_modules=targets, fan_in_fan_out=transposed
             )
             get_peft_model(self.model, lora)
         self.model.eval()

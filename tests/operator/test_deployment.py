@@ -3,6 +3,7 @@
 import asyncio
 import json
 import os
+import re
 import shutil
 import time
 from types import SimpleNamespace
@@ -23,6 +24,7 @@ from splitlap.lab.forkserver import Launch
 from splitlap.lab.launcher import Launcher
 from splitlap.lab.network.base import loopback_hosts
 from splitlap.lab.notes import write_case_notes
+from splitlap.learning.base import open_weights
 from splitlap.learning.builtin import byte_tokenizer, write_builtin_model
 from splitlap.learning.export import export
 from splitlap.learning.model import initial_weights
@@ -115,10 +117,11 @@ def site(tmp_path, launcher, monkeypatch):
         process.kill()
 
 
-def write_gemma2(folder):
-    """It soft-caps its logits, which a refresh would leave out."""
-    sizes = {"hidden_size": 32, "intermediate_size": 48, "num_attention_heads": 4}
-    config = AutoConfig.for_model("gemma2", vocab_size=257, num_hidden_layers=2, **sizes)
+def write_opt(folder):
+    """Its norms follow its layers, so it has no final one."""
+    sizes = {"hidden_size": 32, "ffn_dim": 48, "num_attention_heads": 4}
+    sizes |= {"do_layer_norm_before": False}
+    config = AutoConfig.for_model("opt", vocab_size=257, num_hidden_layers=2, **sizes)
     torch.manual_seed(0)
     AutoModelForCausalLM.from_config(config).save_pretrained(folder)
     byte_tokenizer().save_pretrained(folder)
@@ -405,7 +408,7 @@ def test_a_running_job_outlives_an_outdated_etcd_and_a_lost_one(site, tmp_path):
 @pytest.mark.parametrize(
     ("setting", "words"),
     [
-        ("model.name=gemma2", "soft-caps"),
+        ("model.name=opt", "no final norm"),
         ("model.name=adapter", "is an adapter"),
         ("model.name=./mistyped", "is not a folder"),
         ("model.client_layers=2", "the server needs one"),
@@ -413,7 +416,7 @@ def test_a_running_job_outlives_an_outdated_etcd_and_a_lost_one(site, tmp_path):
     ],
 )
 def test_init_refuses_what_cannot_be_trained(site, tmp_path, capsys, setting, words):
-    write_gemma2(tmp_path / "gemma2")
+    write_opt(tmp_path / "opt")
     (tmp_path / "adapter").mkdir()
     (tmp_path / "adapter/adapter_config.json").write_text(json.dumps({"peft_type": "LORA"}))
     assert main(["init", "job.toml", "--out", "cluster", "--set", setting]) == 2
@@ -421,14 +424,31 @@ def test_init_refuses_what_cannot_be_trained(site, tmp_path, capsys, setting, wo
     site.run("init job.toml --out cluster")
 
 
+def test_an_office_trains_on_its_own_tensors_alone_and_then_fetches_a_whole_model(site):
+    write_builtin_model(site.folder / "deep", layers=3, width=32)
+    site.run("init job.toml --out cluster --set model.name=deep --set model.client_layers=2")
+    site.invite(["s0"], ["a"])
+    site.start("s0")
+    site.start("a", more=["--keep-names", "--stay"], entry="eager_office:run")
+    assert site.status_once(lambda status: status.ending).ending == "complete"
+    (own,) = (site.cluster / "nodes/a/files").iterdir()
+    assert set(re.findall(r"\.(\d+)\.", " ".join(open_weights(own)))) == {"0", "1"}
+    site.run("fetch a.invite --dir cluster/nodes/a --proxy none --merged --out fetched")
+    site.run("export cluster --merged --out exported")
+    assert (
+        len({(site.folder / x / "model.safetensors").read_bytes() for x in ("fetched", "exported")})
+        == 1
+    )
+
+
 def test_a_server_checks_a_model_that_init_did_not(site, tmp_path):
-    write_gemma2(tmp_path / "gemma2")
-    job = load_job(tmp_path / "job.toml", ["model.name=gemma2"])
+    write_opt(tmp_path / "opt")
+    job = load_job(tmp_path / "job.toml", ["model.name=opt"])
     init_cluster(site.cluster, job, RegistrySettings(path="cluster/registry.sqlite"))
     site.invite(["s0"], ["a"])
     site.start("s0")
     assert site.nodes["s0"].exit_code.result() == 2
-    assert "soft-caps" in (tmp_path / "s0.log").read_text()
+    assert "no final norm" in (tmp_path / "s0.log").read_text()
 
 
 @pytest.mark.skipif(torch.backends.cuda.is_built(), reason="needs a torch without CUDA")

@@ -37,7 +37,7 @@ def run(arguments: argparse.Namespace) -> int:
     options = office_options(arguments)
     use_cores(options.cores)
     settings = asyncio.run(ask_settings(options, arguments.job))
-    base, job = base_model(options, settings), settings.job
+    base, job = base_model(options, settings, whole=True), settings.job
     shape = describe(base, job)
     sizes = [shape.client.size, shape.server.size]
     weights = asyncio.run(ask_weights(options, 4 * sum(sizes) + HEADER_BYTES, settings.id))

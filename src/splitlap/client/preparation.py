@@ -15,6 +15,7 @@ from huggingface_hub.utils import validate_repo_id  # type: ignore[attr-defined]
 from splitlap.client.dialler import OfficeOptions
 from splitlap.client.hours import Hours
 from splitlap.client.learner import Learner
+from splitlap.client.own_tensors import has_own_tensors, own_tensors
 from splitlap.client.requests import ask_folder
 from splitlap.client.trouble import blaming
 from splitlap.errors import RunError, UserError
@@ -101,8 +102,11 @@ def require_detector(options: OfficeOptions) -> None:
 
 
 @blaming("model")
-def base_model(options: OfficeOptions, settings: Settings) -> Path:
-    """The office's own folder, the hub's, or the servers'. Never a path that a server has named."""
+def base_model(options: OfficeOptions, settings: Settings, whole: bool = False) -> Path:
+    """The office's own folder, the hub's, or the servers'. Never a path that a server has named.
+
+    Unless `whole`, it downloads only the tensors for the office's own cut.
+    """
     model, is_right = settings.job.model, partial(has_digest, settings.model)
     kept = options.folder / FILES_FOLDER / settings.model
     if options.model is not None:
@@ -116,10 +120,16 @@ def base_model(options: OfficeOptions, settings: Settings) -> Path:
     needs_hub = options.policy.lists_only_name(settings)
     if not needs_hub and is_right(kept):
         return kept
-    if _is_hub_name(model.name):
-        with suppress(UserError, RunError):
-            if is_right(folder := resolve_model(model.name, model.revision, patient=False)):
-                return folder
+    if folder := _from_hub(settings, download=False):
+        return folder
+    # Only all of a model shows that it is the one that a policy lists, or a person has accepted.
+    if not (whole or options.policy.models is not None or options.policy.require_consent):
+        try:
+            return own_tensors(options, settings, _is_hub_name(model.name), SERVERS_SECONDS)
+        except RunError as error:
+            _log.warning("Getting the whole base model, since %s", error)
+    if folder := _from_hub(settings, download=True):
+        return folder
     if needs_hub:
         raise RunError(
             f"the policy lists {model.name}, but the hub did not supply the servers' model under "
@@ -135,6 +145,16 @@ def base_model(options: OfficeOptions, settings: Settings) -> Path:
             "its folder from the operator and give it with --model."
         ) from error
     return kept
+
+
+def _from_hub(settings: Settings, download: bool) -> Path | None:
+    """The whole model in the hub's cache, if it is the servers' model."""
+    model = settings.job.model
+    if _is_hub_name(model.name):
+        with suppress(UserError, RunError):
+            folder = resolve_model(model.name, model.revision, download=download, patient=False)
+            return folder if has_digest(settings.model, folder) else None
+    return None
 
 
 @blaming("files")
@@ -198,7 +218,8 @@ def prepare(options: OfficeOptions, settings: Settings, other: Account | None = 
     block = ClientBlock(folder, job)
     learner = Learner(job, block, snapshot)
     with blaming("model"):
-        require_unchanged(settings.model, folder)
+        if not has_own_tensors(folder, job.model.cut):
+            require_unchanged(settings.model, folder)
         learner.time_a_trip()
     return learner
 

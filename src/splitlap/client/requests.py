@@ -4,10 +4,11 @@ import asyncio
 import io
 import random
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import closing, suppress
 from pathlib import Path
 from types import UnionType
+from typing import TypeVar
 
 from msgspec.structs import replace
 
@@ -28,6 +29,8 @@ REACH_CURE = (
     "Let this box out through the firewall to the servers' ports, or give your proxy with "
     "--proxy. If the way is open, ask the operator whether the servers are running."
 )
+
+T = TypeVar("T")
 
 
 async def open_dialler(options: OfficeOptions) -> Dialler:
@@ -70,8 +73,22 @@ async def ask_folder(
     is_right: Callable[[Path], bool],
     patience: float = 0,
 ) -> None:
-    """Raises `RunError` once no server has sent any of it for `patience` seconds.
+    async def receive(channel: Channel, stall_seconds: float) -> None:
+        channel.send(Wanted(key))
+        await receive_folder(channel, folder, is_right, stall_seconds)
 
+    await ask_for_files(options, receive, folder.with_suffix(".partial").exists, patience)
+
+
+async def ask_for_files(
+    options: OfficeOptions,
+    receive: Callable[[Channel, float], Awaitable[T]],
+    has_kept: Callable[[], bool],
+    patience: float,
+) -> T:
+    """Tries `receive` on each server in turn, with the seconds for which that one may stall.
+
+    Raises `RunError` once no server has sent anything that was kept for `patience` seconds.
     One that stalls may have the only copy, so it is given twice as long after the others' turn.
     """
     until, stall_seconds = time.monotonic() + patience, STALL_SECONDS
@@ -85,13 +102,12 @@ async def ask_folder(
             channel = None
             try:
                 with closing(channel := await dialler.dial(address, FILES_PATH)):
-                    channel.send(Wanted(key))
-                    return await receive_folder(channel, folder, is_right, stall_seconds)
+                    return await receive(channel, stall_seconds)
             except ChannelClosed as closed:
                 problem = closed.reason
                 stalled |= isinstance(closed, Stalled)
                 # What fails its digest is thrown away, and is no progress.
-                kept = folder.with_suffix(".partial").exists()
+                kept = has_kept()
                 progressed |= bool(kept and channel and channel.bytes_received > 2 * PIECE_BYTES)
         if progressed:
             until = time.monotonic() + max(patience, RETRY_SECONDS)

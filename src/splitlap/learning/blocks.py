@@ -11,6 +11,7 @@ from torch import Tensor
 
 from splitlap.job import Job
 from splitlap.learning.base import Base
+from splitlap.learning.capped_head import CappedHead
 from splitlap.learning.head import Head, allows_16_bits
 from splitlap.learning.known_answer import Answerer
 from splitlap.learning.model_files import Unwritten
@@ -29,7 +30,9 @@ def _load(base: Base, server: bool, device: torch.device) -> tuple[Stem, Stack, 
     layout = base.layouts()[server]
     stack = Stack(base, stem, span, layout, dtype, device, final_norm=server, learns_a=server)
     bias = None if base.head.bias is None else base.stored(base.head, "bias")
-    head = Head(base.stored(base.head, "weight"), bias, device, allows_16_bits(base.job, device))
+    weight, rounded = base.stored(base.head, "weight"), allows_16_bits(base.job, device)
+    cap = base.logit_cap
+    head = CappedHead(weight, cap, device) if cap else Head(weight, bias, device, rounded)
     base.forget_read_pages()
     return stem, stack, head
 
@@ -170,9 +173,16 @@ class ServerBlock:
     def refresh(
         self, outputs: Tensor, gradients: Tensor, mask: Tensor, expected_sent: Tensor | None
     ) -> Tensor:
-        """g + m(h') - m(h), or g itself if there is no m(h). It is 0 outside the mask."""
+        """g + m(h') - m(h), or g itself if there is no m(h). It is 0 outside the mask.
+
+        Under a capped head, an office's g is the loss's gradient only once it has been refreshed.
+        """
         gradients, mask = gradients.to(self._device), mask.to(self._device)
         whole = outputs.is_cpu and bool(mask.all())
+        if expected_sent is not None and isinstance(self.head, CappedHead):
+            label_rows = (expected_sent.to(self._device) - gradients)[mask]
+            true = self.head.true_gradient(outputs[mask], label_rows)
+            return torch.zeros_like(outputs).index_put_((mask,), true)
         if expected_sent is not None:
             if whole or outputs.is_cuda:  # picking rows would wait for the GPU
                 now = self.expected(outputs)

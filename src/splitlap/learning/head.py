@@ -31,6 +31,8 @@ def allows_16_bits(job: Job, device: torch.device) -> bool:
 
 
 class Head:
+    cap = 0.0  # on the logits. See `CappedHead`.
+
     def __init__(
         self, weight: Tensor, bias: Tensor | None, device: torch.device, rounded: bool
     ) -> None:
@@ -82,11 +84,19 @@ class Head:
         means, log_totals = zip(*parts, strict=True)
         return torch.cat(means), torch.cat(log_totals)
 
+    def target(self, taught: Tensor) -> Tensor:
+        """What `drift` needs to know of a teacher's outputs."""
+        return self.expected(taught)[0]
+
+    def drift(self, hidden: Tensor, target: Tensor) -> Tensor:
+        """The gradient of the divergence from a teacher's predictions."""
+        return self.expected(hidden)[0] - target
+
     def nearest(self, points: Tensor) -> Tensor:
         """The row nearest to each point: m of a head so cold that one row has all the odds."""
         ruler, cold = copy(self), SHARPNESS / self.mean_square
         ruler._bias = torch.cat([-cold / 2 * self._squares, self._bias[len(self._squares) :]])
-        return ruler.expected(cold * points)[0]
+        return Head.expected(ruler, cold * points)[0]  # never capped
 
     def gaps(self, points: Tensor) -> Tensor:
         """Each point's squared distance to the nearest row: exact, but slower than `nearest`."""

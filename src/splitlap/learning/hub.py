@@ -9,13 +9,19 @@ import hashlib
 import logging
 import re
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
 
 import huggingface_hub as hub
 from huggingface_hub import constants, errors
+from huggingface_hub.file_download import http_get, repo_folder_name
+from huggingface_hub.utils import (  # type: ignore[attr-defined]
+    WeakFileLock,
+    build_hf_headers,
+    filter_repo_objects,
+)
 
 from splitlap.errors import RunError, UserError
 
@@ -48,8 +54,13 @@ def current_commit(name: str, revision: str | None) -> str:
     return revision if revision and _COMMIT.fullmatch(revision) else _patiently(name, attempt)
 
 
-def cached(name: str, revision: str | None, patterns: Sequence[str]) -> Path | None:
-    """The cache's folder, if it has every file that `patterns` match. Damaged ones are removed."""
+def cached(
+    name: str, revision: str | None, patterns: Sequence[str], listed: bool = True
+) -> Path | None:
+    """The cache's folder, if it has every file that `patterns` match. Damaged ones are removed.
+
+    Without `listed`, it may lack the hub's list of files, and the caller judges if it is whole.
+    """
     try:
         folder = Path(
             hub.snapshot_download(
@@ -67,8 +78,7 @@ def cached(name: str, revision: str | None, patterns: Sequence[str]) -> Path | N
     try:
         hub.get_cached_repo_tree(name, revision=folder.name)  # which the call above checked by
     except errors.CachedRepoTreeNotFoundError:
-        # The list cannot be had offline. Every tokenizer that transformers saves has this file.
-        if not (constants.is_offline_mode() and (folder / "tokenizer_config.json").is_file()):
+        if listed:
             return None
     return None if damaged else folder
 
@@ -80,6 +90,11 @@ def download(
 
     def attempt() -> Path:
         knock(name, revision)
+        for path in filter_repo_objects(
+            hub.HfApi().list_repo_files(name, revision=revision), allow_patterns=list(patterns)
+        ):
+            if path.endswith(".safetensors"):
+                _download_blob(name, revision, path)
         hub.snapshot_download(name, revision=revision, allow_patterns=list(patterns))
         # When the hub fails, that call falls back in silence on whatever the cache has.
         if folder := cached(name, revision, patterns):
@@ -87,6 +102,45 @@ def download(
         raise FileNotFoundError("the copy in the cache is not whole")
 
     return _patiently(name, attempt, patient)
+
+
+def read_range(
+    name: str, revision: str | None, path: str, start: int, stop: int
+) -> Iterator[bytes]:
+    """Yields bytes `start` to `stop` of one of the model's files, or raises `RunError`."""
+    if start == stop:
+        return
+    url = hub.hf_hub_url(name, path, revision=revision)
+    asked = {"Range": f"bytes={start}-{stop - 1}", "Accept-Encoding": "identity"}
+    try:
+        with hub.get_session().stream(
+            "GET", url, headers=build_hf_headers() | asked, timeout=KNOCK_SECONDS
+        ) as response:
+            hub.hf_raise_for_status(response)
+            if response.headers.get("Content-Length") != str(stop - start):
+                raise ValueError("it does not send parts of files")
+            yield from response.iter_raw()
+    except Exception as error:  # the hub's client raises its HTTP library's errors too
+        raise RunError(str(error).strip().partition("\n")[0]) from error
+
+
+def _download_blob(name: str, revision: str | None, path: str) -> None:
+    """Puts a large file in the cache, carrying on from a break. The hub's client starts again."""
+    url = hub.hf_hub_url(name, path, revision=revision)
+    about = hub.get_hf_file_metadata(url, timeout=KNOCK_SECONDS)
+    is_cached = isinstance(hub.try_to_load_from_cache(name, path, revision=about.commit_hash), str)
+    if is_cached or not _BLOB.fullmatch(etag := about.etag or ""):
+        return
+    cache, model = Path(constants.HF_HUB_CACHE), repo_folder_name(repo_id=name, repo_type="model")
+    blob, lock = cache / model / "blobs" / etag, cache / ".locks" / model / f"{etag}.lock"
+    for each in blob, lock:
+        each.parent.mkdir(parents=True, exist_ok=True)
+    with WeakFileLock(lock):  # the one that the hub's client takes
+        if not blob.exists():
+            with (draft := blob.with_suffix(".incomplete")).open("ab") as file:
+                headers, had = build_hf_headers(), file.tell()
+                http_get(url, file, resume_size=had, headers=headers, expected_size=about.size)
+            draft.rename(blob)  # `cached` checks its digest
 
 
 def knock(name: str, revision: str | None) -> None:

@@ -14,6 +14,7 @@ from splitlap.job import Job
 from splitlap.learning import stock
 from splitlap.learning.base import Base, backbone_of
 from splitlap.learning.blocks import NO_LOSS, ClientBlock, ServerBlock
+from splitlap.learning.capped_head import capped
 from splitlap.learning.layout import Layout
 from splitlap.learning.stack import Stack, Stem
 from splitlap.learning.start import put_start
@@ -113,7 +114,7 @@ def check_split(folder: Path, job: Job) -> None:
 
 def _require_one_rotary_table(base: Base) -> None:
     """LongRoPE chooses its table by the input's length, which packing and padding change."""
-    rope = getattr(base.config, "rope_parameters", None) or {}
+    rope = getattr(base.text_config, "rope_parameters", None) or {}
     length = base.job.train.sequence_length
     for each in (rope, *rope.values()):
         if isinstance(each, dict) and each.get("rope_type") == "longrope":
@@ -139,7 +140,7 @@ def _split_logits(base: Base, input_ids: Tensor) -> Tensor:
     logits = torch.cat([hidden @ each.float().T for each in rows], -1)
     bias = 0 if base.head.bias is None else base.stored(base.head, "bias")
     base.forget_read_pages()
-    return logits + bias
+    return capped(logits + bias, base.logit_cap)
 
 
 @torch.no_grad()

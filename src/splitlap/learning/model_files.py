@@ -28,11 +28,13 @@ NAMED_TEMPLATES = "additional_chat_templates/*.jinja"  # all but the default one
 DOWNLOADS = [*TEXT_FILES, "generation_config.json", "model*.safetensors", "model*.index.json"]
 DOWNLOADS += [NAMED_TEMPLATES, "adapter_config.json"]  # so that an adapter is refused as one
 ADAPTER_FILES = ("adapter_config.json", "adapter_model.safetensors")
+INDEX = "model.safetensors.index.json"
+CATALOGUES = "splitlap-layers-*.json"  # in a folder that has only an office's own tensors
 SAMPLES, SAMPLE_BYTES = 4096, 4096
 
 
 def weight_files(folder: Path) -> list[Path]:
-    single, index = folder / "model.safetensors", folder / "model.safetensors.index.json"
+    single, index = folder / "model.safetensors", folder / INDEX
     if single.is_file():
         return [single]
     try:
@@ -53,9 +55,25 @@ def resolve_model(
         return folder.resolve()
     if whole := hub.cached(name, revision, DOWNLOADS):
         return whole
-    if not download:
-        raise UserError(f"{name!r} has not been downloaded yet.")
-    return hub.download(name, revision, DOWNLOADS, patient)
+    try:
+        if not download:
+            raise UserError(f"{name!r} has not been downloaded yet.")
+        return hub.download(name, revision, DOWNLOADS, patient)
+    except (UserError, RunError):
+        # Another program's cache has no list of the model's files, and the hub cannot give it now.
+        unlisted = hub.cached(name, revision, DOWNLOADS, listed=False)
+        if unlisted is None or not _has_every_part(unlisted):
+            raise
+        return unlisted
+
+
+def _has_every_part(folder: Path) -> bool:
+    """Every tokenizer that transformers saves has a config, and an index names every shard."""
+    try:
+        parts = [folder / "config.json", folder / "tokenizer_config.json", *weight_files(folder)]
+    except UserError:
+        return False
+    return all(part.is_file() for part in parts)
 
 
 def base_folder(job: Job, given: Path | None = None, *, patient: bool = True) -> Path:
@@ -111,7 +129,11 @@ def adapter_digest(folder: Path) -> str:
 
 
 def require_whole(folder: Path) -> None:
-    """transformers would put an adapter that lies beside the weights on top of them."""
+    """transformers would make up missing weights, and put an adapter beside them on top."""
+    if any(folder.glob(CATALOGUES)):
+        raise UserError(
+            f"{folder} has only an office's own layers of the model. Name the whole model."
+        )
     if not (folder / ADAPTER_FILES[0]).exists():
         return
     if (folder / "config.json").exists():

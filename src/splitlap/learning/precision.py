@@ -10,6 +10,7 @@ from torch import Tensor
 
 from splitlap.job import Job
 from splitlap.learning.base import Base, projections
+from splitlap.learning.catalogue import kept_catalogue
 from splitlap.learning.kernels import wide
 from splitlap.learning.layout import Layout
 from splitlap.learning.stack import Stack, Stem
@@ -42,6 +43,10 @@ def allows_integers(base: Base, device: torch.device, dtype: torch.dtype) -> boo
         return False
     if device.type != "cpu" or torch.cpu._init_amx():  # made for bf16, if the kernel allows it
         return False
+    return _has_kernel(base, dtype)
+
+
+def _has_kernel(base: Base, dtype: torch.dtype) -> bool:
     shapes = (shape for layer in base.layers for shape in projections(layer).values())
     return wide.suits(shapes, dtype)
 
@@ -62,11 +67,20 @@ def layer_dtype(base: Base, stem: Stem, depth: int, device: torch.device) -> tor
         return torch.float32
     # An office with one layer would not win back the time that it takes to run all the others.
     int8 = depth > 1 and allows_integers(base, device, torch.int8)
-    if int8 and probe.spares_predictions(torch.int8):
+    told = kept_catalogue(base.folder, depth)  # if it lacks the layers above its own
+    if int8 and (told.int8 if told else probe.spares_predictions(torch.int8)):
         return torch.int8
     if int16 and probe.spares_layers(torch.int16):
         return torch.int16
     return torch.bfloat16 if bf16 else torch.float32
+
+
+def int8_spares_office(base: Base, layers: int) -> bool:
+    """Runs the int8 probe for an office with that many layers. No, if this machine cannot."""
+    if layers == 1 or base.width < NARROWEST_FOR_16_BITS or not _has_kernel(base, torch.int8):
+        return False
+    probe = _Probe(base, Stem(base), range(layers), torch.device("cpu"))
+    return probe.spares_predictions(torch.int8)
 
 
 def is_delicate(folder: Path, job: Job) -> bool:

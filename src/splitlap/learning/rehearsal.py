@@ -77,9 +77,9 @@ class Rehearsal:
             outputs, _ = block.forward(
                 base_weights(block.folder, self._job, weights), inputs, cut=0
             )
-            self._targets[chat] = block.expected(outputs[:, first:])
+            self._targets[chat] = block.head.target(outputs[0, first:])
         graph = block.trace(weights, inputs, cut=0)
-        drift = block.expected(graph.outputs.detach()[:, first:]) - self._targets[chat]
+        drift = block.head.drift(graph.outputs.detach()[0, first:], self._targets[chat])[None]
         flat, _ = graph.backward(torch.constant_pad_nd(drift, (0, 0, first, 0)), need_weights=True)
         assert flat is not None
         return flat

@@ -10,6 +10,7 @@ from splitlap.job import Job
 from splitlap.learning.apart import apart
 from splitlap.learning.base import Base, backbone_of
 from splitlap.learning.blocks import NO_LOSS
+from splitlap.learning.capped_head import capped
 from splitlap.learning.projection import linear
 from splitlap.learning.stock import load_unsplit, set_weights
 from splitlap.learning.threads import executor, use_cores
@@ -48,9 +49,9 @@ class Scorer:
         labelled, losses = labels != NO_LOSS, torch.zeros(labels.shape, dtype=torch.float64)
         hidden = apart(self._hidden, input_ids, opens)[labelled]
         hidden *= self._base.logit_scale
-        weight, bias = self._head
+        (weight, bias), cap = self._head, self._base.logit_cap
         chosen = (hidden * weight[labels[labelled]]).sum(1) + bias[labels[labelled]]
-        losses[labelled] = (_log_totals(hidden, weight, bias) - chosen).double()
+        losses[labelled] = (_log_totals(hidden, weight, bias, cap) - capped(chosen, cap)).double()
         return losses.sum(1)
 
     def _hidden(self, input_ids: Tensor) -> Tensor:
@@ -58,11 +59,11 @@ class Scorer:
         return hidden
 
 
-def _log_totals(hidden: Tensor, weight: Tensor, bias: Tensor) -> Tensor:
+def _log_totals(hidden: Tensor, weight: Tensor, bias: Tensor, cap: float) -> Tensor:
     """The logits' logsumexp, in pieces that stay in the cache: whole, they wait for memory."""
     totals = []
     for piece in zip(weight.split(ROWS_A_PIECE), bias.split(ROWS_A_PIECE), strict=True):
-        logits = linear(hidden, *piece)
+        logits = capped(linear(hidden, *piece), cap)
         top = logits.amax(1, keepdim=True)
         odds = logits.sub_(top).mul_(math.log2(math.e)).exp2_()  # exp_ takes three times as long
         totals.append(odds.sum(1).log_() + top[:, 0])

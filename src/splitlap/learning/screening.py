@@ -118,6 +118,8 @@ class TripScreen:
 
     def surprised(self, gradients: Tensor, outputs: Tensor, mask: Tensor) -> set[int]:
         """By which trips."""
+        if self._head.cap:  # <g, h> is then not the loss less the entropy
+            return set()
         inner = torch.constant_pad_nd(mask, (OPENING_TOKENS, 0))
         inner = inner.unfold(-1, OPENING_TOKENS + 1, 1).all(-1)
         each = torch.linalg.vecdot(gradients, outputs).masked_fill_(~inner, math.nan)

@@ -120,7 +120,7 @@ class Stack:
         self._slots: dict[str, tuple[nn.Module, str]] = {}
         self._resident: set[int] = set()
         self._narrow = narrow.suits(base.width, dtype, device)
-        self._config = deepcopy(base.config)
+        self._config = deepcopy(base.text_config)
         if self._config._attn_implementation == "sdpa":
             self._config._attn_implementation = attention.NAME
         self._layers = [self._load(base, base.layers[index]) for index in span]
@@ -184,7 +184,7 @@ class Stack:
 
     def _load(self, base: Base, weightless: nn.Module) -> nn.Module:
         """A copy of the module with its frozen weights, and slots for the trainable ones."""
-        root = deepcopy(weightless, memo={id(base.model.config): self._config})
+        root = deepcopy(weightless, memo={id(base.text_config): self._config})
         adapted, trains = projections(root), bool(self._layout.names)
         in_integers = not self.dtype.is_floating_point
         for path, original in weightless.named_modules():

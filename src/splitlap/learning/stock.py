@@ -1,18 +1,18 @@
 """The unsplit model in stock transformers and peft: the reference, the scorer, the export."""
 
-from collections.abc import Iterator
+import re
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from logging import getLogger
 from typing import Any
 
 import torch
 from peft import LoraConfig, get_peft_model, set_peft_model_state_dict
-from torch import Tensor
-from transformers import AutoModelForCausalLM
+from torch import Tensor, nn
 from transformers.pytorch_utils import Conv1D
 from transformers.utils import logging
 
-from splitlap.learning.base import Base
+from splitlap.learning.base import Base, auto_class, reads_images
 from splitlap.learning.model_files import require_whole
 from splitlap.learning.start import PEFT_PREFIX as PEFT_PREFIX
 
@@ -33,11 +33,14 @@ def quiet() -> Iterator[None]:
 
 def lora_config(base: Base) -> LoraConfig:
     rank = base.job.model.rank
+    names = sorted({name for layer in base.layers for name in base.targets(layer)})
+    # The layers that read images have matrices of the same names.
+    in_text = rf"{re.escape(base.names[base.backbone])}\..*\.({'|'.join(map(re.escape, names))})"
     return LoraConfig(
         task_type="CAUSAL_LM",
         r=rank,
         lora_alpha=rank,
-        target_modules=sorted({name for layer in base.layers for name in base.targets(layer)}),
+        target_modules=in_text if reads_images(base.config) else names,
         fan_in_fan_out=any(isinstance(module, Conv1D) for module in base.names),
     )
 
@@ -54,6 +57,8 @@ def load_unsplit(base: Base) -> Any:
 
 def load_lazily(base: Base, resident: int) -> Any:
     """Loads the base model, but reads each layer above the first `resident` only as it runs."""
+    if base.is_converted:  # transformers would first write those layers to the disk, in fp32
+        return _fill_lazily(Base(base.folder, base.job), resident)
     lazy = [base.names[layer] for layer in base.layers[resident:]]
     above = {name[:at] for name in lazy for at, sign in enumerate(name) if sign == "."}
     rest = [x for x in base.names.values() if x and x.rpartition(".")[0] in {"", *above}]
@@ -62,10 +67,29 @@ def load_lazily(base: Base, resident: int) -> Any:
     return _load(base, device_map=places)
 
 
+def _fill_lazily(base: Base, resident: int) -> Any:
+    """Gives the base's own model its weights, to the upper layers only while they run."""
+
+    def fill(modules: Iterable[nn.Module], device: str) -> None:
+        for module in modules:
+            for name, old in list(module.named_parameters(recurse=False)):
+                new = old if device == "meta" else base.stored(module, name)
+                setattr(module, name, nn.Parameter(new.to(device, torch.float32, copy=True)))
+            module._buffers.update(base.stored_buffers(module))
+        base.forget_read_pages()
+
+    lazy = nn.ModuleList(base.layers[resident:])
+    for layer in lazy:
+        layer.register_forward_pre_hook(lambda each, *_: fill(each.modules(), "cpu"))
+        layer.register_forward_hook(lambda each, *_: fill(each.modules(), "meta"))
+    fill(base.names.keys() - set(lazy.modules()), "cpu")
+    return base.model
+
+
 def _load(base: Base, **options: Any) -> Any:
     require_whole(base.folder)
     with quiet():
-        return AutoModelForCausalLM.from_pretrained(
+        return auto_class(base.config).from_pretrained(
             base.folder, dtype=torch.float32, trust_remote_code=False, **options
         )
 

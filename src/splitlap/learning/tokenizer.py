@@ -245,7 +245,8 @@ class ModelTokenizer:
 
     def _require_rows(self) -> None:
         """A special token that nothing writes, such as a spare one for padding, needs no row."""
-        rows = _json_file(self.folder / "config.json").get("vocab_size")
+        config = _json_file(self.folder / "config.json")
+        rows = (config.get("text_config") or config).get("vocab_size")
         if rows is None:
             return
         written = {self.end_of_text, *self.start}

@@ -48,5 +48,6 @@ def untrained_tokens(folder: Path, tokens: set[int]) -> set[int]:
 
 def _named(keys: list[str], names: tuple[str, ...]) -> str | None:
     """The weight of the first of these modules that there is outside the layers."""
+    keys = [x for x in keys if not re.search("vision|visual|projector", x)]  # those have norms too
     patterns = (rf"(\D*\.)?{name}\.weight" for name in names)
     return next((key for each in patterns for key in keys if re.fullmatch(each, key)), None)

@@ -13,14 +13,18 @@ from functools import partial
 from pathlib import Path
 
 from splitlap.errors import RunError, UserError
+from splitlap.learning.base import Base
+from splitlap.learning.catalogue import Catalogue, list_extracts
 from splitlap.learning.model_files import (
     ADAPTER_FILES,
     base_folder,
     fingerprint,
     has_digest,
+    require_unchanged,
     resolve_model,
     shared_files,
 )
+from splitlap.learning.precision import int8_spares_office
 from splitlap.records.pseudonyms.detector import find_detector
 from splitlap.server import peers
 from splitlap.server.watch import Watch
@@ -43,6 +47,7 @@ class Supplies:
         self._watch, self._kept, self._given = watch, folder / t.FILES_FOLDER, given
         self._found: dict[str, Path] = {}
         self._listings: dict[str, t.Listing] = {}
+        self._catalogues: dict[int, Catalogue] = {}  # of the base model, by an office's layers
         self._busy: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._patience: defaultdict[str, float] = defaultdict(lambda: t.STALL_SECONDS)  # by address
         self._problem = ""  # with the last transfer
@@ -89,6 +94,26 @@ class Supplies:
                 with suppress(UserError, OSError):
                     if listing := await self._listing(key):
                         await t.send_folder(channel, self._found[key], listing)
+            case t.WantedTensors(key, layers) if key == self.model and key in self._found:
+                with suppress(UserError, RunError, OSError):
+                    await t.send_extracts(channel, self._found[key], await self._catalogue(layers))
+
+    async def _catalogue(self, layers: int) -> Catalogue:
+        if layers not in self._catalogues:  # one that is ready does not wait for another
+            async with self._busy[self.model]:
+                if layers not in self._catalogues:
+                    self._catalogues[layers] = await asyncio.to_thread(self._make_catalogue, layers)
+        return self._catalogues[layers]
+
+    def _make_catalogue(self, layers: int) -> Catalogue:
+        folder = self._found[self.model]
+        base = Base(folder, self._watch.job)
+        if layers >= len(base.layers):
+            raise ChannelClosed("it asked for more layers than an office can have")
+        files = list_extracts(folder, base.office_keys(layers))
+        catalogue = Catalogue(files, int8_spares_office(base, layers))
+        require_unchanged(self.model, folder)  # so these are the digests of the job's own model
+        return catalogue
 
     async def _listing(self, key: str) -> t.Listing | None:
         if key != t.DETECTOR and not await self._find(key):

@@ -194,8 +194,8 @@ class Worker(Sizes):
         mask, opens = self._mask(items), self._opens(items)
         taught, _ = block.forward(task.teacher, activations, False, cut, opens)
         graph = block.trace(weights, activations, cut, opens=opens)
-        drift = torch.zeros_like(taught)
-        drift[mask] = block.expected(graph.outputs.detach()[mask]) - block.expected(taught[mask])
+        drift, target = torch.zeros_like(taught), block.head.target(taught[mask])
+        drift[mask] = block.head.drift(graph.outputs.detach()[mask], target)
         weighted = self._weighted(drift, items)
         return block.backward(weights, activations, weighted, mask, None, graph)[0]
 
@@ -253,7 +253,7 @@ class Worker(Sizes):
         activations = decode(1, [item.activation for item in items], self.device)
         sent = decode(3, [item.gradient for item in items], self.device)
         refreshes = task.draft or (task.aged and self.refreshes) or self.codec.cancels_output_error
-        expected = self._expected(task, items) if refreshes else None
+        expected = self._expected(task, items) if refreshes or block.head.cap else None
         # Before any check, since reading a number would make a GPU wait in the middle of its pass.
         graph, gradient, pieces, opens = items[0].graph, None, [], self._opens(items)
         rows = len(mask) if graph or self.pass_size > 1 else self._rows_a_piece

@@ -13,12 +13,13 @@ import time
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
-from typing import Annotated, TypeVar
+from typing import Annotated, BinaryIO, TypeVar
 
 import msgspec
 from msgspec import Meta
 
 from splitlap.errors import UserError
+from splitlap.learning.catalogue import Catalogue, Name
 from splitlap.protocol.messages import Message, Number
 from splitlap.wire.channel import DEFAULT_LIMIT, PIECE_BYTES, Channel, ChannelClosed
 
@@ -30,8 +31,6 @@ STALL_SECONDS = 20.0  # at first: a large model on a sound disk may need longer 
 T = TypeVar("T")
 
 Key = Annotated[str, Meta(pattern=r"\A([0-9a-f]{64}|detector)\Z")]
-_PART = "[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}"
-Name = Annotated[str, Meta(pattern=rf"\A{_PART}(/[^/\x00]{{1,127}}\.jinja)?\Z")]
 
 
 class Stalled(ChannelClosed):
@@ -40,6 +39,13 @@ class Stalled(ChannelClosed):
 
 class Wanted(Message, frozen=True):
     key: Key
+
+
+class WantedTensors(Message, frozen=True):
+    """By an office with that many layers. The answer is a `Catalogue`."""
+
+    key: Key
+    layers: Annotated[int, Meta(ge=1)]
 
 
 class Offered(Message, frozen=True):
@@ -58,6 +64,10 @@ class Rest(Message, frozen=True):
     start: Number
 
 
+class Rests(Message, frozen=True):
+    starts: dict[str, Number]  # for each file of a catalogue, an offset in its source
+
+
 class Bytes(Message, frozen=True):
     data: bytes
 
@@ -66,13 +76,14 @@ class Enough(Message, frozen=True):
     pass
 
 
-OPENING = msgspec.msgpack.Decoder(Wanted | Offered)
+OPENING = msgspec.msgpack.Decoder(Wanted | WantedTensors | Offered)
 _LISTING, _BYTES = msgspec.msgpack.Decoder(Listing), msgspec.msgpack.Decoder(Bytes)
 _ANSWER = msgspec.msgpack.Decoder(Rest | Enough)
+_CATALOGUE, _RESTS = msgspec.msgpack.Decoder(Catalogue), msgspec.msgpack.Decoder(Rests)
 
 
 def list_files(folder: Path, paths: Iterable[Path]) -> Listing:
-    return Listing({str(x.relative_to(folder)): (x.stat().st_size, _sha256(x)) for x in paths})
+    return Listing({str(x.relative_to(folder)): (x.stat().st_size, sha256(x)) for x in paths})
 
 
 async def send_folder(channel: Channel, folder: Path, listing: Listing) -> None:
@@ -118,6 +129,26 @@ async def receive_folder(
     channel.send(Enough())
 
 
+async def ask_catalogue(wanted: WantedTensors, channel: Channel, patience: float) -> Catalogue:
+    channel.limit = PIECE_BYTES + DEFAULT_LIMIT
+    channel.send(wanted)
+    return await _next(channel, _CATALOGUE, patience)
+
+
+async def send_extracts(channel: Channel, model: Path, catalogue: Catalogue) -> None:
+    """Sends the catalogue, then what the office asks for. Raises `ChannelClosed` or `OSError`."""
+    channel.limit = PIECE_BYTES  # a request is shorter than its catalogue
+    channel.send(catalogue)
+    for name, start in (await channel.receive(_RESTS)).starts.items():
+        extract = catalogue.files.get(name)
+        if extract is None or not extract.start <= start <= extract.stop:
+            raise ChannelClosed("it asked for bytes that are not listed")
+        pieces = extract.read(model, start)
+        while data := await asyncio.to_thread(next, pieces, b""):
+            await channel.send_and_wait(Bytes(data))
+    await channel.receive(_ANSWER)  # closing would drop what is unsent
+
+
 async def decline(channel: Channel) -> None:
     """For a receiver that has it already."""
     await channel.receive(_LISTING)
@@ -132,10 +163,17 @@ async def _receive_file(
     with path.open("ab") as file:
         if file.tell() < size:
             channel.send(Rest(name, file.tell()))
-        while file.tell() < size:
-            await asyncio.to_thread(file.write, (await _next(channel, _BYTES, patience)).data)
-        file.flush()
-        await asyncio.to_thread(os.fsync, file.fileno())
+        await receive_bytes(channel, file, size, patience)
+
+
+async def receive_bytes(
+    channel: Channel, file: BinaryIO, size: int, patience: float | None
+) -> None:
+    """Appends to the file until it has `size` bytes, and syncs it."""
+    while file.tell() < size:
+        await asyncio.to_thread(file.write, (await _next(channel, _BYTES, patience)).data)
+    file.flush()
+    await asyncio.to_thread(os.fsync, file.fileno())
 
 
 async def _next(channel: Channel, decoder: msgspec.msgpack.Decoder[T], patience: float | None) -> T:
@@ -154,6 +192,6 @@ def _files_in(folder: Path) -> Iterable[Path]:
     return filter(Path.is_file, folder.rglob("*"))
 
 
-def _sha256(path: Path) -> str:
+def sha256(path: Path) -> str:
     with path.open("rb") as file:
         return hashlib.file_digest(file, "sha256").hexdigest()

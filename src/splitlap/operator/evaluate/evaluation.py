@@ -14,12 +14,13 @@ import msgspec
 import torch
 from msgspec import Struct
 from peft import PeftConfig, PeftModel
-from transformers import AutoConfig, AutoModelForCausalLM
+from transformers import AutoConfig
 
 from splitlap.errors import UserError
 from splitlap.job import SEQUENCE_LENGTH, Job, Model, Train
 from splitlap.learning import stock
 from splitlap.learning.answering import continuations
+from splitlap.learning.base import auto_class
 from splitlap.learning.card import Provenance, read_provenance
 from splitlap.learning.model_files import is_model, require_whole, resolve_model
 from splitlap.learning.tokenizer import ModelTokenizer, Refused, is_assistant
@@ -240,14 +241,18 @@ def _base_of(request: Request, is_adapter: bool, facts: Provenance | None) -> tu
 
 
 def _longest(base: Path) -> int:
-    config = _reading(base, lambda: AutoConfig.from_pretrained(base, trust_remote_code=False))
-    return int(getattr(config, "max_position_embeddings", None) or 2**17)
+    return int(getattr(_config(base).get_text_config(), "max_position_embeddings", None) or 2**17)
+
+
+def _config(folder: Path) -> Any:
+    return _reading(folder, lambda: AutoConfig.from_pretrained(folder, trust_remote_code=False))
 
 
 def _load(folder: Path, adapter: Path | None = None) -> Any:
     options: dict[str, Any] = {"dtype": torch.float32, "trust_remote_code": False}
     options |= {"use_safetensors": True, "local_files_only": True}
-    model = _reading(folder, lambda: AutoModelForCausalLM.from_pretrained(folder, **options))
+    loader = auto_class(_config(folder))
+    model = _reading(folder, lambda: loader.from_pretrained(folder, **options))
     if adapter is None:
         return model.eval()
     if not (adapter / "adapter_model.safetensors").is_file():  # or peft would ask the hub for it
