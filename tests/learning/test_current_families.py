@@ -2,6 +2,7 @@
 
 from functools import cache
 
+import numpy as np
 import pytest
 import torch
 from current_families import TEXT_ONLY, WITH_IMAGES, write_current
@@ -10,12 +11,14 @@ from tiny_models import Unsplit, job_for, moved_weights, random_batch, relative_
 from transformers import AutoModelForCausalLM, AutoModelForImageTextToText
 
 from splitlap.errors import UserError
+from splitlap.job import with_settings
 from splitlap.learning.blocks import ClientBlock, ServerBlock
 from splitlap.learning.capped_head import CappedHead
 from splitlap.learning.export import export
 from splitlap.learning.model import check_split, describe
 from splitlap.learning.score import Scorer
 from splitlap.learning.screening import TripScreen
+from splitlap.server.worker import Item, Task, Worker
 
 each_family = pytest.mark.parametrize("family", [*WITH_IMAGES, *TEXT_ONLY])
 
@@ -77,6 +80,24 @@ def test_experts_and_routers_stay_frozen(published, family):
     assert names and all(".self_attn." in name for name in names)
     with pytest.raises(UserError, match=r'Set model\.adapter to "lora"'):
         describe(folder, job_for(folder, adapter="full"))
+
+
+@pytest.mark.parametrize(
+    "setting", ["train.mode=sync", "train.correction=none", "train.mode=async"]
+)
+def test_a_server_puts_in_the_caps_slopes_for_a_fresh_trip_too(published, setting, monkeypatch):
+    monkeypatch.setattr("splitlap.learning.head.DRAFT_ROWS", 128)
+    job = with_settings(job_for(folder := published("gemma2")), ["wire.codec=fp32", setting])
+    client, worker = ClientBlock(folder, job), Worker(ServerBlock(folder, job), job, "cpu")
+    (below, above), (input_ids, labels) = moved_weights(folder, job), random_batch(0, rows=1)
+    item = Item(worker.codec.encode(1, client.run(below, input_ids))[0])
+    (sent,) = worker.run(Task("forward", [item]), above).outcomes
+    answer = client.answer(worker.codec.decode(2, [sent.payload]), labels, sent.draft)
+    item.output, item.gradient = sent.payload, worker.codec.encode(3, answer)[0]
+    item.mask = np.packbits((labels >= 0).numpy()).tobytes()
+    got = worker.run(Task("backward", [item], draft=sent.draft), above).gradient
+    true = Unsplit(folder, job).loss_and_gradients(below, above, input_ids, labels)[2]
+    assert relative_error(got, true) < 1e-4
 
 
 def test_a_capped_head_pulls_towards_a_teacher_exactly_and_is_screened_as_any_other():

@@ -296,7 +296,8 @@ class Base:
         """Experts and their routers stay frozen, so they must be a block apart from the rest."""
         for layer in self.layers:
             names = [name for name, p in layer.named_parameters() if "expert" in name and p.numel()]
-            if names and not (any(".experts." in name for name in names) and projections(layer)):
+            adapted = " ".join(projections(layer))
+            if names and (not adapted or "expert" in adapted or "router" in adapted):
                 raise self.refusal("is a mixture of experts that are not a block of their own")
             if names and self.job.model.adapter == "full":
                 raise UserError(
