@@ -18,7 +18,7 @@ from typing import Any
 import msgspec
 
 from benchmarks.bench import Bench, Figures, path_setting
-from benchmarks.corpora import RANDOM_MODEL, made, texts, write_texts
+from benchmarks.corpora import RANDOM_SHAPES, made, texts, write_texts
 from benchmarks.footprint import watch_footprint
 from benchmarks.results import Measure, ratio
 from benchmarks.runs import from_logs
@@ -56,7 +56,7 @@ def timed_run(
     python = os.environ[RELEASE] if release else sys.executable
     chosen = _changes(msgspec.to_builtins(job), msgspec.to_builtins(_defaults(job)))
     chosen["model"]["name"] = job.model.name
-    chosen["train"]["sequence_length"] = job.train.sequence_length
+    chosen["train"]["sequence_length"] = job.train.length
     if release and job.model.client_layers == "auto":  # which it lacks
         del chosen["model"]["client_layers"]
     started = time.monotonic()
@@ -73,15 +73,16 @@ def timed_run(
         **from_logs(folder),
         "seconds": seconds,
         "peak_office_mib": max((mib for series in offices for _, mib in series), default=None),
+        "violations": int(audit.returncode != 0),  # at the least
         "notes": [f"the audit found: {audit.stdout.decode()}"] if audit.returncode else [],
     }
 
 
 def gain(job: Job, adapter: Path) -> float:
     assert job.local.data
-    if Path(job.model.name).name == RANDOM_MODEL:
+    if Path(job.model.name).name in RANDOM_SHAPES:
         return math.nan
-    held_out, length = Path(job.local.data).with_name(HELD_OUT_FILE), job.train.sequence_length
+    held_out, length = Path(job.local.data).with_name(HELD_OUT_FILE), job.train.length
     loss = partial(_loss, job.model.name, held_out, length)
     kept = held_out.with_name(f"base-loss-{Path(job.model.name).name}-{length}")
     base = made(kept, lambda draft: draft.write_text(str(loss(None))))
