@@ -1,3 +1,5 @@
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 import torch
 from safetensors.torch import load_file, save_file
@@ -200,6 +202,24 @@ def test_gradients_survive_huge_attention_scores(tmp_path, kernel, monkeypatch):
     true = unsplit.loss_and_gradients(*(flat.double() for flat in weights), *batch)
     got = trip(ClientBlock(tmp_path, job), ServerBlock(tmp_path, job), *weights, *batch)
     assert_same(got, true, 1e-3)
+
+
+@pytest.mark.parametrize("adapter", ["lora", "full"])
+def test_twins_run_other_versions_and_lengths_at_once(model_folder, adapter):
+    folder = model_folder("qwen2")
+    job = job_for(folder, adapter=adapter)
+    server, weights = ServerBlock(folder, job), moved_weights(folder, job)[1]
+    inputs = [torch.randn(1, length, server.width) for length in range(2, LENGTH)]
+
+    def gradients(block, version):
+        graphs = [block.trace(version, each) for each in inputs]
+        return torch.cat([graph.backward(graph.inputs.detach(), True)[0] for graph in graphs])
+
+    versions = [weights * scale for scale in (1, 0.9, 0.8)]
+    with ThreadPoolExecutor() as threads:
+        together = list(threads.map(gradients, [server.twin() for _ in versions], versions))
+    for got, version in zip(together, versions, strict=True):
+        assert relative_error(got, gradients(server, version)) < EXACT
 
 
 def test_a_graphs_size_counts_activations_and_not_weights(model_folder):

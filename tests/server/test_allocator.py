@@ -52,6 +52,45 @@ for seed in range(64):
     print(max(reach) / max(reach[:50]), flush=True)
     os._exit(0)
 """
+# Each pass of a lane takes a second, and replaces some of the same 32 tensors, in another order in
+# each child. Prints each child's least resident memory in its sixth minute, over its second's.
+LASTING = """
+import ctypes, os, random, psutil
+from types import SimpleNamespace
+from splitlap.learning import threads
+from splitlap.server.lanes import Lane, Loaded
+libc = ctypes.CDLL(None)
+libc.aligned_alloc.restype, libc.free.argtypes = ctypes.c_void_p, [ctypes.c_void_p]
+threads.keep_freed_memory()
+sizes = [1 << 16, 1 << 18, 1 << 18, 1 << 20] * 8
+
+def tensor(size):
+    return ctypes.memset(libc.aligned_alloc(64, size), 1, size)
+
+def replace_some(*_):
+    some = draw.sample(range(len(sizes)), 8)
+    for n in some:
+        libc.free(held[n])
+    for n in reversed(some):
+        held[n] = tensor(sizes[n])
+
+for seed in range(16):
+    if os.fork():
+        os.wait()
+        continue
+    now, draw, used = 0, random.Random(seed), []
+    threads.time = SimpleNamespace(monotonic=lambda: now)
+    lane, process = Lane(Loaded()), psutil.Process()
+    lane._worker = SimpleNamespace(run=replace_some)
+    libc.malloc_trim(0)
+    before = process.memory_info().rss
+    held = list(map(tensor, sizes))
+    for now in range(1, 361):
+        lane.run(None, None)
+        used.append(process.memory_info().rss - before)
+    print(min(used[-60:]) / min(used[60:120]), flush=True)
+    os._exit(0)
+"""
 
 
 def test_a_command_starts_again_once_with_its_arguments_and_the_operators_settings():
@@ -79,3 +118,9 @@ def test_the_heap_stops_growing_under_a_steady_load_of_tensors():
     command, environment = [sys.executable, "-c", STEPS], os.environ | allocator_environment()
     printed = subprocess.check_output(command, env=environment, text=True, timeout=300)
     assert max(map(float, printed.split())) < 1.03
+
+
+def test_no_rise_of_a_lanes_memory_lasts_under_a_steady_load():
+    command, environment = [sys.executable, "-c", LASTING], os.environ | allocator_environment()
+    printed = subprocess.check_output(command, env=environment, text=True, timeout=300).split()
+    assert len(printed) == 16 and max(map(float, printed)) < 1.03

@@ -144,6 +144,16 @@ def test_lanes_share_the_cores_evenly_and_fit_the_memory(
     assert lanes.count_lanes(tmp_path, values, cores) == count
 
 
+def test_the_lanes_of_a_process_load_the_model_once(monkeypatch, tmp_path):
+    for name in ("ServerBlock", "Worker", "keep_freed_memory"):
+        monkeypatch.setattr(lanes, name, Mock())
+    loaded = lanes.Loaded()
+    for loads, job in enumerate([Job(Model("m")), Job(Model("m", lora_rank=4))], 1):
+        for _ in range(3):
+            Lane(loaded).load(tmp_path, job)
+        assert lanes.ServerBlock.call_count == loads
+
+
 def test_a_gradient_and_a_rehearsals_both_cross_a_lanes_pipe():
     file = io.FileIO(os.memfd_create("lane"), "r+")
     near, far = (lanes._Line(end, file, Done) for end in multiprocessing.Pipe())

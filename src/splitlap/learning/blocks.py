@@ -4,6 +4,7 @@
 """
 
 from collections.abc import Callable
+from copy import copy
 from pathlib import Path
 
 import torch
@@ -117,6 +118,13 @@ class ServerBlock:
         layers = range(self._cut if job.model.serves_shared_block else 0)
         self._sizes = [*(base.layer_layout(index).size for index in layers), self.layout.size]
         self._weights, self._pieces = torch.empty(0), (torch.empty(0),)
+
+    def twin(self) -> "ServerBlock":
+        """Returns a block for another thread, which shares this one's frozen weights."""
+        twin = copy(self)
+        twin._stack = self._stack.twin()
+        twin._lower = {index: stack.twin() for index, stack in self._lower.items()}
+        return twin
 
     def forward(
         self,

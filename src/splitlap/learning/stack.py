@@ -1,7 +1,8 @@
 """A run of the model's own layers, as a function of one flat vector of trainable weights."""
 
+import threading
 from contextlib import nullcontext
-from copy import deepcopy
+from copy import copy, deepcopy
 from dataclasses import dataclass
 from functools import lru_cache
 from typing import Any
@@ -36,10 +37,10 @@ class Recorder(nn.Module):
 
 
 class Stem:
-    """The model with its layers taken out: embeddings, positions and masks."""
+    """The model with its layers taken out: embeddings, positions and masks. For any thread."""
 
     def __init__(self, base: Base) -> None:
-        self._backbone = base.backbone
+        self._backbone, self._running = base.backbone, threading.RLock()
         self._recorders = [Recorder() for _ in base.layers]
         setattr(self._backbone, base.layers_key, nn.ModuleList(self._recorders))
         setattr(self._backbone, base.norm_key, nn.Identity())
@@ -61,7 +62,8 @@ class Stem:
 
     @torch.no_grad()
     def _run(self, input_ids: Tensor) -> Tensor:
-        hidden: Tensor = self._backbone(input_ids=input_ids, use_cache=False).last_hidden_state
+        with self._running:
+            hidden: Tensor = self._backbone(input_ids=input_ids, use_cache=False).last_hidden_state
         return hidden
 
     def _calls(self, length: int, device: torch.device) -> list[Call]:
@@ -72,8 +74,9 @@ class Stem:
                 return tuple(map(moved, value))
             return value.to(device) if isinstance(value, Tensor) else value
 
-        self._run(torch.ones(1, length, dtype=torch.long))
-        calls = [recorder.call for recorder in self._recorders]
+        with self._running:
+            self._run(torch.ones(1, length, dtype=torch.long))
+            calls = [recorder.call for recorder in self._recorders]
         return [(moved(args), {k: moved(v) for k, v in kwargs.items()}) for args, kwargs in calls]
 
 
@@ -130,6 +133,14 @@ class Stack:
         self._bound: Tensor | None = None
         self._leaves: list[Tensor] = []
         self._graph_bytes: dict[torch.Size, int] = {}
+
+    def twin(self) -> "Stack":
+        """Returns a stack for another thread, which shares this one's frozen weights."""
+        twin, made = copy(self), dict[nn.Module, nn.Module]()
+        twin._layers = [_mirrored(layer, made) for layer in self._layers]
+        twin._norm, twin._bound = _mirrored(self._norm, made), None
+        twin._slots = {key: (made[module], name) for key, (module, name) in self._slots.items()}
+        return twin
 
     @torch.no_grad()
     def run(self, weights: Tensor, inputs: Tensor, opens: Tensor | None = None) -> Tensor:
@@ -220,6 +231,17 @@ class Stack:
                 root.set_submodule(path, module)
         base.forget_read_pages()
         return root
+
+
+def _mirrored(module: nn.Module, made: dict[nn.Module, nn.Module]) -> nn.Module:
+    """Copies a tree of modules, but none of its tensors."""
+    made[module] = twin = copy(module)
+    twin._parameters = dict(module._parameters)
+    twin._modules = {
+        name: None if child is None else _mirrored(child, made)
+        for name, child in module._modules.items()
+    }
+    return twin
 
 
 def _look_up_in_fp32(embedding: nn.Embedding) -> None:

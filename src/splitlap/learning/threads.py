@@ -14,6 +14,7 @@ M_TRIM_THRESHOLD, M_TOP_PAD, M_MMAP_THRESHOLD, M_ARENA_MAX = -1, -2, -3, -8  # g
 
 NEGLIGIBLE = 0.25  # of a core
 SHARE_SECONDS = 1.0
+TRIM_SECONDS = 60.0
 
 
 def use_cores(cores: int) -> None:
@@ -34,6 +35,21 @@ def keep_freed_memory() -> None:
     mallopt(M_MMAP_THRESHOLD, 32 << 20)
     mallopt(M_TRIM_THRESHOLD, 2**31 - 1)  # the most that it takes
     mallopt(M_TOP_PAD, 64 << 20)  # a thread's whole heap, which is then never unmapped
+
+
+class HeapTrimmer:
+    """Hands the heap's free pages back now and then, at the price of faulting the usual ones in.
+
+    Else a rare order of tensors, which found no hole to fit, would raise the memory for good.
+    """
+
+    def __init__(self) -> None:
+        self._trimmed_at = time.monotonic()
+
+    def after_pass(self) -> None:
+        if (now := time.monotonic()) - self._trimmed_at >= TRIM_SECONDS:
+            self._trimmed_at = now
+            ctypes.CDLL(None).malloc_trim(0)
 
 
 def share_one_heap() -> None:

@@ -1,4 +1,4 @@
-"""Where a server's passes run: side by side, in lanes that each have a copy of the model.
+"""Where a server's passes run: side by side, in lanes that share the model's frozen weights.
 
 Threads that share a pass wait for each other at every operation, so the fewer the better. A narrow
 model's lanes would queue for the interpreter, so it gets a process on each core.
@@ -30,7 +30,7 @@ from splitlap.job import Job, Model
 from splitlap.learning.blocks import ServerBlock
 from splitlap.learning.known_answer import KnownAnswer
 from splitlap.learning.model_files import Unwritten, weight_files
-from splitlap.learning.threads import FairShare, executor, keep_freed_memory, use_cores
+from splitlap.learning.threads import FairShare, HeapTrimmer, executor, keep_freed_memory, use_cores
 from splitlap.protocol.leader.placement import SLOW_FACTOR
 from splitlap.server.gpu import GpuWorker
 from splitlap.server.worker import Done, Sizes, Task, Worker
@@ -69,28 +69,47 @@ def count_lanes(folder: Path, values: int, cores: int) -> int:
     return max(n for n in range(1, 1 + most) if cores % n == 0)
 
 
-class Lane:
-    """One model, in this process."""
+class Loaded:
+    """The frozen weights and the heap that the lanes of one process share."""
 
     def __init__(self, device: str = "cpu") -> None:
-        self._device = device
+        self.device, self.heap = device, HeapTrimmer()
         self._block: ServerBlock | None = None
-        self._worker: Worker | None = None
         self._loaded_for: tuple[Model, bool] | None = None
 
-    def load(self, folder: Path, job: Job) -> None:
+    def block(self, folder: Path, job: Job) -> ServerBlock:
+        """Returns a block for one lane. It loads the model if this job needs another."""
         wanted = (job.model, job.wire.codec == "fp32")
         if self._block is None or wanted != self._loaded_for:
-            self._block = self._worker = None  # their memory is needed
-            self._block, self._loaded_for = ServerBlock(folder, job, self._device), wanted
-        kind = Worker if self._device == "cpu" else GpuWorker
-        self._worker = kind(self._block, job, self._device)
-        if self._device == "cpu" or self._worker.values <= NARROW_VALUES:
+            self._block = None  # its memory is needed
+            self._block, self._loaded_for = ServerBlock(folder, job, self.device), wanted
+        return self._block.twin()
+
+
+class Lane:
+    """Runs one pass at a time, in this process."""
+
+    _block: ServerBlock | None = None
+    _worker: Worker | None = None
+
+    def __init__(self, loaded: Loaded) -> None:
+        self._loaded = loaded
+
+    def unload(self) -> None:
+        self._block = self._worker = None
+
+    def load(self, folder: Path, job: Job) -> None:
+        self._block, device = self._loaded.block(folder, job), self._loaded.device
+        kind = Worker if device == "cpu" else GpuWorker
+        self._worker = kind(self._block, job, device)
+        if device == "cpu" or self._worker.values <= NARROW_VALUES:
             keep_freed_memory()
 
     def run(self, task: Task, weights: Tensor) -> Done:
         assert self._worker is not None
-        return self._worker.run(task, weights)
+        done = self._worker.run(task, weights)
+        self._loaded.heap.after_pass()
+        return done
 
 
 class _Load(msgspec.Struct, tag=True):
@@ -168,7 +187,7 @@ def _serve(line: _Line, inherited: list[Connection | _Line]) -> None:
         other.close()
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     use_cores(1)
-    lane, weights = Lane(), torch.empty(0)
+    lane, weights = Lane(Loaded()), torch.empty(0)
     with suppress(EOFError, ConnectionError):
         while True:
             request = line.receive()
@@ -275,7 +294,8 @@ class Lanes:
         if count == 1 or sizes.values > NARROW_VALUES:  # a graph cannot leave its process
             while self._forked:
                 self._forked.pop().line.close()
-        self._all = [*self._forked] or [Lane(self._device) for _ in range(count)]
+        loaded = Loaded(self._device)
+        self._all = [*self._forked] or [Lane(loaded) for _ in range(count)]
         self._cores_a_lane, self._share = self._cores // self.count, FairShare(self._cores)
         self._threads = executor("compute", self._cores_a_lane, self.count)
         for lane in self._all:
@@ -289,7 +309,10 @@ class Lanes:
             with self._counting:  # it is watched like a pass, since the whole tier waits for it
                 self._running_since[lanes[0]], self._kinds[lanes[0]] = time.monotonic(), (LOAD, 1)
             try:
-                with executor("loading", self._cores_a_lane, len(lanes)) as threads:
+                for lane in lanes:
+                    lane.unload()
+                at_once = len(self._forked) or 1
+                with executor("loading", self._cores // at_once, at_once) as threads:
                     list(threads.map(lambda lane: lane.load(folder, job), lanes))
                 # Not beside them: two teams of threads on the same cores take many times as long.
                 self.known_answer = KnownAnswer(folder, job)
