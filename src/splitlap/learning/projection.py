@@ -71,9 +71,9 @@ class Projection(nn.Module):
         if narrow.whole_lanes(*weight.shape):
             self._narrow = weight.contiguous(), weight.T.contiguous(), self.bias
 
-    def use_wide_kernel(self, dtype: torch.dtype, backward: bool) -> None:
+    def use_wide_kernel(self, dtype: torch.dtype) -> None:
         """For a frozen weight, which it replaces with one in int16 or int8."""
-        self._wide = wide.Frozen(self._matrix, dtype, backward)
+        self._wide = wide.Frozen(self._matrix, dtype)
         del self.weight
 
     def leave_mapped(self, dtype: torch.dtype) -> None:

@@ -221,7 +221,7 @@ class Stack:
                 module._buffers[name] = buffer.to(self._device)
             if isinstance(module, Projection):
                 if in_integers:
-                    module.use_wide_kernel(self.dtype, backward=trains)
+                    module.use_wide_kernel(self.dtype)
                 elif not trains:
                     module.leave_mapped(self.dtype)
                 elif self._narrow and base.job.model.adapter == "lora":

@@ -4,18 +4,20 @@
 // No int32 sum can overflow: each is over one chunk, in which rows and columns of int16 are no
 // longer than LONGEST. So the sums are exact, and no result depends on the number of threads.
 
+#include <omp.h>
 #include <stdatomic.h>
 
 #include "vectors.h"
 
 enum { ROWS = LANES / 2 };
 
-// One copy of an int16 weight serves both directions. In int8 each has its own.
+// One copy of a weight serves both directions. In int8 it is diag(lengths) H diag(units) counts H,
+// where H is `mix`. So either direction mixes its tokens before it rounds them, and after its sums.
 #ifdef BYTES
-enum { DEEP = 64, LARGEST = 127, ZERO = 128, ONE_COPY = 0 };
+enum { DEEP = 64, LARGEST = 127, ZERO = 128 };
 #undef WINOGRAD
 #else
-enum { DEEP = 32, LARGEST = 16383, ZERO = 0, ONE_COPY = 1, LONGEST = 46000 };
+enum { DEEP = 32, LARGEST = 16383, ZERO = 0, LONGEST = 46000 };
 #endif
 enum { SIDE = 32, BAND = 8, CELLS = 16, DEEPEST = 32, CHUNK = DEEP * DEEPEST };
 enum { VECTORS = SIDE / LANES, LINE = 64 };
@@ -32,8 +34,8 @@ typedef struct { float unit[BAND]; uint32_t excess[BAND]; } Scale;
 // y = bias + x weight + low second, where low = x first. Going backward, x and y are gradients.
 typedef struct {
     const float *x;      // [tokens, inputs]
-    const Tile *weight;  // [outputs / SIDE, inputs / DEEP], or if ONE_COPY as going forward
-    const float *units;  // [outputs]: what a count of the weight stands for
+    const Tile *weight;  // [outputs / SIDE, inputs / DEEP], as going forward
+    const float *units, *lengths;  // for each output going forward. In int16, just one unit
     const float *bias;   // or NULL
     const float *down, *up;  // as peft has them
     float *first, *second;   // scratch: those two as the loops want them
@@ -104,12 +106,19 @@ INLINE void mix(floats to[4], const floats x[4]) {
 }
 
 // Mixes and rounds one chunk of one token. Its unit is NaN if any value is not finite.
-static void count(Strip *strips, Scale *scale, int row, const floats *x, long depth) {
+static void count(const Product *p, long from, Strip *strips, Scale *scale, int row,
+                  const floats *x, long depth) {
+    const floats *lengths = (floats *)(p->lengths + from), *units = (floats *)(p->units + from);
     floats mixed[DEEPEST][4];
     bits top = {0};  // as integers, among which a NaN is the largest
     for (long k = 0; k < depth; k++) {
-        mix(mixed[k], x + 4 * k);
-        UNROLLED(v, 4) top = _mm512_max_epi32(top, (bits)((ints)mixed[k][v] & INT32_MAX));
+        floats each[4];
+        UNROLLED(v, 4) each[v] = x[4 * k + v];
+        if (p->backward) UNROLLED(v, 4) each[v] *= lengths[4 * k + v];
+        mix(each, each);
+        if (p->backward) UNROLLED(v, 4) each[v] *= units[4 * k + v];
+        UNROLLED(v, 4) mixed[k][v] = each[v];
+        UNROLLED(v, 4) top = _mm512_max_epi32(top, (bits)((ints)each[v] & INT32_MAX));
     }
     float peak = ((floats)_mm512_set1_epi32(_mm512_reduce_max_epi32(top)))[0];
     float gain = LARGEST / (peak + 1e-20f) + 0 * peak;
@@ -139,7 +148,8 @@ static uint32_t excess_of_row(const Strip *strips, long depth, int row) {
 }
 
 // Rounds one chunk of one token. Its unit is NaN if any value is not finite.
-static void count(Strip *strips, Scale *scale, int row, const floats *x, long depth) {
+static void count(const Product *p, long from, Strip *strips, Scale *scale, int row,
+                  const floats *x, long depth) {
     floats top[VECTORS] = {0}, squares[VECTORS] = {0};
     for (long k = 0; k < depth; k++) UNROLLED(v, VECTORS)
         top[v] = WIDE(max_ps)(top[v], (floats)((ints)x[k * VECTORS + v] & INT32_MAX));
@@ -166,8 +176,23 @@ INLINE floats counts_of(const uint32_t *cells, int vector) {
 }
 #endif
 
+#ifdef BYTES
+// Swaps inputs and outputs of half a tile, which is 8 by 8 squares of 4 by 4 weights.
+static void transpose(void *to, const void *from) {
+    const bits *source = from, within = _mm512_broadcast_i32x4(
+        _mm_setr_epi8(0, 4, 8, 12, 1, 5, 9, 13, 2, 6, 10, 14, 3, 7, 11, 15));
+    UNROLLED(i, 2) UNROLLED(j, 2) {
+        bits in[4], half[4], *out = (bits *)to + 8 * j + i;
+        UNROLLED(r, 4) in[r] = _mm512_shuffle_epi8(source[8 * i + 2 * r + j], within);
+        UNROLLED(r, 2) half[r] = _mm512_shuffle_i32x4(in[2 * r], in[2 * r + 1], 0x44);
+        UNROLLED(r, 2) half[2 + r] = _mm512_shuffle_i32x4(in[2 * r], in[2 * r + 1], 0xEE);
+        UNROLLED(r, 2) out[4 * r] = _mm512_shuffle_i32x4(half[2 * r], half[2 * r + 1], 0x88);
+        UNROLLED(r, 2) out[4 * r + 2] = _mm512_shuffle_i32x4(half[2 * r], half[2 * r + 1], 0xDD);
+    }
+}
+#else
 // Swaps inputs and outputs. A tile is 16 by 16 squares of 2 by 2 weights, 64 bits each.
-static void transpose(Tile *to, const Tile *from) {
+static void transpose(void *to, const void *from) {
     const __m256i *source = (const __m256i *)from;
     const __m256i within = _mm256_broadcastsi128_si256(
         _mm_setr_epi8(0, 1, 4, 5, 2, 3, 6, 7, 8, 9, 12, 13, 10, 11, 14, 15));
@@ -182,6 +207,7 @@ static void transpose(Tile *to, const Tile *from) {
         out[12] = _mm256_permute2x128_si256(odd[0], odd[1], 0x31);
     }
 }
+#endif
 
 // Fills in the band's strips, scales and `low`. Zeros stand in for tokens past the last.
 static void prepare_band(const Product *p, long band) {
@@ -202,8 +228,8 @@ static void prepare_band(const Product *p, long band) {
             }
         }
         for (int r = 0; r < BAND; r++)
-            count(p->strips + band * depth + from / DEEP, p->scales + band * chunks + chunk, r,
-                  (const floats *)x[r], size / DEEP);
+            count(p, from, p->strips + band * depth + from / DEEP,
+                  p->scales + band * chunks + chunk, r, (const floats *)x[r], size / DEEP);
     }
 }
 
@@ -215,17 +241,21 @@ typedef struct {
     floats sums[BANDS][BAND][VECTORS];
 } Panel;
 
-static const Tile *tile(const Product *p, long panel, long k) {
-    if (ONE_COPY && p->backward) return p->weight + k * (p->outputs / SIDE) + panel;
-    return p->weight + panel * (p->inputs / DEEP) + k;
+// SIDE inputs by SIDE outputs, which is a tile or half of one.
+enum { SQUARES = DEEP / SIDE, SQUARE = sizeof(Tile) / SQUARES };
+
+static const char *square(const Product *p, long panel, long k) {
+    long index = p->backward ? k * (p->outputs / SIDE) + panel : panel * (p->inputs / SIDE) + k;
+    return (char *)p->weight + index * SQUARE;
 }
 
 static void prepare_panel(const Product *p, Panel *panel, long index, long from, long depth) {
-    int turning = ONE_COPY && p->backward;
-    panel->tiles = turning ? panel->turned : tile(p, index, from);
+    panel->tiles = p->backward ? panel->turned : (Tile *)square(p, index, from * SQUARES);
     words excess[VECTORS] = {0}, zeros = (words){0} + ZERO * 0x01010101u;
     for (long k = 0; k < depth; k++) {
-        if (turning) transpose(panel->turned + k, tile(p, index, from + k));
+        if (p->backward) UNROLLED(i, SQUARES)
+            transpose((char *)(panel->turned + k) + i * SQUARE,
+                      square(p, index, (from + k) * SQUARES + i));
         const Tile *b = panel->tiles + k;
         UNROLLED(i, PAIRED) UNROLLED(v, VECTORS)
             excess[v] = multiply_add(excess[v], b->at[3 * i][v], b->at[3 * i + 1][v]);
@@ -236,7 +266,7 @@ static void prepare_panel(const Product *p, Panel *panel, long index, long from,
 }
 
 // What to fetch meanwhile: two lines of each of the next chunk's tiles, and part of the next band.
-typedef struct { const char *tiles, *strips; long tile_step; } Ahead;
+typedef struct { const char *tiles, *strips; long square_step; } Ahead;
 
 // Neither inlined nor unrolled, or gcc shuffles the sums between registers.
 __attribute__((noinline)) static void multiply_chunk(words whole[ROWS][2], const Strip *a, int row,
@@ -244,8 +274,9 @@ __attribute__((noinline)) static void multiply_chunk(words whole[ROWS][2], const
                                                      const Ahead *ahead) {
     words sums[ROWS][2] = {0};
     const char *tiles = ahead->tiles, *strips = ahead->strips;
-    for (long k = 0; k < depth; k++, tiles += ahead->tile_step, strips += sizeof(Strip)) {
-        UNROLLED(i, 2) __builtin_prefetch(tiles + i * LINE, 0, 2);
+    long step = ahead->square_step, half = SQUARES == 2 ? step : SQUARE / 2;
+    for (long k = 0; k < depth; k++, tiles += SQUARES * step, strips += sizeof(Strip)) {
+        UNROLLED(i, 2) __builtin_prefetch(tiles + i * half, 0, 2);
         UNROLLED(i, sizeof(Strip) / PANELS / LINE) __builtin_prefetch(strips + i * LINE, 0, 2);
         ROLLED for (long i = 0; i < 3 * PAIRED; i += 3) {
             multiply(sums, a + k, row, b + k, vector, i, 1);
@@ -269,31 +300,55 @@ INLINE void multiply_band(const Product *p, Panel *panel, long index, long band,
     multiply_chunk(whole, p->strips + band * depth + from, row, panel->tiles, vector,
                    least(DEEPEST, depth - from), ahead);
     const Scale *scale = p->scales + band * chunks + chunk;
-    floats sums[ROWS][2], (*kept)[VECTORS] = panel->sums[band % BANDS] + row;
+    floats(*kept)[VECTORS] = panel->sums[band % BANDS] + row;
     EACH {
         ints exact = (ints)(whole[r][v] - panel->excess[vector + v] - scale->excess[row + r]);
-        floats unit = ((floats *)(p->units + column))[v] * scale->unit[row + r];
-        sums[r][v] = __builtin_convertvector(exact, floats) * unit;
+        floats sum = __builtin_convertvector(exact, floats) * scale->unit[row + r];
+        kept[r][vector + v] = chunk ? kept[r][vector + v] + sum : sum;
     }
-    if (chunk) EACH sums[r][v] += kept[r][vector + v];
-    if (!last) {
-        EACH kept[r][vector + v] = sums[r][v];
-        return;
-    }
-    if (p->bias) EACH sums[r][v] += ((floats *)(p->bias + column))[v];
-    const floats *second = (floats *)(p->second + index * p->rank * SIDE) + vector;
-    for (long j = 0; j < p->rank; j++)
-        EACH sums[r][v] += p->low[(token + r) * p->room + j] * second[j * VECTORS + v];
-    EACH if (token + r < p->tokens) ((floats *)(y + r * p->outputs))[v] = sums[r][v];
 }
 
 typedef struct { long top, bottom, first, panels; } Task;  // in bands and panels
+
+// Turns a band's sums into outputs, with the bias and the LoRA pair.
+static void finish_band(const Product *p, Panel *panels, Task task, long band) {
+#ifdef BYTES
+    const floats *units = (floats *)p->units + 2 * task.first;
+    const floats *lengths = (floats *)p->lengths + 2 * task.first;
+    const float unit = 1;
+    for (int r = 0; r < BAND; r++) {
+        floats each[4];
+        UNROLLED(v, 4) each[v] = panels[v / 2].sums[band % BANDS][r][v % 2];
+        if (!p->backward) UNROLLED(v, 4) each[v] *= units[v];
+        mix(each, each);
+        if (!p->backward) UNROLLED(v, 4) each[v] *= lengths[v];
+        UNROLLED(v, 4) panels[v / 2].sums[band % BANDS][r][v % 2] = each[v];
+    }
+#else
+    const float unit = *p->units;
+#endif
+    for (long i = 0; i < task.panels; i++)
+        for (int row = 0; row < BAND; row += ROWS)
+            for (int vector = 0; vector < VECTORS; vector += 2) {
+                long token = band * BAND + row, index = task.first + i;
+                long column = index * SIDE + vector * LANES;
+                floats sums[ROWS][2];
+                EACH sums[r][v] = panels[i].sums[band % BANDS][row + r][vector + v] * unit;
+                if (p->bias) EACH sums[r][v] += ((floats *)(p->bias + column))[v];
+                const floats *second = (floats *)(p->second + index * p->rank * SIDE) + vector;
+                for (long j = 0; j < p->rank; j++)
+                    EACH sums[r][v] += p->low[(token + r) * p->room + j] * second[j * VECTORS + v];
+                EACH if (token + r < p->tokens)
+                    ((floats *)(p->y + (token + r) * p->outputs + column))[v] = sums[r][v];
+            }
+}
 
 // Tasks shrink as the queue empties, so that the threads end together however their speeds differ.
 static Task take_task(const Product *p, atomic_long *queue) {
     long across = p->outputs / SIDE, bands = parts(p->tokens, BAND);
     long all = across * parts(bands, BANDS), at = *queue, panels;
-    do panels = least(least(PANELS, across - at % across), parts(all - at, p->threads));
+    do panels = least(least(PANELS, across - at % across),
+                      SQUARES * parts(all - at, SQUARES * p->threads));
     while (!atomic_compare_exchange_weak(queue, &at, at + panels));
     long top = at / across * BANDS;
     return (Task){top, least(bands, top + BANDS), at % across, panels};
@@ -316,13 +371,14 @@ static void run_task(const Product *p, Task task, Task *next, atomic_long *queue
                 Ahead ahead = {(char *)panels[i].tiles, (char *)(p->strips + below)};
                 ahead.strips += i * sizeof(Strip) / PANELS;
                 if (left <= FETCHING) {
-                    ahead.tiles = (char *)tile(p, next->first + i, soon) + (left - 1) * 2 * LINE;
-                    ahead.tile_step = (char *)tile(p, 0, 1) - (char *)p->weight;
+                    ahead.tiles = square(p, next->first + i, soon * SQUARES) + (left - 1) * LINE;
+                    ahead.square_step = square(p, 0, 1) - (char *)p->weight;
                 }
                 for (int row = 0; row < BAND; row += ROWS)
                     for (int v = 0; v < VECTORS; v += 2)
                         multiply_band(p, panels + i, task.first + i, band, chunk, &ahead, row, v);
             }
+            if (!soon) finish_band(p, panels, task, band);
         }
     }
 }
@@ -371,3 +427,68 @@ void correlate(const Strip *strips, const Scale *scales, const float *thin, floa
                 EACH ((floats *)(sums + (j + r) * width + k * DEEP))[vector + v] = sum[r][v];
             }
 }
+
+#ifdef BYTES
+enum { FP32, FP16, BF16 };
+
+INLINE floats stored(const void *weight, long kind, long at) {
+    if (kind == FP32) return _mm512_loadu_ps((float *)weight + at);
+    __m256i narrow = _mm256_loadu_si256((__m256i *)((int16_t *)weight + at));
+    if (kind == FP16) return _mm512_cvtph_ps(narrow);
+    return (floats)((words)_mm512_cvtepu16_epi32(narrow) << 16);
+}
+
+// Lays out the DEEP outputs from `top` on. Their rows are first made about equally long, or mixing
+// would spread the rounding of a long one over the others.
+static void lay_out_rows(const void *weight, long kind, Tile *tiles, float *units, float *lengths,
+                         long top, long inputs, floats (*rows)[DEEP]) {
+    long across = inputs / LANES;
+    float total = 1e-30f;
+    for (long r = 0; r < DEEP; r++) {
+        floats squares = {0}, each[4];
+        for (long k = 0; k < across; k += 4) {
+            UNROLLED(v, 4) each[v] = stored(weight, kind, (top + r) * inputs + (k + v) * LANES);
+            mix(each, each);
+            UNROLLED(v, 4) rows[k + v][r] = each[v], squares += each[v] * each[v];
+        }
+        total += lengths[top + r] = _mm512_reduce_add_ps(squares);
+    }
+    float gains[DEEP];
+    bits peaks[DEEP] = {0};
+    for (long r = 0; r < DEEP; r++) {
+        float length = _mm_sqrt_ss(_mm_set_ss(DEEP * lengths[top + r] / total))[0];
+        lengths[top + r] = length > 0.5f ? length : 0.5f;
+        gains[r] = 1 / (lengths[top + r] * DEEP * DEEP);
+    }
+    for (long k = 0; k < across; k++) {
+        floats *column = rows[k];
+        for (long r = 0; r < DEEP; r++) column[r] *= gains[r];
+        for (long gap = 1; gap < DEEP; gap *= 2)
+            for (long r = 0; r < DEEP; r = (r + gap + 1) & ~gap) {
+                floats a = column[r], b = column[r + gap];
+                column[r] = a + b, column[r + gap] = a - b;
+            }
+        for (long r = 0; r < DEEP; r++)
+            peaks[r] = _mm512_max_epi32(peaks[r], (bits)((ints)column[r] & INT32_MAX));
+    }
+    for (long r = 0; r < DEEP; r++) {
+        float peak = ((floats)_mm512_set1_epi32(_mm512_reduce_max_epi32(peaks[r])))[0];
+        units[top + r] = (peak + 1e-15f) / LARGEST, gains[r] = 1 / units[top + r];
+    }
+    for (long k = 0; k < across; k++)
+        for (long r = 0; r < DEEP; r++) {
+            __v4si cells = (__v4si)_mm512_cvtepi32_epi8(_mm512_cvtps_epi32(rows[k][r] * gains[r]));
+            uint32_t(*to)[SIDE] = (void *)(tiles + (top + r) / SIDE * (inputs / DEEP));
+            UNROLLED(i, 4) to[4 * k + i][r % SIDE] = cells[i];
+        }
+}
+
+// Rounds a weight [outputs, inputs] of that `kind`. Each thread has DEEP rows of scratch.
+void lay_out(const void *weight, Tile *tiles, float *units, float *lengths, float *scratch,
+             long kind, long outputs, long inputs, long threads) {
+#pragma omp parallel for num_threads(threads) schedule(dynamic)
+    for (long top = 0; top < outputs; top += DEEP)
+        lay_out_rows(weight, kind, tiles, units, lengths, top, inputs,
+                     (void *)(scratch + omp_get_thread_num() * DEEP * inputs));
+}
+#endif

@@ -22,6 +22,7 @@ HADAMARD = torch.tensor(
     [[(-1.0) ** (i & j).bit_count() for j in range(64)] for i in range(64)], dtype=torch.float32
 )
 UNMIX = HADAMARD / len(HADAMARD)
+STORED = (torch.float32, torch.float16, torch.bfloat16)
 
 
 def built(flags: tuple[str, ...], dtype: torch.dtype) -> ctypes.CDLL | None:
@@ -30,6 +31,8 @@ def built(flags: tuple[str, ...], dtype: torch.dtype) -> ctypes.CDLL | None:
     products = "-DBYTES" if dtype == torch.int8 else "-UBYTES"
     if kernels := compiled(SOURCE, "-fopenmp", products, *flags):
         kernels.correlate.argtypes = [c_void_p] * 4 + [c_long] * 4
+        if dtype == torch.int8:
+            kernels.lay_out.argtypes = [c_void_p] * 5 + [c_long] * 4
     return kernels
 
 
@@ -46,19 +49,30 @@ def suits(shapes: Iterable[tuple[int, int]], dtype: torch.dtype) -> bool:
 
 
 class Frozen:
-    """A weight [outputs, inputs] in counts: each direction's tiles, and its outputs' units."""
+    """A weight [outputs, inputs] in counts, as wide.c reads it."""
 
-    def __init__(self, weight: Tensor, dtype: torch.dtype, backward: bool = True) -> None:
+    def __init__(self, weight: Tensor, dtype: torch.dtype) -> None:
         (self.outputs, self.inputs), self.dtype = weight.shape, dtype
-        if dtype == torch.int8:
-            self.directions = [_tiled(each, dtype) for each in (weight, weight.T)[: 1 + backward]]
-            return
+        shape = self.outputs // SIDE, self.inputs * dtype.itemsize // 4, SIDE
+        self.tiles = torch.empty(shape, dtype=torch.int32)
+        self.units, self.lengths = torch.ones(2, self.outputs)
+        (self._lay_out_int8 if dtype == torch.int8 else self._lay_out_int16)(weight)
+
+    def _lay_out_int8(self, weight: Tensor) -> None:
+        weight = (weight if weight.dtype in STORED else weight.float()).contiguous()
+        scratch = torch.empty(torch.get_num_threads(), DEEP[torch.int8], self.inputs)
+        buffers = _addresses(weight, self.tiles, self.units, self.lengths, scratch)
+        kind = STORED.index(weight.dtype)
+        library(torch.int8).lay_out(*buffers, kind, *weight.shape, len(scratch))
+
+    def _lay_out_int16(self, weight: Tensor) -> None:
         # Piece by piece: a whole copy in fp32 would strain a small client.
-        chunk = DEEP[dtype] * DEEPEST
+        chunk = DEEP[torch.int16] * DEEPEST
         blocks = (block.float() for rows in weight.split(chunk) for block in rows.split(chunk, 1))
-        unit = torch.stack([_finest_unit(block) for block in blocks]).max()
-        tiles, units = _tiled(weight, dtype, unit)
-        self.directions = [(tiles, units), (tiles, unit.repeat(self.inputs))]
+        self.units[:] = unit = torch.stack([_finest_unit(block) for block in blocks]).max()
+        for rows, cells in zip(weight.split(4 * SIDE), self.tiles.split(4), strict=True):
+            counts = (rows.float() / unit).round_().short().contiguous()
+            cells.copy_(counts.view(torch.int32).view(len(cells), SIDE, -1).transpose(1, 2))
 
     def no_pair(self) -> tuple[Tensor, Tensor]:
         """An adapter of rank 0."""
@@ -73,35 +87,8 @@ def _finest_unit(block: Tensor) -> Tensor:
     return torch.maximum(longest / LONGEST, largest / LARGEST[torch.int16]).clamp(min=1e-15)
 
 
-def _tiled(weight: Tensor, dtype: torch.dtype, unit: Tensor | None = None) -> tuple[Tensor, Tensor]:
-    """Without a common unit, each row is mixed and gets a unit of its own."""
-    outputs, inputs = weight.shape
-    tiles = torch.empty(outputs // SIDE, inputs * dtype.itemsize // 4, SIDE, dtype=torch.int32)
-    units = torch.empty(outputs, 1)
-    pieces = weight.split(4 * SIDE), units.split(4 * SIDE), tiles.split(4)
-    for rows, own, cells in zip(*pieces, strict=True):
-        rows = rows.float()
-        if unit is None:
-            rows = _mixed(rows)
-            own[:] = rows.abs().amax(1, keepdim=True).clamp_(min=1e-15) / LARGEST[dtype]
-        else:
-            own[:] = unit
-        # A transposed weight is turned round last, when it is smallest.
-        counts = (rows / own).round_().to(dtype).unflatten(1, (-1, 4 // dtype.itemsize))
-        packed = counts if counts.is_contiguous() else torch.stack(counts.unbind(2), 2)
-        cells.copy_(packed.view(torch.int32).view(len(cells), SIDE, -1).transpose(1, 2))
-    return tiles, units
-
-
-def _mixed(rows: Tensor) -> Tensor:
-    """The inverse of wide.c's `mix`, which is also what a weight needs to meet mixed tokens."""
-    if rows.stride(1) == 1:
-        return (rows.reshape(-1, len(UNMIX)) @ UNMIX).view(rows.shape)
-    return (UNMIX @ rows.T.reshape(-1, len(UNMIX), len(rows))).flatten(0, 1).T
-
-
 class _Product(ctypes.Structure):
-    _fields_ = (("buffers", c_void_p * 12), ("sizes", c_long * 7))
+    _fields_ = (("buffers", c_void_p * 13), ("sizes", c_long * 7))
 
 
 class _Counted(NamedTuple):
@@ -139,19 +126,28 @@ def _multiply(
         torch.empty(bands * BAND, room),
     )
     scratch = torch.empty(inputs, room), torch.empty(outputs, rank)
-    buffers = _addresses(x, *frozen.directions[backward], bias, down, up, *scratch, *counted, y)
+    weight = frozen.tiles, frozen.units, frozen.lengths
+    buffers = _addresses(x, *weight, bias, down, up, *scratch, *counted, y)
     sizes = tokens, inputs, outputs, rank, room, backward, torch.get_num_threads()
     library(frozen.dtype).project(ctypes.byref(_Product(buffers, sizes)))
     return counted
 
 
-def _correlate(rows: _Counted, thin: Tensor) -> Tensor:
-    """thinᵀ·rows."""
+def _correlate(rows: _Counted, thin: Tensor, behind: Frozen | None = None) -> Tensor:
+    """Returns thinᵀ·rows. Gradients were counted for the weight that they stand `behind`."""
     (bands, width, _), room = rows.strips.shape, thin.shape[1]
     sums = torch.empty(room, width)
     buffers = _addresses(rows.strips, rows.scales, thin, sums)
     library(rows.strips.dtype).correlate(*buffers, bands, width, room, torch.get_num_threads())
-    return _mixed(sums) if rows.strips.dtype == torch.int8 else sums
+    if rows.strips.dtype != torch.int8:
+        return sums
+    if behind is None:
+        return _unmixed(sums)
+    return _unmixed(sums.div_(behind.units)).div_(behind.lengths)
+
+
+def _unmixed(rows: Tensor) -> Tensor:
+    return (rows.view(-1, len(UNMIX)) @ UNMIX).view(rows.shape)
 
 
 class WideProject(torch.autograd.Function):
@@ -171,7 +167,7 @@ class WideProject(torch.autograd.Function):
         d_x = torch.empty(*d_y.shape[:-1], ctx.frozen.inputs) if ctx.needs_input_grad[0] else None
         g, rank = _multiply(d_y, d_x, ctx.frozen, None, down, up, backward=True), len(down)
         d_down = _correlate(_Counted._make([*counts, low]), g.low)[:rank] if counts else None
-        return d_x, d_down, _correlate(g, low)[:rank].T, None, None
+        return d_x, d_down, _correlate(g, low, ctx.frozen)[:rank].T, None, None
 
 
 project: Callable[..., Tensor] = WideProject.apply
