@@ -83,6 +83,20 @@ def test_no_sum_overflows_where_a_token_lines_up_with_the_weight(filled, dtype):
 
 
 @pytest.mark.usefixtures("wide_build")
+@pytest.mark.parametrize("stored", [torch.float16, torch.bfloat16, torch.float64], ids=str)
+def test_a_weight_is_held_once_however_it_is_stored_and_its_rows_differ(stored, dtype):
+    trained, weight, bias, gradient = layer(20, 192, 128, 4)
+    weight[3], weight[70] = 0, 8 * weight[70]
+    weight = weight.to(stored).T.contiguous().T
+    assert wide.Frozen(weight, dtype).tiles.nbytes == weight.numel() * dtype.itemsize
+    x, down, up = trained
+    outputs, d_x, _, _ = projected(dtype, (x, 0 * down, up), weight, bias, gradient)
+    true = x @ weight.float().T + bias
+    assert relative_error(outputs[:, 71:], true[:, 71:]) < TOLERANCES[dtype]
+    assert relative_error(d_x, gradient @ weight.float()) < TOLERANCES[dtype]
+
+
+@pytest.mark.usefixtures("wide_build")
 def test_a_token_is_rounded_apart_from_the_others(dtype):
     (x, down, up), weight, bias, gradient = layer(6, 64, 64, 4)
     before = projected(dtype, (x, down, up), weight, bias, gradient)[0]

@@ -15,7 +15,7 @@ from splitlap.lab.simulator.scenario import (
 )
 from splitlap.lab.simulator.world import World
 from splitlap.protocol.leader.checkpointing import Cadence
-from splitlap.protocol.shard.admission import Costs
+from splitlap.protocol.shard.admission import Budget, Costs
 
 LARGE_BLOCK = Costs(TRIP_BYTES, TRIP_BYTES, TRIP_BYTES // 4, 2 * TRIP_BYTES, 4)
 
@@ -109,9 +109,15 @@ def test_offices_train_within_a_minute_of_their_server_slowing_to_a_twentieth():
         assert [office for office in trapped if owners.get(office) == "server-1"] == []
 
 
-@still_open("only what offices send and are sent is counted")
 def test_a_servers_budget_covers_the_checkpoint_that_it_holds():
     world = run(World(Scenario(job(batch=4), offices(9999, 9999), 1, block_bytes=2**22)), 15)
     server = world.tier.processes["server-0"]
     assert server.machine.memory
     assert server.member.shard.budget.peak >= world.scenario.checkpoint_bytes
+
+
+@pytest.mark.parametrize(("limit", "room", "excess"), [(900, 600, 0), (300, 129, 129), (9, 9, 300)])
+def test_checkpoints_leave_a_small_budget_room_to_train(limit, room, excess):
+    budget = Budget(limit, Costs(1, 1, 1, 1, 1, checkpoint_bytes=100))
+    assert budget.reserve(room) and not budget.reserve(1)
+    assert (budget.peak, budget.excess) == (limit, excess)

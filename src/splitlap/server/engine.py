@@ -109,8 +109,14 @@ class Engine:
             members=list(begin.members),
             bound=job.train.bound,
             logs_cuts=True,
-            budget_bytes=member.shard.budget.total,
+            budget_bytes=member.shard.budget.limit,
         )
+        if excess := member.shard.budget.excess:
+            _log.warning(
+                "server.memory_mib is too small for this job's checkpoints, so they may take "
+                "%.1f MiB more. Raise it to have them all counted.",
+                excess / 2**20,
+            )
         _log.info(
             "Generation %d begins at checkpoint %d with %s, led by %s.",
             begin.generation,

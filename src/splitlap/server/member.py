@@ -77,7 +77,8 @@ class Member:
         self.sizes, self.replica, self.lanes = sizes, replica, lanes
         self._learnt = Learnt(start.layouts[0], begin.job)
         self._learnt_size, self._cut_of = self._learnt.layout.size, cache(begin.job.cut_of)
-        self.costs = sizes.costs(self._learnt_size, lanes.count)
+        saved = len(start.client) + len(start.server)
+        self.costs = sizes.costs(self._learnt_size, lanes.count, saved)
         self.log, self.to_leader, self._earlier = log, to_leader, earlier
         block = self._whole_block(start)
         self.shard = Shard(

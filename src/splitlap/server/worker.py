@@ -30,6 +30,7 @@ from splitlap.server.checksums import change, checksum
 from splitlap.wire.codec import Codec, held_out_codec, output_kind
 
 FRAMING_BYTES = 1024
+SAVED_BYTES, EXACT_SAVED_BYTES = 12, 36  # at most, for a weight with its optimizer's state
 LARGEST_OUTPUT = 1e6  # of a ruined model, which must still be scored
 SKETCH_CHANNELS = 16
 CHANGE_SAMPLE = 2**16
@@ -90,6 +91,7 @@ class Sizes:
         self.shape = (train.micro_batch, train.sequence_length, width)
         self.values = math.prod(self.shape)
         self.mask_bytes = self.codec.mask_bytes
+        self._saved_bytes = EXACT_SAVED_BYTES if job.wire.codec == "fp32" else SAVED_BYTES
         kind = torch.device(device).type
         self.pass_size = min(max(1, PASS_VALUES[kind] // self.values), LARGEST_PASS[kind])
         may_age = train.refreshes and train.bound > 0
@@ -119,7 +121,8 @@ class Sizes:
             float((change - again).norm() / change.norm()) ** 2,
         )
 
-    def costs(self, client_size: int, lanes: int) -> Costs:
+    def costs(self, client_size: int, lanes: int, saved: int = 0) -> Costs:
+        """`saved` is the number of weights in a checkpoint."""
         size = self.codec.size
         return Costs(
             trip_bytes=size(1) + size(2) + max(size(3), size(4)) + self.mask_bytes + FRAMING_BYTES,
@@ -128,6 +131,7 @@ class Sizes:
             contribution_bytes=len(self.codec.encode_change(torch.zeros(client_size))),
             pass_size=self.pass_size,
             lanes=lanes,
+            checkpoint_bytes=saved * self._saved_bytes,
             anchor_bytes=size(1) + self.mask_bytes,
         )
 

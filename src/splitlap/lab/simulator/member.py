@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Callable
+from dataclasses import replace
 from functools import partial
 from itertools import count
 from math import inf
@@ -107,7 +108,8 @@ class Member:
         self.referee, self.rng, self.to_leader = referee, rng, to_leader
         self.clock, self.scenario, start = referee.clock, referee.scenario, replicas.start
         self.process = Process(self.clock)
-        job, costs = self.scenario.job, self.scenario.costs
+        job = self.scenario.job
+        costs = replace(self.scenario.costs, checkpoint_bytes=self.scenario.checkpoint_bytes)
         block = Symbol.of(shared=replicas.shared[start.merges], size=NEWS_A_BLOCK)
         addresses = {server: server for server in replicas.servers}
         self.shard = Shard(job, costs, generation, start.record, block, addresses, anchors)

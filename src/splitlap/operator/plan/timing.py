@@ -88,7 +88,7 @@ class Bench:
         draft = sizes.sends_drafts(graph_bytes < job.server.memory_mib * 2**20)
         trial = try_block(block, job, draft)
         office = (trial.forward_seconds, trial.loss_seconds, trial.backward_seconds)
-        costs = sizes.costs(learnt.size, self._lanes.count)
+        costs = sizes.costs(learnt.size, self._lanes.count, len(weights) + len(client_weights))
         block_bytes = len(codec.encode_block(client_weights))
         machines = Machines(
             tuple(map(codec.size, (1, output_kind(draft), 3, 4))),

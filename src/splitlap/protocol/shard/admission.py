@@ -6,6 +6,8 @@ from math import ceil
 BACKLOG_SECONDS = 1.5  # of accepted work, beyond what is on the links
 HEADROOM = 1.5  # for uneven round trips
 LONGEST_COMPUTING = 10  # seconds that a client is believed to need for a trip
+CHECKPOINTS_HELD = 3  # the committed one, the open one, and the files of one that is being copied
+FEWEST_TRIPS = 128  # that checkpoints leave room for, so that a released job still runs
 
 
 @dataclass(frozen=True)
@@ -19,12 +21,20 @@ class Costs:
     pass_size: int  # micro-batches in the largest pass
     lanes: int = 1  # passes that can run at once
     anchor_bytes: int = 0  # if fewer than a trip's
+    checkpoint_bytes: int = 0  # at most
 
 
 class Budget:
-    def __init__(self, total: int) -> None:
-        self.total = total
-        self.held = self.peak = 0
+    """`total` and `held` are for accepted work. `limit` and `peak` include the checkpoints."""
+
+    def __init__(self, limit: int, costs: Costs | None = None) -> None:
+        self.limit, self.checkpoints, self.excess, self.held = limit, 0, 0, 0
+        if costs:
+            needed = CHECKPOINTS_HELD * costs.checkpoint_bytes
+            least = FEWEST_TRIPS * costs.trip_bytes + costs.contribution_bytes
+            self.checkpoints = max(0, min(needed, limit - least))
+            self.excess = needed - self.checkpoints  # of the checkpoints, over the limit
+        self.total, self.peak = limit - self.checkpoints, self.checkpoints
 
     @property
     def free(self) -> int:
@@ -35,7 +45,7 @@ class Budget:
         if size > self.free:
             return False
         self.held += size
-        self.peak = max(self.peak, self.held)
+        self.peak = max(self.peak, self.checkpoints + self.held)
         return True
 
     def release(self, size: int) -> None:

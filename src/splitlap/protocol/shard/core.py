@@ -61,7 +61,7 @@ class Shard(Core):
         self.feed = Feed(self, generation, record, block)
         self._window = job.train.most_in_flight
         self.sessions: dict[int, Session] = {}
-        self.budget = Budget(int(job.server.memory_mib * 2**20))
+        self.budget = Budget(int(job.server.memory_mib * 2**20), costs)
         self.pipeline = Pipeline(job.train, costs, record.version)
         sessions, budget = self.sessions.values(), self.budget
         self.desk = CreditDesk(self, budget, costs, sessions, job.train, self.feed)
@@ -306,9 +306,9 @@ class Shard(Core):
     def report(self, measured: ServerLoad) -> t.Report:
         load = replace(
             measured,
-            held_bytes=self.budget.held,
+            held_bytes=self.budget.checkpoints + self.budget.held,
             peak_held_bytes=self.budget.peak,
-            budget_bytes=self.budget.total,
+            budget_bytes=self.budget.limit,
             refused=self.desk.refusals,
             dropped_stale=self.trips.drops["stale"],
             abandoned=self.trips.drops["abandoned"],
