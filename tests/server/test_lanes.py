@@ -125,11 +125,12 @@ def test_a_pass_that_faults_in_new_memory_does_not_set_the_pace(one_core, monkey
 @pytest.mark.parametrize(
     ("mib", "values", "cores", "count"),
     [
-        (32, 2**20, 8, 2),
-        (16, 2**20, 8, 1),
+        (4096, 2**20, 8, 4),
+        (1024, 2**20, 8, 2),
         (8, 2**20, 8, 1),
-        (256, 2**20, 12, 3),
-        (256, 2**20, 4, 1),
+        (4096, 2**20, 32, 8),
+        (4096, 2**20, 6, 3),
+        (4096, 2**20, 3, 3),
         (256, 1, 8, 8),
     ],
 )
@@ -142,6 +143,29 @@ def test_lanes_share_the_cores_evenly_and_fit_the_memory(
     memory = type("Memory", (), {"total": mib * 2**20})
     monkeypatch.setattr(lanes.psutil, "virtual_memory", lambda: memory)
     assert lanes.count_lanes(tmp_path, values, cores) == count
+
+
+def test_lanes_without_work_leave_their_cores_to_the_others(one_core, monkeypatch, tmp_path):
+    monkeypatch.setattr(lanes, "count_lanes", lambda *_: 4)
+    monkeypatch.setattr(lanes.FairShare, "count", lambda _: 8)
+    one_core._cores, one_core._forked = 8, [Mock()]
+    one_core._choose(tmp_path, Mock(values=2**20))
+
+    def cores_and_pace(abreast):
+        together, task = threading.Barrier(abreast), Task("anchor", [Item(b"")])
+
+        def run(*_):
+            together.wait(30)
+            return Done([], seconds=80 / torch.get_num_threads())
+
+        monkeypatch.setattr(Lane, "run", run)
+        for _ in range(5 * lanes.PASSES_RECALLED):
+            one_core.forget_pace()
+            passes = [one_core.submit(task, torch.empty(0)) for _ in range(abreast)]
+            cores = {80 / each.result().seconds for each in passes}
+        return *cores, round(one_core.seconds_per_micro_batch, 3)
+
+    assert [cores_and_pace(n) for n in (4, 1, 2, 4)] == [(2, 10), (8, 10), (4, 10), (2, 10)]
 
 
 def test_the_lanes_of_a_process_load_the_model_once(monkeypatch, tmp_path):

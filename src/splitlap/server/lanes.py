@@ -1,7 +1,8 @@
 """Where a server's passes run: side by side, in lanes that share the model's frozen weights.
 
-Threads that share a pass wait for each other at every operation, so the fewer the better. A narrow
-model's lanes would queue for the interpreter, so it gets a process on each core.
+Threads that share a pass wait for each other at every operation, so the fewer the better. But lanes
+that have no work leave their cores to the others. A narrow model's lanes would queue for the
+interpreter, so it gets a process on each core.
 """
 
 import asyncio
@@ -14,6 +15,7 @@ import resource
 import signal
 import threading
 import time
+from collections import deque
 from contextlib import suppress
 from multiprocessing.connection import Connection
 from pathlib import Path
@@ -37,9 +39,11 @@ from splitlap.server.worker import Done, Sizes, Task, Worker
 
 NARROW_VALUES = 2**17  # tokens times width, in one micro-batch
 
-SHARE_OF_MEMORY = 0.25  # for the lanes' copies of the model
-MOST_LANES = 4  # in one process
-FEWEST_CORES = 4  # of a wide lane: with fewer, passes and loading take too long for a small batch
+SHARE_OF_MEMORY = 0.25  # for the passes under way, or a narrow model's copies
+PASS_BYTES = 0.7  # for a value, times the cube root of the model's bytes, which follows its depth
+# Each lane holds one more trip and its graph, so a large server has wider lanes and not more.
+FEW_LANES, CORES_A_LANE = 4, 4
+PASSES_RECALLED = 4  # of each lane, to tell how many lanes are in use
 PACE_SECONDS = 2.0
 SUDDEN_PACE_SECONDS = 0.5  # after a very slow pass: every version waits until the leader knows
 LONGEST_LULL_SECONDS = 0.15
@@ -61,12 +65,13 @@ class PassHung(RunError):
 
 def count_lanes(folder: Path, values: int, cores: int) -> int:
     """On processors, for micro-batches of that many values."""
-    is_narrow, size = values <= NARROW_VALUES, sum(x.stat().st_size for x in weight_files(folder))
-    fitting = int(SHARE_OF_MEMORY * psutil.virtual_memory().total / size)
-    if is_narrow:  # it is held in fp32
-        return cores if 2 * cores <= fitting else 1
-    most = max(1, min(MOST_LANES, fitting, cores // FEWEST_CORES))
-    return max(n for n in range(1, 1 + most) if cores % n == 0)
+    size = sum(x.stat().st_size for x in weight_files(folder))
+    room = SHARE_OF_MEMORY * psutil.virtual_memory().total
+    if values <= NARROW_VALUES:  # each process has a copy in fp32
+        return cores if 2 * size * cores <= room else 1
+    pass_bytes = PASS_BYTES * values * size ** (1 / 3)
+    most = min(cores, max(FEW_LANES, cores // CORES_A_LANE), int(room / pass_bytes))
+    return max(n for n in range(1, 1 + max(1, most)) if cores % n == 0)
 
 
 class Loaded:
@@ -218,6 +223,7 @@ class Lanes:
         self._running_since: dict[Lane, float] = {}
         self._kinds: dict[Lane, tuple[str, int]] = {}  # of each lane's last pass, with its size
         self._longest: dict[str, float] = {}  # seconds for a micro-batch, by the kind of pass
+        self._abreast = deque([1])  # how many passes ran at once, as each of the last began
         self._finished_seconds = self._recent_seconds = self._recent_trips = 0.0
         self.seconds_per_micro_batch = 0.0
 
@@ -230,7 +236,7 @@ class Lanes:
         """With the passes under way, or a slow server would look idle between their ends."""
         with self._counting:
             running = sum(time.monotonic() - began for began in self._running_since.values())
-            return self._finished_seconds + running / max(1, self.count)
+            return self._finished_seconds + running / max(self._abreast)
 
     @property
     def own_memory(self) -> int:
@@ -296,8 +302,9 @@ class Lanes:
                 self._forked.pop().line.close()
         loaded = Loaded(self._device)
         self._all = [*self._forked] or [Lane(loaded) for _ in range(count)]
-        self._cores_a_lane, self._share = self._cores // self.count, FairShare(self._cores)
-        self._threads = executor("compute", self._cores_a_lane, self.count)
+        self._share = FairShare(self._cores)
+        self._abreast = deque([self.count], PASSES_RECALLED * self.count)
+        self._threads = executor("compute", 1, self.count)
         for lane in self._all:
             self._free.put(lane)
 
@@ -331,16 +338,15 @@ class Lanes:
         with self._counting:
             self._running_since[lane] = time.monotonic()
             self._kinds[lane] = task.kind, size
-            if self._cores_a_lane > 1:
-                cores = (self._share.count() + self._all.index(lane)) // self.count
-                if cores != torch.get_num_threads():  # setting it empties oneDNN's cache
-                    use_cores(cores)
+            if not self._forked:
+                self._take_cores()
+            abreast = max(self._abreast)
         try:
             done = lane.run(task, weights)
         finally:
             with self._counting:
                 ran = time.monotonic() - self._running_since.pop(lane)
-                self._finished_seconds += ran / self.count
+                self._finished_seconds += ran / max(self._abreast)
                 faded = LONGEST_FADE * self._longest.get(task.kind, 0)
                 self._longest[task.kind] = max(faded, ran / size)
             self._free.put(lane)
@@ -350,8 +356,15 @@ class Lanes:
         if _peak_kib() - peak < WARM_UP_KIB:
             has_graph = task.items[0].graph or any(each.graph for each in done.outcomes)
             share = SHARE_WITH_GRAPH if has_graph else SHARE_OF_TRIP[task.kind]
-            self._note_pace(done.seconds / self.count, sum(x.cost for x in task.items) * share)
+            self._note_pace(done.seconds / abreast, sum(x.cost for x in task.items) * share)
         return done
+
+    def _take_cores(self) -> None:
+        """Gives this thread's pass an equal share with the lanes that have lately been in use."""
+        self._abreast.append(len(self._running_since))
+        cores = max(1, self._share.count() // max(self._abreast))
+        if cores != torch.get_num_threads():  # setting it empties oneDNN's cache
+            use_cores(cores)
 
     def _note_pace(self, seconds: float, trips: float) -> None:
         # Over two trips at least, or the pace would swing with the kind of the last pass.
