@@ -59,6 +59,7 @@ LEAST_SCORED, SCORED_SHARE = 4096, 0.01  # tokens at all the offices together, a
 def resolve(job: Job, facts: Facts) -> Job:
     """For a job that has not begun, once its cut is chosen. A key that is set stays as it is."""
     choices = {
+        "train.sequence_length": _sequence_length,
         "model.rehearsal": _rehearsal,
         "train.optimizer": _optimizer,
         "train.schedule": _schedule,
@@ -70,10 +71,15 @@ def resolve(job: Job, facts: Facts) -> Job:
         "train.learning_rate": _rate,
         "train.merge_every": _merge_every,
         "train.held_out_batches": _held_out_batches,
+        "train.answer_tokens": _answer_tokens,
     }
     for key, choose in choices.items():
         job = filled(job, {key: choose(job, facts)})
     return job
+
+
+def _sequence_length(job: Job, facts: Facts) -> int:
+    return job.train.longest
 
 
 def _rehearsal(job: Job, facts: Facts) -> float | None:
@@ -207,6 +213,16 @@ def _held_out_batches(job: Job, facts: Facts) -> int:
     return min(8, max(1, int(tokens / trip_tokens(job) / len(facts.offices))))
 
 
+def _answer_tokens(job: Job, facts: Facts) -> int:
+    """Returns the tokens to learn in the job's mean micro-batch. SGD stays a plain sum."""
+    trips = sum(office.per_epoch for office in facts.offices)
+    return 0 if job.train.optimizer == "sgd" else round(_learnt_an_epoch(job, facts) / trips)
+
+
+def _learnt_an_epoch(job: Job, facts: Facts) -> float:
+    return sum(min(x.tokens or inf, x.per_epoch * trip_tokens(job)) for x in facts.offices)
+
+
 def _depth(job: Job, facts: Facts) -> float:
     """How much the job depends on the shared block: 0 at one layer, and 1 at all but one."""
     is_all = job.train.server_learning_rate == 0
@@ -226,8 +242,7 @@ def _tokens(job: Job, facts: Facts) -> float:
     train, per_epoch = job.train, sum(office.per_epoch for office in facts.offices)
     trips = float(train.epochs * per_epoch)
     if train.max_tokens:
-        learnt = sum(min(x.tokens or inf, x.per_epoch * trip_tokens(job)) for x in facts.offices)
-        trips = min(trips, train.max_tokens * per_epoch / learnt)
+        trips = min(trips, train.max_tokens * per_epoch / _learnt_an_epoch(job, facts))
     if train.max_seconds:
         trips = min(trips, train.max_seconds * _trips_a_second(job, facts))
     return trips * trip_tokens(job)
@@ -310,7 +325,7 @@ def _value_bytes(job: Job, bits: int) -> float:
 
 
 def trip_tokens(job: Job) -> int:
-    return job.train.micro_batch * job.train.sequence_length
+    return job.train.micro_batch * job.train.length
 
 
 def _bytes_a_second(office: OfficeProfile) -> float:
