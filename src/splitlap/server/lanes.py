@@ -1,7 +1,8 @@
-"""Where a server's passes run: side by side, in lanes that each have a copy of the model.
+"""Where a server's passes run: side by side, in lanes that share the model's frozen weights.
 
-Threads that share a pass wait for each other at every operation, so the fewer the better. A narrow
-model's lanes would queue for the interpreter, so it gets a process on each core.
+Threads that share a pass wait for each other at every operation, so the fewer the better. But lanes
+that have no work leave their cores to the others. A narrow model's lanes would queue for the
+interpreter, so it gets a process on each core.
 """
 
 import asyncio
@@ -14,6 +15,7 @@ import resource
 import signal
 import threading
 import time
+from collections import deque
 from contextlib import suppress
 from multiprocessing.connection import Connection
 from pathlib import Path
@@ -30,16 +32,18 @@ from splitlap.job import Job, Model
 from splitlap.learning.blocks import ServerBlock
 from splitlap.learning.known_answer import KnownAnswer
 from splitlap.learning.model_files import Unwritten, weight_files
-from splitlap.learning.threads import FairShare, executor, keep_freed_memory, use_cores
+from splitlap.learning.threads import FairShare, HeapTrimmer, executor, keep_freed_memory, use_cores
 from splitlap.protocol.leader.placement import SLOW_FACTOR
 from splitlap.server.gpu import GpuWorker
 from splitlap.server.worker import Done, Sizes, Task, Worker
 
 NARROW_VALUES = 2**17  # tokens times width, in one micro-batch
 
-SHARE_OF_MEMORY = 0.25  # for the lanes' copies of the model
-MOST_LANES = 4  # in one process
-FEWEST_CORES = 4  # of a wide lane: with fewer, passes and loading take too long for a small batch
+SHARE_OF_MEMORY = 0.25  # for the passes under way, or a narrow model's copies
+PASS_BYTES = 0.7  # for a value, times the cube root of the model's bytes, which follows its depth
+# Each lane holds one more trip and its graph, so a large server has wider lanes and not more.
+FEW_LANES, CORES_A_LANE = 4, 4
+PASSES_RECALLED = 4  # of each lane, to tell how many lanes are in use
 PACE_SECONDS = 2.0
 SUDDEN_PACE_SECONDS = 0.5  # after a very slow pass: every version waits until the leader knows
 LONGEST_LULL_SECONDS = 0.15
@@ -61,36 +65,56 @@ class PassHung(RunError):
 
 def count_lanes(folder: Path, values: int, cores: int) -> int:
     """On processors, for micro-batches of that many values."""
-    is_narrow, size = values <= NARROW_VALUES, sum(x.stat().st_size for x in weight_files(folder))
-    fitting = int(SHARE_OF_MEMORY * psutil.virtual_memory().total / size)
-    if is_narrow:  # it is held in fp32
-        return cores if 2 * cores <= fitting else 1
-    most = max(1, min(MOST_LANES, fitting, cores // FEWEST_CORES))
-    return max(n for n in range(1, 1 + most) if cores % n == 0)
+    size = sum(x.stat().st_size for x in weight_files(folder))
+    room = SHARE_OF_MEMORY * psutil.virtual_memory().total
+    if values <= NARROW_VALUES:  # each process has a copy in fp32
+        return cores if 2 * size * cores <= room else 1
+    pass_bytes = PASS_BYTES * values * size ** (1 / 3)
+    most = min(cores, max(FEW_LANES, cores // CORES_A_LANE), int(room / pass_bytes))
+    return max(n for n in range(1, 1 + max(1, most)) if cores % n == 0)
+
+
+class Loaded:
+    """The frozen weights and the heap that the lanes of one process share."""
+
+    def __init__(self, device: str = "cpu") -> None:
+        self.device, self.heap = device, HeapTrimmer()
+        self._block: ServerBlock | None = None
+        self._loaded_for: tuple[Model, bool] | None = None
+
+    def block(self, folder: Path, job: Job) -> ServerBlock:
+        """Returns a block for one lane. It loads the model if this job needs another."""
+        wanted = (job.model, job.wire.codec == "fp32")
+        if self._block is None or wanted != self._loaded_for:
+            self._block = None  # its memory is needed
+            self._block, self._loaded_for = ServerBlock(folder, job, self.device), wanted
+        return self._block.twin()
 
 
 class Lane:
-    """One model, in this process."""
+    """Runs one pass at a time, in this process."""
 
-    def __init__(self, device: str = "cpu") -> None:
-        self._device = device
-        self._block: ServerBlock | None = None
-        self._worker: Worker | None = None
-        self._loaded_for: tuple[Model, bool] | None = None
+    _block: ServerBlock | None = None
+    _worker: Worker | None = None
+
+    def __init__(self, loaded: Loaded) -> None:
+        self._loaded = loaded
+
+    def unload(self) -> None:
+        self._block = self._worker = None
 
     def load(self, folder: Path, job: Job) -> None:
-        wanted = (job.model, job.wire.codec == "fp32")
-        if self._block is None or wanted != self._loaded_for:
-            self._block = self._worker = None  # their memory is needed
-            self._block, self._loaded_for = ServerBlock(folder, job, self._device), wanted
-        kind = Worker if self._device == "cpu" else GpuWorker
-        self._worker = kind(self._block, job, self._device)
-        if self._device == "cpu" or self._worker.values <= NARROW_VALUES:
+        self._block, device = self._loaded.block(folder, job), self._loaded.device
+        kind = Worker if device == "cpu" else GpuWorker
+        self._worker = kind(self._block, job, device)
+        if device == "cpu" or self._worker.values <= NARROW_VALUES:
             keep_freed_memory()
 
     def run(self, task: Task, weights: Tensor) -> Done:
         assert self._worker is not None
-        return self._worker.run(task, weights)
+        done = self._worker.run(task, weights)
+        self._loaded.heap.after_pass()
+        return done
 
 
 class _Load(msgspec.Struct, tag=True):
@@ -168,7 +192,7 @@ def _serve(line: _Line, inherited: list[Connection | _Line]) -> None:
         other.close()
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     use_cores(1)
-    lane, weights = Lane(), torch.empty(0)
+    lane, weights = Lane(Loaded()), torch.empty(0)
     with suppress(EOFError, ConnectionError):
         while True:
             request = line.receive()
@@ -199,6 +223,7 @@ class Lanes:
         self._running_since: dict[Lane, float] = {}
         self._kinds: dict[Lane, tuple[str, int]] = {}  # of each lane's last pass, with its size
         self._longest: dict[str, float] = {}  # seconds for a micro-batch, by the kind of pass
+        self._abreast = deque([1])  # how many passes ran at once, as each of the last began
         self._finished_seconds = self._recent_seconds = self._recent_trips = 0.0
         self.seconds_per_micro_batch = 0.0
 
@@ -211,7 +236,7 @@ class Lanes:
         """With the passes under way, or a slow server would look idle between their ends."""
         with self._counting:
             running = sum(time.monotonic() - began for began in self._running_since.values())
-            return self._finished_seconds + running / max(1, self.count)
+            return self._finished_seconds + running / max(self._abreast)
 
     @property
     def own_memory(self) -> int:
@@ -275,9 +300,11 @@ class Lanes:
         if count == 1 or sizes.values > NARROW_VALUES:  # a graph cannot leave its process
             while self._forked:
                 self._forked.pop().line.close()
-        self._all = [*self._forked] or [Lane(self._device) for _ in range(count)]
-        self._cores_a_lane, self._share = self._cores // self.count, FairShare(self._cores)
-        self._threads = executor("compute", self._cores_a_lane, self.count)
+        loaded = Loaded(self._device)
+        self._all = [*self._forked] or [Lane(loaded) for _ in range(count)]
+        self._share = FairShare(self._cores)
+        self._abreast = deque([self.count], PASSES_RECALLED * self.count)
+        self._threads = executor("compute", 1, self.count)
         for lane in self._all:
             self._free.put(lane)
 
@@ -289,7 +316,10 @@ class Lanes:
             with self._counting:  # it is watched like a pass, since the whole tier waits for it
                 self._running_since[lanes[0]], self._kinds[lanes[0]] = time.monotonic(), (LOAD, 1)
             try:
-                with executor("loading", self._cores_a_lane, len(lanes)) as threads:
+                for lane in lanes:
+                    lane.unload()
+                at_once = len(self._forked) or 1
+                with executor("loading", self._cores // at_once, at_once) as threads:
                     list(threads.map(lambda lane: lane.load(folder, job), lanes))
                 # Not beside them: two teams of threads on the same cores take many times as long.
                 self.known_answer = KnownAnswer(folder, job)
@@ -308,16 +338,15 @@ class Lanes:
         with self._counting:
             self._running_since[lane] = time.monotonic()
             self._kinds[lane] = task.kind, size
-            if self._cores_a_lane > 1:
-                cores = (self._share.count() + self._all.index(lane)) // self.count
-                if cores != torch.get_num_threads():  # setting it empties oneDNN's cache
-                    use_cores(cores)
+            if not self._forked:
+                self._take_cores()
+            abreast = max(self._abreast)
         try:
             done = lane.run(task, weights)
         finally:
             with self._counting:
                 ran = time.monotonic() - self._running_since.pop(lane)
-                self._finished_seconds += ran / self.count
+                self._finished_seconds += ran / max(self._abreast)
                 faded = LONGEST_FADE * self._longest.get(task.kind, 0)
                 self._longest[task.kind] = max(faded, ran / size)
             self._free.put(lane)
@@ -327,8 +356,15 @@ class Lanes:
         if _peak_kib() - peak < WARM_UP_KIB:
             has_graph = task.items[0].graph or any(each.graph for each in done.outcomes)
             share = SHARE_WITH_GRAPH if has_graph else SHARE_OF_TRIP[task.kind]
-            self._note_pace(done.seconds / self.count, sum(x.cost for x in task.items) * share)
+            self._note_pace(done.seconds / abreast, sum(x.cost for x in task.items) * share)
         return done
+
+    def _take_cores(self) -> None:
+        """Gives this thread's pass an equal share with the lanes that have lately been in use."""
+        self._abreast.append(len(self._running_since))
+        cores = max(1, self._share.count() // max(self._abreast))
+        if cores != torch.get_num_threads():  # setting it empties oneDNN's cache
+            use_cores(cores)
 
     def _note_pace(self, seconds: float, trips: float) -> None:
         # Over two trips at least, or the pace would swing with the kind of the last pass.
