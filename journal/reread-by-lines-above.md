@@ -83,6 +83,19 @@ The manifest grew from 1.36 to 1.49 MB. A snapshot of 0.2.0 has no record, so it
 | Sparing a passage from `withdrawn` if it is still said, as the first rule did | It lost words in 1 of 40 histories: a line inside a passage can come back too. Now a withdrawn line waits only if one of its sentences left the folder. |
 | Judging that by the last reading alone | A line that came back and waited was taught at the next edit, in 7 of 60 histories. `Contents.returned` keeps those sentences. |
 
+**Two losses that a later test found.**
+
+- With no record, every passage that 0.2.0 had taught was joined into one line, even in a new file. In a form, an answer opens the next question's passage. So under a new question it became part of a long repeat, and was never taught.
+  Now a passage that still has its bounds is left alone. The table has 30 histories of each kind, stored by 0.2.0 itself and reread once. The words that are taught twice are short lines that open a passage, as under the first rule.
+- A tab that indents a line was part of a word, so a sentence seemed to leave the folder at each rewrap. Wrapped back, it waited for the next job: 2 of 12 such histories of court opinions lost over 1,600 words, as they lost 800 or more in 0.2.0. Sentences' checksums now ignore tabs.
+  Taking the tabs as gaps would also spare teaching that text again. It was not built, since it could undo the move of a cross to another column.
+
+| | all joined | now |
+|---|---|---|
+| Forms with one answer edited: lines that no file has; words taught twice | 73; 0 | 0; 228 |
+| Prose with a line added: lines that no file has; sequences | 62; 244 | 0; 184 |
+| Prose with headings, rewrapped: words taught twice; sequences | 0; 212 | 116; 241 |
+
 **Chats.** A short answer was left out if any earlier version of its chat had taught it. Now the version at the last reading must have had it. A source lists only the answers that it taught, so `Contents.chats` keeps all those of a chat that was taught in part.
 Taking an answer as replaced when a later source answers the same question was rejected by reasoning: other clients' chats ask it too.
 

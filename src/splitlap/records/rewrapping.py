@@ -30,7 +30,7 @@ Gaps = dict[int, str]  # those that are not one space, by the words before them 
 
 class Passage(NamedTuple):
     key: bytes
-    marks: list[int]  # a checksum of each sentence
+    marks: list[int]  # a checksum of each sentence, without its tabs
     gaps: Gaps
 
 
@@ -48,9 +48,10 @@ class _Sentences:
         )
         self.starts = [0, *ends]
         self.count = len(self.starts) - 1
-        self.marks = [crc32(self.said(n, n + 1)) for n in range(self.count)]
+        self.marks = [crc32(b" ".join(self.said(n, n + 1).split())) for n in range(self.count)]
         inner = (n for n in range(1, self.count) if "\n" in self.gaps[self.starts[n] - 1])
         self.passages = list(pairwise([0, *inner, self.count])) if found else []
+        self.ends = dict(self.passages)
 
     @property
     def texts(self) -> list[str]:
@@ -94,7 +95,8 @@ class Wrappings:
     def __init__(self, earlier: Contents, taught: Collection[bytes]) -> None:
         """Indexes the passages of the last reading, and drops older records from `earlier`.
 
-        Release 0.2.0 kept no record. Its `taught` passages get only their bounds back.
+        Release 0.2.0 kept no record. Its `taught` passages get only their bounds back, and one that
+        still has those is left as it is.
         """
         earlier.wrappings = {
             x: earlier.wrappings[x] for x in sorted(earlier.present & earlier.wrappings.keys())
@@ -115,7 +117,7 @@ class Wrappings:
     def undo(self, text: str) -> str:
         """Moves breaks back wherever passages that stood in a row make up new ones exactly."""
         own = _Sentences(text)
-        gaps, ends = own.gaps.copy(), dict(own.passages)
+        gaps, ends = own.gaps.copy(), own.ends
         counts = accumulate(own.key(*each) not in self._gaps for each in own.passages)
         new_before = {0: 0} | {end: n for (_, end), n in zip(own.passages, counts, strict=True)}
         # By sentence and last key: old passages that lead there from the start of a new one.
@@ -155,4 +157,5 @@ class Wrappings:
             for end, run in enumerate(accumulate(own.plain[at : at + MOST_SENTENCES]), at + 1):
                 if digest(b"\n" + run[1:]) in self._unrecorded:
                     words = own.words[own.starts[at] : own.starts[end]]
-                    yield end, b"", {n: "" for n, word in enumerate(words) if word == "-"}
+                    joined = {n: "" for n, word in enumerate(words) if word == "-"}
+                    yield end, b"", own.odd_gaps(at, end) if own.ends.get(at) == end else joined

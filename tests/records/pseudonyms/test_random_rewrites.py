@@ -100,6 +100,32 @@ def test_a_rewrap_adds_nothing_to_a_snapshot_with_no_record_of_its_breaks(office
     assert not rereads.snapshot.manifest.later
 
 
+@pytest.mark.parametrize("seed", range(20))
+def test_new_text_keeps_its_breaks_in_a_snapshot_with_no_record_of_them(office, monkeypatch, seed):
+    monkeypatch.setattr(Contents, "upgrade", lambda contents: contents.wrappings.clear())
+    draw, numbers = random.Random(seed), count(10_000)
+    lines = [draw.choice(["Yes", "No", "Owed -", sentence(draw, numbers, 7)]) for _ in range(20)]
+    other = [sentence(draw, numbers, 7) if draw.random() < 0.2 else line for line in lines]
+    Rereads(office, gap="\n").check([lines], [[*lines, sentence(draw, numbers, 7)], other])
+
+
+def test_text_that_tabs_indent_is_not_lost_when_it_is_wrapped_back(office):
+    text, rereads = sentence(random.Random(0), count(), 60), Rereads(office, gap="\n")
+    for width in 60, 10_000, 72, 60, 10_000:
+        found = rereads.read([[f"\t{line}" for line in textwrap.wrap(text, width)]])
+        words = [x for own in found for line, learnt in own if learnt for x in line.split()]
+        assert words == text.split()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a tab may be an empty cell")
+def test_wrapping_text_that_tabs_indent_adds_nothing(office):
+    draw, numbers, rereads = random.Random(0), count(10_000), Rereads(office, gap="\n")
+    text = " ".join(sentence(draw, numbers, 7) for _ in range(20))
+    for width in 70, 50:
+        rereads.read([[f"\t{line}" for line in textwrap.wrap(text, width)]])
+    assert not rereads.snapshot.manifest.later
+
+
 def test_wrapping_an_edited_paragraph_otherwise_adds_nothing(office):
     rereads, text = Rereads(office), sentence(random.Random(0), count(), 40)
     for last, width in ("Paid.", 70), ("Owed.", 70), ("Owed.", 50):
