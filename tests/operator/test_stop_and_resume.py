@@ -277,7 +277,7 @@ def gather(registry, meanwhile):
     cluster = Cluster.open(CLUSTER)
     cluster.invite_server("s0", "127.0.0.1:1", Path("s0.invite"))
     cluster.invite_client("office", Path("office.invite"))
-    note_office(registry, "office", OfficeProfile(4000, trip_tokens=JOB.train.sequence_length))
+    note_office(registry, "office", OfficeProfile(4000, trip_tokens=JOB.train.length))
     Path("s0").mkdir()
     gathering = Gathering(watch := Watch(open_server(Path("s0.invite")), Path("s0").resolve()))
     note_speed, todo = gathering._note_speed, [meanwhile]
@@ -301,7 +301,7 @@ def test_a_job_that_a_recovery_left_stopped_is_not_resolved(unbegun):
 
 def test_a_job_that_changes_while_it_gathers_is_resolved_from_its_new_sizes(unbegun, monkeypatch):
     monkeypatch.setattr("splitlap.server.gathering.resolve", spy := Mock(wraps=resolve))
-    changes = f"train.sequence_length={JOB.train.sequence_length // 4}", "model.lora_rank=2"
+    changes = f"train.sequence_length={JOB.train.length // 4}", "model.lora_rank=2"
     gather(unbegun, lambda: resume(*changes))
     job, facts = spy.call_args.args
     anew = gathered_facts(Base(Path("base"), job), job, [OfficeProfile(1)], 1, [Speed()], 1)
