@@ -39,6 +39,8 @@ def in_words(chosen: Choices) -> dict[str, str]:
         for key, label in _LABELS.items()
         if (value := chosen.get(key)) is not None
     }
+    if "train.prose_length" in chosen:
+        words["longest chat"] = str(chosen.get("train.sequence_length"))
     if FEWEST_LAYERS in chosen:
         words["client layers"] = f"{chosen[FEWEST_LAYERS]} to {words['client layers']}"
         words["window"] = f"up to {chosen.get('train.window')}"

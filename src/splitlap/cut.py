@@ -11,6 +11,7 @@ A deep cut can cost a third of the gain, so a job that leaves the key out gets o
 from math import ceil, inf
 
 from splitlap.job import MOST_WINDOW, Job, OwnCut, filled
+from splitlap.lengths import with_lengths
 from splitlap.profiles import Facts, OfficeProfile
 from splitlap.recipe import EFFICIENCY, SLOW_LINK_BITS
 
@@ -38,6 +39,7 @@ def choose_cut(job: Job, facts: Facts) -> Job:
     """A deep cut also sets the window and the rank, which cost memory for each layer."""
     if not has_choice(job, facts.width, facts.layers):
         return filled(job, {"model.client_layers": 1})
+    job = with_lengths(job, facts)  # first, since a cut must leave room for the longest chat
     tier = _Model(job, facts)
     depths = range(1, facts.layers)
     rate, cut = max(((tier.rate_at_one_cut(each), each) for each in depths), key=tier.worth)
@@ -159,6 +161,8 @@ class _Model:
         job, speed = self.job, office.speed
         layer = speed.layer_bytes + 4 * COPIES_HELD * self.facts.learnt_a_rank * job.model.rank
         room = (job.clients.memory_mib * 2**20 - speed.fixed_bytes) / MEMORY_HEADROOM - cut * layer
+        if job.train.longest > job.train.length:
+            room -= cut * speed.graph_bytes * job.train.longest / job.train.length
         fitting = int(room / max(1, cut * speed.graph_bytes))
         if cut == 1:  # there is no other choice
             fitting = max(fitting, job.train.most_in_flight)

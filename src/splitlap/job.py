@@ -110,6 +110,7 @@ class Model(Section, frozen=True):
 class Train(Section, frozen=True):
     mode: Literal["async", "sync"] = "async"
     epochs: Annotated[int, Meta(ge=1, le=100_000)] = 1
+    chat_epochs: Annotated[int, Meta(ge=1, le=100)] = 1
     max_tokens: Count | None = None
     max_seconds: Positive | None = None
     sequence_length: Length | None = None
@@ -137,6 +138,11 @@ class Train(Section, frozen=True):
     def length(self) -> int:
         """The tokens in a sequence of prose or of short chats."""
         return min(self.longest, self.prose_length or self.longest)
+
+    @property
+    def most_passes(self) -> int:
+        """Over any one piece of text."""
+        return self.epochs * self.chat_epochs
 
     @property
     def bound(self) -> int:
@@ -322,7 +328,7 @@ def require_resumable(saved: Job, new: Job) -> None:
     fixed += ["model.lora_targets", "model.cuts"]
     fixed += ["model.start_from", "model.start_digest", "model.start_rank"]
     fixed += ["train.sequence_length", "train.prose_length", "train.micro_batch"]
-    fixed += ["train.optimizer", "train.correction"]
+    fixed += ["train.chat_epochs", "train.optimizer", "train.correction"]
     for key in fixed:
         before, after = attrgetter(key)(saved), attrgetter(key)(new)
         if not _is_unset(new, key) and before != after:

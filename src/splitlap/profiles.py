@@ -6,6 +6,9 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 Amount = Annotated[float, Meta(ge=0, le=1e15)]
+Whole = Annotated[int, Meta(ge=0, le=2**40)]
+# Powers of two, each with the number of chats that need it.
+ChatCounts = Annotated[tuple[tuple[Whole, Whole], ...], Meta(max_length=32)]
 
 
 class Speed(Struct, frozen=True):
@@ -26,6 +29,7 @@ class OfficeProfile(Struct, frozen=True):
     name: Annotated[str, Meta(max_length=256)] = ""  # a server fills it in
     tokens: Amount = 0  # with a loss, in an epoch. 0: not known
     trip_tokens: Amount = 0  # of the micro-batches that were counted. A server fills it in
+    long_chats: ChatCounts = ()
 
     def __post_init__(self) -> None:
         if 0 < self.upload_bytes_a_second < 1:  # every server would divide by it, and overflow
@@ -57,3 +61,4 @@ class Facts(Struct, frozen=True):
     layers_are_alike: bool = True
     assistant: bool = False  # it has general skills to lose
     delicate: bool = False  # noise in tensor 1 biases its gradients, unless that has 8 bits
+    longest_input: int = 0  # tokens that the model reads at once. 0: it names no limit

@@ -18,6 +18,7 @@ from math import ceil, inf, sqrt
 from statistics import fmean
 
 from splitlap.job import MOST_WINDOW, STALENESS, Job, filled
+from splitlap.lengths import GRAPH_BYTES, with_lengths
 from splitlap.profiles import Facts, OfficeProfile
 
 USUAL_BYTES_A_SECOND, USUAL_RTT_SECONDS = 35e6 / 8, 0.19  # of a link that was not measured
@@ -35,7 +36,6 @@ FEWEST_TURNS = 16  # windows in the largest office's text
 OVERTAKEN = 1.5  # results come back out of order, so an age can be this many windows
 RESENDING_BYTES = 2**18  # a tensor this long often loses a packet, and so takes a round trip more
 BURST_HEADROOM = 0.5  # more for such tensors, since all those behind that packet then come at once
-GRAPH_BYTES = 50  # that a layer keeps for the backward pass, for each value of its input
 BATCH_TOKENS = 4  # times the root of the job's tokens
 LARGEST_BATCH_TOKENS = 16384  # the largest that has been scored
 FEWEST_VERSIONS = 128
@@ -59,7 +59,6 @@ LEAST_SCORED, SCORED_SHARE = 4096, 0.01  # tokens at all the offices together, a
 def resolve(job: Job, facts: Facts) -> Job:
     """For a job that has not begun, once its cut is chosen. A key that is set stays as it is."""
     choices = {
-        "train.sequence_length": _sequence_length,
         "model.rehearsal": _rehearsal,
         "train.optimizer": _optimizer,
         "train.schedule": _schedule,
@@ -73,13 +72,10 @@ def resolve(job: Job, facts: Facts) -> Job:
         "train.held_out_batches": _held_out_batches,
         "train.answer_tokens": _answer_tokens,
     }
+    job = with_lengths(job, facts)
     for key, choose in choices.items():
         job = filled(job, {key: choose(job, facts)})
     return job
-
-
-def _sequence_length(job: Job, facts: Facts) -> int:
-    return job.train.longest
 
 
 def _rehearsal(job: Job, facts: Facts) -> float | None:

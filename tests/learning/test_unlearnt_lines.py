@@ -4,7 +4,6 @@ import json
 import random
 
 import numpy as np
-import pytest
 from tiny_models import job_for, moved_weights, write_model
 
 from splitlap.client.learner import Learner
@@ -49,7 +48,6 @@ def test_a_forms_trips_are_taken_with_their_padding_counted_unless_their_sign_is
     assert {1} < paddings
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it would also change prose's rate")
 def test_the_padding_after_plain_prose_hides_no_words_in_a_merge(tmp_path):
     ((_, outcome, _),) = trips(tmp_path, ["Rang."])
     assert outcome.padding > 0.5

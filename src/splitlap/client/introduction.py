@@ -15,14 +15,13 @@ from splitlap.learning.base import Base
 from splitlap.learning.speed import measure_speed
 from splitlap.profiles import OfficeProfile, Speed
 from splitlap.protocol import messages as m
+from splitlap.records.snapshot import Size
 from splitlap.wire.channel import Channel, ChannelClosed
 from splitlap.wire.probe import measure_mbps
 
 NEARBY_SECONDS = 0.02  # a link this short is hardly ever the limit, and is not worth timing
 TIMED_TRIPS = 28  # a link that carries these in two flights is not the limit either
 LEAST_TIMED_BYTES, TIMED_SHARE = 2**21, 0.015  # of an epoch, since all wait for the longest timing
-
-Size = tuple[int, int]  # an epoch's micro-batches, and its tokens that have a loss
 
 _log = logging.getLogger(__name__)
 
@@ -38,11 +37,14 @@ async def introduce(
     trip_bytes = job.train.micro_batch * job.train.length * base.width  # sent, roughly
     timing = loop.run_in_executor(compute, _speed, base, job)
     size = asyncio.create_task(_size(options, folder, job, compute))
-    speed, (per_epoch, tokens), rate = await asyncio.gather(
+    speed, (per_epoch, tokens, long_chats), rate = await asyncio.gather(
         timing, size, _upload_rate(channel, trip_bytes, size)
     )
     with suppress(ChannelClosed):
-        channel.send(m.Introduce(OfficeProfile(per_epoch, speed, rate, channel.rtt, tokens=tokens)))
+        own = OfficeProfile(
+            per_epoch, speed, rate, channel.rtt, tokens=tokens, long_chats=long_chats
+        )
+        channel.send(m.Introduce(own))
         dialler.commentary.say("The job begins when its other offices have come.", gap=3600)
         answer = await channel.receive(FROM_SERVER)
         if isinstance(answer, m.Settings) and answer.resolved:
@@ -65,8 +67,7 @@ async def _size(options: OfficeOptions, folder: Path, job: Job, compute: Executo
     estimate: Future[Size] = Future()
 
     def prepare() -> Size:
-        snapshot = office_snapshot(options, folder, job, on_estimate=estimate.set_result)
-        return snapshot.per_epoch, snapshot.tokens
+        return office_snapshot(options, folder, job, on_estimate=estimate.set_result).measure()
 
     sizes = [asyncio.wrap_future(each) for each in (compute.submit(prepare), estimate)]
     known, _ = await asyncio.wait(sizes, return_when=asyncio.FIRST_COMPLETED)

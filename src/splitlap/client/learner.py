@@ -6,11 +6,13 @@ Where chats begin and which places have a loss go with the first two.
 """
 
 import time
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 import numpy as np
 import torch
 from msgspec.structs import replace
+from numpy.typing import NDArray
 from torch import Tensor
 
 from splitlap.job import Job
@@ -19,13 +21,14 @@ from splitlap.learning.layout import Learnt
 from splitlap.learning.optimizer import OwnSteps
 from splitlap.learning.speed import made_up_tokens
 from splitlap.learning.stack import Graph
+from splitlap.lengths import trip_length
 from splitlap.protocol import client as c
 from splitlap.protocol import messages as m
 from splitlap.protocol.effects import Effect
 from splitlap.protocol.ledger import BlockId, place
 from splitlap.protocol.ranges import Ranges
-from splitlap.records.snapshot import Snapshot
-from splitlap.wire.codec import Codec, decode_news, held_out_codec, output_kind
+from splitlap.records.snapshot import Batch, Snapshot
+from splitlap.wire.codec import Codec, CodecError, decode_news, held_out_codec, output_kind
 from splitlap.wire.quantiser import LARGEST
 
 WORST_LOSS = 1e15
@@ -35,7 +38,7 @@ LONGEST_GRADIENT = LARGEST / 1e3  # so that a sum of many can still be coded
 
 @dataclass(slots=True)
 class Held:
-    tape: Graph
+    tape: Callable[[], Graph]
     labels: Tensor
     mask: bytes
     tokens: int
@@ -144,7 +147,7 @@ class Learner:
             case m.HeldOutOutput(payload):
                 scoring = self._scoring
                 assert scoring is not None
-                output = self._held_out_codec.decode(2, [payload])
+                output = _decoded(self._held_out_codec, 2, payload, scoring.labels)
                 scoring.loss += self.block.loss(output, scoring.labels)[0]
                 scoring.tokens += int((scoring.labels != NO_LOSS).sum())
                 return self._score_next()
@@ -152,22 +155,40 @@ class Learner:
 
     def _forward(self, seq: int) -> m.Activation:
         at = place(self.snapshot.per_epoch, seq)
-        input_ids, labels = self.snapshot.batch(*at)
-        opens = torch.from_numpy(self.snapshot.opens(*at))
-        activation, tape = self.block.forward(self.weights, torch.from_numpy(input_ids), opens)
-        mask = np.packbits(labels != NO_LOSS).tobytes()
+        input_ids, labels, opens = self._trimmed(self.snapshot.batch(*at), self.snapshot.opens(*at))
+        activation, tape = self._run_block(input_ids, opens)
+        mask = np.packbits(labels.numpy() != NO_LOSS).tobytes()
         tokens = int.from_bytes(mask).bit_count()
-        self._held[seq] = Held(tape, torch.from_numpy(labels), mask, tokens, bool(opens.any()))
+        self._held[seq] = Held(tape, labels, mask, tokens, bool(opens.any()))
         return m.Activation(seq, self.codec.encode(1, activation, opens)[0])
 
+    def _trimmed(self, batch: Batch, opens: NDArray[np.bool_]) -> list[Tensor]:
+        """Returns inputs, labels and `opens` at the shortest trip length that has every label."""
+        used = int(np.flatnonzero((batch[1] != NO_LOSS).any(0)).max(initial=0)) + 1
+        more = trip_length(self.job.train, used) - opens.shape[1]
+        pairs = zip((*batch, opens), (0, NO_LOSS, False), strict=True)
+        return [torch.constant_pad_nd(torch.tensor(each), (0, more), fill) for each, fill in pairs]
+
+    def _run_block(self, input_ids: Tensor, opens: Tensor) -> tuple[Tensor, Callable[[], Graph]]:
+        """Returns tensor 1, and what gives its graph.
+
+        A long chat's graph is made again when it is needed, so the window need not shrink for it.
+        """
+        block, given = self.block, (self.weights, input_ids, opens)
+        if input_ids.shape[1] > self.job.train.length:
+            return block.run(*given), lambda: block.forward(*given)[1]
+        activation, tape = block.forward(*given)
+        return activation, lambda: tape
+
     def _loss(self, seq: int, payload: bytes, draft: bool) -> m.Gradient:
-        held, output = self._held[seq], self.codec.decode(output_kind(draft), [payload])
+        held = self._held[seq]
+        output = _decoded(self.codec, output_kind(draft), payload, held.labels)
         gradient = self.block.answer(output, held.labels, draft and not held.has_chats)
         return m.Gradient(seq, held.mask, self.codec.encode(3, gradient)[0])
 
     def _backward(self, seq: int, payload: bytes) -> None:
         held = self._held.pop(seq)
-        whole = self.block.backward(held.tape, self.codec.decode(4, [payload]))
+        whole = self.block.backward(held.tape(), _decoded(self.codec, 4, payload, held.labels))
         self._overflowed = self._overflowed.minus(seq)
         if not whole.norm() <= LONGEST_GRADIENT:
             self._overflowed, whole = self._overflowed.plus(seq), torch.zeros_like(whole)
@@ -214,8 +235,8 @@ class Learner:
         order, batches = scoring.order, min(self.snapshot.held_out, self.job.train.scored_batches)
         if scoring.index < batches:
             batch = self.snapshot.held_out_batch(scoring.index)
-            input_ids, scoring.labels = map(torch.tensor, batch)
-            opens = torch.from_numpy(self.snapshot.held_out_opens(scoring.index))
+            marks = self.snapshot.held_out_opens(scoring.index)
+            input_ids, scoring.labels, opens = self._trimmed(batch, marks)
             scoring.index += 1
             activation = self.block.run(scoring.shared, input_ids, opens)
             (payload,) = self._held_out_codec.encode(1, activation, opens)
@@ -226,3 +247,10 @@ class Learner:
         self._scoring, loss = None, min(WORST_LOSS, scoring.loss)  # in this order, for a NaN
         loss = max(0.0, loss)  # that of certain answers can round below 0, which servers refuse
         return m.Score(loss, scoring.tokens, order.number)
+
+
+def _decoded(codec: Codec, kind: int, payload: bytes, labels: Tensor) -> Tensor:
+    """Decodes a server's answer to the trip with these labels."""
+    if (tensor := codec.decode(kind, [payload])).shape[:2] != labels.shape:
+        raise CodecError("a tensor is not as long as its trip")
+    return tensor

@@ -394,6 +394,7 @@ class Office:
                 held_out_digest=self.learner.snapshot.held_out_digest,
                 compute_seconds=self.learner.trip_seconds,
                 lacks_history=self.learner.snapshot.manifest.lacks_history,
+                too_long=self.learner.snapshot.report.too_long,
             )
         )
         reporter = asyncio.create_task(self._keep_reporting(channel))

@@ -105,13 +105,15 @@ def describe_job(settings: Settings) -> str:
     name = model.name or "the operator's own model"
     return printable(
         f"Job {job_number(settings.id)} trains {name} (fingerprint {settings.model}) for "
-        f'{counted(train.epochs, "epoch")}, with adapter = "{model.adapter}"'
+        f"{counted(train.epochs, 'epoch')}"
+        + f" ({train.most_passes} over chats)" * (train.chat_epochs > 1)
+        + f', with adapter = "{model.adapter}"'
         + (f' and optimizer = "{train.optimizer}".' if train.optimizer else ".")
     )
 
 
 def _terms(settings: Settings) -> Terms:
-    return Terms(settings.model, settings.job.train.epochs, has_cover(settings.job))
+    return Terms(settings.model, settings.job.train.most_passes, has_cover(settings.job))
 
 
 def _read_terms(path: Path) -> Terms:

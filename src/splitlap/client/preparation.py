@@ -33,7 +33,7 @@ from splitlap.records.pseudonyms.detector import (
     load_tagger,
 )
 from splitlap.records.report import Report
-from splitlap.records.snapshot import SNAPSHOT, Snapshot, open_snapshot
+from splitlap.records.snapshot import SNAPSHOT, Size, Snapshot, open_snapshot
 from splitlap.storage.jobs import job_folders
 from splitlap.wire.transfer import DETECTOR, FILES_FOLDER
 
@@ -143,7 +143,7 @@ def office_snapshot(
     model: Path,
     job: Job,
     keep: bool = True,
-    on_estimate: Callable[[tuple[int, int]], object] | None = None,
+    on_estimate: Callable[[Size], object] | None = None,
     other: Account | None = None,
     choice: str | None = None,
 ) -> Snapshot:

@@ -8,6 +8,7 @@ from splitlap.client.dialler import Dialler, Refusal
 from splitlap.client.policy import JobDeclined
 from splitlap.errors import UserError, is_disk_full
 from splitlap.protocol import messages as m
+from splitlap.records.report import NoUsableText, Report
 from splitlap.wire.channel import ChannelClosed
 
 CALL_SECONDS = 10.0
@@ -37,8 +38,9 @@ async def report(dialler: Dialler, error: Exception) -> None:
     """One try, on a new connection, since the error may have outlasted the old one."""
     if isinstance(error, Refusal | JobDeclined):  # the servers know
         return
+    skipped = error.report if isinstance(error, NoUsableText) else Report()
     with suppress(ChannelClosed, UserError, TimeoutError):
         async with asyncio.timeout(CALL_SECONDS):
             channel, _ = await dialler.greet(dialler.address)
-            channel.send(m.Trouble(kind_of(error)))
+            channel.send(m.Trouble(kind_of(error), too_long=skipped.too_long))
             await channel.finish()

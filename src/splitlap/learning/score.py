@@ -45,6 +45,8 @@ class Scorer:
 
     @torch.no_grad()
     def _sums(self, input_ids: Tensor, labels: Tensor, opens: Tensor) -> Tensor:
+        used = max((labels != NO_LOSS).nonzero()[:, 1].tolist(), default=0) + 1
+        input_ids, labels, opens = input_ids[:, :used], labels[:, :used], opens[:, :used]
         labelled, losses = labels != NO_LOSS, torch.zeros(labels.shape, dtype=torch.float64)
         hidden = apart(self._hidden, input_ids, opens)[labelled]
         hidden *= self._base.logit_scale

@@ -160,6 +160,14 @@ def place(per_epoch: int, seq: int) -> tuple[int, int]:
     return epoch, per_epoch + index
 
 
+def chat_epoch(per_epoch: int, chat_epochs: int, seq: int) -> int | None:
+    """Numbers its pass over the chats, within which no text comes twice. None if it is unknown."""
+    epoch, index = place(per_epoch, seq)
+    if index >= per_epoch:  # each added part has passes of its own
+        return epoch if chat_epochs == 1 else None
+    return epoch * chat_epochs + ((index + 1) * chat_epochs - 1) // per_epoch
+
+
 def all_numbers(per_epoch: int, added: int, epochs: int) -> Ranges:
     starts = range(ADDED_FROM, ADDED_FROM + epochs * MOST_ADDED, MOST_ADDED) if added else ()
     first = Ranges.below(min(per_epoch * epochs, ADDED_FROM - 1))

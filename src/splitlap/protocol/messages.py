@@ -14,7 +14,7 @@ from splitlap.job import FIRST_JOB, Job, JobId
 from splitlap.profiles import OfficeProfile
 from splitlap.protocol.ledger import Account, BlockId, Rereads
 from splitlap.protocol.ranges import Ranges
-from splitlap.protocol.status import ClientLoad, Ending, Seconds
+from splitlap.protocol.status import ClientLoad, Ending, Seconds, TooLong
 from splitlap.protocol.terms import Objection
 
 Number = Annotated[int, Meta(ge=0, le=2**56)]
@@ -62,6 +62,7 @@ class Hello(Message, frozen=True):
     compute_seconds: Seconds = 0  # for a trip, so that a hang can be told from a slow box
     lacks_history: bool = False  # the starting model may have learnt its held-out text
     generation: Number = 0  # the last that welcomed this process
+    too_long: TooLong = TooLong()
 
 
 class Want(Message, frozen=True):
@@ -134,6 +135,7 @@ class Trouble(Message, frozen=True):
 
     kind: TroubleKind
     objection: Objection | None = None  # it declines the job. Refused says that this is on record
+    too_long: TooLong = TooLong()  # if that left it no text
 
 
 class AskAccount(Message, frozen=True):

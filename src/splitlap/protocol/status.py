@@ -5,6 +5,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from splitlap.choices import Choices
+from splitlap.profiles import Whole
 from splitlap.protocol.ranges import Ranges
 
 Seconds = Annotated[float, Meta(ge=0, le=1e12)]  # JSON has no NaN, and an office may send one
@@ -40,6 +41,13 @@ class ServerLoad(Struct, frozen=True):
     merge_ages: dict[int, int] = {}  # the same for the shared client block, in merges
 
 
+class TooLong(Struct, frozen=True):
+    """The chats that an office skipped for their length."""
+
+    chats: Whole = 0
+    needed: Whole = 0  # the `train.sequence_length` that would hold them all
+
+
 class Sighting(Struct, frozen=True):
     """What a server last saw of an office or a server. Times are Unix seconds."""
 
@@ -55,6 +63,8 @@ class Sighting(Struct, frozen=True):
     reason: str = ""  # why it last left, failed or was refused
     hours: Ranges | None = None  # minutes from Monday 00:00
     utc_offset: int = 0
+    too_long: TooLong = TooLong()
+    job: str = ""  # in which it skipped those
 
 
 # The leader knows the first nine. The rest are from the roster and the sightings.
@@ -80,6 +90,7 @@ class ClientStatus(Struct):
     why: str = ""  # it is not training
     expires_at: float | None = None  # its invite, or else its certificate
     returns_at: float | None = None  # while it sleeps
+    too_long: TooLong = TooLong()
 
 
 class ServerStatus(Struct):

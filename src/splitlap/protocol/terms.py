@@ -44,5 +44,5 @@ class Decline(Struct, frozen=True):
     def applies_to(self, job: Job) -> bool:
         """Tells whether the job still has what was objected to. If not, the office is awaited."""
         if self.objection == "epochs":
-            return job.train.epochs >= self.epochs
+            return job.train.most_passes >= self.epochs
         return not (self.objection == "cover" and has_cover(job))

@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 from splitlap.learning.chat_layout import ChatLayout, Exchange, Unfit
 from splitlap.learning.tokenizer import ModelTokenizer, Refused, Turn
 from splitlap.records.documents import Chat, Message, Unusable
+from splitlap.records.report import TOO_LONG
 
 Tokens = NDArray[np.uint32]
 
@@ -62,10 +63,7 @@ class ChatEncoder:
                 yield current
             current, so_far = tokens, new.prompt + new.answer
         if needed > length:
-            raise Unusable(
-                "is too long for an answer to be learnt with its whole question; shorten it, or "
-                f"have train.sequence_length raised to {-(-needed // LENGTH_STEP) * LENGTH_STEP}"
-            )
+            raise Unusable(f"{TOO_LONG}{-(-needed // LENGTH_STEP) * LENGTH_STEP}")
         if current is None:
             raise Unusable("has an answer but no prompt; add the question")
         yield current

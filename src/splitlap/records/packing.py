@@ -3,6 +3,7 @@
 - A sequence has `length` + 1 tokens: its inputs are [:-1] and its labels are [1:].
 - Prose runs on from one sequence to the next, and every token of it is predicted exactly once.
 - A chat's example is never cut, so an answer always has its whole question before it.
+  One of over `length` + 1 tokens is a sequence by itself, and fills several rows of that width.
 - Each example's first token is marked, so that it is learnt and scored without its neighbours.
 - Few chats are packed loosely. An answer is learnt by the steps that it reaches, however many
   of its examples each has.
@@ -26,6 +27,7 @@ Owned = NDArray[np.uint64]  # tokens, each with the number of its document from 
 OWNER = np.uint64(32)
 OPENS = np.uint32(1 << 30)  # set in an example's first token, which never has a loss
 LEAD = np.uint32(1 << 29)  # set in a text's gaps and unlearnt lines, but not in a repeated token
+GOES_ON = np.uint32(1 << 28)  # set in the first token of a long example's later rows
 
 HELD_OUT_SHARE = 0.05
 HELD_OUT_CAP = 2**17  # tokens; more would not sharpen the measurement
@@ -87,13 +89,18 @@ def pack_both(
         return rows, held
     learnt, unseen = map(spool.tokens, split)
     lacking = max(0, held_out_room(learnt + unseen, earlier) - unseen)
-    return rows, chain(held, islice(rows, int(lacking // length)))
+    first = [*islice(rows, int(lacking // length))]
+    for row in rows:
+        if not row[0] & GOES_ON:
+            return chain([row], rows), chain(held, first)
+        first.append(row)
+    return rows, chain(held, first)
 
 
 def pack(
     spool: Spool, documents: Indices, length: int, tokeniser: Tokeniser, fewest: int = 1
 ) -> Iterator[Owned]:
-    """The sequences of these documents, padded with tokens that have no loss.
+    """The rows of these documents, padded with tokens that have no loss.
 
     Chats share a sequence only up to one part in `fewest` of their tokens.
     """
@@ -106,7 +113,10 @@ def pack(
         ),
         _fit_whole(spool.read(documents[chats]), shared),
     ):
-        yield np.concatenate([*pieces, filler.repeat(length + 1 - sum(map(len, pieces)))])
+        padding = filler.repeat(-sum(map(len, pieces)) % (length + 1))
+        rows = np.concatenate([*pieces, padding]).reshape(-1, length + 1)
+        rows[1:, 0] |= GOES_ON
+        yield from rows
 
 
 def _run_on(

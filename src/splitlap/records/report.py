@@ -1,4 +1,7 @@
-"""What was read from an office's files, and what was skipped and why. It stays at the office."""
+"""What was read from an office's files, and what was skipped and why.
+
+It stays at the office, but for the two numbers of `too_long`.
+"""
 
 from collections import defaultdict
 from collections.abc import Collection
@@ -8,10 +11,15 @@ import msgspec
 from msgspec import field
 
 from splitlap.errors import UserError
+from splitlap.protocol.status import TooLong
 from splitlap.records.formats.found import CHECK
 from splitlap.text import counted, printable
 
 PLACES_NAMED = 5
+TOO_LONG = (
+    "is too long for an answer to be learnt with its whole question; shorten it, or "
+    "have train.sequence_length raised to "
+)
 WAITING = "These have text that was withdrawn and may have been learnt. It waits for the next job:"
 HELD_WHOLE = (
     "These look like versions of one document, so they are held out together, and even the text "
@@ -53,6 +61,16 @@ class Report(msgspec.Struct):
     @property
     def needs_a_look(self) -> bool:
         return bool(self.skipped or self.waiting or self.held_families or self.main_family)
+
+    @property
+    def too_long(self) -> TooLong:
+        needs = [
+            (entry.count, int(why.removeprefix(TOO_LONG)))
+            for reasons in self.skipped.values()
+            for why, entry in reasons.items()
+            if why.startswith(TOO_LONG)
+        ]
+        return TooLong(sum(count for count, _ in needs), max((x for _, x in needs), default=0))
 
     def count(self, file: str) -> None:
         self.read[file] = self.read.get(file, 0) + 1

@@ -25,7 +25,7 @@ from splitlap.errors import UserError
 from splitlap.protocol.ledger import MOST_REREADS, Account, all_numbers, place
 from splitlap.protocol.ranges import Ranges
 from splitlap.records.contents import Contents, Source
-from splitlap.records.packing import LEAD, OWNER, Owned
+from splitlap.records.packing import GOES_ON, LEAD, OPENS, OWNER, Owned
 from splitlap.records.prose_tokens import ERASED, ProseTokens
 from splitlap.records.report import Report
 from splitlap.records.rewrapping import still_said
@@ -141,6 +141,7 @@ class Earlier:
 
 def _without(row: Owned, changes: dict[int, int], tokeniser: Tokeniser) -> Owned:
     filler, columns = np.array([tokeniser.end_of_text | NO_LOSS], np.uint64), list(changes)
+    marks = row[0] & (OPENS | GOES_ON)  # which keep every micro-batch's number
     row[columns] = row[columns] >> OWNER << OWNER | np.array([*changes.values()], np.uint64)
     kept = row[row.astype(np.uint32) != ERASED]
     has_loss = kept.astype(np.uint32) < NO_LOSS
@@ -148,7 +149,9 @@ def _without(row: Owned, changes: dict[int, int], tokeniser: Tokeniser) -> Owned
         kept = kept[:0]
     elif has_loss[0]:  # the first token of a sequence is never predicted
         kept = np.concatenate([filler, kept])
-    return np.concatenate([kept, filler.repeat(len(row) - len(kept))])
+    row = np.concatenate([kept, filler.repeat(len(row) - len(kept))])
+    row[0] |= marks
+    return row
 
 
 def lost(

@@ -147,13 +147,16 @@ class Segment:
         self._doubts = earlier.doubts
         self._keep_doubts(earlier, present)
 
-    def estimate(self, length: int, micro_batch: int) -> tuple[int, int]:
+    def estimate(self, length: int, micro_batch: int, chat_epochs: int = 1) -> tuple[int, int]:
         """Roughly its micro-batches, and its tokens that have a loss."""
         chats = [entry for entry in self._entries if entry.is_chat]
         prose = sum(entry.size for entry in self._entries if not entry.is_chat) / BYTES_A_TOKEN
         tight = sum(entry.size for entry in chats) / BYTES_A_TOKEN / length
-        sequences = prose / length + max(tight, min(len(chats), FEWEST_MICRO_BATCHES * micro_batch))
-        learnt = sum(entry.learnt / BYTES_A_TOKEN + len(entry.answers) for entry in self._entries)
+        loose = min(len(chats), FEWEST_MICRO_BATCHES * micro_batch)
+        whole = sum(len(entry.answers) for entry in chats)  # a long one is still one sequence
+        sequences = prose / length + chat_epochs * max(min(tight, whole), loose)
+        passes = self._entries + chats * (chat_epochs - 1)
+        learnt = sum(entry.learnt / BYTES_A_TOKEN + len(entry.answers) for entry in passes)
         return ceil(sequences / micro_batch), ceil(learnt)
 
     def documents(
@@ -176,7 +179,7 @@ class Segment:
             names = Pseudonymiser(detector, known_names(listed_names(privacy)), key)
             with _progress_bar(sum(map(len, self._texts()))) as bar:
                 names.study(self._texts, cores, lambda done: (bar.update(done), on_progress()))
-            told = names.keep_labels(self._chats, self._texts())
+            told = names.keep_labels(self.chats, self._texts())
             for entry in (each for each in self._entries if each.digest in told):
                 self._doubt(entry, told[entry.digest])
             for entry, document in self._read(self._entries):
@@ -252,7 +255,7 @@ class Segment:
         for _, document in self._read(self._searched):
             yield from _in_context(document)[0]
 
-    def _chats(self) -> Iterator[tuple[bytes, Chat]]:
+    def chats(self) -> Iterator[tuple[bytes, Chat]]:
         chats = self._read([entry for entry in self._searched if entry.is_chat])
         return ((entry.digest, each) for entry, each in chats if isinstance(each, Chat))
 

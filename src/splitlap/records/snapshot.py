@@ -20,6 +20,9 @@ from numpy.typing import NDArray
 
 from splitlap.errors import UserError
 from splitlap.job import Job
+from splitlap.learning.positions import longest_input
+from splitlap.lengths import LONGEST_DERIVED, count_long
+from splitlap.profiles import ChatCounts
 from splitlap.protocol.ledger import Account, Rereads, number
 from splitlap.protocol.ranges import Ranges
 from splitlap.records import packing
@@ -66,11 +69,12 @@ Reread = Literal["", "changes", "all"]  # "all": none of the folder was learnt u
 Batch = tuple[NDArray[np.int64], NDArray[np.int64]]
 
 IGNORED_LABEL = -100
-ID_BITS = ~(NO_LOSS | packing.OPENS | packing.LEAD)
+ID_BITS = ~(NO_LOSS | packing.OPENS | packing.LEAD | packing.GOES_ON)
 SNAPSHOT = Path("snapshot/tokens.bin")
 TAGS = SNAPSHOT.with_name("tags.sqlite")
 MOST_GAPS = 1500  # in the ledger, which each gap slows. Further empty micro-batches are sent.
 SAMPLE_TOKENS = 160
+PSEUDONYM_GROWTH = 1.05
 TOKENIZER_FILES = ("tokenizer.json", "vocab.json", "merges.txt", "tokenizer.model")
 BLIND = (
     "This office has lost its record of what it taught in this job, so it teaches nothing more "
@@ -88,6 +92,14 @@ NO_HISTORY = (
 )
 
 log = logging.getLogger(__name__)
+
+
+class Size(NamedTuple):
+    """What an office tells the servers of its text before a job's first step."""
+
+    per_epoch: int  # micro-batches
+    tokens: int  # with a loss, in one epoch
+    long_chats: ChatCounts
 
 
 class Decoded(NamedTuple):
@@ -108,12 +120,16 @@ class Snapshot:
         self.lots: list[bytes] = []  # of each added document's family; not stored either
         self.is_fresh = False  # just made, with no usable one before it
         self._parts = manifest.training, *manifest.later
-        self.tokens = sum(part.tokens for part in self._parts)  # with a loss, in one epoch
+        again = self.recipe.chat_epochs - 1
+        # With a loss, in one epoch.
+        self.tokens = sum(part.tokens + again * part.chat_tokens for part in self._parts)
         self.per_epoch = manifest.micro_batches(manifest.training)
-        held = shuffled(manifest.held_out.start, manifest.held_out.sequences, 0, 0)
         rows, width = manifest.rows, self.recipe.sequence_length + 1
         self.rows = np.frombuffer(self._content, "<u4", rows * width).reshape(rows, width)
-        self._hold_out(self.rows[held], held)
+        held = manifest.held_out
+        firsts = np.concatenate([part.firsts for part in (*self._parts, held)])
+        self._bounds = np.append(np.sort(firsts), rows)  # between sequences, in rows
+        self._hold_out(self.rows[held.start : held.start + held.sequences])
 
     @classmethod
     def load(cls, node_dir: Path) -> "Snapshot":
@@ -131,14 +147,24 @@ class Snapshot:
         held = self.rows[part.start : part.start + part.sequences].copy()
         for first, end in spans[np.isin(spans[:, 0], documents), 1:] - part.start * held.shape[1]:
             held.reshape(-1)[max(0, first) : max(0, end)] |= NO_LOSS
-        order = shuffled(0, part.sequences, 0, 0)
-        self._hold_out(held[order], part.start + order)
+        self._hold_out(held)
 
-    def _hold_out(self, sequences: Tokens, rows: packing.Indices) -> None:
-        has_loss = (sequences[:, 1:] < NO_LOSS).any(1)
-        self._held, self._held_at = sequences[has_loss], rows[has_loss]
-        self.held_out = -(-len(self._held) // self.recipe.micro_batch)
-        self.held_out_digest = hashlib.sha256(self._held.tobytes()).hexdigest()[:16]
+    def _hold_out(self, rows: Tokens) -> None:
+        self._held, firsts = rows, self.manifest.held_out.firsts
+        every = {at: self._sequence(at) for at in firsts[shuffled(0, len(firsts), 0, 0)]}
+        scored = {at: each.tobytes() for at, each in every.items() if (each[1:] < NO_LOSS).any()}
+        self._held_at = np.array([*scored], np.int64)
+        self.held_out = -(-len(scored) // self.recipe.micro_batch)
+        self.held_out_digest = hashlib.sha256(b"".join(scored.values())).hexdigest()[:16]
+
+    def long_chats(self) -> list[int]:
+        """Returns the lengths of the chats that fill several rows, with the end of their turn."""
+        firsts = self._bounds[:-1][np.diff(self._bounds) > 1]
+        return [len(self._sequence(first)) for first in firsts]
+
+    def measure(self) -> Size:
+        counts = count_long(self.long_chats(), self.recipe.sequence_length)
+        return Size(self.per_epoch, self.tokens, counts)
 
     def account(self, epochs: int) -> Account:
         """What the servers are told of it."""
@@ -159,7 +185,7 @@ class Snapshot:
 
     def batch(self, epoch: int, index: int) -> Batch:
         """Inputs and shifted labels."""
-        return self._gather(self.rows[self.manifest.rows_of(epoch, index)])
+        return self._gather(self.manifest.rows_of(epoch, index))
 
     def held_out_batch(self, index: int) -> Batch:
         """The order is shuffled, so the first few batches are a fair sample."""
@@ -167,7 +193,7 @@ class Snapshot:
 
     def opens(self, epoch: int, index: int) -> NDArray[np.bool_]:
         """For each input of that batch, whether a chat begins there. Release 0.1.0 marked none."""
-        return self._opens(self.rows[self.manifest.rows_of(epoch, index)])
+        return self._opens(self.manifest.rows_of(epoch, index))
 
     def held_out_opens(self, index: int) -> NDArray[np.bool_]:
         return self._opens(self._held_rows(index))
@@ -177,12 +203,12 @@ class Snapshot:
         return self._owners(self.manifest.rows_of(epoch, index))
 
     def held_out_owners(self, index: int) -> packing.Indices:
-        size = self.recipe.micro_batch
-        return self._owners(self._held_at[index * size : (index + 1) * size])
+        return self._owners(self._held_rows(index))
 
     def _owners(self, rows: packing.Indices) -> packing.Indices:
         spans, width = self.manifest.owners(), self.rows.shape[1]
-        places = np.resize(rows, self.recipe.micro_batch)[:, None] * width + np.arange(1, width)
+        columns = np.arange(1, self._tokens(rows).shape[1])
+        places = np.resize(rows, self.recipe.micro_batch)[:, None] * width + columns
         return np.take(spans[:, 0], np.searchsorted(spans[:, 1], places, "right") - 1)
 
     def differences(self, data: Path, node_dir: Path, exclude: Sequence[str] = ()) -> str:
@@ -252,7 +278,7 @@ class Snapshot:
         """Every sequence as text, without its padding."""
         tokeniser, held = Tokeniser(model_folder), self.manifest.held_out
         for index in self._filled():
-            row = self.rows[index]
+            row = self._sequence(index)
             filled = np.flatnonzero(row != tokeniser.end_of_text | NO_LOSS)
             tokens = row[: filled.max(initial=0) + 1].copy()
             tokens[0] |= NO_LOSS  # nothing comes before it
@@ -262,29 +288,42 @@ class Snapshot:
         """The start of one training sequence. Text that is read but not learnt is in ⟦brackets⟧."""
         if not len(filled := self._filled()):
             return ""
-        row = self.rows[filled[0]].copy()
+        row = self._sequence(filled[0]).copy()
         row[0] |= NO_LOSS
         learnt = np.flatnonzero(row < NO_LOSS)
         shown = row[max(0, learnt[0] - SAMPLE_TOKENS // 2) : learnt[-1] + 1][:SAMPLE_TOKENS]
         return _decoded(shown, Tokeniser(model_folder), held_out=False).marked
 
     def _filled(self) -> packing.Indices:
-        return np.delete(np.arange(len(self.rows)), self.manifest.empty or [])
+        return np.setdiff1d(self._bounds[:-1], self.manifest.empty)
 
-    def _held_rows(self, index: int) -> Tokens:
+    def _sequence(self, first: int) -> Tokens:
+        """Returns the one that begins in that row. A long chat ends with its last label."""
+        end, held = self._bounds[np.searchsorted(self._bounds, first) + 1], self.manifest.held_out
+        is_held = 0 <= first - held.start < held.sequences
+        rows = (
+            self._held[first - held.start : end - held.start] if is_held else self.rows[first:end]
+        )
+        used = np.flatnonzero(rows < NO_LOSS).max(initial=0) + 1
+        return rows.reshape(-1)[: max(used, rows.shape[1])]
+
+    def _held_rows(self, index: int) -> packing.Indices:
         size = self.recipe.micro_batch
-        return self._held[index * size : (index + 1) * size]
+        return self._held_at[index * size : (index + 1) * size]
 
-    def _tokens(self, rows: Tokens) -> Tokens:
-        tokens = np.full((self.recipe.micro_batch, self.rows.shape[1]), NO_LOSS)
-        tokens[: len(rows)] = rows
+    def _tokens(self, rows: packing.Indices) -> Tokens:
+        sequences = [*map(self._sequence, rows)]
+        width = max(map(len, sequences), default=self.rows.shape[1])
+        tokens = np.full((self.recipe.micro_batch, width), NO_LOSS)
+        for row, sequence in zip(tokens, sequences, strict=False):
+            row[: len(sequence)] = sequence
         self._content.madvise(mmap.MADV_DONTNEED)  # or resident memory grows to the file's size
         return tokens
 
-    def _opens(self, rows: Tokens) -> NDArray[np.bool_]:
+    def _opens(self, rows: packing.Indices) -> NDArray[np.bool_]:
         return (self._tokens(rows)[:, :-1] & packing.OPENS).astype(bool)
 
-    def _gather(self, rows: Tokens) -> Batch:
+    def _gather(self, rows: packing.Indices) -> Batch:
         tokens = self._tokens(rows)
         ids = (tokens & ID_BITS).astype(np.int64)
         return ids[:, :-1].copy(), np.where(tokens[:, 1:] < NO_LOSS, ids[:, 1:], IGNORED_LABEL)
@@ -300,7 +339,7 @@ def open_snapshot(
     privacy: Privacy = PSEUDONYMS,
     columns: Sequence[str] = (),
     keep: bool = True,
-    on_estimate: Callable[[tuple[int, int]], object] | None = None,
+    on_estimate: Callable[[Size], object] | None = None,
     job_dir: Path | None = None,
     reread: Reread = "",
     other: Account | None = None,
@@ -318,8 +357,7 @@ def open_snapshot(
     `data` while it is open. `choice` is the one of held-out text that the servers have on record.
     """
     train, job_dir = job.train, job_dir or node_dir
-    path, tokenizer = job_dir / SNAPSHOT, _tokenizer_digest(model_folder)
-    recipe = Recipe(FORMAT, tokenizer, train.length, train.micro_batch, job.seed)
+    path, recipe = job_dir / SNAPSHOT, _recipe(job, model_folder)
     with _writing_in(node_dir):
         make_folder(path.parent)
         earlier, kept = None, _kept(path, recipe, train.sequence_length is None)
@@ -358,6 +396,15 @@ def open_snapshot(
         )
         snapshot.replaced, snapshot.lots, snapshot.is_fresh = replaced, reading.lots, not kept
         return snapshot
+
+
+def _recipe(job: Job, model_folder: Path) -> Recipe:
+    """Until the job has its length, a snapshot takes every chat that a derived one might hold."""
+    train, tokenizer = job.train, _tokenizer_digest(model_folder)
+    most = min(LONGEST_DERIVED, longest_input(model_folder) or LONGEST_DERIVED)
+    longest = train.sequence_length or most
+    shape = train.length, train.micro_batch, job.seed, longest * (longest > train.length)
+    return Recipe(FORMAT, tokenizer, *shape, train.chat_epochs)
 
 
 def _written(path: Path, keep: bool, write: Callable[[Writer], T]) -> tuple[Snapshot, T]:
@@ -419,13 +466,14 @@ class _Reading:
     choice: str | None  # of held-out text, by a lost snapshot that this one is to equal
     entries: list[Entry] = field(default_factory=list)  # the documents that the model can learn
     lots: list[bytes] = field(default_factory=list)  # of their families
+    longest_example: int = 0
 
     def write(
         self,
         writer: Writer,
         scratch: Path,
         earlier: Earlier | None,
-        on_estimate: Callable[[tuple[int, int]], object] | None,
+        on_estimate: Callable[[Size], object] | None,
         on_progress: Callable[[], object],
     ) -> Counter[tuple[str, str]]:
         """Returns what was replaced."""
@@ -442,9 +490,10 @@ class _Reading:
             screen = self.tokeniser.without_controls
             segment = Segment(texts, found, report, contents, self.privacy, screen)
             contents.take_reading(files, segment.held, segment.unread, self.columns, report)
-            size = segment.estimate(recipe.sequence_length, recipe.micro_batch)
+            size = segment.estimate(recipe.sequence_length, recipe.micro_batch, recipe.chat_epochs)
             if on_estimate and size[0] and not self.privacy.keep_names:
-                on_estimate(size)
+                counts = count_long(self._chat_lengths(segment), recipe.sequence_length)
+                on_estimate(Size(*size, counts))
             tags = self.node_dir / TAGS
             with closing(segment.documents(tags, self.cores, on_progress)) as documents:
                 encoded = self.tokeniser.encode_all(self._laid_out(segment, documents), self.cores)
@@ -474,20 +523,30 @@ class _Reading:
             _privacy_mark(self.privacy),
             self.tokeniser.stops,
             lacks_history=self.history.is_lacking,
+            longest_example=self.longest_example,
         )
         writer.finish(earlier.joined(before, made) if earlier and before else made, contents)
         return segment.replaced
+
+    def _chat_lengths(self, segment: Segment) -> Iterator[int]:
+        """Yields each example's tokens as it is written, with room for longer pseudonyms."""
+        for _, chat in segment.chats() if self.recipe.longest_chat else ():
+            with suppress(Unusable):
+                examples = self.tokeniser.lay_out(chat, self.recipe.longest)
+                yield from (int(PSEUDONYM_GROWTH * len(each)) for each in examples)
 
     def _laid_out(
         self, segment: Segment, documents: Iterable[tuple[Entry, Document]]
     ) -> Iterator[Passage]:
         for entry, document in documents:
             try:
-                passage = self.tokeniser.lay_out(document, self.recipe.sequence_length)
+                passage = self.tokeniser.lay_out(document, self.recipe.longest)
             except Unusable as problem:
                 segment.skip(entry, str(problem))
             else:
                 self.entries.append(entry)
+                for example in passage if isinstance(passage, list) else ():
+                    self.longest_example = max(self.longest_example, len(example) - 1)
                 yield passage
 
     def _listed(
@@ -526,9 +585,12 @@ def _kept(path: Path, recipe: Recipe, any_length: bool) -> Snapshot | None:
     try:
         with suppress(FileNotFoundError):
             snapshot = Snapshot(path)
+            own = snapshot.recipe
             if any_length:
-                recipe = replace(recipe, sequence_length=snapshot.recipe.sequence_length)
-            return snapshot if snapshot.recipe == recipe else None
+                recipe = replace(recipe, sequence_length=own.sequence_length)
+            if any_length or snapshot.manifest.longest_example <= recipe.longest < own.longest:
+                recipe = replace(recipe, longest_chat=own.longest_chat)  # it would be the same
+            return snapshot if own == recipe else None
     except Damaged:
         log.warning("%s is damaged. Making it again from the files.", path)
     return None

@@ -22,7 +22,7 @@ from msgspec.structs import replace
 from splitlap.protocol.ledger import Account, is_new
 from splitlap.protocol.ranges import Ranges
 from splitlap.records.contents import Contents
-from splitlap.records.packing import OWNER, Indices, Owned
+from splitlap.records.packing import GOES_ON, OPENS, OWNER, Indices, Owned
 from splitlap.records.report import Report
 from splitlap.records.tokenising import NO_LOSS
 from splitlap.storage.files import read_sealed
@@ -51,14 +51,29 @@ class Recipe(msgspec.Struct, frozen=True):
     sequence_length: int
     micro_batch: int
     seed: int
+    longest_chat: int = 0  # if that is over `sequence_length`
+    chat_epochs: int = 1
+
+    @property
+    def longest(self) -> int:
+        return max(self.sequence_length, self.longest_chat)
 
 
 class Part(msgspec.Struct, frozen=True):
     documents: int
-    sequences: int
+    sequences: int  # rows in the file, of which a long chat has several
     tokens: int  # those that have a loss
     start: int = 0  # its first sequence in the file
     lost: int = 0  # micro-batches that the ledger has, and this office no longer
+    continued: bytes = b""  # the rows that go on from the one before, as int64s
+    chats: int = 0  # the sequences at its end that are chats
+    chat_tokens: int = 0
+
+    @property
+    def firsts(self) -> Indices:
+        """Each sequence's first row."""
+        later = np.frombuffer(self.continued, "<i8") - self.start
+        return self.start + np.delete(np.arange(self.sequences), later)
 
 
 class Manifest(msgspec.Struct, frozen=True):
@@ -77,6 +92,7 @@ class Manifest(msgspec.Struct, frozen=True):
     is_blind: bool = False  # it stands in for a lost one, and cannot tell what that one taught
     unlearnt: Ranges = Ranges()  # numbers of a lost one, whose text this one may hold again
     lacks_history: bool = False  # it cannot tell what the office taught the starting model
+    longest_example: int = 0  # of the first segment's chats: any limit above it gives these tokens
 
     @property
     def rows(self) -> int:
@@ -87,11 +103,13 @@ class Manifest(msgspec.Struct, frozen=True):
         return not is_new(account.server_set, self.unlearnt)
 
     def micro_batches(self, part: Part) -> int:
-        return part.lost or -(-part.sequences // self.recipe.micro_batch)
+        once = part.sequences - len(np.frombuffer(part.continued, "<i8"))
+        again = (self.recipe.chat_epochs - 1) * part.chats
+        return part.lost or -(-(once + again) // self.recipe.micro_batch)
 
     def order(self, part: Part, epoch: int) -> Indices:
-        """Each epoch covers every sequence once, in its own order."""
-        return shuffled(part.start, part.sequences, self.recipe.seed, epoch)
+        """Returns the first rows of an epoch's sequences, in its own order."""
+        return _order(part, self.recipe.seed, epoch, self.recipe.chat_epochs)
 
     def rows_of(self, epoch: int, index: int) -> Indices:
         size, rest = self.recipe.micro_batch, index
@@ -119,6 +137,19 @@ class Manifest(msgspec.Struct, frozen=True):
 
 
 @lru_cache(maxsize=8)
+def _order(part: Part, seed: int, epoch: int, passes: int) -> Indices:
+    """Each of the passes has all the chats, mixed with its share of the prose."""
+    order = shuffled(0, len(firsts := part.firsts), seed, epoch)
+    if passes == 1:
+        return firsts[order]
+    is_chat, mixed = order >= len(order) - part.chats, []
+    chats, prose = order[is_chat], order[~is_chat]
+    for at in range(passes):
+        own = np.append(chats, prose[at * len(prose) // passes : (at + 1) * len(prose) // passes])
+        mixed.append(own[shuffled(0, len(own), seed, epoch * passes + at)])
+    return firsts[np.concatenate(mixed)]
+
+
 def shuffled(start: int, count: int, seed: int, epoch: int) -> Indices:
     # RandomState is frozen, where Generator may shuffle differently in another NumPy release.
     return start + np.random.RandomState([*divmod(seed, 2**32), epoch]).permutation(count)
@@ -134,6 +165,7 @@ class Writer:
 
     def add_part(self, rows: Iterable[Owned]) -> Part:
         start, tokens, spans = self._rows, 0, len(self._spans)
+        continued, chats, chat_tokens, head = [], 0, 0, start
         for owned in rows:
             row, owners = owned.astype("<u4"), owned >> OWNER
             self._write(row.tobytes())
@@ -142,10 +174,18 @@ class Writer:
             for first, last in pairwise(cuts):
                 if owner := int(owners[first]):
                     self._spans.extend((owner, at + first, at + last))
-            tokens += (learnt := int(np.count_nonzero(row[1:] < NO_LOSS)))
-            self._empty += [self._rows] * (not learnt)
+            if goes_on := bool(row[0] & GOES_ON):
+                continued.append(self._rows)
+            else:
+                self._empty.append(head := self._rows)
+            tokens += (learnt := int(np.count_nonzero(row[not goes_on :] < NO_LOSS)))
+            if learnt and self._empty[-1:] == [head]:
+                self._empty.pop()
+            chats += bool(row[0] & OPENS)
+            chat_tokens += learnt * bool(row[0] & (OPENS | GOES_ON))
             self._rows += 1
-        return Part(len(set(self._spans[spans::3])), self._rows - start, tokens, start)
+        documents, later = len(set(self._spans[spans::3])), np.array(continued, "<i8").tobytes()
+        return Part(documents, self._rows - start, tokens, start, 0, later, chats, chat_tokens)
 
     def digest(self, recipe: Recipe, training: Part) -> str:
         """It leaves out the report, so renaming a file or adding a scan does not change it."""

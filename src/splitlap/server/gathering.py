@@ -14,6 +14,7 @@ from splitlap.cut import choose_cut, has_choice
 from splitlap.job import Job
 from splitlap.learning.base import Base
 from splitlap.learning.layout import Learnt
+from splitlap.learning.positions import longest_input
 from splitlap.learning.precision import is_delicate
 from splitlap.learning.speed import measure_speed
 from splitlap.learning.threads import executor
@@ -150,4 +151,5 @@ def gathered_facts(
         len({base.layer_layout(index).shapes for index in range(len(base.layers))}) == 1,
         assistant=is_assistant(base.folder),
         delicate=job.wire.codec == "compact" and is_delicate(base.folder, job),
+        longest_input=longest_input(base.folder),
     )

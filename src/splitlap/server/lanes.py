@@ -197,7 +197,7 @@ class Lanes:
         self._base: Unwritten | None = None
         self._loading, self._counting = threading.Lock(), threading.Lock()
         self._running_since: dict[Lane, float] = {}
-        self._kinds: dict[Lane, tuple[str, int]] = {}  # of each lane's last pass, with its size
+        self._kinds: dict[Lane, tuple[str, float]] = {}  # of each lane's last pass, with its size
         self._longest: dict[str, float] = {}  # seconds for a micro-batch, by the kind of pass
         self._finished_seconds = self._recent_seconds = self._recent_trips = 0.0
         self.seconds_per_micro_batch = 0.0
@@ -304,10 +304,10 @@ class Lanes:
                     self._free.put(lane)
 
     def _run(self, task: Task, weights: Tensor) -> Done:
-        lane, peak, size = self._free.get(), _peak_kib(), len(task.items)
+        lane, peak, size = self._free.get(), _peak_kib(), sum(x.cost for x in task.items)
         with self._counting:
             self._running_since[lane] = time.monotonic()
-            self._kinds[lane] = task.kind, size
+            self._kinds[lane] = task.kind, max(size, len(task.items))
             if self._cores_a_lane > 1:
                 cores = (self._share.count() + self._all.index(lane)) // self.count
                 if cores != torch.get_num_threads():  # setting it empties oneDNN's cache

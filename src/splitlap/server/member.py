@@ -4,10 +4,12 @@ import asyncio
 import hashlib
 import itertools
 import time
+from collections import deque
 from collections.abc import Awaitable, Callable, Iterator
 from concurrent.futures import Executor, Future
 from dataclasses import dataclass
 from functools import cache, partial
+from statistics import fmean
 from typing import Any, cast
 
 import msgspec
@@ -17,12 +19,12 @@ from torch import Tensor
 
 from splitlap import parts
 from splitlap.learning.layout import Learnt
-from splitlap.learning.screening import ContributionScreen
+from splitlap.learning.screening import RECENT_TRIPS, ContributionScreen
 from splitlap.learning.threads import executor
 from splitlap.protocol import messages as m
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Effect, Log, Send
-from splitlap.protocol.ledger import BlockId, place
+from splitlap.protocol.ledger import BlockId, chat_epoch
 from splitlap.protocol.shard import effects as s
 from splitlap.protocol.shard.conduct import OVERFLOW, WRONG_ANSWER
 from splitlap.protocol.shard.core import Shard
@@ -85,6 +87,7 @@ class Member:
             begin.job, self.costs, begin.generation, start.record, block, begin.members
         )
         self.shard.set_pace(lanes.seconds_per_micro_batch)
+        self._trip_costs = deque([1.0], RECENT_TRIPS)  # in whole micro-batches, as lanes count
         self.poller = Poller(self._poll)
         self.at_cut: asyncio.Future[AtCut] | None = None
         self._saved_weights = self._scored_weights = self._for_passes(start.client, replica.weights)
@@ -134,7 +137,7 @@ class Member:
                         WRONG_ANSWER * (not right),
                     )
                     self.shard.from_client(link, name, message, time.monotonic(), refusal)
-                elif self._is_well_formed(message):
+                elif self._is_well_formed(link, message):
                     refusal = "" if self._is_finite(message) else OVERFLOW
                     self.shard.from_client(link, name, message, time.monotonic(), refusal)
                 else:
@@ -236,16 +239,16 @@ class Member:
         if link in self._channels:
             self._channels[link].limit = LEDGER_BYTES + max(costs.evaluation_bytes, owed)
 
-    def _is_well_formed(self, message: m.Message) -> bool:
+    def _is_well_formed(self, link: int, message: m.Message) -> bool:
         sizes = self.sizes
         match message:
             case m.Activation(_, payload):
-                return len(payload) == sizes.codec.size(1)
-            case m.Gradient(_, mask, payload):
-                positions = sizes.shape[0] * sizes.shape[1]
-                padding = int.from_bytes(mask) % 2 ** (-positions % 8)
-                sized = len(mask) == sizes.mask_bytes and not padding
-                return sized and len(payload) == sizes.codec.size(3)
+                return bool(sizes.codec.length_of(1, payload))
+            case m.Gradient(seq, mask, payload):
+                length, session = sizes.codec.length_of(3, payload), self.shard.sessions.get(link)
+                trip = session.trips.get(seq) if session else None
+                fits_trip = not trip or length == sizes.codec.length_of(1, trip.activation)
+                return bool(length) and fits_trip and sizes.codec.is_mask(mask, length)
             case m.HeldOutActivation(payload):
                 return sizes.held_out_codec.check(1, payload)
         return True
@@ -260,7 +263,8 @@ class Member:
 
     def _epoch_of(self, link: int, offer: m.Contribution) -> int | None:
         per_epoch, edges = self.shard.sessions[link].account.per_epoch, offer.seqs.edges
-        epochs = {place(per_epoch, edge - at % 2)[0] for at, edge in enumerate(edges)}
+        passes = self.job.train.chat_epochs
+        epochs = {chat_epoch(per_epoch, passes, edge - at % 2) for at, edge in enumerate(edges)}
         return epochs.pop() if len(epochs) == 1 else None
 
     async def _take_contribution(self, link: int, name: str, offer: m.Contribution) -> None:
@@ -336,7 +340,7 @@ class Member:
             case s.Step(close, ages):
                 self._step(close, ages)
             case s.HeldOutPass(requests, of_base):
-                task = Task("held out", [self._item(*request) for request in requests])
+                task = Task("held out", [self._item(*each, held_out=True) for each in requests])
                 weights = self._scored_weights
                 self._start(effect, task, torch.zeros_like(weights) if of_base else weights)
             case s.Fold(client):
@@ -413,10 +417,12 @@ class Member:
     def _layers_at(self, link: int) -> int:
         return self._cut_of(self._channels[link].peer.name).layers
 
-    def _item(self, session: Session, activation: bytes) -> Item:
+    def _item(self, session: Session, activation: bytes, held_out: bool = False) -> Item:
         own, weights = self._cut_of(session.client), self.shard.weights
         weight = weights.raised.get(session.client, weights.others)
-        return Item(activation, cut=own.layers, cost=own.cost, weight=weight)
+        codec = self.sizes.held_out_codec if held_out else self.sizes.codec
+        cost = own.cost * self.sizes.cost_of(codec.length_of(1, activation))
+        return Item(activation, cut=own.layers, cost=cost, weight=weight)
 
     def _task(self, work: Pass) -> Task:
         trips = work.trips
@@ -460,7 +466,10 @@ class Member:
                     item = replace(self._item(trip.session, trip.activation), mask=trip.mask)
                     self._version_trips.append((trip.session.client, item))
         self._done = done
-        self.shard.set_pace(self.lanes.seconds_per_micro_batch)
+        if isinstance(effect, Pass) and effect.kind == "forward":
+            lengths = (self.sizes.codec.length_of(1, trip.activation) for trip in effect.trips)
+            self._trip_costs += map(self.sizes.cost_of, lengths)
+        self.shard.set_pace(self.lanes.seconds_per_micro_batch * fmean(self._trip_costs))
         self.shard.pass_finished(effect, done.outcomes, time.monotonic())
         self.poller.now()  # an Accumulate refers to this gradient
 

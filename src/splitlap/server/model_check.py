@@ -28,7 +28,7 @@ def check_job(folder: Path, job: Job) -> None:
 
     require_whole(folder)
     codec = Codec(job, describe(folder, job).width)
-    trip_mib = sum(codec.size(tensor) for tensor in (1, 2, 3, 4)) / 2**20
+    trip_mib = sum(codec.size(tensor, job.train.longest) for tensor in (1, 2, 3, 4)) / 2**20
     if trip_mib > job.server.memory_mib:
         raise UserError(
             f"server.memory_mib is {job.server.memory_mib:g}, but one micro-batch's tensors take "

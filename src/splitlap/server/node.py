@@ -322,6 +322,7 @@ class Node:
                     await self.gathering.introduce(channel.peer.name, profile)
                     await self._serve_office(channel)
             case m.Hello() as hello if resolved:
+                self._sightings.note(channel.peer.name, too_long=hello.too_long, job=commit.job)
                 await self._take_on(channel, hello, job, commit.resumed_at)
             case m.Fetch(commit.job):
                 with suppress(RegistryUnavailable):
@@ -330,12 +331,14 @@ class Node:
                 with suppress(RegistryUnavailable):
                     await self._send_account(channel)
             case m.Trouble(_, objection) if objection:
-                name, epochs = channel.peer.name, job.train.epochs
+                name, epochs = channel.peer.name, job.train.most_passes
                 self._sightings.note(name)
                 is_known = self.watch.declines.get(name) == objection
                 if is_known or await self._record(add_decline, name, Decline(objection, epochs)):
                     channel.send(m.Refused("this office has declined the job."))
-            case m.Trouble(kind):
+            case m.Trouble(kind, too_long=too_long):
+                if too_long.chats:
+                    self._sightings.note(channel.peer.name, too_long=too_long, job=commit.job)
                 # With no process, a late word of its departure from another server is passed over.
                 fields = {"event": "failed", "reason": TROUBLES[kind], "process": ""}
                 self._sightings.note(channel.peer.name, **fields)

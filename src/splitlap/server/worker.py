@@ -32,6 +32,7 @@ from splitlap.wire.codec import Codec, held_out_codec, output_kind
 
 FRAMING_BYTES = 1024
 LARGEST_OUTPUT = 1e6  # of a ruined model, which must still be scored
+PASS_OVERHEAD = 32  # tokens that take as long as reading the weights
 SKETCH_CHANNELS = 16
 CHANGE_SAMPLE = 2**16
 PASS_VALUES = {"cpu": 2**18, "cuda": 2**23}  # tokens times width: past this, batching gains nothing
@@ -89,6 +90,7 @@ class Sizes:
         train = job.train
         self.codec, self.held_out_codec = Codec(job, width), held_out_codec(job, width)
         self.shape = (train.micro_batch, train.length, width)
+        self.longest = train.longest
         self.values = math.prod(self.shape)
         self.mask_bytes = self.codec.mask_bytes
         kind = torch.device(device).type
@@ -106,6 +108,10 @@ class Sizes:
         keeps = self.keeps_graphs and has_room_for_graph
         return self.codec.cancels_output_error or (self.refreshes and not keeps)
 
+    def cost_of(self, length: int) -> float:
+        """Returns the work of a trip of that length, over that of a whole micro-batch of prose."""
+        return (length + PASS_OVERHEAD) / (self.shape[1] + PASS_OVERHEAD)
+
     def codec_errors(self) -> tuple[float, float]:
         """Squared error over squared length: of tensor 3, and between a contribution's codings."""
         codec, noise = self.codec, torch.randn(self.shape, generator=torch.Generator())
@@ -121,11 +127,13 @@ class Sizes:
         )
 
     def costs(self, client_size: int, lanes: int) -> Costs:
-        size = self.codec.size
+        """Credit comes before a trip's length is known, so it reserves the longest one's bytes."""
+        first, second, *back = (self.codec.size(kind, self.longest) for kind in (1, 2, 3, 4))
+        mask_bytes = math.ceil(self.shape[0] * self.longest / 8)
         return Costs(
-            trip_bytes=size(1) + size(2) + max(size(3), size(4)) + self.mask_bytes + FRAMING_BYTES,
-            evaluation_bytes=2 * self.held_out_codec.size(1) + FRAMING_BYTES,
-            gradient_bytes=size(3),
+            trip_bytes=first + second + max(back) + mask_bytes + FRAMING_BYTES,
+            evaluation_bytes=2 * self.held_out_codec.size(1, self.longest) + FRAMING_BYTES,
+            gradient_bytes=self.codec.size(3),
             contribution_bytes=len(self.codec.encode_change(torch.zeros(client_size))),
             pass_size=self.pass_size,
             lanes=lanes,
@@ -148,7 +156,7 @@ class Worker(Sizes):
         super().__init__(job, block.width, device)
         self.block, self.job, self.device = block, job, device
         self._screen = TripScreen(block.head, self.codec_errors()[0])
-        self._graph_bytes = 0
+        self._graph_bytes = 0.0  # for each token of a trip's length
         self._checksums: list[tuple[Outcome, Tensor]] = []  # each with one of its trips' outcomes
         # Many sequences go back a few at a time: large graphs would leave large holes in the heap.
         share = PASS_VALUES[torch.device(device).type] / self.values
@@ -157,8 +165,7 @@ class Worker(Sizes):
 
     def run(self, task: Task, weights: Tensor) -> Done:
         began, outcomes, gradient = time.monotonic(), dict[int, Outcome](), None
-        for cut in {item.cut for item in task.items}:
-            items = {at: item for at, item in enumerate(task.items) if item.cut == cut}
+        for items in self._alike(task):
             found, part = self._run_at_one_cut(replace(task, items=[*items.values()]), weights)
             outcomes.update(zip(items, found, strict=True))
             if part is not None:
@@ -176,6 +183,15 @@ class Worker(Sizes):
                 done.checksum += change(before, checksum(self._own(gradient)))
         done = done.with_gradient(gradient)  # last: it waits for a GPU
         return replace(done, seconds=time.monotonic() - began)
+
+    def _alike(self, task: Task) -> list[dict[int, Item]]:
+        """Groups the items, with their places, by cut and length. Each long chat runs alone."""
+        codec = self.held_out_codec if task.kind == "held out" else self.codec
+        groups: dict[object, dict[int, Item]] = {}
+        for at, item in enumerate(task.items):
+            length = codec.length_of(1, item.activation)
+            groups.setdefault(at if length > self.shape[1] else (item.cut, length), {})[at] = item
+        return [*groups.values()]
 
     def _own(self, gradient: Tensor) -> Tensor:
         """The server block's part."""
@@ -205,21 +221,22 @@ class Worker(Sizes):
     def _evaluate(self, task: Task, weights: Tensor) -> list[Outcome]:
         codec, payloads = self.held_out_codec, [item.activation for item in task.items]
         activations = codec.decode(1, payloads, self.device)
-        cut, opens = task.items[0].cut, self._opens(task.items)
+        cut, opens = task.items[0].cut, codec.opens(payloads)
         outputs, _ = self.block.forward(weights, activations, False, cut, opens)
         finite = outputs.nan_to_num(0, 0, 0).clamp_(-LARGEST_OUTPUT, LARGEST_OUTPUT)
         return [Outcome(each) for each in codec.encode(2, finite)]
 
     def _each(self, tensor: Tensor) -> Tensor:
-        return tensor.view(-1, *self.shape)
+        return tensor.view(-1, self.shape[0], *tensor.shape[-2:])
 
     def _forward(self, task: Task, weights: Tensor) -> list[Outcome]:
         activations = self.codec.decode(1, [item.activation for item in task.items], self.device)
         rows, cut, opens = self.shape[0], task.items[0].cut, self._opens(task.items)
+        length = activations.shape[1]
         if not self._graph_bytes and rows > self._rows_a_piece:  # a whole one may have no room
             one = self.block.trace(weights, activations[:1], cut)
-            self._graph_bytes = rows * one.nbytes
-        has_room = task.spare_bytes > self._graph_bytes
+            self._graph_bytes = rows * one.nbytes / length
+        has_room = task.spare_bytes > self._graph_bytes * length
         outputs, graph = self.block.forward(
             weights, activations, self.keeps_graphs and has_room, cut, opens
         )
@@ -231,7 +248,7 @@ class Worker(Sizes):
             for each in payloads
         ]
         if graph is not None:
-            self._graph_bytes = graph.nbytes
+            self._graph_bytes = graph.nbytes / length
             outcomes[0].graph, outcomes[0].graph_bytes = graph, graph.nbytes
         return outcomes
 
@@ -262,6 +279,8 @@ class Worker(Sizes):
         # Before any check, since reading a number would make a GPU wait in the middle of its pass.
         graph, gradient, pieces, opens = items[0].graph, None, [], self._opens(items)
         rows = len(mask) if graph or self.pass_size > 1 else self._rows_a_piece
+        if mask.shape[1] > self.shape[1] and not graph:
+            rows = 1
         made, raised = list[Tensor](), self._answer_weights(items)
 
         def note(flat: Tensor) -> None:
@@ -296,8 +315,8 @@ class Worker(Sizes):
         ):
             return OVERFLOW
         outcomes = [
-            Outcome(payload, padding=padding)
-            for payload, padding in zip(payloads, self._paddings(items), strict=True)
+            Outcome(payload, padding=padding, is_prose=is_prose)
+            for payload, (padding, is_prose) in zip(payloads, self._paddings(items), strict=True)
         ]
         if self.job.train.has_limit:
             counted = mask.view(len(items), -1, 1)
@@ -319,8 +338,7 @@ class Worker(Sizes):
         tokens, opens = self.job.train.answer_tokens, self._opens(items)
         if not (tokens and opens.any()):
             return None
-        masks = self.codec.decode_masks([item.mask for item in items]).chunk(len(items))
-        each = zip(masks, opens.chunk(len(items)), strict=True)
+        each = zip(self._host_mask(items).chunk(len(items)), opens.chunk(len(items)), strict=True)
         return torch.cat([answer_weights(*x, tokens) for x in each]).unsqueeze(2).to(self.device)
 
     def _objection(
@@ -403,17 +421,21 @@ class Worker(Sizes):
         payloads = [item.output for item in items]
         return self.codec.decode(output_kind(task.draft), payloads, self.device)
 
-    def _paddings(self, items: list[Item]) -> list[float]:
-        """For each trip but plain prose, the share of places after their sequence's last loss."""
-        masks = self.codec.decode_masks([item.mask for item in items]).chunk(len(items))
-        shares = []
+    def _paddings(self, items: list[Item]) -> list[tuple[float, bool]]:
+        """For each trip, the share of a micro-batch left empty, and whether it is plain prose."""
+        masks, shares = self._host_mask(items).chunk(len(items)), []
         for mask, opens in zip(masks, self._opens(items).chunk(len(items)), strict=True):
             is_plain = mask.any() and not (opens.any() or _has_prompts(mask))
-            shares.append(0 if is_plain else float((mask.flip(1).cumsum(1) == 0).double().mean()))
+            used = (mask.flip(1).cumsum(1) > 0).sum(1).clamp_max(self.shape[1])
+            shares.append((1 - float(used.double().mean()) / self.shape[1], bool(is_plain)))
         return shares
 
     def _mask(self, items: list[Item]) -> Tensor:
-        return self.codec.decode_masks([item.mask for item in items]).to(self.device)
+        return self._host_mask(items).to(self.device)
+
+    def _host_mask(self, items: list[Item]) -> Tensor:
+        length = self.codec.length_of(1, items[0].activation)
+        return self.codec.decode_masks([item.mask for item in items], length)
 
     def _opens(self, items: list[Item]) -> Tensor:
         return self.codec.opens([item.activation for item in items])

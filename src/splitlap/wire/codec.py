@@ -12,6 +12,7 @@ from torch import Tensor
 from splitlap.job import Job, Wire
 from splitlap.learning.layout import Layout
 from splitlap.learning.rounding import rounded
+from splitlap.lengths import trip_lengths
 from splitlap.wire.long_rows import LongRowQuantiser
 from splitlap.wire.quantiser import LARGEST, Quantiser, fastest_quantiser
 
@@ -33,16 +34,16 @@ class CodecError(Exception):
 class Codec:
     """Codes the four tensors of a trip (kinds 1-4), and the client block in both directions.
 
-    Tensor 1 ends with a bit for each position, which is set where a chat opens.
+    Tensor 1 ends with a bit for each position, which is set where a chat opens. A payload's size
+    tells which of the job's few lengths its trip has.
     """
 
     def __init__(self, job: Job, width: int, seed: int | None = None) -> None:
         train = job.train
         bits = job.wire.bits or _BITS
         self._compact = job.wire.codec == "compact"
-        self._shape = (train.micro_batch, train.length, width)
-        self._rows = train.micro_batch * train.length
-        self.mask_bytes = math.ceil(self._rows / 8)
+        self._sequences, self._usual, self._width = train.micro_batch, train.length, width
+        self.mask_bytes = self._tail(1, train.length)
         self._seeds = random.Random(seed)
         self._plain = torch.float32 if job.wire.codec == "fp32" else torch.bfloat16
         # Weights have no use for bf16's range, and a small update would vanish in its rounding.
@@ -50,65 +51,95 @@ class Codec:
         is_drawn = job.model.adapter == "lora" and job.model.start_from is None
         self._sampled = _SAMPLED_A_LAYER * job.model.cut if is_drawn else None
         self._job_seed = job.seed
-        self._quantisers: dict[int, Quantiser | LongRowQuantiser] = {
-            kind: fastest_quantiser(self._rows, width, bits[kind - 1], centred=kind == 2)
-            for kind in (2, 3, 4)
+        self._bits = *bits, bits[1] if job.wire.bits else _DRAFT_BITS
+        self._quantisers: dict[tuple[int, int], Quantiser | LongRowQuantiser] = {}
+        self._sized = {
+            (kind, self.size(kind, length)): length
+            for kind in (1, 2, 3, 4, _DRAFT)
+            for length in trip_lengths(train)
         }
-        self._quantisers[1] = LongRowQuantiser(self._rows, width, bits[0])
-        draft_bits = bits[1] if job.wire.bits else _DRAFT_BITS
-        self._quantisers[_DRAFT] = fastest_quantiser(self._rows, width, draft_bits, centred=True)
         coarse = self._compact and bits[1] < _FINE_OUTPUT_BITS
         self.cancels_output_error = coarse and train.refreshes
 
-    def size(self, kind: int) -> int:
-        plain = math.prod(self._shape) * self._plain.itemsize
-        return (self._quantisers[kind].size if self._compact else plain) + self._tail(kind)
+    def size(self, kind: int, length: int | None = None) -> int:
+        """Returns a payload's bytes, by default for a whole micro-batch of prose."""
+        length = length or self._usual
+        if self._compact:
+            return self._quantiser(kind, length).size + self._tail(kind, length)
+        values = self._sequences * length * self._width
+        return values * self._plain.itemsize + self._tail(kind, length)
+
+    def length_of(self, kind: int, payload: bytes) -> int:
+        """Returns the tokens in each of its sequences, or 0 if no trip has a payload that long."""
+        return self._sized.get((kind, len(payload)), 0)
 
     def encode(self, kind: int, tensors: Tensor, opens: Tensor | None = None) -> list[bytes]:
         """One payload for each micro-batch of [N * B, T, D]."""
-        matrices = tensors.detach().reshape(-1, self._rows, self._shape[2])
+        length = tensors.shape[-2]
+        matrices = tensors.detach().reshape(-1, self._sequences * length, self._width)
         if self._compact and len(matrices):
-            payloads = self._quantisers[kind].encode(matrices.float(), self._seeds)
+            payloads = self._quantiser(kind, length).encode(matrices.float(), self._seeds)
         else:
             payloads = [_to_bytes(matrix, self._plain) for matrix in matrices]
         if opens is None:
-            return [payload + bytes(self._tail(kind)) for payload in payloads]
-        bits = np.packbits(opens.numpy().reshape(-1, self._rows), axis=1)
+            return [payload + bytes(self._tail(kind, length)) for payload in payloads]
+        bits = np.packbits(opens.numpy().reshape(-1, matrices.shape[1]), axis=1)
         return [payload + own.tobytes() for payload, own in zip(payloads, bits, strict=True)]
 
     def decode(self, kind: int, payloads: list[bytes], device: str = "cpu") -> Tensor:
+        """[N * B, T, D], from payloads of one length."""
         if not payloads:
-            return torch.empty(0, *self._shape[1:], device=device)
+            return torch.empty(0, self._usual, self._width, device=device)
+        if not (length := self.length_of(kind, payloads[0])):
+            raise CodecError(f"no trip has a payload of {len(payloads[0])} bytes")
         payloads = [self._values(kind, payload) for payload in payloads]
         if self._compact:
-            matrices = _dequantise(self._quantisers[kind], payloads, device)
+            matrices = _dequantise(self._quantiser(kind, length), payloads, device)
         else:
-            count = math.prod(self._shape)
+            count = self._sequences * length * self._width
             matrices = torch.stack([_from_bytes(p, self._plain, count) for p in payloads])
-        return matrices.to(device).float().view(-1, *self._shape[1:])
+        return matrices.to(device).float().view(-1, length, self._width)
 
     def opens(self, activations: list[bytes]) -> Tensor:
-        return self.decode_masks([payload[-self.mask_bytes :] for payload in activations])
+        length = self.length_of(1, activations[0])
+        return self.decode_masks([x[-self._tail(1, length) :] for x in activations], length)
 
-    def decode_masks(self, masks: list[bytes]) -> Tensor:
+    def decode_masks(self, masks: list[bytes], length: int) -> Tensor:
         """A bit for each position of each micro-batch, as [N * B, T]."""
         packed = np.frombuffer(b"".join(masks), np.uint8).reshape(len(masks), -1)
-        bits = np.unpackbits(packed, axis=1, count=self._rows)
-        return torch.from_numpy(bits).bool().view(-1, self._shape[1])
+        bits = np.unpackbits(packed, axis=1, count=self._sequences * length)
+        return torch.from_numpy(bits).bool().view(-1, length)
 
-    def _tail(self, kind: int) -> int:
-        return self.mask_bytes if kind == 1 else 0
+    def is_mask(self, mask: bytes, length: int) -> bool:
+        """Tells whether it has a bit for each position of such a trip, and no other set."""
+        spare = -self._sequences * length % 8
+        return len(mask) == self._tail(1, length) and not int.from_bytes(mask) % 2**spare
+
+    def _quantiser(self, kind: int, length: int) -> Quantiser | LongRowQuantiser:
+        if (kind, length) not in self._quantisers:
+            shape = self._sequences * length, self._width, self._bits[kind - 1]
+            self._quantisers[kind, length] = (
+                LongRowQuantiser(*shape)
+                if kind == 1
+                else fastest_quantiser(*shape, centred=kind in (2, _DRAFT))
+            )
+        return self._quantisers[kind, length]
+
+    def _tail(self, kind: int, length: int) -> int:
+        return math.ceil(self._sequences * length / 8) if kind == 1 else 0
 
     def _values(self, kind: int, payload: bytes) -> bytes:
-        return payload[: -self._tail(kind) or None]
+        return payload[: -self._tail(kind, self.length_of(kind, payload)) or None]
 
     def check(self, kind: int, payload: bytes) -> bool:
         """Whether `decode` would take this payload."""
+        if not (length := self.length_of(kind, payload)):
+            return False
         payload = self._values(kind, payload)
         if self._compact:
-            return self._quantisers[kind].check(payload)
+            return self._quantiser(kind, length).check(payload)
         try:
-            _from_bytes(payload, self._plain, math.prod(self._shape))
+            _from_bytes(payload, self._plain, self._sequences * length * self._width)
         except CodecError:
             return False
         return True

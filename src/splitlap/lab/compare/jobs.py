@@ -17,8 +17,10 @@ SHARED = (
     "model",
     "local",
     "train.sequence_length",
+    "train.prose_length",
     "train.micro_batch",
     "train.epochs",
+    "train.chat_epochs",
     "train.max_tokens",
     "train.max_seconds",
 )

@@ -6,9 +6,9 @@ from collections.abc import Iterator, Sequence
 from itertools import islice
 from pathlib import Path
 
-import numpy as np
 import torch
 from torch import Tensor
+from torch.nn.utils.rnn import pad_sequence
 from tqdm import tqdm
 
 from splitlap.errors import UserError
@@ -47,7 +47,8 @@ def held_out_sample(job: Job, run: Path, most_tokens: int) -> tuple[Tensor, ...]
     picked = [(snapshots[office], index) for office, index in picks]
     batches = [(*text.held_out_batch(at), text.held_out_opens(at)) for text, at in picked]
     ids, labels, opens = (
-        torch.from_numpy(np.concatenate(part)) for part in zip(*batches, strict=True)
+        pad_sequence([torch.from_numpy(row) for batch in part for row in batch], True, fill)
+        for part, fill in zip(zip(*batches, strict=True), (0, NO_LOSS, False), strict=True)
     )
     order = torch.randperm(len(ids), generator=torch.Generator().manual_seed(0))
     order = order[(labels[order] != NO_LOSS).any(1)]

@@ -120,8 +120,10 @@ def evaluate(request: Request, say: Callable[[str], object] = lambda _: None) ->
     tokenizer, longest = ModelTokenizer(words), _longest(base)
     room = longest - _system_tokens(request.system, tokenizer, longest)
     prompts = _read_prompts(request.prompts, tokenizer, room) if request.prompts else []
-    length = facts.settings.get("train.sequence_length") if facts else None
-    job = Job(Model(name), train=Train(sequence_length=min(length or SEQUENCE_LENGTH, longest)))
+    settings = facts.settings if facts else {}
+    length = min(settings.get("train.sequence_length") or SEQUENCE_LENGTH, longest)
+    train = Train(sequence_length=length, prose_length=settings.get("train.prose_length"))
+    job = Job(Model(name), train=train)
     try:
         request.out.mkdir(0o700, parents=True, exist_ok=True)
         scratch = TemporaryDirectory(prefix=".evaluate-", dir=request.out)

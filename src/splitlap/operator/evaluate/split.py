@@ -36,7 +36,8 @@ def is_an_offices(
         return False
     if "model.start_digest" in facts.settings:  # that model may have learnt any of them
         return False
-    shape = {key: facts.settings[f"train.{key}"] for key in ("sequence_length", "micro_batch")}
+    keys = "sequence_length", "prose_length", "micro_batch"
+    shape = {key: facts.settings.get(f"train.{key}") for key in keys}
     train = msgspec.convert(shape, Train)
     job = Job(Model(facts.base_model), train=train, seed=facts.settings["seed"])
     for each in dict.fromkeys([privacy.with_names, privacy]):  # the quick one first

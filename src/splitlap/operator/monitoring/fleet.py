@@ -60,7 +60,26 @@ def with_fleet(folder: Path, job: int | None, status: Status | None) -> Status |
             status = replace(status, notice=f"{status.notice} {notice}".strip())
         if not cluster.registry.current:
             return _with_declines(status, declines)
-    return _with_declines(joined(status, roster.members, seen, alive, time.time()), declines)
+        status = joined(status, roster.members, seen, alive, time.time())
+        return _with_declines(_with_skipped(status, cluster.registry.job), declines)
+
+
+def _with_skipped(status: Status, job: str) -> Status:
+    """Adds the chats that each office skipped as too long, and one length that holds them all."""
+    skipping = []
+    for office in status.clients:
+        if office.seen and office.seen.job == job and office.seen.too_long.chats:
+            skipping.append(own := office.seen.too_long)
+            why = f"It skipped {counted(own.chats, 'chat')} of up to {own.needed:,} tokens."
+            office.too_long, office.why = own, f"{office.why} {why}".strip()
+    if not skipping:
+        return status
+    notice = (
+        f"{counted(len(skipping), 'office')} skipped "
+        f"{counted(sum(each.chats for each in skipping), 'chat')} as too long. A job with "
+        f"train.sequence_length = {max(each.needed for each in skipping)} would hold all."
+    )
+    return replace(status, notice=f"{status.notice} {notice}".strip())
 
 
 def _with_declines(status: Status, declines: dict[str, Objection]) -> Status:

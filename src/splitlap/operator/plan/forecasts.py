@@ -25,7 +25,7 @@ from splitlap.learning.model_files import base_folder
 from splitlap.learning.start import with_start
 from splitlap.operator.plan.model import Depth, Model, Office, Share
 from splitlap.operator.plan.timing import Bench, Timing
-from splitlap.profiles import OfficeProfile, Speed
+from splitlap.profiles import ChatCounts, OfficeProfile, Speed
 from splitlap.protocol.leader.checkpointing import interval
 from splitlap.protocol.leader.evaluator import (
     GAP_FOR_EACH_SECOND_TAKEN,
@@ -59,6 +59,7 @@ class Holding:
     micro_batches: int
     tokens: float
     held_out: int  # micro-batches
+    long_chats: ChatCounts = ()
 
 
 class Traffic(Struct):
@@ -270,7 +271,9 @@ def _profile(name: str, holding: Holding, link: LinkSettings, speed: Speed) -> O
     """What that office would report."""
     rtt = link.rtt_ms / 1000
     rate = 0 if rtt < NEARBY_SECONDS else 1 / _carrying(link, 1)
-    return OfficeProfile(holding.micro_batches, speed, rate, rtt, name, holding.tokens)
+    return OfficeProfile(
+        holding.micro_batches, speed, rate, rtt, name, holding.tokens, long_chats=holding.long_chats
+    )
 
 
 def _counted(job: Job, model: Path) -> dict[str, Holding]:
@@ -280,7 +283,8 @@ def _counted(job: Job, model: Path) -> dict[str, Holding]:
             with TemporaryDirectory(dir=scratch) as folder:
                 # Pseudonyms take hours to find, and hardly change the count.
                 snapshot = open_snapshot(data, Path(folder), model, job, privacy=KEEP_NAMES)
-                holdings[name] = Holding(snapshot.per_epoch, snapshot.tokens, snapshot.held_out)
+                per_epoch, tokens, long_chats = snapshot.measure()
+                holdings[name] = Holding(per_epoch, tokens, snapshot.held_out, long_chats)
     return holdings
 
 

@@ -40,7 +40,8 @@ class Outcome:
     graph: Any = None
     graph_bytes: int = 0
     sketch: tuple[float, ...] = ()
-    padding: float = 0  # its share of a micro-batch of chats, which may be packed loosely
+    padding: float = 0  # the share of a whole micro-batch that it leaves empty
+    is_prose: bool = False  # so it is short only by chance, which does not shorten the step
 
 
 class Pipeline:

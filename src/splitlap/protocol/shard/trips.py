@@ -121,7 +121,7 @@ class Trips:
             return
         if trips and not task.trips[0].replay:
             each = [(trip.session.client, trip.tokens) for trip in trips]
-            padding = sum(outcome.padding for outcome in trips.values())
+            padding = sum(each.padding for each in trips.values() if not each.is_prose)
             self.core.emit(Accumulate(sum(x.tokens for x in trips), len(trips), each, padding))
             self.done += len(trips)
         for trip, outcome in trips.items():

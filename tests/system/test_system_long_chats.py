@@ -1,0 +1,26 @@
+"""At defaults a job learns long chats, and keeps its length when it is run again."""
+
+import json
+
+from msgspec.structs import replace
+
+from splitlap.operator.control import load_checkpoint
+from splitlap.records.snapshot import Snapshot
+
+
+def test_long_chats_are_learnt_at_the_derived_length_and_one_outlier_is_not(lab):
+    lab.write_notes(1, 4)
+    for office, sizes in {"north": range(600, 900, 50), "south": [5, 700, 1500]}.items():
+        (lab.data / office).mkdir()
+        rows = ({"prompt": f"{n}" + "?" * n, "completion": "Upheld."} for n in sizes)
+        (lab.data / office / "rows.jsonl").write_text("\n".join(map(json.dumps, rows)))
+    job = lab.job("train.chat_epochs=2")
+    job = replace(job, train=replace(job.train, sequence_length=None))
+    first = lab.complete(job)
+
+    train = load_checkpoint(lab.out).job.train
+    assert (train.sequence_length, train.length) == (1024, 512)
+    north, south = (Snapshot.load(lab.out / "nodes" / name) for name in ("north", "south"))
+    assert (north.report.too_long.chats, south.report.too_long.chats) == (0, 1)
+    assert north.per_epoch == 2 * (6 - north.held_out) and not lab.events("server*", "decline")
+    assert lab.complete(replace(job, train=replace(job.train, epochs=2))).saved == 2 * first.saved
