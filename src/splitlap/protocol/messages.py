@@ -99,6 +99,14 @@ class HeldOutActivation(Message, frozen=True):
     number: Number = 0  # of its Evaluate
 
 
+class Recalled(Message, frozen=True):
+    """Answers SendAgain. It is empty if that text has been withdrawn, or is on a trip now."""
+
+    seq: Number
+    mask: bytes = b""
+    payload: bytes = b""
+
+
 class Score(Message, frozen=True):
     loss: Loss
     tokens: Number
@@ -232,6 +240,12 @@ class Collect(Message, frozen=True):
     number: int  # counted from 1 in each session
 
 
+class SendAgain(Message, frozen=True):
+    """Credit for tensor 1 of a micro-batch that has been learnt, to be kept as an anchor."""
+
+    seq: Number
+
+
 class Taken(Message, frozen=True):
     number: int
     merge: int  # the one that it joins
@@ -298,6 +312,7 @@ FromClient = (
     | Gradient
     | Contribution
     | HeldOutActivation
+    | Recalled
     | Score
     | Load
     | Fetch
@@ -318,6 +333,7 @@ FromServer = (
     | Declined
     | Paused
     | Collect
+    | SendAgain
     | Taken
     | Rejected
     | Saved
