@@ -3,7 +3,7 @@
 import pytest
 import torch
 
-from splitlap.job import Job, Model, Train
+from splitlap.job import Job, Model, Train, with_settings
 from splitlap.learning.layout import Layout
 from splitlap.server.collective import Collective
 from splitlap.server.replica import Replica
@@ -41,3 +41,16 @@ def test_padding_shortens_a_step_but_soaps_only_to_a_small_batchs(width, optimiz
         return float(replica.step(batch=128, progress=0).norm())
 
     assert step(120) == pytest.approx(step(0) * share, rel=0.01)
+
+
+def test_padding_after_prose_delays_a_merge_even_across_a_restart_and_does_not_shorten_it():
+    def merge(count, padding, state=None):
+        start, alone = torch.zeros(LAYOUT.size), Collective.alone("cpu")
+        job = with_settings(JOB, ["train.batch=16"])
+        replica = Replica(LAYOUT, job, alone, start, state, shared_width=128)
+        replica.accumulate(GRADIENT * count, count, count, prose_padding=padding)
+        return float(replica.step(batch=16, progress=0).norm()), replica.optimizer_state()
+
+    stepped, state = merge(20, 19)
+    assert not (stepped or merge(6, 0, state)[0]) and merge(7, 0, state)[0]
+    assert merge(20, 10)[0] == merge(20, 0)[0]

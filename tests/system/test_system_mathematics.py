@@ -94,6 +94,9 @@ class Reference:
         _, _, server, tokens = map(sum, zip(*passes, strict=True))
         sizes = int(tokens), len(micro_batches), self.batch
         self.server.take(server, *sizes)
+        if isinstance(self.merger, Soap):  # a merge waits for enough text, and padding is none
+            padding = sum((labels < 0).mean() for _, labels in batches)
+            self.merger.replica.accumulate(torch.zeros(1), 0, 0, prose_padding=padding)
         self.merger.take(sum(self.learnt.evened(each[1]) for each in passes), *sizes)
         self.shared = self.learnt.put(self.shared, self.merger.weights)
 

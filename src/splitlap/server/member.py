@@ -505,6 +505,7 @@ class Member:
         gradient = gradient if share == 1 else share * gradient
         self._merge_terms.append(Term(checksum(gradient), len(seqs)))
         merge.add(gradient, fold.tokens, len(seqs), fold.padding)
+        merge.prose_padding += fold.prose_padding
         return share < 1
 
     def _fold_own(

@@ -29,7 +29,7 @@ from splitlap.server.collective import Collective
 from splitlap.storage.contents import read_sealed, to_file
 
 WAITING, WAITING_LAYERS, FULLEST = "waiting", "waiting_layers", "fullest"
-WAITING_PADDING = "waiting_padding"
+WAITING_PADDINGS = "waiting_padding", "waiting_prose_padding"
 ROUNDED_FROM = 2**16  # weights. Every server sends at once, and such bursts lose packets
 SMALLEST_CHANGE = 1e-30  # processors differ in what they make of subnormal numbers
 
@@ -54,6 +54,7 @@ class Total(NamedTuple):
     micro_batches: float
     age_sum: float
     padding: float  # in micro-batches
+    prose_padding: float  # likewise. It hides no words, but does not shorten the step
 
     def joined_by(self, other: "Total", batch: int) -> "Total":
         """This one has aged by about as many versions as the other has batches."""
@@ -65,6 +66,7 @@ class Total(NamedTuple):
             self.micro_batches + other.micro_batches,
             self.age_sum + other.age_sum + waited,
             self.padding + other.padding,
+            self.prose_padding + other.prose_padding,
         )
 
 
@@ -104,8 +106,8 @@ class Replica:
             counts = optimizer_state[WAITING]
             layers = optimizer_state.get(WAITING_LAYERS, no_layer_counts(job) + counts[:2])
             tokens, count, age_sum = counts[:3].tolist()
-            padding = float(optimizer_state.get(WAITING_PADDING, 0))
-            self._waiting = Total(gradient, layers, tokens, count, age_sum, padding)
+            paddings = (float(optimizer_state.get(key, 0)) for key in WAITING_PADDINGS)
+            self._waiting = Total(gradient, layers, tokens, count, age_sum, *paddings)
         self._offset = sum(self._sizes[: collective.rank])
         if self._waiting:
             self.summed = Summed(checksum(self._waiting.gradient, self._offset), ())
@@ -133,6 +135,7 @@ class Replica:
         layers: Tensor | None = None,
         rehearsed: Tensor | float = 0,
         padding: float = 0,
+        prose_padding: float = 0,
     ) -> None:
         """Adds the summed gradient of `count` micro-batches with `tokens` labelled tokens.
 
@@ -140,7 +143,7 @@ class Replica:
         Only a merge heeds the rest. `age_sum` is the sum of their ages in server versions.
         """
         self._gradient += gradient_sum.to(self._gradient.device)
-        self._counts += tokens, count, age_sum, padding
+        self._counts += tokens, count, age_sum, padding, prose_padding
         self._rehearsed += rehearsed
         self._layers += torch.tensor([tokens, count]) if layers is None else layers
 
@@ -154,8 +157,8 @@ class Replica:
             terms.append(Term(self.summed.checksum))
             total, self._waiting = self._waiting.joined_by(total, batch), None
         self.summed = Summed(checksum(total.gradient, self._offset), terms)
-        gradient, _, tokens, count, age_sum, padding = total
-        filled = max(1, count - round(padding))
+        gradient, _, tokens, count, age_sum, padding, prose_padding = total
+        filled = max(1, count - round(padding + prose_padding))
         if self._shared_width is None:
             if not tokens:
                 return self.weights
@@ -189,7 +192,7 @@ class Replica:
             state[FULLEST] = torch.tensor(self._fullest)
         if self._waiting:
             state[WAITING] = torch.tensor(self._waiting[2:5])
-            state[WAITING_PADDING] = torch.tensor(self._waiting.padding)
+            state.update(zip(WAITING_PADDINGS, map(torch.tensor, self._waiting[5:7]), strict=True))
             state[WAITING_LAYERS] = self._waiting.layers
             views = self._optimizer.layout.views(self._waiting.gradient.cpu())
             state |= {f"{WAITING}/{name}": view for name, view in views.items()}

@@ -29,6 +29,7 @@ class PartialMerge:
     count: int = 0
     rehearsed: Tensor | float = 0  # see `Rehearsal.add`
     padding: float = 0  # in micro-batches
+    prose_padding: float = 0
 
     @classmethod
     def empty(cls, size: int, job: Job) -> "PartialMerge":
@@ -74,7 +75,14 @@ class SharedBlock:
         learnt, codec = self._learnt, self._codec
         self.replica.weights = self.turns.before_step(close, self.replica.weights)
         self.replica.accumulate(
-            part.gradient, part.tokens, part.count, ages, part.layers, part.rehearsed, part.padding
+            part.gradient,
+            part.tokens,
+            part.count,
+            ages,
+            part.layers,
+            part.rehearsed,
+            part.padding,
+            part.prose_padding,
         )
         share = close.share * (ANCHORED_RATE if close.absent else 1)
         weights = self.replica.step(close.batch, close.progress, share).cpu()

@@ -56,12 +56,12 @@ class Collection:
         self._contributors: set[str] = set()
         self._base_versions = self._in_open_merge = self._folded = self._folded_tokens = 0
 
-    def note_result(self, trip: Trip, padding: float) -> None:
+    def note_result(self, trip: Trip, padding: float, is_prose: bool) -> None:
         session = trip.session
         if earlier := session.uncollected.pop(trip.seq, None):  # which the client has dropped
             session.release(earlier.base)
         if self._is_fresh(trip.base.merges):
-            session.uncollected[trip.seq] = Unmerged(trip.base, trip.tokens, padding)
+            session.uncollected[trip.seq] = Unmerged(trip.base, trip.tokens, padding, is_prose)
             self._holders[session] = None
         else:
             session.release(trip.base)
@@ -220,5 +220,6 @@ class Collection:
         self.ages.update(self.merges - each.base.merges for each in taken)
         base = min((each.base.merges for each in taken), default=0)
         self.core.log("fold", client=session.client, seqs=offer.seqs.edges, merge=merge, base=base)
-        self.core.emit(Fold(session.client, offer, tokens, sum(each.padding for each in taken)))
+        paddings = (sum(x.padding for x in taken if x.is_prose == kind) for kind in (False, True))
+        self.core.emit(Fold(session.client, offer, tokens, *paddings))
         self.core.emit(ToClient(session.link, m.Taken(offer.number, merge)))

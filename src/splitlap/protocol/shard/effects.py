@@ -62,6 +62,7 @@ class Fold(Effect):
     contribution: m.Contribution
     tokens: int
     padding: float  # in micro-batches
+    prose_padding: float = 0
 
 
 @dataclass(slots=True)

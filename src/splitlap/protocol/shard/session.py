@@ -34,6 +34,7 @@ class Unmerged(NamedTuple):
     base: Base
     tokens: int
     padding: float
+    is_prose: bool = False
 
 
 @dataclass(slots=True, eq=False)

@@ -148,7 +148,7 @@ class Trips:
             session.expect(now)
             session.stale_rounds, session.starting = 0, False
             session.unflushed += 1
-            self.collection.note_result(trip, outcome.padding)
+            self.collection.note_result(trip, outcome.padding, outcome.is_prose)
             result = m.Result(trip.seq, outcome.payload, self.collection.merges)
             self.core.emit(ToClient(session.link, result, True))
 
