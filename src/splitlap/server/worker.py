@@ -31,6 +31,7 @@ from splitlap.server.checksums import change, checksum
 from splitlap.wire.codec import Codec, held_out_codec, output_kind
 
 FRAMING_BYTES = 1024
+SAVED_BYTES, EXACT_SAVED_BYTES = 12, 36  # at most, for a weight with its optimizer's state
 LARGEST_OUTPUT = 1e6  # of a ruined model, which must still be scored
 PASS_OVERHEAD = 32  # tokens that take as long as reading the weights
 SKETCH_CHANNELS = 16
@@ -93,6 +94,7 @@ class Sizes:
         self.longest = train.longest
         self.values = math.prod(self.shape)
         self.mask_bytes = self.codec.mask_bytes
+        self._saved_bytes = EXACT_SAVED_BYTES if job.wire.codec == "fp32" else SAVED_BYTES
         kind = torch.device(device).type
         self.pass_size = min(max(1, PASS_VALUES[kind] // self.values), LARGEST_PASS[kind])
         may_age = train.refreshes and train.bound > 0
@@ -126,8 +128,9 @@ class Sizes:
             float((change - again).norm() / change.norm()) ** 2,
         )
 
-    def costs(self, client_size: int, lanes: int) -> Costs:
-        """Credit comes before a trip's length is known, so it reserves the longest one's bytes."""
+    def costs(self, client_size: int, lanes: int, saved: int = 0) -> Costs:
+        """`saved` is the number of weights in a checkpoint."""
+        # Credit comes before a trip's length is known, so it reserves the longest one's bytes.
         first, second, *back = (self.codec.size(kind, self.longest) for kind in (1, 2, 3, 4))
         mask_bytes = math.ceil(self.shape[0] * self.longest / 8)
         return Costs(
@@ -137,6 +140,7 @@ class Sizes:
             contribution_bytes=len(self.codec.encode_change(torch.zeros(client_size))),
             pass_size=self.pass_size,
             lanes=lanes,
+            checkpoint_bytes=saved * self._saved_bytes,
             anchor_bytes=first + mask_bytes,
         )
 
@@ -212,8 +216,8 @@ class Worker(Sizes):
         mask, opens = self._mask(items), self._opens(items)
         taught, _ = block.forward(task.teacher, activations, False, cut, opens)
         graph = block.trace(weights, activations, cut, opens=opens)
-        drift = torch.zeros_like(taught)
-        drift[mask] = block.expected(graph.outputs.detach()[mask]) - block.expected(taught[mask])
+        drift, target = torch.zeros_like(taught), block.head.target(taught[mask])
+        drift[mask] = block.head.drift(graph.outputs.detach()[mask], target)
         weighted = self._weighted(drift, items)
         if (raised := self._answer_weights(items)) is not None:
             weighted = weighted * raised
@@ -276,7 +280,7 @@ class Worker(Sizes):
         activations = decode(1, [item.activation for item in items], self.device)
         sent = decode(3, [item.gradient for item in items], self.device)
         refreshes = task.draft or (task.aged and self.refreshes) or self.codec.cancels_output_error
-        expected = self._expected(task, items) if refreshes else None
+        expected = self._expected(task, items) if refreshes or block.head.cap else None
         # Before any check, since reading a number would make a GPU wait in the middle of its pass.
         graph, gradient, pieces, opens = items[0].graph, None, [], self._opens(items)
         rows = len(mask) if graph or self.pass_size > 1 else self._rows_a_piece
