@@ -35,10 +35,12 @@ WORST_LOSS = 1e15
 ANSWER_EVERY = 16  # contributions
 LONGEST_GRADIENT = LARGEST / 1e3  # so that a sum of many can still be coded
 
+Tape = Graph | Callable[[], Graph]
+
 
 @dataclass(slots=True)
 class Held:
-    tape: Callable[[], Graph]
+    tape: Tape
     labels: Tensor
     mask: bytes
     tokens: int
@@ -172,16 +174,15 @@ class Learner:
         pairs = zip((*batch, opens), (0, NO_LOSS, False), strict=True)
         return [torch.constant_pad_nd(torch.tensor(each), (0, more), fill) for each, fill in pairs]
 
-    def _run_block(self, input_ids: Tensor, opens: Tensor) -> tuple[Tensor, Callable[[], Graph]]:
-        """Returns tensor 1, and what gives its graph.
+    def _run_block(self, input_ids: Tensor, opens: Tensor) -> tuple[Tensor, Tape]:
+        """Returns tensor 1, and its graph or what makes that.
 
         A long chat's graph is made again when it is needed, so the window need not shrink for it.
         """
         block, given = self.block, (self.weights, input_ids, opens)
         if input_ids.shape[1] > self.job.train.length:
             return block.run(*given), lambda: block.forward(*given)[1]
-        activation, tape = block.forward(*given)
-        return activation, lambda: tape
+        return block.forward(*given)
 
     def _loss(self, seq: int, payload: bytes, draft: bool) -> m.Gradient:
         held = self._held[seq]
@@ -191,7 +192,8 @@ class Learner:
 
     def _backward(self, seq: int, payload: bytes) -> None:
         held = self._held.pop(seq)
-        whole = self.block.backward(held.tape(), _decoded(self.codec, 4, payload, held.labels))
+        tape = held.tape() if callable(held.tape) else held.tape
+        whole = self.block.backward(tape, _decoded(self.codec, 4, payload, held.labels))
         self._overflowed = self._overflowed.minus(seq)
         if not whole.norm() <= LONGEST_GRADIENT:
             self._overflowed, whole = self._overflowed.plus(seq), torch.zeros_like(whole)
