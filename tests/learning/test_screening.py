@@ -265,7 +265,7 @@ def test_a_lone_token_that_the_codec_rounds_worst_still_fits(bits):
             torch.randn(400 * LENGTH, 128, generator=torch.Generator().manual_seed(0))
         )
     )
-    sent = sizes.codec.decode(3, sizes.codec.encode(3, true)).flatten(0, 1)
+    sent = sizes.codec.decode(3, sizes.codec.encode(3, true.view(400, LENGTH, 128))).flatten(0, 1)
     worst, screen = (sent - true).norm(dim=1).argmax(), TripScreen(head, sizes.codec_errors()[0])
     given = sent[worst, None], true[worst] + head.rows([0])
     assert screen.fits(*given) and screen.each_fits(*given) and screen.ends_in([0], *given)

@@ -124,7 +124,7 @@ class Trips:
             return
         if trips and not task.trips[0].replay:
             each = [(trip.session.client, trip.tokens) for trip in trips]
-            padding = sum(outcome.padding for outcome in trips.values())
+            padding = sum(each.padding for each in trips.values() if not each.is_prose)
             self.core.emit(Accumulate(sum(x.tokens for x in trips), len(trips), each, padding))
             self.done += len(trips)
         for trip, outcome in trips.items():
@@ -148,7 +148,7 @@ class Trips:
             session.expect(now)
             session.stale_rounds, session.starting = 0, False
             session.unflushed += 1
-            self.collection.note_result(trip, outcome.padding)
+            self.collection.note_result(trip, outcome.padding, outcome.is_prose)
             result = m.Result(trip.seq, outcome.payload, self.collection.merges)
             self.core.emit(ToClient(session.link, result, True))
 
