@@ -27,3 +27,8 @@ Built-in model, two offices, a start at 3.85, one run each:
 A job that goes back could as well go back to its start, so an earlier checkpoint now has no allowance.
 
 **Not chosen.** Calling the doubtful job diverged makes `resume` start again and gives offices no way to fetch a sound model. A bar of 0.03 would hold back sound jobs that 0.2.0 handed over, such as the 3.652 to 3.735 of `bug-next-job-scored-on-taught-text.md`.
+
+## A doubt outlives its scores
+
+The doubt was first derived from the table alone. A reread, or another `held_out_batches`, drops scores. So after `resume --set train.held_out_batches=0`, an office fetched the very checkpoint that had been refused, with no approval.
+Each ending now notes its doubters in `doubted_by`, and each counts until it has compared again. Keeping only the commit's flag was not chosen: the notice and `run` go by the scores, and a few offices could have cleared it for all.

@@ -98,3 +98,18 @@ def test_a_rise_after_a_clear_gain_ends_the_job_early(has_record):
     history = scored(started({"a": has_record}), 1, 1, TOKENS, a=1.9)
     history = scored(history, 2, 1, TOKENS, a=3)
     assert history.diverged and history.best_checkpoint == 1 and not history.doubters(1)
+
+
+@pytest.mark.parametrize("change", ["no scoring", "more batches", "rereads"])
+def test_losing_scores_lifts_no_doubt_but_comparing_again_does(change):
+    history = started(dict.fromkeys("abc", False)).with_batches(1)
+    history = scored(history, 1, 3, TOKENS, a=3, b=3, c=2).handing_over(1, Candidate(1))
+    if change == "rereads":
+        history = history.without("a").without("b")
+    else:
+        history = history.with_batches(0 if change == "no scoring" else 2)
+    history = history.handing_over(1, Candidate(1))
+    assert history.doubters(1) == {"a", "b"}
+    history = history.with_kept(0, started(dict.fromkeys("abc", False)).first)
+    history = scored(history, 2, 3, TOKENS, a=1, b=1, c=1)
+    assert not history.doubters(2) and not history.without("a").without("b").doubters(2)

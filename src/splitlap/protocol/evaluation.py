@@ -49,6 +49,7 @@ class History(Ranking, frozen=True):
     points: tuple[LossPoint, ...] = ()
     ratios: dict[str, float] = field(default_factory=dict)  # each one's last loss over the curve
     gathered: Gathered = Gathered()
+    doubted_by: tuple[str, ...] = ()  # the `doubters` at the last ending, until they compare again
 
     @property
     def first(self) -> Scores:
@@ -74,7 +75,8 @@ class History(Ranking, frozen=True):
         if not (number and self.points and self.batches):
             return self
         history = self if number == self.best_checkpoint else self.with_row(self._joined(last))
-        return history._holding(number if history is self else last.number)._pruned()
+        history = history._holding(number if history is self else last.number)._pruned()
+        return replace(history, doubted_by=tuple(sorted(self.doubters(number))))
 
     def among(self, kept: Iterable[int], start: Candidate) -> "History":
         """Forgets the rest. If the best is lost, `start` takes its place and is scored again."""
@@ -191,7 +193,9 @@ class History(Ranking, frozen=True):
         if row.number not in {*history.to_keep, points[0].checkpoint}:  # it may show an overflow
             history = history.with_row(replace(row, scores=scores))
         is_open, ratios = is_open or history.is_unchecked, history.ratios | placed
-        return replace(history, latest_is_open=is_open, points=points, ratios=ratios)._pruned()
+        history = replace(history, latest_is_open=is_open, points=points, ratios=ratios)._pruned()
+        still = history.doubters(scored.number).intersection(self.doubted_by)
+        return replace(history, doubted_by=tuple(sorted(still)))
 
     def back_at_best(self) -> "History":
         """For a job that goes on from there, and scores it again."""
@@ -238,17 +242,17 @@ class History(Ranking, frozen=True):
 
         `checkpoint` is the best or the last. An office that missed the last gives its best's score.
         An earlier one has no allowance, since the job could as well go back to its start.
+        A doubt that an ending has named stands when the scores behind it are dropped.
         """
         scores = self.best if checkpoint == self.best_checkpoint else self.best | self.latest
         start = Candidate(0, scores=but(self.first, differing(self.first, scores)))
         scored = Candidate(checkpoint, scores=scores).compared_with(start)
-        if not (checkpoint and any(start.scores[name].base for name in scored.scores)):
-            return set()
-        goes_back = checkpoint == self.best_checkpoint != self.latest_checkpoint
-        worse = scored.worse_for(
-            start, 0 if goes_back else max(FINAL_NATS, chance_between(start, scored))
-        )
-        return worse if 2 * len(worse) > len(scored.scores) else set()
+        worse = set(self.doubted_by).difference(scored.scores)
+        if any(start.scores[name].base for name in scored.scores):
+            goes_back = checkpoint == self.best_checkpoint != self.latest_checkpoint
+            allowed = 0 if goes_back else max(FINAL_NATS, chance_between(start, scored))
+            worse |= scored.worse_for(start, allowed)
+        return worse if checkpoint and 2 * len(worse) > len(worse.union(scored.scores)) else set()
 
     @property
     def may_have_diverged(self) -> bool:
