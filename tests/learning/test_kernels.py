@@ -7,6 +7,7 @@ import pytest
 import torch
 from tiny_models import relative_error
 
+from splitlap.learning.activations import DeferredActivation
 from splitlap.learning.kernels import causal, wide
 from splitlap.learning.kernels.fused_head import instruction_sets
 from splitlap.learning.kernels.loader import compiled
@@ -114,6 +115,58 @@ def test_a_projection_does_not_depend_on_the_number_of_threads(dtype):
     alone = projected(dtype, *inputs)
     torch.set_num_threads(3)
     assert all(map(torch.equal, alone, projected(dtype, *inputs)))
+
+
+ACTIVATIONS = {
+    wide.SILU: torch.nn.SiLU(),
+    wide.GELU: torch.nn.GELU(),
+    wide.GELU_TANH: torch.nn.GELU("tanh"),
+}
+
+
+@pytest.mark.usefixtures("wide_build")
+@pytest.mark.parametrize("curve", ACTIVATIONS)
+@pytest.mark.parametrize("gated", [False, True])
+def test_an_activation_inside_a_projection_is_torchs(gated, curve, dtype):
+    (x, down, up), weight, bias, gradient = layer(13, 33 * wide.DEEP[dtype], 64, 4)
+    x[0] *= 300
+    tensors = [2 * x, 0.05 * down, up, *[torch.randn_like(x)] * gated]
+
+    def fused(x, down, up, factor=None):
+        return wide.project(x, down, up, wide.Frozen(weight, dtype), bias, curve, factor)
+
+    def reference(x, down, up, factor=1):
+        return ACTIVATIONS[curve](x) * factor @ (weight + up @ down).T + bias
+
+    got = results(fused, tensors, gradient)
+    true = results(reference, [each.double() for each in tensors], gradient.double())
+    assert max(map(relative_error, got, true)) < 1.5 * TOLERANCES[dtype]  # slopes are rounded too
+    assert relative_error(got[0][1:], true[0][1:]) < TOLERANCES[dtype]
+
+
+@pytest.mark.parametrize(
+    "use",
+    [
+        lambda y, x: x * y,
+        lambda y, x: y * x * x,
+        lambda y, x: y * y,
+        lambda y, x: 2 * y + y * x[0],
+        lambda y, x: torch.cat([y[1:] ** 2, y.view(y.shape)]),
+    ],
+)
+def test_a_layer_may_do_anything_with_a_deferred_activation(use):
+    x, plain = torch.randn(3, 4), torch.nn.SiLU()
+    assert torch.equal(use(DeferredActivation(plain, wide.SILU)(x), x), use(plain(x), x))
+
+
+@pytest.mark.usefixtures("wide_build")
+def test_projections_of_one_tensor_share_its_counts_until_it_changes(dtype):
+    (x, down, up), weight, bias, _ = layer(6, 64, 64, 4)
+    rest = down.requires_grad_(), up, wide.Frozen(weight, dtype), bias
+    first, second = wide.project(x, *rest), wide.project(x, *rest)
+    assert torch.equal(first, second)
+    assert first.grad_fn.saved_tensors[3] is second.grad_fn.saved_tensors[3]
+    assert torch.equal(wide.project(x.add_(1), *rest), wide.project(x.clone(), *rest))
 
 
 @pytest.mark.usefixtures("causal_build", "threads")

@@ -5,6 +5,7 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 
+from splitlap.learning.activations import Activated
 from splitlap.learning.kernels import narrow, wide
 
 # torch gives fp32 products to MKL, which runs at a third of oneDNN's speed on AMD processors.
@@ -87,6 +88,9 @@ class Projection(nn.Module):
     def forward(self, inputs: Tensor) -> Tensor:
         if self._wide:
             pair = self._wide.no_pair() if self.down is None else (self.down, self.up)
+            if isinstance(inputs, Activated):
+                activation = inputs.activation.curve, inputs.factor
+                return wide.project(inputs.inputs, *pair, self._wide, self.bias, *activation)
             return wide.project(inputs, *pair, self._wide, self.bias)
         if (
             self._narrow

@@ -14,6 +14,7 @@ from transformers.activations import FastGELUActivation, NewGELUActivation
 from transformers.pytorch_utils import Conv1D
 
 from splitlap.learning import attention
+from splitlap.learning.activations import CURVES, DeferredActivation
 from splitlap.learning.apart import apart
 from splitlap.learning.base import Base, projections
 from splitlap.learning.kernels import narrow
@@ -208,6 +209,8 @@ class Stack:
                 self._slots[f"{base.names[original]}.lora_B.weight"] = (module, "up")
             elif isinstance(original, NewGELUActivation | FastGELUActivation):
                 module = nn.GELU("tanh")  # the same function in one kernel, with one saved tensor
+            if in_integers and type(original) in CURVES:
+                module = DeferredActivation(module, CURVES[type(original)])
             for name, _ in list(original.named_parameters(recurse=False)):
                 key = f"{base.names[original]}.{name}"
                 self._slots[key] = (module, name)

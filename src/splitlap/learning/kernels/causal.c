@@ -5,12 +5,10 @@
 #include <omp.h>
 #include <string.h>
 
-#include "vectors.h"
+#include "floats.h"
 
 enum { ROWS = LANES / 2 };
 enum { BLOCK = 32, VECTORS = BLOCK / LANES };
-
-typedef float floats __attribute__((vector_size(4 * LANES), aligned(4)));
 
 // [sequences, heads, length, width], with a step for each of the first three.
 typedef struct { float *at; long sequence, head, position; } Heads;
@@ -27,18 +25,6 @@ INLINE ints lane_numbers(void) {
     ints numbers;
     UNROLLED(lane, LANES) numbers[lane] = lane;
     return numbers;
-}
-INLINE floats choose(ints which, floats yes, floats no) {
-    return (floats)((which & (ints)yes) | (~which & (ints)no));
-}
-INLINE floats most(floats a, floats b) { return choose(a > b, a, b); }
-
-// 2^x for x <= 0, to a relative 2e-7. The floor keeps out subnormal numbers, which are slow.
-INLINE floats power_of_two(floats x) {
-    floats shifted = x + 0x1.8p23f, f = x - (shifted - 0x1.8p23f);
-    floats p = ((1.535336e-4f * f + 1.339887e-3f) * f + 9.618437e-3f) * f + 5.550332e-2f;
-    p = ((p * f + 0.2402265f) * f + 0.6931472f) * f + 1;
-    return choose(x < -60, (floats){0}, p * (floats)(((ints)shifted + 127) << 23));
 }
 
 // c [m, n] = a [m, depth] b [depth, n], plus c itself if `add`. `row` and `column` are a's steps.
@@ -106,7 +92,7 @@ static void softmax(floats (*scores)[VECTORS], long keys, float scale) {
         top[v] = most(top[v], most(two, most(scores[k + 2][v], scores[k + 3][v])));
     }
     for (long k = 0; k < keys; k++) UNROLLED(v, VECTORS)
-        total[v] += scores[k][v] = power_of_two((scores[k][v] - top[v]) * (scale * 1.44269504f));
+        total[v] += scores[k][v] = power_of_two((scores[k][v] - top[v]) * (scale * LOG2_E));
     UNROLLED(v, VECTORS) total[v] = 1 / total[v];
     for (long k = 0; k < keys; k++) UNROLLED(v, VECTORS) scores[k][v] *= total[v];
 }

@@ -10,7 +10,7 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 
 COMPILE = ("cc", "-O3", "-shared", "-fPIC", "-fno-strict-aliasing")
-HEADER = Path(__file__).with_name("vectors.h")
+HEADERS = [Path(__file__).with_name(name) for name in ("vectors.h", "floats.h")]
 DIGEST_BYTES = hashlib.sha256().digest_size
 
 log = logging.getLogger(__name__)
@@ -19,7 +19,7 @@ log = logging.getLogger(__name__)
 @cache
 def compiled(source: Path, *flags: str) -> ctypes.CDLL | None:
     """The loaded library, or None on a machine that cannot build it."""
-    text = source.read_bytes() + HEADER.read_bytes()
+    text = b"".join(path.read_bytes() for path in (source, *HEADERS))
     version = hashlib.sha256(text + str(COMPILE + flags).encode()).hexdigest()[:16]
     caches = Path(os.environ.get("XDG_CACHE_HOME") or "~/.cache")
     built = caches / "splitlap" / f"{source.stem}-{version}.so"

@@ -7,7 +7,7 @@
 #include <omp.h>
 #include <stdatomic.h>
 
-#include "vectors.h"
+#include "floats.h"
 
 enum { ROWS = LANES / 2 };
 
@@ -22,8 +22,6 @@ enum { DEEP = 32, LARGEST = 16383, ZERO = 0, LONGEST = 46000 };
 enum { SIDE = 32, BAND = 8, CELLS = 16, DEEPEST = 32, CHUNK = DEEP * DEEPEST };
 enum { VECTORS = SIDE / LANES, LINE = 64 };
 enum { PANELS = 2, BANDS = 64 };  // a task's most outputs and tokens, in SIDEs and BANDs
-
-typedef float floats __attribute__((vector_size(4 * LANES), aligned(4)));
 
 // A cell is the 32 bits that one lane multiplies: two or four neighbours along the summed axis.
 typedef struct { words at[CELLS][VECTORS]; } Tile;  // DEEP inputs by SIDE outputs of the weight
@@ -43,7 +41,14 @@ typedef struct {
     Scale *scales;           // [bands, chunks]
     float *low;              // [bands * BAND, room], where `room` is the rank in whole vectors
     float *y;                // [tokens, outputs], or NULL if only the counts and `low` are wanted
+    // With a `curve`, x is first activated, and multiplied by `factor` if there is one. The slopes
+    // by x and by the factor are kept unless NULL. Going backward they give y and d_factor.
+    const float *factor;
+    void *slopes[2];  // [width / SIDE, bands * BAND, SIDE]
+    float *d_factor;
     long tokens, inputs, outputs, rank, room, backward, threads;
+    long is_counted;  // another projection of the same x has filled in the strips and scales
+    float curve[3];
 } Product;
 
 #define ROLLED _Pragma("GCC unroll 1")
@@ -209,6 +214,60 @@ static void transpose(void *to, const void *from) {
 }
 #endif
 
+// Slopes are kept in fp16. But in int8, an activation's own are from -0.13 to 1.13, and get a byte.
+#define SLOPE_LEVELS 112.0f
+#define LARGEST_FP16 65504.0f
+
+INLINE long slope_index(const Product *p, long token, unsigned long column) {
+    return (column / SIDE * parts(p->tokens, BAND) * BAND + token) * VECTORS + column % SIDE / LANES;
+}
+
+INLINE void keep_slope(const Product *p, int which, long index, floats slope) {
+#ifdef BYTES
+    if (!p->slopes[1]) {
+        bits levels = _mm512_cvtps_epi32(slope * SLOPE_LEVELS);
+        ((__m128i *)p->slopes[0])[index] = _mm512_cvtsepi32_epi8(levels);
+        return;
+    }
+#endif
+    slope = most(all(-LARGEST_FP16), fewest(all(LARGEST_FP16), slope));
+    ((half_bits *)p->slopes[which])[index] = WIDE(cvtps_ph)(slope, _MM_FROUND_TO_NEAREST_INT);
+}
+
+INLINE floats kept_slope(const Product *p, int which, long index) {
+#ifdef BYTES
+    if (!p->slopes[1]) {
+        bits levels = _mm512_cvtepi8_epi32(((__m128i *)p->slopes[0])[index]);
+        return _mm512_cvtepi32_ps(levels) * (1 / SLOPE_LEVELS);
+    }
+#endif
+    return WIDE(cvtph_ps)(((half_bits *)p->slopes[which])[index]);
+}
+
+// x sigmoid(a x + b x^3 + c x^5) for one chunk of a band, where `curve` is a, b and c.
+static void activate(const Product *given, long band, long from, long size, float to[BAND][CHUNK]) {
+    const Product own = *given, *p = &own;  // which no store can change
+    const float a = p->curve[0], b = p->curve[1], c = p->curve[2];
+    long rows = least(BAND, p->tokens - band * BAND);
+    for (long k = 0; k < size; k += SIDE)
+        for (long r = 0; r < rows; r++) UNROLLED(v, VECTORS) {
+            long token = band * BAND + r, column = from + k + v * LANES;
+            long at = token * p->inputs + column, index = slope_index(p, token, column);
+            __builtin_prefetch(p->x + at + 8 * SIDE, 0, 2);
+            floats x = *(floats *)(p->x + at), square = fewest(all(49), x * x);
+            floats exponent = x * ((c * square + b) * square + a) * -LOG2_E;
+            floats gate = 1 / (1 + power_of_two(fewest(all(60), exponent))), y = x * gate;
+            floats slope = gate + y * (1 - gate) * ((5 * c * square + 3 * b) * square + a);
+            if (p->factor) {
+                __builtin_prefetch(p->factor + at + 8 * SIDE, 0, 2);
+                if (p->slopes[1]) keep_slope(p, 1, index, y);
+                y *= *(floats *)(p->factor + at), slope *= *(floats *)(p->factor + at);
+            }
+            if (p->slopes[0]) keep_slope(p, 0, index, slope);
+            ((floats *)(to[r] + k))[v] = y;
+        }
+}
+
 // Fills in the band's strips, scales and `low`. Zeros stand in for tokens past the last.
 static void prepare_band(const Product *p, long band) {
     static const float nothing[CHUNK];
@@ -216,8 +275,12 @@ static void prepare_band(const Product *p, long band) {
     for (long chunk = 0; chunk < chunks; chunk++) {
         long from = chunk * CHUNK, size = least(CHUNK, p->inputs - from);
         const float *x[BAND];
-        for (long r = 0, token = band * BAND; r < BAND; r++, token++)
-            x[r] = token < p->tokens ? p->x + token * p->inputs + from : nothing;
+        _Alignas(LINE) float activated[BAND][CHUNK];
+        if (*p->curve) activate(p, band, from, size, activated);
+        for (long r = 0, token = band * BAND; r < BAND; r++, token++) {
+            x[r] = *p->curve ? activated[r] : p->x + token * p->inputs + from;
+            if (token >= p->tokens) x[r] = nothing;
+        }
         for (long j = 0; j < p->room; j += LANES) {
             floats sums[BAND] = {0};
             for (long k = 0; k < size; k++) UNROLLED(r, BAND)
@@ -227,7 +290,7 @@ static void prepare_band(const Product *p, long band) {
                 *low = chunk ? *low + sums[r] : sums[r];
             }
         }
-        for (int r = 0; r < BAND; r++)
+        for (int r = 0; r < BAND && !p->is_counted; r++)
             count(p, from, p->strips + band * depth + from / DEEP,
                   p->scales + band * chunks + chunk, r, (const floats *)x[r], size / DEEP);
     }
@@ -293,8 +356,11 @@ INLINE void multiply_band(const Product *p, Panel *panel, long index, long band,
     long chunks = parts(p->inputs, CHUNK), depth = p->inputs / DEEP, from = chunk * DEEPEST;
     long token = band * BAND + row, column = index * SIDE + vector * LANES;
     long last = chunk == chunks - 1;
-    float *y = p->y + token * p->outputs + column;
-    if (last) EACH __builtin_prefetch(y + r * p->outputs + v * LANES, 1, 2);
+    if (last) EACH {
+        long at = (token + r) * p->outputs + column + v * LANES;
+        __builtin_prefetch(p->y + at, 1, 2);
+        if (p->d_factor) __builtin_prefetch(p->d_factor + at, 1, 2);
+    }
 
     words whole[ROWS][2];
     multiply_chunk(whole, p->strips + band * depth + from, row, panel->tiles, vector,
@@ -310,8 +376,15 @@ INLINE void multiply_band(const Product *p, Panel *panel, long index, long band,
 
 typedef struct { long top, bottom, first, panels; } Task;  // in bands and panels
 
+INLINE void put(const Product *p, long token, long column, floats sum) {
+    long at = token * p->outputs + column, index = slope_index(p, token, column);
+    if (p->d_factor) *(floats *)(p->d_factor + at) = sum * kept_slope(p, 1, index);
+    *(floats *)(p->y + at) = p->backward && p->slopes[0] ? sum * kept_slope(p, 0, index) : sum;
+}
+
 // Turns a band's sums into outputs, with the bias and the LoRA pair.
-static void finish_band(const Product *p, Panel *panels, Task task, long band) {
+static void finish_band(const Product *given, Panel *panels, Task task, long band) {
+    const Product own = *given, *p = &own;  // which no store can change
 #ifdef BYTES
     const floats *units = (floats *)p->units + 2 * task.first;
     const floats *lengths = (floats *)p->lengths + 2 * task.first;
@@ -338,17 +411,16 @@ static void finish_band(const Product *p, Panel *panels, Task task, long band) {
                 const floats *second = (floats *)(p->second + index * p->rank * SIDE) + vector;
                 for (long j = 0; j < p->rank; j++)
                     EACH sums[r][v] += p->low[(token + r) * p->room + j] * second[j * VECTORS + v];
-                EACH if (token + r < p->tokens)
-                    ((floats *)(p->y + (token + r) * p->outputs + column))[v] = sums[r][v];
+                EACH if (token + r < p->tokens) put(p, token + r, column + v * LANES, sums[r][v]);
             }
 }
 
 // Tasks shrink as the queue empties, so that the threads end together however their speeds differ.
 static Task take_task(const Product *p, atomic_long *queue) {
     long across = p->outputs / SIDE, bands = parts(p->tokens, BAND);
-    long all = across * parts(bands, BANDS), at = *queue, panels;
+    long whole = across * parts(bands, BANDS), at = *queue, panels;
     do panels = least(least(PANELS, across - at % across),
-                      SQUARES * parts(all - at, SQUARES * p->threads));
+                      SQUARES * parts(whole - at, SQUARES * p->threads));
     while (!atomic_compare_exchange_weak(queue, &at, at + panels));
     long top = at / across * BANDS;
     return (Task){top, least(bands, top + BANDS), at % across, panels};

@@ -2,7 +2,7 @@
 
 import ctypes
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from ctypes import c_long, c_void_p
 from functools import cache
 from pathlib import Path
@@ -24,12 +24,17 @@ HADAMARD = torch.tensor(
 UNMIX = HADAMARD / len(HADAMARD)
 STORED = (torch.float32, torch.float16, torch.bfloat16)
 
+Curve = tuple[float, float, float]  # a, b and c of the activation x·sigmoid(ax + bx³ + cx⁵)
+NO_CURVE, SILU = (0.0, 0.0, 0.0), (1.0, 0.0, 0.0)
+GELU_TANH = (math.sqrt(8 / math.pi), 0.044715 * math.sqrt(8 / math.pi), 0.0)
+GELU = (1.5950158, 0.0740113, -0.000703034)  # a fit, to within 3e-5
+
 
 def built(flags: tuple[str, ...], dtype: torch.dtype) -> ctypes.CDLL | None:
     if dtype == torch.int8 and not set(VNNI) <= set(flags):
         return None
     products = "-DBYTES" if dtype == torch.int8 else "-UBYTES"
-    if kernels := compiled(SOURCE, "-fopenmp", products, *flags):
+    if kernels := compiled(SOURCE, "-fopenmp", "-mf16c", products, *flags):
         kernels.correlate.argtypes = [c_void_p] * 4 + [c_long] * 4
         if dtype == torch.int8:
             kernels.lay_out.argtypes = [c_void_p] * 5 + [c_long] * 4
@@ -88,15 +93,22 @@ def _finest_unit(block: Tensor) -> Tensor:
 
 
 class _Product(ctypes.Structure):
-    _fields_ = (("buffers", c_void_p * 13), ("sizes", c_long * 7))
+    _fields_ = (("buffers", c_void_p * 17), ("sizes", c_long * 8), ("curve", ctypes.c_float * 3))
 
 
-class _Counted(NamedTuple):
-    """Rows in counts, and their product with the half of the LoRA pair that they meet first."""
+class _Counts(NamedTuple):
+    """Rows as wide.c has rounded them."""
 
     strips: Tensor
     scales: Tensor
-    low: Tensor
+
+    @classmethod
+    def room_for(cls, x: Tensor, dtype: torch.dtype) -> "_Counts":
+        bands, width = math.ceil(x.shape[:-1].numel() / BAND), x.shape[-1]
+        chunks = math.ceil(width / (DEEP[dtype] * DEEPEST))
+        return cls(
+            torch.empty(bands, width, BAND, dtype=dtype), torch.empty(bands, chunks, 2, BAND)
+        )
 
 
 def _addresses(*tensors: Tensor | None) -> tuple[int | None, ...]:
@@ -105,39 +117,45 @@ def _addresses(*tensors: Tensor | None) -> tuple[int | None, ...]:
 
 def _multiply(
     x: Tensor,
+    counts: _Counts,
     y: Tensor | None,
     frozen: Frozen,
-    bias: Tensor | None,
     down: Tensor,
     up: Tensor,
-    backward: bool,
-) -> _Counted:
+    slopes: Sequence[Tensor],
+    *,
+    bias: Tensor | None = None,
+    curve: Curve = NO_CURVE,
+    factor: Tensor | None = None,
+    is_counted: bool = False,
+    backward: bool = False,
+    d_factor: Tensor | None = None,
+) -> Tensor:
+    """Runs wide.c's `Product`. Returns x times the half of the LoRA pair that it meets first."""
     x, tokens, rank = x.contiguous(), x.shape[:-1].numel(), len(down)
+    factor = None if factor is None else factor.contiguous()
     inputs, outputs = frozen.inputs, frozen.outputs
     assert down.shape == (rank, inputs) and up.shape == (outputs, rank)
     assert down.is_contiguous() and up.is_contiguous()
     if backward:
         inputs, outputs = outputs, inputs
     assert x.shape[-1] == inputs and x.dtype == down.dtype == up.dtype == torch.float32
-    bands, room = math.ceil(tokens / BAND), rank + -rank % LANES
-    counted = _Counted(
-        torch.empty(bands, inputs, BAND, dtype=frozen.dtype),
-        torch.empty(bands, math.ceil(inputs / (DEEP[frozen.dtype] * DEEPEST)), 2, BAND),
-        torch.empty(bands * BAND, room),
-    )
+    room = rank + -rank % LANES
+    low = torch.empty(len(counts.strips) * BAND, room)
     scratch = torch.empty(inputs, room), torch.empty(outputs, rank)
-    weight = frozen.tiles, frozen.units, frozen.lengths
-    buffers = _addresses(x, *weight, bias, down, up, *scratch, *counted, y)
-    sizes = tokens, inputs, outputs, rank, room, backward, torch.get_num_threads()
-    library(frozen.dtype).project(ctypes.byref(_Product(buffers, sizes)))
-    return counted
+    weight = frozen.tiles, frozen.units, frozen.lengths, bias
+    activation = factor, *(*slopes, None, None)[:2], d_factor
+    buffers = _addresses(x, *weight, down, up, *scratch, *counts, low, y, *activation)
+    sizes = tokens, inputs, outputs, rank, room, backward, torch.get_num_threads(), is_counted
+    library(frozen.dtype).project(ctypes.byref(_Product(buffers, sizes, curve)))
+    return low
 
 
-def _correlate(rows: _Counted, thin: Tensor, behind: Frozen | None = None) -> Tensor:
+def _correlate(rows: _Counts, thin: Tensor, behind: Frozen | None = None) -> Tensor:
     """Returns thinᵀ·rows. Gradients were counted for the weight that they stand `behind`."""
     (bands, width, _), room = rows.strips.shape, thin.shape[1]
     sums = torch.empty(room, width)
-    buffers = _addresses(rows.strips, rows.scales, thin, sums)
+    buffers = _addresses(*rows, thin, sums)
     library(rows.strips.dtype).correlate(*buffers, bands, width, room, torch.get_num_threads())
     if rows.strips.dtype != torch.int8:
         return sums
@@ -150,24 +168,62 @@ def _unmixed(rows: Tensor) -> Tensor:
     return (rows.view(-1, len(UNMIX)) @ UNMIX).view(rows.shape)
 
 
+def _room_for_slopes(counts: _Counts, has_factor: bool) -> list[Tensor]:
+    in_bytes = counts.strips.dtype == torch.int8 and not has_factor
+    dtype = torch.int8 if in_bytes else torch.float16
+    return [torch.empty_like(counts.strips, dtype=dtype) for _ in range(1 + has_factor)]
+
+
 class WideProject(torch.autograd.Function):
     @staticmethod
     def forward(
-        ctx: Any, x: Tensor, down: Tensor, up: Tensor, frozen: Frozen, bias: Tensor | None
+        ctx: Any,
+        x: Tensor,
+        factor: Tensor | None,
+        down: Tensor,
+        up: Tensor,
+        frozen: Frozen,
+        bias: Tensor | None,
+        curve: Curve,
     ) -> Tensor:
+        # Queries, keys and values are projections of one tensor, which carries its counts along.
+        known = vars(x).setdefault("counts", {}) if curve == NO_CURVE else {}
+        is_counted = (key := (frozen.dtype, x._version)) in known
+        counts = known[key] if is_counted else _Counts.room_for(x, frozen.dtype)
+        ctx.frozen, ctx.reaches_x = frozen, any(ctx.needs_input_grad[:2])
+        has_slopes = ctx.reaches_x and curve != NO_CURVE
+        slopes = _room_for_slopes(counts, factor is not None) if has_slopes else []
         y = torch.empty(*x.shape[:-1], frozen.outputs)
-        counted = _multiply(x, y, frozen, bias, down, up, backward=False)
-        ctx.save_for_backward(down, up, *(counted if ctx.needs_input_grad[1] else [counted.low]))
-        ctx.frozen = frozen
+        operands = x, counts, y, frozen, down, up, slopes
+        low = _multiply(*operands, bias=bias, curve=curve, factor=factor, is_counted=is_counted)
+        known[key] = counts
+        ctx.save_for_backward(
+            down, up, low, *(counts if ctx.needs_input_grad[2] else (None, None)), *slopes
+        )
         return y
 
     @staticmethod
     def backward(ctx: Any, d_y: Tensor) -> tuple[Tensor | None, ...]:
-        down, up, *counts, low = ctx.saved_tensors
-        d_x = torch.empty(*d_y.shape[:-1], ctx.frozen.inputs) if ctx.needs_input_grad[0] else None
-        g, rank = _multiply(d_y, d_x, ctx.frozen, None, down, up, backward=True), len(down)
-        d_down = _correlate(_Counted._make([*counts, low]), g.low)[:rank] if counts else None
-        return d_x, d_down, _correlate(g, low, ctx.frozen)[:rank].T, None, None
+        (down, up, low, strips, scales, *slopes), frozen = ctx.saved_tensors, ctx.frozen
+        shape, rank = (*d_y.shape[:-1], frozen.inputs), len(down)
+        d_x = torch.empty(shape) if ctx.reaches_x else None
+        d_factor = torch.empty(shape) if len(slopes) == 2 else None
+        counts = _Counts.room_for(d_y, frozen.dtype)
+        operands = d_y, counts, d_x, frozen, down, up, slopes
+        d_low = _multiply(*operands, backward=True, d_factor=d_factor)
+        d_down = None if strips is None else _correlate(_Counts(strips, scales), d_low)[:rank]
+        return d_x, d_factor, d_down, _correlate(counts, low, frozen)[:rank].T, None, None, None
 
 
-project: Callable[..., Tensor] = WideProject.apply
+def project(
+    x: Tensor,
+    down: Tensor,
+    up: Tensor,
+    frozen: Frozen,
+    bias: Tensor | None,
+    curve: Curve = NO_CURVE,
+    factor: Tensor | None = None,
+) -> Tensor:
+    """Projects x, or with a `curve` its activation times `factor`."""
+    apply: Callable[..., Tensor] = WideProject.apply
+    return apply(x, factor, down, up, frozen, bias, curve)
