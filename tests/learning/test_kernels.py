@@ -172,7 +172,8 @@ def test_projections_of_one_tensor_share_its_counts_until_it_changes(dtype):
 @pytest.mark.usefixtures("causal_build", "threads")
 @pytest.mark.parametrize("threads", [1, 3], indirect=True)
 @pytest.mark.parametrize("sizes", [(2, 16, 1), (32, 64, 4), (77, 48, 2), (130, 80, 4)])
-def test_attention_and_its_gradients_are_torchs(sizes):
+@pytest.mark.parametrize(("may_round", "tolerance"), [(False, 1e-5), (True, 0.015)])
+def test_attention_and_its_gradients_are_torchs(sizes, may_round, tolerance):
     length, width, key_heads = sizes
     torch.manual_seed(0)
     q, k, v = (torch.randn(2, length, n, width).transpose(1, 2) for n in (4, key_heads, key_heads))
@@ -183,9 +184,9 @@ def test_attention_and_its_gradients_are_torchs(sizes):
         return attend(*leaves, is_causal=True, scale=0.3, enable_gqa=True).transpose(1, 2)
 
     assert causal.suits(*tensors)
-    got = results(lambda *leaves: causal.attend(*leaves, 0.3), tensors, gradient)
+    got = results(lambda *leaves: causal.attend(*leaves, 0.3, may_round), tensors, gradient)
     true = results(reference, [each.double() for each in tensors], gradient.double())
-    assert max(map(relative_error, got, true)) < 1e-5
+    assert max(map(relative_error, got, true)) < tolerance
 
 
 @pytest.mark.skipif(not shutil.which("cc"), reason="needs a C compiler")

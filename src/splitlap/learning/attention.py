@@ -1,5 +1,6 @@
 """The attention that a block's layers call: causal.c where it fits, else transformers'."""
 
+from functools import partial
 from typing import Any
 
 from torch import Tensor, nn
@@ -8,7 +9,7 @@ from transformers.integrations.sdpa_attention import sdpa_attention_forward
 
 from splitlap.learning.kernels import causal
 
-NAME = "splitlap"
+NAME, ROUNDED_NAME = "splitlap", "splitlap_bf16"
 
 
 def _is_plain(module: nn.Module, mask: Tensor | None, kwargs: dict[str, Any]) -> bool:
@@ -17,14 +18,21 @@ def _is_plain(module: nn.Module, mask: Tensor | None, kwargs: dict[str, Any]) ->
 
 
 def _attend(
-    module: nn.Module, q: Tensor, k: Tensor, v: Tensor, attention_mask: Tensor | None, **kwargs: Any
+    may_round: bool,
+    module: nn.Module,
+    q: Tensor,
+    k: Tensor,
+    v: Tensor,
+    attention_mask: Tensor | None,
+    **kwargs: Any,
 ) -> Any:
     if _is_plain(module, attention_mask, kwargs) and causal.suits(q, k, v):
-        return causal.attend(q, k, v, kwargs.get("scaling") or q.shape[3] ** -0.5), None
+        return causal.attend(q, k, v, kwargs.get("scaling") or q.shape[3] ** -0.5, may_round), None
     # Taking one vector off every key changes no attention weight. It removes an offset in the
     # scores that, in pythia-14m, makes the fused kernel's fp32 gradients half wrong.
     centred = k - k.detach().mean(2, keepdim=True)
     return sdpa_attention_forward(module, q, centred, v, attention_mask, **kwargs)
 
 
-AttentionInterface.register(NAME, _attend)
+AttentionInterface.register(NAME, partial(_attend, False))
+AttentionInterface.register(ROUNDED_NAME, partial(_attend, True))

@@ -126,7 +126,8 @@ class Stack:
         self._narrow = narrow.suits(base.width, dtype, device)
         self._config = deepcopy(base.config)
         if self._config._attn_implementation == "sdpa":
-            self._config._attn_implementation = attention.NAME
+            name = attention.ROUNDED_NAME if dtype == torch.int8 else attention.NAME
+            self._config._attn_implementation = name
         self._layers = [self._load(base, base.layers[index]) for index in span]
         self._norm = self._load(base, base.norm) if final_norm else nn.Identity()
         # Scaled here, h gives the model's logits with a plain head, and the refresh stays exact.

@@ -1,6 +1,8 @@
 // Causal attention in fp32, forward and backward, for AVX2 and AVX-512. A thread takes a head, and
 // BLOCK of its queries at a time. They lie along the lanes, so a softmax never sums across lanes.
 // The backward pass works the scores out again, which costs less than fetching them from memory.
+//
+// With -DHALVED the products are of bf16, and the backward pass reads q, k and v from `kept`.
 
 #include <omp.h>
 #include <string.h>
@@ -17,6 +19,7 @@ typedef struct { float *at; long sequence, head, position; } Heads;
 typedef struct {
     Heads q, k, v, y, d_q, d_k, d_v;  // going backward, y is the outputs' gradient
     float *scratch;
+    half_bits *kept[3];  // each [sequences, its heads, length in whole BLOCKs, room], or NULL
     long scratch_a_thread, sequences, heads, group, length, width, room, threads;
     float scale;
 } Attention;
@@ -27,16 +30,51 @@ INLINE ints lane_numbers(void) {
     return numbers;
 }
 
-// c [m, n] = a [m, depth] b [depth, n], plus c itself if `add`. `row` and `column` are a's steps.
+// A cell is the 32 bits that one lane multiplies: PACKED neighbours along the summed axis.
+// `along` makes cells of neighbours in a row, and `across` of those in a column.
+#ifdef HALVED
+enum { PACKED = 2 };
+
+INLINE floats multiply_add(floats sum, float a, floats b) {
+    __asm__("vdpbf16ps %2, %1, %0" : "+v"(sum) : "v"(all(a)), "v"(b));
+    return sum;
+}
+INLINE const float *along(float *to, const float *from, long values) {
+    for (long i = 0; i < values / LANES; i += 2)
+        ((floats *)to)[i / 2] =
+            (floats)_mm512_cvtne2ps_pbh(((floats *)from)[i + 1], ((floats *)from)[i]);
+    return to;
+}
+INLINE const float *across(float *to, const float *from, long rows, long n) {
+    bits zip = (bits)(lane_numbers() * 0x10001 + (LANES << 16));
+    for (long i = 0; i < rows; i += 2)
+        for (long j = 0; j < n; j += LANES) {
+            const float *upper = from + i * n + j;
+            bits both = (bits)_mm512_cvtne2ps_pbh(*(floats *)(upper + n), *(floats *)upper);
+            *(floats *)(to + i / 2 * n + j) = (floats)_mm512_permutexvar_epi16(zip, both);
+        }
+    return to;
+}
+#else
+enum { PACKED = 1 };
+
+INLINE floats multiply_add(floats sum, float a, floats b) { return sum + a * b; }
+INLINE const float *along(float *to, const float *from, long values) { return from; }
+INLINE const float *across(float *to, const float *from, long rows, long n) { return from; }
+#endif
+
+// c [m, n] = a [m, depth] b [depth, n], plus c itself if `add`. `row` and `column` are a's steps in
+// cells.
 INLINE void multiply(float *c, const float *a, long row, long column, const float *b, long m,
                      long depth, long n, int add) {
 #define EACH UNROLLED(r, ROWS) UNROLLED(v, 2)
-    for (long j = 0; j < n; j += 2 * LANES)
-        for (long i = 0; i < m; i += ROWS) {
+    for (long i = 0; i < m; i += ROWS)
+        for (long j = 0; j < n; j += 2 * LANES) {
             floats sums[ROWS][2];
             EACH sums[r][v] = add ? ((floats *)(c + (i + r) * n + j))[v] : (floats){0};
-            for (long k = 0; k < depth; k++)
-                EACH sums[r][v] += a[(i + r) * row + k * column] * ((floats *)(b + k * n + j))[v];
+            _Pragma("GCC unroll 1") for (long k = 0; k < depth / PACKED; k++)
+                EACH sums[r][v] = multiply_add(sums[r][v], a[(i + r) * row + k * column],
+                                               ((floats *)(b + k * n + j))[v]);
             EACH ((floats *)(c + (i + r) * n + j))[v] = sums[r][v];
         }
 }
@@ -105,34 +143,67 @@ static void softmax_back(floats (*d)[VECTORS], floats (*odds)[VECTORS], long key
         d[k][v] = (d[k][v] - mean[v]) * odds[k][v] * scale;
 }
 
+// BLOCK positions of q, k or v, which are numbered from 0. `centre` is taken off each.
+static void fetch(const Attention *a, float *to, int which, long sequence, long head, long first,
+                  const float *centre) {
+    long group = which ? a->group : 1, room = a->room, count = BLOCK * room / LANES;
+    int is_kept = PACKED == 2 && a->d_q.at;
+    if (!is_kept) load(a, to, (&a->q)[which], sequence, head / group, first, BLOCK);
+#ifdef HALVED
+    long blocks = (a->length + BLOCK - 1) / BLOCK, own = (sequence * a->heads + head) / group;
+    half_bits *kept = a->kept[which] + (own * blocks + first / BLOCK) * count;
+    if (is_kept) {
+        for (long i = 0; i < count; i++)
+            ((floats *)to)[i] = (floats)((words)_mm512_cvtepu16_epi32(kept[i]) << 16);
+        return;
+    }
+    for (long i = 0; centre && i < BLOCK; i++)
+        for (long j = 0; j < a->width; j += LANES)
+            *(floats *)(to + i * room + j) -= *(floats *)(centre + j);
+    if (a->kept[which] && head % group == 0) along((float *)kept, to, BLOCK * room);
+#endif
+}
+
 static void attend_head(const Attention *a, long sequence, long head, float *scratch) {
-    long room = a->room, length = (a->length + BLOCK - 1) / BLOCK * BLOCK;
-    float *q = scratch, *d_y = q + BLOCK * room, *spare = d_y + BLOCK * room;
-    float *odds = spare + BLOCK * room, *d_scores = odds + length * BLOCK;
-    float *k = d_scores + length * BLOCK, *v = k + length * room;
+    long room = a->room, length = (a->length + BLOCK - 1) / BLOCK * BLOCK, block = BLOCK * room;
+    long wide = room / PACKED, narrow = BLOCK / PACKED;  // rows, in cells
+    float *q = scratch, *d_y = q + block, *spare = d_y + block, *cells = spare + block;
+    float *odds = cells + block, *d_scores = odds + length * BLOCK;
+    float *packed = d_scores + length * BLOCK, *k = packed + length * BLOCK, *v = k + length * room;
     float *d_k = v + length * room, *d_v = d_k + length * room;
+    // Keys and values are held in cells along their rows, and after those in cells across them.
+    long turned = length * (room - wide);
+    // Taking one vector off every key changes no weight, and spares bf16 what the keys share.
+    const float *centre = a->d_q.at ? 0 : position(a->k, sequence, head / a->group, a->length > 1);
     if (a->d_q.at) memset(d_k, 0, 2 * length * room * sizeof(float));
 
     for (long first = 0; first < length; first += BLOCK) {
         long keys = first + BLOCK;
-        load(a, q, a->q, sequence, head, first, BLOCK);
-        load(a, k + first * room, a->k, sequence, head / a->group, first, BLOCK);
-        load(a, v + first * room, a->v, sequence, head / a->group, first, BLOCK);
+        fetch(a, q, 0, sequence, head, first, 0);
+        for (int which = 1; which < 3; which++) {
+            float *to = (which == 1 ? k : v) + first * wide, *rows = PACKED == 1 ? to : spare;
+            fetch(a, rows, which, sequence, head, first, which == 1 ? centre : 0);
+            along(to, rows, block), across(to + turned, rows, BLOCK, room);
+        }
         transpose(spare, q, room);
-        multiply(odds, k, room, 1, spare, keys, room, BLOCK, 0);
+        multiply(odds, k, wide, 1, across(cells, spare, room, BLOCK), keys, room, BLOCK, 0);
         softmax((void *)odds, keys, a->scale);
         if (!a->d_q.at) {
-            multiply(spare, odds, 1, BLOCK, v, BLOCK, keys, room, 0);
+            const float *weights = across(packed, odds, keys, BLOCK);
+            multiply(spare, weights, 1, BLOCK, v + turned, BLOCK, keys, room, 0);
             store(a, spare, a->y, sequence, head, first, BLOCK);
             continue;
         }
         load(a, d_y, a->y, sequence, head, first, BLOCK);
-        multiply(d_v, odds, BLOCK, 1, d_y, keys, BLOCK, room, 1);
+        const float *rows = along(packed, odds, keys * BLOCK);
+        multiply(d_v, rows, narrow, 1, across(cells, d_y, BLOCK, room), keys, BLOCK, room, 1);
         transpose(spare, d_y, room);
-        multiply(d_scores, v, room, 1, spare, keys, room, BLOCK, 0);
+        multiply(d_scores, v, wide, 1, across(cells, spare, room, BLOCK), keys, room, BLOCK, 0);
         softmax_back((void *)d_scores, (void *)odds, keys, a->scale);
-        multiply(d_k, d_scores, BLOCK, 1, q, keys, BLOCK, room, 1);
-        multiply(spare, d_scores, 1, BLOCK, k, BLOCK, keys, room, 0);
+        rows = along(packed, d_scores, keys * BLOCK);
+        multiply(d_k, rows, narrow, 1, across(cells, q, BLOCK, room), keys, BLOCK, room, 1);
+        rows = across(packed, d_scores, keys, BLOCK);
+        multiply(spare, rows, 1, BLOCK, k + turned, BLOCK, keys, room, 0);
         store(a, spare, a->d_q, sequence, head, first, BLOCK);
     }
     if (!a->d_q.at) return;

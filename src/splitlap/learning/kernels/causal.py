@@ -1,7 +1,7 @@
 """Calls causal.c from autograd. It is optional: it needs AVX2 and a C compiler."""
 
 import ctypes
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from ctypes import c_float, c_long, c_void_p
 from functools import cache
 from pathlib import Path
@@ -10,7 +10,7 @@ from typing import Any
 import torch
 from torch import Tensor
 
-from splitlap.learning.kernels.fused_head import instruction_sets
+from splitlap.learning.kernels.fused_head import AVX512, instruction_sets
 from splitlap.learning.kernels.loader import compiled
 
 SOURCE = Path(__file__).with_name("causal.c")
@@ -25,6 +25,7 @@ class _Attention(ctypes.Structure):
     _fields_ = (
         ("tensors", _Heads * 7),
         ("scratch", c_void_p),
+        ("kept", c_void_p * 3),
         ("sizes", c_long * 8),
         ("scale", c_float),
     )
@@ -41,6 +42,13 @@ def library() -> Any:
     return built(builds[-1]) if builds else None
 
 
+@cache
+def halved_library() -> Any:
+    """The kernel whose products are of bf16, or None where it cannot run."""
+    has_bf16 = AVX512 in instruction_sets() and torch.cpu._is_avx512_bf16_supported()
+    return built((*AVX512, "-mavx512bf16", "-DHALVED")) if has_bf16 else None
+
+
 def suits(q: Tensor, k: Tensor, v: Tensor) -> bool:
     plain = all(x.is_cpu and x.dtype == torch.float32 and x.stride(3) == 1 for x in (q, k, v))
     alike = k.shape == v.shape and k.shape[2:] == q.shape[2:] and len(k) == len(q)
@@ -48,39 +56,53 @@ def suits(q: Tensor, k: Tensor, v: Tensor) -> bool:
     return plain and alike and grouped and q.shape[3] % LANES == 0 and library() is not None
 
 
-def _run(scale: float, *tensors: Tensor) -> None:
-    (sequences, heads, length, width), threads = tensors[0].shape, torch.get_num_threads()
-    room, rows = width + -width % BLOCK, length + -length % BLOCK
-    floats = 3 * BLOCK * room + rows * (2 * BLOCK + 4 * room)
-    scratch, group = torch.empty(threads, floats), heads // tensors[1].shape[1]
-    described = tuple((x.data_ptr(), *x.stride()[:3]) for x in tensors)
-    sizes = floats, sequences, heads, group, length, width, room, threads
-    library().attend(ctypes.byref(_Attention(described, scratch.data_ptr(), sizes, scale)))
+def _run(ctx: Any, tensors: list[Tensor | None], kept: Sequence[Tensor]) -> None:
+    (sequences, heads, length, width), threads = ctx.shape, torch.get_num_threads()
+    room, rows = _whole(width), _whole(length)
+    floats = 4 * BLOCK * room + rows * (3 * BLOCK + 4 * room)
+    scratch, addresses = torch.empty(threads, floats), tuple(x.data_ptr() for x in kept)
+    described = tuple(() if x is None else (x.data_ptr(), *x.stride()[:3]) for x in tensors)
+    sizes = floats, sequences, heads, ctx.group, length, width, room, threads
+    attention = _Attention(described, scratch.data_ptr(), addresses, sizes, ctx.scale)
+    (halved_library() if ctx.halved else library()).attend(ctypes.byref(attention))
 
 
-def _by_position(q: Tensor) -> Tensor:
-    sequences, heads, length, width = q.shape
+def _whole(size: int) -> int:
+    return size + -size % BLOCK
+
+
+def _by_position(shape: torch.Size) -> Tensor:
+    sequences, heads, length, width = shape
     return torch.empty(sequences, length, heads, width).transpose(1, 2)
 
 
 class Attend(torch.autograd.Function):
-    """Causal attention from [batch, heads, length, width] to [batch, length, heads, width]."""
-
     @staticmethod
-    def forward(ctx: Any, q: Tensor, k: Tensor, v: Tensor, scale: float) -> Tensor:
-        y, ctx.scale = _by_position(q), scale
-        ctx.save_for_backward(q, k, v)
-        _run(scale, q, k, v, y)
+    def forward(ctx: Any, q: Tensor, k: Tensor, v: Tensor, scale: float, halved: bool) -> Tensor:
+        ctx.shape, ctx.group = q.shape, q.shape[1] // k.shape[1]
+        y, kept, ctx.scale, ctx.halved = _by_position(q.shape), [], scale, halved
+        if halved and any(ctx.needs_input_grad):
+            padded = [*map(_whole, q.shape[2:])]
+            kept = [torch.empty(*x.shape[:2], *padded, dtype=torch.bfloat16) for x in (q, k, v)]
+        _run(ctx, [q, k, v, y], kept)
+        ctx.save_for_backward(*(kept or (q, k, v)))
         return y.transpose(1, 2)
 
     @staticmethod
     def backward(ctx: Any, d_y: Tensor) -> tuple[Tensor | None, ...]:
-        q, k, v = ctx.saved_tensors
-        d_q, d_k, d_v = (_by_position(q) for _ in range(3))
-        _run(ctx.scale, q, k, v, d_y.contiguous().transpose(1, 2), d_q, d_k, d_v)
-        if k.shape != q.shape:
-            d_k, d_v = (each.unflatten(1, (k.shape[1], -1)).sum(2) for each in (d_k, d_v))
-        return d_q, d_k, d_v, None
+        inputs, kept = ([None] * 3, ctx.saved_tensors) if ctx.halved else (ctx.saved_tensors, ())
+        d_q, d_k, d_v = (_by_position(ctx.shape) for _ in range(3))
+        _run(ctx, [*inputs, d_y.contiguous().transpose(1, 2), d_q, d_k, d_v], kept)
+        if ctx.group > 1:
+            d_k, d_v = (_summed(each, ctx.group) for each in (d_k, d_v))
+        return d_q, d_k, d_v, None, None
 
 
-attend: Callable[..., Tensor] = Attend.apply
+def _summed(heads: Tensor, group: int) -> Tensor:
+    return torch.unflatten(heads.transpose(1, 2), 2, (-1, group)).sum(3).transpose(1, 2)
+
+
+def attend(q: Tensor, k: Tensor, v: Tensor, scale: float, may_round: bool = False) -> Tensor:
+    """Causal attention from [batch, heads, length, width] to [batch, length, heads, width]."""
+    apply: Callable[..., Tensor] = Attend.apply
+    return apply(q, k, v, scale, may_round and halved_library() is not None)

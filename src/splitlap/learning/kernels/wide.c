@@ -99,15 +99,22 @@ INLINE void multiply(words sums[ROWS][2], const Strip *a, int row, const Tile *b
 }
 
 #ifdef BYTES
-// A Hadamard transform of DEEP values, which spreads an outlier over them all.
-INLINE void mix(floats to[4], const floats x[4]) {
+INLINE float flip(int i) { return __builtin_parity(i & i >> 1 & 0x15) ? -1 : 1; }
+
+// A Hadamard transform of DEEP values, which spreads an outlier over them all. The signs on either
+// side of it spread their mean too, which it would otherwise gather in the first.
+INLINE void mix(floats to[4], const floats from[4]) {
     const ints lanes = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
+    floats x[4], flips;
+    UNROLLED(lane, LANES) flips[lane] = flip(lane);
+    UNROLLED(v, 4) x[v] = from[v] * (flips * flip(v * LANES));
     floats a = x[0] + x[1], b = x[0] - x[1], c = x[2] + x[3], d = x[2] - x[3];
     to[0] = a + c, to[1] = b + d, to[2] = a - c, to[3] = b - d;
     UNROLLED(round, 4) {
         floats signs = __builtin_convertvector(1 - 2 * (lanes >> round & 1), floats);
         UNROLLED(v, 4) to[v] = to[v] * signs + __builtin_shuffle(to[v], lanes ^ 1 << round);
     }
+    UNROLLED(v, 4) to[v] *= flips * flip(v * LANES);
 }
 
 // Mixes and rounds one chunk of one token. Its unit is NaN if any value is not finite.
@@ -530,7 +537,7 @@ static void lay_out_rows(const void *weight, long kind, Tile *tiles, float *unit
     for (long r = 0; r < DEEP; r++) {
         float length = _mm_sqrt_ss(_mm_set_ss(DEEP * lengths[top + r] / total))[0];
         lengths[top + r] = length > 0.5f ? length : 0.5f;
-        gains[r] = 1 / (lengths[top + r] * DEEP * DEEP);
+        gains[r] = flip(r) / (lengths[top + r] * DEEP * DEEP);
     }
     for (long k = 0; k < across; k++) {
         floats *column = rows[k];
@@ -545,7 +552,7 @@ static void lay_out_rows(const void *weight, long kind, Tile *tiles, float *unit
     }
     for (long r = 0; r < DEEP; r++) {
         float peak = ((floats)_mm512_set1_epi32(_mm512_reduce_max_epi32(peaks[r])))[0];
-        units[top + r] = (peak + 1e-15f) / LARGEST, gains[r] = 1 / units[top + r];
+        units[top + r] = (peak + 1e-15f) / LARGEST, gains[r] = flip(r) / units[top + r];
     }
     for (long k = 0; k < across; k++)
         for (long r = 0; r < DEEP; r++) {

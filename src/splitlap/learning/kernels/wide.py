@@ -21,7 +21,8 @@ DEEP, LARGEST = {torch.int16: 32, torch.int8: 64}, {torch.int16: 16383, torch.in
 HADAMARD = torch.tensor(
     [[(-1.0) ** (i & j).bit_count() for j in range(64)] for i in range(64)], dtype=torch.float32
 )
-UNMIX = HADAMARD / len(HADAMARD)
+FLIPS = HADAMARD.new_tensor([(-1) ** (i & i >> 1 & 0b10101).bit_count() for i in range(64)])
+UNMIX = FLIPS.outer(FLIPS) * HADAMARD / len(HADAMARD)
 STORED = (torch.float32, torch.float16, torch.bfloat16)
 
 Curve = tuple[float, float, float]  # a, b and c of the activation x·sigmoid(ax + bx³ + cx⁵)
