@@ -124,7 +124,7 @@ class Stack:
         self._slots: dict[str, tuple[nn.Module, str]] = {}
         self._resident: set[int] = set()
         self._narrow = narrow.suits(base.width, dtype, device)
-        self._config = deepcopy(base.config)
+        self._config = deepcopy(base.text_config)
         if self._config._attn_implementation == "sdpa":
             name = attention.ROUNDED_NAME if dtype == torch.int8 else attention.NAME
             self._config._attn_implementation = name
@@ -197,7 +197,7 @@ class Stack:
 
     def _load(self, base: Base, weightless: nn.Module) -> nn.Module:
         """A copy of the module with its frozen weights, and slots for the trainable ones."""
-        root = deepcopy(weightless, memo={id(base.model.config): self._config})
+        root = deepcopy(weightless, memo={id(base.text_config): self._config})
         adapted, trains = projections(root), bool(self._layout.names)
         in_integers = not self.dtype.is_floating_point
         for path, original in weightless.named_modules():
