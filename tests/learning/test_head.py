@@ -5,7 +5,7 @@ from tiny_models import relative_error
 
 from splitlap.job import Job
 from splitlap.learning.head import Head, allows_16_bits
-from splitlap.learning.kernels import fused_head
+from splitlap.learning.kernels import draw, fused_head, wide
 
 CPU = torch.device("cpu")
 BYTES = 0.012  # the error of a gradient whose weighted sum is of bytes
@@ -66,6 +66,37 @@ def test_rows_too_unlikely_for_a_byte_still_count_on_average(every_build):
     hidden = 0.03 * torch.randn(2000, 16)
     means = [Head(weight, bias, CPU, each).expected(hidden)[0][:, 0] for each in (True, False)]
     assert (means[0] - means[1]).mean().abs() < 0.002
+
+
+@pytest.fixture
+def drawing_head(every_build, monkeypatch):
+    monkeypatch.setattr("splitlap.learning.head.FEWEST_ROWS_TO_DRAW", 0)
+    if not (builds := fused_head.instruction_sets()):
+        pytest.skip("only a kernel draws")
+    monkeypatch.setattr(draw, "library", lambda: draw.built(builds[-1]))
+    monkeypatch.setattr(wide, "library", lambda dtype: wide.built(builds[-1], dtype))
+    torch.manual_seed(0)
+    head = Head(weight := torch.randn(3000, 64), torch.randn(3000), CPU, rounded=True)
+    head.prepare_estimates()
+    return head, weight
+
+
+@pytest.mark.parametrize("roughness", [1, 0.7])
+def test_an_estimate_is_near_the_sweep_and_has_no_bias(drawing_head, roughness):
+    head, hidden = drawing_head[0], 0.3 * torch.randn(8, 64)
+    head._estimator._rough.units *= roughness
+    estimates = head.estimate((hidden * (1 + 1e-5 * torch.randn(400, 8, 64))).flatten(0, 1))
+    errors = estimates.view(400, 8, 64) - head.expected(hidden)[0]
+    row = head.mean_square**0.5
+    assert 0.003 * row < errors.norm(dim=2).mean() < 0.06 * row
+    assert errors.mean(0).norm(dim=1).max() < 0.007 * row
+
+
+def test_an_estimate_leaves_a_certain_token_no_gradient_and_a_nan_with_its_token(drawing_head):
+    head, hidden = drawing_head[0], 3 * drawing_head[1][:50]
+    hidden[0, 5], hidden[1, 5] = torch.nan, torch.inf
+    means = head.estimate(hidden)
+    assert means[:2].isnan().all() and relative_error(means[2:], head.rows(range(2, 50))) < 1e-4
 
 
 def test_every_build_rounds_alike_so_that_unlike_machines_drafts_cancel(monkeypatch):

@@ -7,7 +7,6 @@ import pytest
 import torch
 from tiny_models import relative_error
 
-from splitlap.learning.activations import DeferredActivation
 from splitlap.learning.kernels import causal, wide
 from splitlap.learning.kernels.fused_head import instruction_sets
 from splitlap.learning.kernels.loader import compiled
@@ -142,21 +141,6 @@ def test_an_activation_inside_a_projection_is_torchs(gated, curve, dtype):
     true = results(reference, [each.double() for each in tensors], gradient.double())
     assert max(map(relative_error, got, true)) < 1.5 * TOLERANCES[dtype]  # slopes are rounded too
     assert relative_error(got[0][1:], true[0][1:]) < TOLERANCES[dtype]
-
-
-@pytest.mark.parametrize(
-    "use",
-    [
-        lambda y, x: x * y,
-        lambda y, x: y * x * x,
-        lambda y, x: y * y,
-        lambda y, x: 2 * y + y * x[0],
-        lambda y, x: torch.cat([y[1:] ** 2, y.view(y.shape)]),
-    ],
-)
-def test_a_layer_may_do_anything_with_a_deferred_activation(use):
-    x, plain = torch.randn(3, 4), torch.nn.SiLU()
-    assert torch.equal(use(DeferredActivation(plain, wide.SILU)(x), x), use(plain(x), x))
 
 
 @pytest.mark.usefixtures("wide_build")

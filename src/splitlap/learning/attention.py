@@ -7,6 +7,7 @@ from torch import Tensor, nn
 from transformers import AttentionInterface
 from transformers.integrations.sdpa_attention import sdpa_attention_forward
 
+from splitlap.learning.fusion import worked_out
 from splitlap.learning.kernels import causal
 
 NAME, ROUNDED_NAME = "splitlap", "splitlap_bf16"
@@ -26,6 +27,7 @@ def _attend(
     attention_mask: Tensor | None,
     **kwargs: Any,
 ) -> Any:
+    q, k = worked_out(q), worked_out(k)
     if _is_plain(module, attention_mask, kwargs) and causal.suits(q, k, v):
         return causal.attend(q, k, v, kwargs.get("scaling") or q.shape[3] ** -0.5, may_round), None
     # Taking one vector off every key changes no attention weight. It removes an offset in the

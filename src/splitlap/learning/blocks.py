@@ -111,6 +111,8 @@ class ServerBlock:
         self._device = torch.device(device)
         stem, self._stack, self.head = _load(base, True, self._device)
         self.dtype, self._draft_head = self._stack.dtype, self.head.draft()
+        if not self.dtype.is_floating_point and not self.head.cap:
+            self.head.prepare_estimates()
         self._cut, self._lower = job.model.cut, {}
         self.folder, self.embed = folder, stem.embed
         for index in range(job.model.lowest_served, self._cut):
@@ -178,6 +180,7 @@ class ServerBlock:
             flat = torch.constant_pad_nd(flat, (len(weights) - len(flat), 0))
         return flat, returned
 
+    @torch.no_grad()
     def refresh(
         self, outputs: Tensor, gradients: Tensor, mask: Tensor, expected_sent: Tensor | None
     ) -> Tensor:
@@ -193,9 +196,10 @@ class ServerBlock:
             return torch.zeros_like(outputs).index_put_((mask,), true)
         if expected_sent is not None:
             if whole or outputs.is_cuda:  # picking rows would wait for the GPU
-                now = self.expected(outputs)
+                now = self.head.estimate(outputs.flatten(0, -2)).view(outputs.shape)
             else:
-                now = torch.zeros_like(outputs).index_put_((mask,), self.expected(outputs[mask]))
+                now = torch.zeros_like(outputs)
+                now[mask] = self.head.estimate(outputs[mask])
             gradients = now.sub_(expected_sent.to(self._device)).add_(gradients)
         return gradients if whole else gradients * mask.unsqueeze(-1)
 

@@ -11,7 +11,7 @@ import torch
 from torch import Tensor
 
 from splitlap.job import Job
-from splitlap.learning.kernels import fused_head
+from splitlap.learning.kernels import draw, fused_head, wide
 from splitlap.learning.kernels.fused_head import CHUNK
 from splitlap.learning.precision import allows_bf16
 from splitlap.learning.projection import linear
@@ -19,6 +19,7 @@ from splitlap.learning.projection import linear
 ROWS_A_BLOCK, ROWS_A_GPU = 2048, 16384
 TOKENS_A_CORE, TOKENS_A_GPU = 128, 2048
 DRAFT_ROWS = 2048  # a tokenizer numbers its commonest tokens first
+FEWEST_ROWS_TO_DRAW = 2**14  # a smaller head is swept as quickly
 IMPOSSIBLE = -1e30  # the bias of a row that only pads the vocabulary
 SHARPNESS = 1e4  # at which a softmax tells apart rows that differ by 2% of their length
 
@@ -32,6 +33,7 @@ def allows_16_bits(job: Job, device: torch.device) -> bool:
 
 class Head:
     cap = 0.0  # on the logits. See `CappedHead`.
+    _estimator: draw.Estimator | None = None
 
     def __init__(
         self, weight: Tensor, bias: Tensor | None, device: torch.device, rounded: bool
@@ -83,6 +85,20 @@ class Head:
             parts = [_on_gpu(weight, bias, each) for each in hidden.split(TOKENS_A_GPU)]
         means, log_totals = zip(*parts, strict=True)
         return torch.cat(means), torch.cat(log_totals)
+
+    def prepare_estimates(self) -> None:
+        """Lets `estimate` draw rows, where that is quicker. It costs a rough copy of them."""
+        rows, width = self._weight.shape
+        dtypes = [x for x in (torch.int8, torch.int16) if wide.suits([(rows, width)], x)]
+        is_large = self._weight.dtype == torch.int16 and rows >= FEWEST_ROWS_TO_DRAW
+        if is_large and dtypes and draw.library():
+            self._estimator = draw.Estimator(self._weight, self._counting, self._bias, dtypes[0])
+
+    def estimate(self, hidden: Tensor) -> Tensor:
+        """m(h) on average, for a gradient. An office's own m(h) cancels only with `expected`."""
+        if self._estimator and len(hidden):
+            return self._estimator(hidden)
+        return self.expected(hidden)[0]
 
     def target(self, taught: Tensor) -> Tensor:
         """What `drift` needs to know of a teacher's outputs."""

@@ -5,7 +5,7 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 
-from splitlap.learning.activations import Activated
+from splitlap.learning.fusion import Activated
 from splitlap.learning.kernels import narrow, wide
 
 # torch gives fp32 products to MKL, which runs at a third of oneDNN's speed on AMD processors.

@@ -14,9 +14,9 @@ from transformers.activations import FastGELUActivation, NewGELUActivation
 from transformers.pytorch_utils import Conv1D
 
 from splitlap.learning import attention
-from splitlap.learning.activations import CURVES, DeferredActivation
 from splitlap.learning.apart import apart
 from splitlap.learning.base import Base, projections
+from splitlap.learning.fusion import fused, fusing
 from splitlap.learning.kernels import narrow
 from splitlap.learning.layout import Layout
 from splitlap.learning.projection import Projection
@@ -172,7 +172,8 @@ class Stack:
         calls = self._stem.calls(hidden.shape[1], self._device)[self._span.start : self._span.stop]
         # Only the matrix products are bf16: the residual stream and the norms stay fp32.
         mixed = hidden.is_cuda and self.dtype == torch.bfloat16
-        with torch.autocast("cuda", torch.bfloat16) if mixed else nullcontext():
+        plain = nullcontext() if self.dtype.is_floating_point else fusing()
+        with torch.autocast("cuda", torch.bfloat16) if mixed else plain:
             for layer, (args, kwargs) in zip(self._layers, calls, strict=True):
                 hidden = layer(hidden, *args, **kwargs)
         outputs: Tensor = self._norm(hidden)
@@ -208,10 +209,8 @@ class Stack:
                 module = Projection(isinstance(original, Conv1D), widen)
                 self._slots[f"{base.names[original]}.lora_A.weight"] = (module, "down")
                 self._slots[f"{base.names[original]}.lora_B.weight"] = (module, "up")
-            elif isinstance(original, NewGELUActivation | FastGELUActivation):
+            elif isinstance(original, NewGELUActivation | FastGELUActivation) and not in_integers:
                 module = nn.GELU("tanh")  # the same function in one kernel, with one saved tensor
-            if in_integers and type(original) in CURVES:
-                module = DeferredActivation(module, CURVES[type(original)])
             for name, _ in list(original.named_parameters(recurse=False)):
                 key = f"{base.names[original]}.{name}"
                 self._slots[key] = (module, name)
@@ -230,9 +229,13 @@ class Stack:
                     module.leave_mapped(self.dtype)
                 elif self._narrow and base.job.model.adapter == "lora":
                     module.use_narrow_kernel()
+            elif in_integers:
+                module = fused(module)
             self._resident |= {_address(x) for x in vars(module).values() if isinstance(x, Tensor)}
             if path:
                 root.set_submodule(path, module)
+            else:
+                root = module
         base.forget_read_pages()
         return root
 

@@ -11,7 +11,7 @@ import torch
 from torch import Tensor
 
 from splitlap.learning.kernels.fused_head import AVX512, instruction_sets
-from splitlap.learning.kernels.loader import compiled
+from splitlap.learning.kernels.loader import addresses, compiled
 
 SOURCE = Path(__file__).with_name("causal.c")
 LANES, BLOCK = 16, 32  # as in causal.c
@@ -60,10 +60,10 @@ def _run(ctx: Any, tensors: list[Tensor | None], kept: Sequence[Tensor]) -> None
     (sequences, heads, length, width), threads = ctx.shape, torch.get_num_threads()
     room, rows = _whole(width), _whole(length)
     floats = 4 * BLOCK * room + rows * (3 * BLOCK + 4 * room)
-    scratch, addresses = torch.empty(threads, floats), tuple(x.data_ptr() for x in kept)
+    scratch = torch.empty(threads, floats)
     described = tuple(() if x is None else (x.data_ptr(), *x.stride()[:3]) for x in tensors)
     sizes = floats, sequences, heads, ctx.group, length, width, room, threads
-    attention = _Attention(described, scratch.data_ptr(), addresses, sizes, ctx.scale)
+    attention = _Attention(described, scratch.data_ptr(), addresses(*kept), sizes, ctx.scale)
     (halved_library() if ctx.halved else library()).attend(ctypes.byref(attention))
 
 
@@ -71,7 +71,7 @@ def _whole(size: int) -> int:
     return size + -size % BLOCK
 
 
-def _by_position(shape: torch.Size) -> Tensor:
+def by_position(shape: torch.Size) -> Tensor:
     sequences, heads, length, width = shape
     return torch.empty(sequences, length, heads, width).transpose(1, 2)
 
@@ -80,7 +80,7 @@ class Attend(torch.autograd.Function):
     @staticmethod
     def forward(ctx: Any, q: Tensor, k: Tensor, v: Tensor, scale: float, halved: bool) -> Tensor:
         ctx.shape, ctx.group = q.shape, q.shape[1] // k.shape[1]
-        y, kept, ctx.scale, ctx.halved = _by_position(q.shape), [], scale, halved
+        y, kept, ctx.scale, ctx.halved = by_position(q.shape), [], scale, halved
         if halved and any(ctx.needs_input_grad):
             padded = [*map(_whole, q.shape[2:])]
             kept = [torch.empty(*x.shape[:2], *padded, dtype=torch.bfloat16) for x in (q, k, v)]
@@ -91,7 +91,7 @@ class Attend(torch.autograd.Function):
     @staticmethod
     def backward(ctx: Any, d_y: Tensor) -> tuple[Tensor | None, ...]:
         inputs, kept = ([None] * 3, ctx.saved_tensors) if ctx.halved else (ctx.saved_tensors, ())
-        d_q, d_k, d_v = (_by_position(ctx.shape) for _ in range(3))
+        d_q, d_k, d_v = (by_position(ctx.shape) for _ in range(3))
         _run(ctx, [*inputs, d_y.contiguous().transpose(1, 2), d_q, d_k, d_v], kept)
         if ctx.group > 1:
             d_k, d_v = (_summed(each, ctx.group) for each in (d_k, d_v))

@@ -8,6 +8,7 @@ import subprocess
 from functools import cache
 from pathlib import Path
 from tempfile import TemporaryDirectory
+from typing import Any
 
 COMPILE = ("cc", "-O3", "-shared", "-fPIC", "-fno-strict-aliasing")
 HEADERS = [Path(__file__).with_name(name) for name in ("vectors.h", "floats.h")]
@@ -44,6 +45,10 @@ def compiled(source: Path, *flags: str) -> ctypes.CDLL | None:
             error,
         )
         return None
+
+
+def addresses(*tensors: Any) -> tuple[int | None, ...]:
+    return tuple(None if tensor is None else tensor.data_ptr() for tensor in tensors)
 
 
 def _is_whole(built: Path) -> bool:

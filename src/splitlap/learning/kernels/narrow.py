@@ -9,7 +9,7 @@ from typing import Any
 import torch
 from torch import Tensor
 
-from splitlap.learning.kernels.loader import compiled
+from splitlap.learning.kernels.loader import addresses, compiled
 
 SOURCE = Path(__file__).with_name("narrow.c")
 LANES = 16  # as in narrow.c
@@ -42,10 +42,6 @@ def whole_lanes(*sizes: int) -> bool:
     return all(size and size % LANES == 0 for size in sizes)
 
 
-def _addresses(*tensors: Tensor | None) -> list[int | None]:
-    return [None if tensor is None else tensor.data_ptr() for tensor in tensors]
-
-
 class Project(torch.autograd.Function):
     @staticmethod
     def forward(ctx: Any, x: Tensor, down: Tensor, up: Tensor, frozen: Frozen) -> Tensor:
@@ -54,7 +50,7 @@ class Project(torch.autograd.Function):
         assert x.shape[-1] == inputs and x.dtype == down.dtype == torch.float32
         low, y = torch.empty(*leading, rank), torch.empty(*leading, outputs)
         ctx.sizes, ctx.weight = (leading.numel(), inputs, outputs, rank), weight
-        library().project(*_addresses(x, transposed, bias, down, up, low, y), *ctx.sizes)
+        library().project(*addresses(x, transposed, bias, down, up, low, y), *ctx.sizes)
         ctx.save_for_backward(x, low, down, up)
         return y
 
@@ -63,7 +59,7 @@ class Project(torch.autograd.Function):
         (x, low, down, up), d_y = ctx.saved_tensors, d_y.contiguous()
         d_low, d_down, d_up = map(torch.empty_like, (low, down, up))
         d_x = torch.empty_like(x) if ctx.needs_input_grad[0] else None
-        buffers = _addresses(d_y, x, low, ctx.weight, down, up, d_low, d_x, d_down, d_up)
+        buffers = addresses(d_y, x, low, ctx.weight, down, up, d_low, d_x, d_down, d_up)
         library().project_back(*buffers, *ctx.sizes)
         return d_x, d_down, d_up, None
 

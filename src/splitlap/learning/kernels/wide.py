@@ -12,7 +12,7 @@ import torch
 from torch import Tensor
 
 from splitlap.learning.kernels.fused_head import VNNI, instruction_sets
-from splitlap.learning.kernels.loader import compiled
+from splitlap.learning.kernels.loader import addresses, compiled
 
 SOURCE = Path(__file__).with_name("wide.c")
 # These are as in wide.c.
@@ -67,7 +67,7 @@ class Frozen:
     def _lay_out_int8(self, weight: Tensor) -> None:
         weight = (weight if weight.dtype in STORED else weight.float()).contiguous()
         scratch = torch.empty(torch.get_num_threads(), DEEP[torch.int8], self.inputs)
-        buffers = _addresses(weight, self.tiles, self.units, self.lengths, scratch)
+        buffers = addresses(weight, self.tiles, self.units, self.lengths, scratch)
         kind = STORED.index(weight.dtype)
         library(torch.int8).lay_out(*buffers, kind, *weight.shape, len(scratch))
 
@@ -112,10 +112,6 @@ class _Counts(NamedTuple):
         )
 
 
-def _addresses(*tensors: Tensor | None) -> tuple[int | None, ...]:
-    return tuple(None if tensor is None else tensor.data_ptr() for tensor in tensors)
-
-
 def _multiply(
     x: Tensor,
     counts: _Counts,
@@ -146,7 +142,7 @@ def _multiply(
     scratch = torch.empty(inputs, room), torch.empty(outputs, rank)
     weight = frozen.tiles, frozen.units, frozen.lengths, bias
     activation = factor, *(*slopes, None, None)[:2], d_factor
-    buffers = _addresses(x, *weight, down, up, *scratch, *counts, low, y, *activation)
+    buffers = addresses(x, *weight, down, up, *scratch, *counts, low, y, *activation)
     sizes = tokens, inputs, outputs, rank, room, backward, torch.get_num_threads(), is_counted
     library(frozen.dtype).project(ctypes.byref(_Product(buffers, sizes, curve)))
     return low
@@ -156,7 +152,7 @@ def _correlate(rows: _Counts, thin: Tensor, behind: Frozen | None = None) -> Ten
     """Returns thinᵀ·rows. Gradients were counted for the weight that they stand `behind`."""
     (bands, width, _), room = rows.strips.shape, thin.shape[1]
     sums = torch.empty(room, width)
-    buffers = _addresses(*rows, thin, sums)
+    buffers = addresses(*rows, thin, sums)
     library(rows.strips.dtype).correlate(*buffers, bands, width, room, torch.get_num_threads())
     if rows.strips.dtype != torch.int8:
         return sums
