@@ -97,8 +97,11 @@ static void load(const Attention *a, float *to, Heads x, long sequence, long hea
 static void store(const Attention *a, const float *from, Heads x, long sequence, long head,
                   long first, long count) {
     for (long i = first; i < first + count && i < a->length; i++, from += a->room)
-        for (long j = 0; j < a->width; j += LANES)
-            *(floats *)(position(x, sequence, head, i) + j) = *(floats *)(from + j);
+        for (long j = 0; j < a->width; j += LANES) {
+            float *to = position(x, sequence, head, i) + j;
+            __builtin_prefetch(to + BLOCK * x.position, 1, 2);
+            *(floats *)to = *(floats *)(from + j);
+        }
 }
 
 // [BLOCK, room] to [room, BLOCK]. Interleaving a square's halves log2(LANES) times transposes it.

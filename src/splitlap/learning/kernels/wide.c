@@ -21,7 +21,7 @@ enum { DEEP = 32, LARGEST = 16383, ZERO = 0, LONGEST = 46000 };
 #endif
 enum { SIDE = 32, BAND = 8, CELLS = 16, DEEPEST = 32, CHUNK = DEEP * DEEPEST };
 enum { VECTORS = SIDE / LANES, LINE = 64 };
-enum { PANELS = 2, BANDS = 64 };  // a task's most outputs and tokens, in SIDEs and BANDs
+enum { PANELS = 2, BANDS = 64, FEWEST_BANDS = 8 };  // a task's outputs in SIDEs, and its tokens
 
 // A cell is the 32 bits that one lane multiplies: two or four neighbours along the summed axis.
 typedef struct { words at[CELLS][VECTORS]; } Tile;  // DEEP inputs by SIDE outputs of the weight
@@ -46,6 +46,11 @@ typedef struct {
     const float *factor;
     void *slopes[2];  // [width / SIDE, bands * BAND, SIDE]
     float *d_factor;
+    // Going backward: what the forward pass made, and the pair's gradients. d_down may be NULL.
+    const Strip *kept_strips;
+    const Scale *kept_scales;
+    const float *kept_low;
+    float *d_down, *d_up;
     long tokens, inputs, outputs, rank, room, backward, threads;
     long is_counted;  // another projection of the same x has filled in the strips and scales
     float curve[3];
@@ -423,14 +428,18 @@ static void finish_band(const Product *given, Panel *panels, Task task, long ban
 }
 
 // Tasks shrink as the queue empties, so that the threads end together however their speeds differ.
+// The queue counts bands: down BANDS of them, then across the outputs, and then on to the next.
 static Task take_task(const Product *p, atomic_long *queue) {
-    long across = p->outputs / SIDE, bands = parts(p->tokens, BAND);
-    long whole = across * parts(bands, BANDS), at = *queue, panels;
-    do panels = least(least(PANELS, across - at % across),
-                      SQUARES * parts(whole - at, SQUARES * p->threads));
-    while (!atomic_compare_exchange_weak(queue, &at, at + panels));
-    long top = at / across * BANDS;
-    return (Task){top, least(bands, top + BANDS), at % across, panels};
+    long panels = p->outputs / SIDE, across = parts(panels, PANELS), bands = parts(p->tokens, BAND);
+    for (long at = *queue; at < across * bands;) {
+        long top = at / (across * BANDS) * BANDS, high = least(BANDS, bands - top);
+        long first = (at - top * across) / high * PANELS, done = (at - top * across) % high;
+        long share = FEWEST_BANDS * parts(across * bands - at, FEWEST_BANDS * (2 * p->threads - 1));
+        long taken = least(high - done, share);
+        if (atomic_compare_exchange_weak(queue, &at, at + taken))
+            return (Task){top + done, top + done + taken, first, least(PANELS, panels - first)};
+    }
+    return (Task){0};
 }
 
 // Takes the next task in time to fetch the start of it.
@@ -462,17 +471,55 @@ static void run_task(const Product *p, Task task, Task *next, atomic_long *queue
     }
 }
 
+// sums = thin' x, for thin [bands * BAND, room] and strip number k of x as it was counted.
+static void correlate(const Product *p, const Strip *strips, const Scale *scales, const float *thin,
+                      long width, long k, floats (*sums)[DEEP / LANES]) {
+    long depth = width / DEEP, chunks = parts(width, CHUNK), bands = parts(p->tokens, BAND);
+    for (long j = 0, room = p->room; j < p->rank; j += ROWS)
+        for (int vector = 0; vector < DEEP / LANES; vector += 2) {
+            floats sum[ROWS][2] = {0}, x[2];
+            for (long band = 0; band < bands; band++)
+                for (int token = 0; token < BAND; token++) {
+                    const Strip *strip = strips + band * depth + k;
+                    __builtin_prefetch(strip[1].at[token], 0, 2);
+                    __builtin_prefetch(strip[4 * depth].at[token]);
+                    float unit = scales[band * chunks + k / DEEPEST].unit[token];
+                    UNROLLED(v, 2) x[v] = counts_of(strip->at[token], vector + v) * unit;
+                    EACH sum[r][v] += thin[(band * BAND + token) * room + j + r] * x[v];
+                }
+            EACH sums[j + r][vector + v] = sum[r][v];
+        }
+}
+
+// DEEP columns of d_down, or rows of d_up.
+static void learn(const Product *p, int is_up, long k) {
+    floats sums[p->room][DEEP / LANES];
+    if (is_up) correlate(p, p->strips, p->scales, p->kept_low, p->inputs, k, sums);
+    else correlate(p, p->kept_strips, p->kept_scales, p->low, p->outputs, k, sums);
+    for (long j = 0; j < p->rank; j++) {
+#ifdef BYTES
+        if (is_up) UNROLLED(v, 4) sums[j][v] /= ((floats *)p->units)[4 * k + v];
+        mix(sums[j], sums[j]);
+        UNROLLED(v, 4) sums[j][v] *= 1.0f / DEEP;
+        if (is_up) UNROLLED(v, 4) sums[j][v] /= ((floats *)p->lengths)[4 * k + v];
+#endif
+        float *to = is_up ? p->d_up + k * DEEP * p->rank + j : p->d_down + j * p->outputs + k * DEEP;
+        for (long i = 0; i < DEEP; i++) to[is_up ? i * p->rank : i] = ((float *)sums[j])[i];
+    }
+}
+
 void project(const Product *p) {
     atomic_long queue = 0;
     long inputs = p->inputs, outputs = p->outputs, rank = p->rank, room = p->room;
+    long ups = p->d_up ? inputs / DEEP : 0, downs = p->d_down ? outputs / DEEP : 0;
 #pragma omp parallel num_threads(p->threads)
     {
-#pragma omp for nowait
+#pragma omp for
         for (long k = 0; k < inputs; k++)
             for (long j = 0; j < room; j++)
                 p->first[k * room + j] =
                     j >= rank ? 0 : p->backward ? p->up[k * rank + j] : p->down[j * inputs + k];
-#pragma omp for
+#pragma omp for nowait
         for (long n = 0; n < outputs; n += SIDE)
             for (long j = 0; j < rank; j++)
                 for (long i = 0; i < SIDE; i++)
@@ -480,31 +527,11 @@ void project(const Product *p) {
                         p->backward ? p->down[j * outputs + n + i] : p->up[(n + i) * rank + j];
 #pragma omp for schedule(dynamic)
         for (long band = 0; band < parts(p->tokens, BAND); band++) prepare_band(p, band);
+#pragma omp for schedule(dynamic, 4) nowait
+        for (long k = 0; k < ups + downs; k++) learn(p, k < ups, k < ups ? k : k - ups);
         if (p->y)
             for (Task next = take_task(p, &queue); next.panels;) run_task(p, next, &next, &queue);
     }
-}
-
-// sums [room, width] = thin' x, for thin [bands * BAND, room] and x as it was counted.
-void correlate(const Strip *strips, const Scale *scales, const float *thin, float *sums, long bands,
-               long width, long room, long threads) {
-    long depth = width / DEEP, chunks = parts(width, CHUNK);
-#pragma omp parallel for num_threads(threads) schedule(dynamic, 4)
-    for (long k = 0; k < depth; k++)
-        for (long j = 0; j < room; j += ROWS)
-            for (int vector = 0; vector < DEEP / LANES; vector += 2) {
-                floats sum[ROWS][2] = {0}, x[2];
-                for (long band = 0; band < bands; band++)
-                    for (int token = 0; token < BAND; token++) {
-                        const Strip *strip = strips + band * depth + k;
-                        __builtin_prefetch(strip[1].at[token], 0, 2);
-                        __builtin_prefetch(strip[4 * depth].at[token]);
-                        float unit = scales[band * chunks + k / DEEPEST].unit[token];
-                        UNROLLED(v, 2) x[v] = counts_of(strip->at[token], vector + v) * unit;
-                        EACH sum[r][v] += thin[(band * BAND + token) * room + j + r] * x[v];
-                    }
-                EACH ((floats *)(sums + (j + r) * width + k * DEEP))[vector + v] = sum[r][v];
-            }
 }
 
 #ifdef BYTES

@@ -18,11 +18,6 @@ SOURCE = Path(__file__).with_name("wide.c")
 # These are as in wide.c.
 LANES, SIDE, BAND, DEEPEST, LONGEST = 16, 32, 8, 32, 46000
 DEEP, LARGEST = {torch.int16: 32, torch.int8: 64}, {torch.int16: 16383, torch.int8: 127}
-HADAMARD = torch.tensor(
-    [[(-1.0) ** (i & j).bit_count() for j in range(64)] for i in range(64)], dtype=torch.float32
-)
-FLIPS = HADAMARD.new_tensor([(-1) ** (i & i >> 1 & 0b10101).bit_count() for i in range(64)])
-UNMIX = FLIPS.outer(FLIPS) * HADAMARD / len(HADAMARD)
 STORED = (torch.float32, torch.float16, torch.bfloat16)
 
 Curve = tuple[float, float, float]  # a, b and c of the activation x·sigmoid(ax + bx³ + cx⁵)
@@ -35,10 +30,9 @@ def built(flags: tuple[str, ...], dtype: torch.dtype) -> ctypes.CDLL | None:
     if dtype == torch.int8 and not set(VNNI) <= set(flags):
         return None
     products = "-DBYTES" if dtype == torch.int8 else "-UBYTES"
-    if kernels := compiled(SOURCE, "-fopenmp", "-mf16c", products, *flags):
-        kernels.correlate.argtypes = [c_void_p] * 4 + [c_long] * 4
-        if dtype == torch.int8:
-            kernels.lay_out.argtypes = [c_void_p] * 5 + [c_long] * 4
+    kernels = compiled(SOURCE, "-fopenmp", "-mf16c", products, *flags)
+    if kernels and dtype == torch.int8:
+        kernels.lay_out.argtypes = [c_void_p] * 5 + [c_long] * 4
     return kernels
 
 
@@ -94,7 +88,7 @@ def _finest_unit(block: Tensor) -> Tensor:
 
 
 class _Product(ctypes.Structure):
-    _fields_ = (("buffers", c_void_p * 17), ("sizes", c_long * 8), ("curve", ctypes.c_float * 3))
+    _fields_ = (("buffers", c_void_p * 22), ("sizes", c_long * 8), ("curve", ctypes.c_float * 3))
 
 
 class _Counts(NamedTuple):
@@ -125,10 +119,12 @@ def _multiply(
     curve: Curve = NO_CURVE,
     factor: Tensor | None = None,
     is_counted: bool = False,
-    backward: bool = False,
-    d_factor: Tensor | None = None,
+    backward: Sequence[Tensor | None] = (),
 ) -> Tensor:
-    """Runs wide.c's `Product`. Returns x times the half of the LoRA pair that it meets first."""
+    """Runs wide.c's `Product`. Returns x times the half of the LoRA pair that it meets first.
+
+    `backward` has the buffers that only that direction uses, in their order there.
+    """
     x, tokens, rank = x.contiguous(), x.shape[:-1].numel(), len(down)
     factor = None if factor is None else factor.contiguous()
     inputs, outputs = frozen.inputs, frozen.outputs
@@ -141,28 +137,11 @@ def _multiply(
     low = torch.empty(len(counts.strips) * BAND, room)
     scratch = torch.empty(inputs, room), torch.empty(outputs, rank)
     weight = frozen.tiles, frozen.units, frozen.lengths, bias
-    activation = factor, *(*slopes, None, None)[:2], d_factor
-    buffers = addresses(x, *weight, down, up, *scratch, *counts, low, y, *activation)
-    sizes = tokens, inputs, outputs, rank, room, backward, torch.get_num_threads(), is_counted
+    activation = factor, *(*slopes, None, None)[:2]
+    buffers = addresses(x, *weight, down, up, *scratch, *counts, low, y, *activation, *backward)
+    sizes = tokens, inputs, outputs, rank, room, bool(backward), torch.get_num_threads(), is_counted
     library(frozen.dtype).project(ctypes.byref(_Product(buffers, sizes, curve)))
     return low
-
-
-def _correlate(rows: _Counts, thin: Tensor, behind: Frozen | None = None) -> Tensor:
-    """Returns thinᵀ·rows. Gradients were counted for the weight that they stand `behind`."""
-    (bands, width, _), room = rows.strips.shape, thin.shape[1]
-    sums = torch.empty(room, width)
-    buffers = addresses(*rows, thin, sums)
-    library(rows.strips.dtype).correlate(*buffers, bands, width, room, torch.get_num_threads())
-    if rows.strips.dtype != torch.int8:
-        return sums
-    if behind is None:
-        return _unmixed(sums)
-    return _unmixed(sums.div_(behind.units)).div_(behind.lengths)
-
-
-def _unmixed(rows: Tensor) -> Tensor:
-    return (rows.view(-1, len(UNMIX)) @ UNMIX).view(rows.shape)
 
 
 def _room_for_slopes(counts: _Counts, has_factor: bool) -> list[Tensor]:
@@ -202,14 +181,13 @@ class WideProject(torch.autograd.Function):
     @staticmethod
     def backward(ctx: Any, d_y: Tensor) -> tuple[Tensor | None, ...]:
         (down, up, low, strips, scales, *slopes), frozen = ctx.saved_tensors, ctx.frozen
-        shape, rank = (*d_y.shape[:-1], frozen.inputs), len(down)
+        shape, counts = (*d_y.shape[:-1], frozen.inputs), _Counts.room_for(d_y, frozen.dtype)
         d_x = torch.empty(shape) if ctx.reaches_x else None
         d_factor = torch.empty(shape) if len(slopes) == 2 else None
-        counts = _Counts.room_for(d_y, frozen.dtype)
-        operands = d_y, counts, d_x, frozen, down, up, slopes
-        d_low = _multiply(*operands, backward=True, d_factor=d_factor)
-        d_down = None if strips is None else _correlate(_Counts(strips, scales), d_low)[:rank]
-        return d_x, d_factor, d_down, _correlate(counts, low, frozen)[:rank].T, None, None, None
+        d_down, d_up = None if strips is None else torch.empty_like(down), torch.empty_like(up)
+        backward = d_factor, strips, scales, low, d_down, d_up
+        _multiply(d_y, counts, d_x, frozen, down, up, slopes, backward=backward)
+        return d_x, d_factor, d_down, d_up, None, None, None
 
 
 def project(
