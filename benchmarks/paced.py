@@ -7,7 +7,7 @@ and each step then sleeps for the rest of its time. The tensors are noise: this 
 import os
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
 from typing import Any
 from unittest.mock import patch
@@ -72,16 +72,20 @@ def node(arguments: list[str]) -> int:
         return main(arguments)
 
 
-class _PacedCluster(LocalCluster):
-    def _launch(self, *arguments: Any) -> Launch:
-        launch = super()._launch(*arguments)
-        launch.entry = f"{__name__}:{node.__name__}"
-        return launch
+def paced_clients() -> AbstractContextManager[None]:
+    return started_by(f"{__name__}:{node.__name__}")
 
 
 @contextmanager
-def paced_clients() -> Iterator[None]:
-    """For runs that start within it."""
+def started_by(entry: str) -> Iterator[None]:
+    """Gives this entry point to the nodes of runs that start within it."""
+
+    class _PacedCluster(LocalCluster):
+        def _launch(self, *arguments: Any) -> Launch:
+            launch = super()._launch(*arguments)
+            launch.entry = entry
+            return launch
+
     paths = [str(Path(__file__).parents[1]), *filter(None, [os.environ.get("PYTHONPATH")])]
     with (
         patch.object(run, "LocalCluster", _PacedCluster),

@@ -40,6 +40,7 @@ DERIVED = (
     "train.optimizer",
     "train.window",
     "train.max_staleness",
+    "train.max_lag",
     "train.merge_every",
     "train.held_out_batches",
     "train.answer_tokens",
@@ -123,6 +124,7 @@ class Train(Section, frozen=True):
     optimizer: str | None = None
     weight_decay: NonNegative = 0
     max_staleness: Annotated[int, Meta(ge=0, le=10_000)] | None = None
+    max_lag: Annotated[int, Meta(ge=0, le=64)] | None = None
     window: Annotated[int, Meta(ge=1, le=MOST_WINDOW)] | None = None
     correction: str = "refresh"
     held_out_batches: Annotated[int, Meta(ge=0, le=1024)] | None = None
@@ -144,6 +146,11 @@ class Train(Section, frozen=True):
         if self.mode == "sync":
             return 0
         return STALENESS if self.max_staleness is None else self.max_staleness
+
+    @property
+    def lag_bound(self) -> int:
+        """The most versions by which a server's gradient may trail the weights that it joins."""
+        return min(self.max_lag or 0, self.bound) if self.refreshes else 0
 
     @property
     def refreshes(self) -> bool:

@@ -95,7 +95,7 @@ class Shifts(Struct, frozen=True):
     def unanchored(self, work: Mapping[str, tuple[int, int]], lacking: set[str]) -> set[str]:
         """Returns the other shift's offices that lack anchors, if they are too many to go on."""
         other = self.members(1 - self.current)
-        goes_on = self.are_two and any(work[office][0] for office in work.keys() - other)
+        goes_on = any(work[office][0] for office in work.keys() - other)
         is_much = _text(work, other & lacking) > MOST_UNANCHORED * _text(work, other)
         return other & lacking if goes_on and is_much else set()
 

@@ -15,12 +15,16 @@ from heapq import heappop, heappush
 from splitlap.protocol.tier_messages import Tally
 
 FEWEST_CONTRIBUTORS = 4
+SHORTEST = 0.5  # of a batch: no loss of learning was seen with batches that vary by half
 
 
 class Batching:
     def __init__(self, servers: list[str]) -> None:
         self.tallies = {server: Tally() for server in servers}
         self.closing: set[str] = set()  # servers that have not yet answered the last Close
+        self.max_lag = 0  # of the open version
+        self._counted = 0  # of the gradients in closed versions, those that are not in excess
+        self._most_excess = 0
         self._granted = dict.fromkeys(servers, 0)
         self._rationed: set[str] = set()  # servers that were slow when they last got slots
 
@@ -34,7 +38,9 @@ class Batching:
 
         In a `hurry` to close the version, a slow server gets none.
         """
-        free = batch - self.total("done") - self._unfinished(slow)
+        free = (
+            batch * (1 + self.max_lag) - self._excess - self.total("done") - self._unfinished(slow)
+        )
         if self.total("merging"):  # or the first server to finish a merge would take every slot
             free = 0
         queue: list[tuple[float, int, str, int]] = []
@@ -66,7 +72,19 @@ class Batching:
     def is_full(self, batch: int, slow: Collection[str]) -> bool:
         holding = any(tally.expiring for s, tally in self.tallies.items() if s not in slow)
         holding = holding or self.total("insisting") > 0
-        return self.total("done") >= batch and not holding and not self._unfinished(slow)
+        awaited = (
+            self._due(slow) + self.total("stepping") if self.max_lag else self._unfinished(slow)
+        )
+        return self.total("done") >= max(SHORTEST * batch, batch - self._excess) and not (
+            holding or awaited
+        )
+
+    def close(self, batch: int, max_lag: int) -> None:
+        """Opens the next version, whose gradients may lag by this much."""
+        joined, self.max_lag = self.total("done_before") + self.total("done"), max_lag
+        self._most_excess = max_lag * batch
+        self._counted = max(min(joined, self._counted + batch), joined - self._most_excess)
+        self.closing = set(self.tallies)
 
     def is_idle(self, admitting: bool) -> bool:
         """No more work can reach the open version."""
@@ -89,9 +107,21 @@ class Batching:
     def _in_transit(self, server: str) -> int:
         return self._granted[server] - self.tallies[server].slots_received
 
+    @property
+    def _excess(self) -> int:
+        """Gradients beyond their batches in closed versions, which the next ones make up for."""
+        return self.max_lag and min(self.total("done_before") - self._counted, self._most_excess)
+
+    def _due(self, slow: Collection[str]) -> int:
+        awaited = (x for server, x in self.tallies.items() if self._awaits(server, slow))
+        return sum(tally.due for tally in awaited)
+
+    def _awaits(self, server: str, slow: Collection[str]) -> bool:
+        return server not in slow or server in self._rationed
+
     def _unfinished(self, slow: Collection[str]) -> int:
         return sum(
             tally.scheduled + self._in_transit(server)
             for server, tally in self.tallies.items()
-            if server not in slow or server in self._rationed
+            if self._awaits(server, slow)
         )

@@ -250,6 +250,7 @@ class Shard(Core):
         ages = self.collection.close_version(close.merge, close.cut is not None)
         self.emit(Step(close, ages, self.anchors.close_version(close)))
         self.pipeline.version += 1
+        self.pipeline.max_lag = close.max_lag
         self.trips.close_version(self.now)
         in_cut = () if close.cut is None else self.sessions.values()
         self.tallying.closed = {session.client: session.ledger for session in in_cut}
@@ -273,8 +274,6 @@ class Shard(Core):
 
     def stepped(self) -> None:
         self.pipeline.weights_version += 1
-        if self.pipeline.on_current_weights:
-            self.trips.graphs.let_all_go()
 
     def merged(self, whole: bytes, news: bytes) -> None:
         self.feed.add(whole, news, *self._merging.popleft())
@@ -378,9 +377,12 @@ class Shard(Core):
         slots_wanted *= not outdated
         self.tallying.merging = outdated and not pipeline.bound
         # The other servers stand idle too while a version waits for this one's reserved trips.
-        reservable = self._slots_a_version() * (1 if len(self.addresses) == 1 else RESERVED_SHARE)
+        share = (
+            1 + pipeline.max_lag if pipeline.max_lag or len(self.addresses) == 1 else RESERVED_SHARE
+        )
+        reservable = self._slots_a_version() * share
         graphs = self.trips.graphs.most_at_once(self._spare_bytes(), reservable)
-        if not self.desk.plan.servers_limit:
+        if not (pipeline.max_lag or self.desk.plan.servers_limit):
             graphs = 0  # they save the server work, but each version waits for its trips
         pipeline.ration, pace = 0, self.desk.workload.pace
         if pipeline.is_slow:
@@ -410,7 +412,7 @@ class Shard(Core):
     def _next_training_pass(self, relies_on_graphs: bool) -> Pass | None:
         pipeline, graphs, running = self.pipeline, self.trips.graphs, self.running
         if relies_on_graphs:
-            building = sum(isinstance(each, Pass) and each.kind == "forward" for each in running)
+            building = sum(isinstance(each, Pass) and each.spare_bytes > 0 for each in running)
             spare = self._spare_bytes() - building * graphs.bytes_each
             return pipeline.next_pass_with_graphs(
                 spare if spare > graphs.bytes_each else 0, running, self.now

@@ -1,4 +1,10 @@
-"""A server's accepted micro-batches: which pass runs next, and which gradients join a version."""
+"""A server's accepted micro-batches: which pass runs next, and which gradients join a version.
+
+A trip's *age* counts versions from its first forward pass, and K bounds it. Its *lag* counts from
+the weights that its gradient is computed on: those of its kept graph, or of its refresh. With a
+`max_lag` of 0 every gradient is exact, and no backward pass runs beside a step. With more, passes
+go on while versions close and are stepped, and a gradient joins whichever is open when it is done.
+"""
 
 from bisect import bisect_left, insort
 from collections.abc import Iterable, Sequence
@@ -50,6 +56,7 @@ class Pipeline:
         self.ends_with_data = not train.has_limit
         self.version = version  # the open one, which gradients join
         self.weights_version = version  # behind it while the tier steps
+        self.max_lag = 0  # each Close gives the next version's
         self.arrived: list[Trip] = []
         self.forwarded: dict[Trip, None] = {}  # oldest first
         # Those of them whose gradient is back, oldest first: without a slot, and ready to run.
@@ -104,6 +111,17 @@ class Pipeline:
 
     def is_fresh(self, trip: Trip) -> bool:
         return ledger.is_fresh(self.version - self.age(trip), self.version, self.bound)
+
+    def can_use(self, version: int) -> bool:
+        """Whether a gradient on these weights is within `max_lag`. Only K binds with no refresh."""
+        return self.version - version <= self.max_lag or not self.on_current_weights
+
+    def is_due(self, trip: Trip) -> bool:
+        """Whether the open version is the last that its graph or its pass can serve."""
+        return trip.scheduled and trip.weights_at == self.version - self.max_lag
+
+    def due(self) -> int:
+        return sum(map(self.is_due, self.forwarded))
 
     def stale(self) -> list[Trip]:
         """Trips whose gradient is back, but too old to run."""
@@ -166,10 +184,15 @@ class Pipeline:
     def next_pass_with_graphs(
         self, spare: int, running: Sequence[object], now: float
     ) -> Pass | None:
-        """Scheduled trips leave as soon as there are `spare` bytes, so that we wait less."""
+        """With no lag, scheduled trips leave once there are `spare` bytes, so that we wait less.
+
+        With a lag they leave when a lane would idle, so that they lag less, even with no graph.
+        """
         due = [trip for trip in self.arrived if trip.scheduled or trip.replay]
-        if not (due and spare and self.weights_version == self.version):
-            return self._start(self._backward(running))
+        may_leave = due and (spare or self.max_lag) and self.can_use(self.weights_version)
+        backward = self._backward(running) if self.max_lag or not may_leave else None
+        if backward or not may_leave:
+            return self._start(backward)
         (trip,) = _take_most_deserving(due, 1, now)
         self.arrived.remove(trip)
         return self._start(self._forward([trip], spare))
@@ -205,7 +228,7 @@ class Pipeline:
         return ceil(available / max(free_lanes, ceil(available / most)))
 
     def _backward(self, running: Sequence[object]) -> Pass | None:
-        if self.weights_version != self.version:
+        if self.version - self.weights_version > self.max_lag:
             return None
         ready = [trip for trip in self._ready if not trip.in_pass]
         if not ready:
@@ -216,9 +239,9 @@ class Pipeline:
         else:
             kind = (first.replay, first.draft)  # a pass has one head
             trips = [t for t in ready if (t.replay, t.draft) == kind and t.graph is None]
-        version = self.version
-        if not self.on_current_weights:
-            version -= self.age(first)
+        version = self.weights_version
+        if first.graph is not None or not self.on_current_weights:
+            version = self.version - self.age(first)
             trips = [trip for trip in trips if trip.computed_at == version]
         # The version waits for its longest backward pass, so those also count on lanes that a
         # shorter kind is about to leave.
@@ -226,8 +249,8 @@ class Pipeline:
         trips = trips[: self._share(len(ready), self.costs.lanes - long)]
         aged = any(trip.redone or trip.computed_at != version for trip in trips)
         for trip in trips:
-            trip.examine = trip.session.conduct.examines_next()
-            if self.on_current_weights and (trip.redone or self.is_slow):
+            trip.examine, trip.weights_at = trip.session.conduct.examines_next(), version
+            if self.on_current_weights and trip.graph is None and (trip.redone or self.is_slow):
                 self.redo(trip)  # so that the pass has K versions in which to end
         return Pass("backward", trips, version, aged=aged)
 
@@ -241,11 +264,11 @@ class Pipeline:
         live = len(self.forwarded) - len(self._expired()) - self._parked
         room = min(most_forwarded - live, len(self.arrived)) if self.bound else len(self.arrived)
         trips = _take_most_deserving(self.arrived, self._share(max(0, room), free_lanes), now)
-        return self._forward(trips, 0 if lag else spare) if trips else None
+        return self._forward(trips, 0 if lag > self.max_lag else spare) if trips else None
 
     def _forward(self, trips: list[Trip], spare: int) -> Pass:
         for trip in trips:
-            trip.turn = next(self._turns)
+            trip.turn, trip.weights_at = next(self._turns), self.weights_version if spare else None
             self._stamp(trip)
         return Pass("forward", trips, self.weights_version, spare)
 

@@ -54,7 +54,10 @@ class Tallying:
         tally = t.Tally(
             slots_received=self.slots_received,
             done=trips.done,
+            done_before=trips.ages.total() - trips.done,
             scheduled=scheduled,
+            due=pipeline.due() if pipeline.max_lag else scheduled,
+            stepping=bool(pipeline.max_lag) and pipeline.weights_version < pipeline.version,
             slots_wanted=slots_wanted,
             merging=self.merging,
             expiring=expiring,

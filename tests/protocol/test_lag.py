@@ -1,0 +1,107 @@
+"""Passes that run beside a step, and graphs that outlive their version, on a virtual clock."""
+
+from collections import Counter
+from dataclasses import replace
+from random import Random
+from statistics import fmean
+
+import pytest
+from test_protocol_graphs import COSTS
+
+from splitlap.job import Train
+from splitlap.lab.simulator.referee import Violation
+from splitlap.lab.simulator.scenario import (
+    TOKENS,
+    Fault,
+    OfficeSpec,
+    Scenario,
+    draw_with_lag,
+    make_job,
+)
+from splitlap.lab.simulator.world import simulate
+from splitlap.protocol.leader import core as leader
+from splitlap.protocol.shard.pipeline import Pipeline
+
+SERVERS, LANES, BATCH, TRIP_SECONDS = 3, 2, 6, 2
+
+
+def applied(*faults, **keys):
+    """Returns the servers' `apply` events of a job with one trip a version for each lane."""
+    job = make_job(Train(sequence_length=TOKENS, batch=BATCH, **keys))
+    offices = tuple(OfficeSpec(f"client-{n}", 40, 0, 0.5) for n in range(12))
+    costs = replace(COSTS, lanes=LANES)
+    result = simulate(Scenario(job, offices, SERVERS, faults, costs, True, TRIP_SECONDS / 2, 0.03))
+    lines = (x for each in result.events.values() for x in each if x["event"] == "apply")
+    return sorted((x for x in lines if x["side"] == "server"), key=lambda x: x["time"])
+
+
+def share_of_capacity(lines):
+    first, *_, last = middle = lines[40:-40]
+    return len(middle) * TRIP_SECONDS / SERVERS / LANES / (last["time"] - first["time"])
+
+
+def test_lanes_wait_for_no_version_if_gradients_may_lag():
+    assert share_of_capacity(applied()) < 0.6 < 0.92 < share_of_capacity(applied(max_lag=4))
+
+
+@pytest.mark.parametrize("max_lag", [1, 4])
+def test_the_mean_batch_stays_the_jobs(max_lag):
+    lines = applied(max_lag=max_lag)
+    assert 0 < max(x["lag"] for x in lines) <= max_lag
+    assert fmean(Counter(x["applied_at"] for x in lines).values()) == pytest.approx(BATCH, rel=0.05)
+
+
+@pytest.mark.parametrize(("keys", "most"), [({"mode": "sync"}, 0), ({"max_staleness": 1}, 1)])
+def test_k_bounds_the_lag(keys, most):
+    assert max(x["lag"] for x in applied(max_lag=4, **keys)) == most
+
+
+def test_servers_with_time_to_spare_keep_gradients_exact(monkeypatch):
+    monkeypatch.setattr(leader, "servers_limit", lambda *_: False)
+    assert not any(x["lag"] for x in applied(max_lag=4))
+
+
+@pytest.mark.parametrize("fault", [Fault("pause", 40, 25, 0), Fault("slow_server", 40, 60, 1)])
+def test_versions_do_not_wait_long_for_a_silent_office_or_a_slow_server(fault):
+    lines = applied(fault, max_lag=2)
+    assert len({x["applied_at"] for x in lines if 40 < x["time"] < 40 + fault.seconds}) >= 5
+
+
+@pytest.mark.parametrize("seeds", [range(20), range(20, 40), range(40, 60)])
+def test_every_promise_holds_under_random_faults_while_the_lag_comes_and_goes(seeds, monkeypatch):
+    draws, lags = Random(seeds[0]), Counter()
+    monkeypatch.setattr(leader, "servers_limit", lambda *_: draws.random() < 0.8)
+    for seed in seeds:
+        events = simulate(draw_with_lag(seed)).events.values()
+        lags.update(line.get("lag") for each in events for line in each)
+    assert lags[1] > 50
+
+
+def one_version_too_many_is_usable(patch):
+    patch.setattr(Pipeline, "can_use", lambda self, v: self.version - v <= self.max_lag + 1)
+
+
+def an_old_graph_passes_for_new(patch):
+    backward = Pipeline._backward
+
+    def restamping(self, running):
+        for trip in self._ready[:1] if self.max_lag else ():
+            self._stamp(trip)
+        return backward(self, running)
+
+    patch.setattr(Pipeline, "_backward", restamping)
+
+
+@pytest.mark.parametrize(
+    ("mutate", "evidence"),
+    [(one_version_too_many_is_usable, "lag of"), (an_old_graph_passes_for_new, "taken for")],
+)
+def test_the_simulator_notices(mutate, evidence, monkeypatch):
+    mutate(monkeypatch)
+    for seed in range(100):
+        try:
+            simulate(draw_with_lag(seed))
+        except Violation as violation:
+            if violation.promise == "fresh" and evidence in str(violation):
+                return
+    pytest.fail("no seed noticed")

@@ -1,0 +1,62 @@
+"""Real jobs whose gradients lag: the weights bear out what the logs say of each one."""
+
+from collections import defaultdict
+
+import torch
+from test_system_faults import COUNTABLE, times_counted
+from test_system_mathematics import EXACT, TOLERANCE, Reference
+from tiny_models import relative_error
+
+from splitlap.lab.faults.plan import Fault, FaultPlan
+from splitlap.operator.control import load_checkpoint
+
+RATE = 0.3
+
+
+def test_each_gradient_is_that_of_the_weights_which_its_logged_lag_names(lab):
+    lab.write_notes(offices=3, notes=6)
+    job = lab.job(
+        *(*EXACT, "train.mode=async", "train.optimizer=sgd", "local.servers=2", "train.batch=2"),
+        *("train.max_lag=3", "train.learning_rate=1e-12", f"train.server_learning_rate={RATE}"),
+    )
+    lab.complete(job, entry="lagging:start")
+    versions = defaultdict(list)
+    for line in lab.events("server-*", "apply"):
+        assert line["lag"] <= min(3, line["applied_at"] - line["computed_at"])
+        versions[line["applied_at"]].append(line)
+    reference = Reference(lab, job)
+    first = reference.server.weights
+
+    def error_if(lag_of):
+        weights, predicted = first, [first]
+        for number in range(max(versions) + 1):
+            total = tokens = 0
+            for line in (lines := versions[number]):
+                reference.server.weights = predicted[number - lag_of(line)]
+                batch = reference.snapshots[line["client"]].batch(0, line["index"])
+                _, _, gradient, count = reference.pass_over(reference.shared, batch)
+                total, tokens = total + gradient, tokens + count
+            change = -RATE * total / max(1, tokens) * min(1, len(lines) / job.train.batch)
+            weights = weights + change
+            predicted.append(weights + change)
+        return relative_error(load_checkpoint(lab.out).server - first, weights - first)
+
+    assert error_if(lambda line: line["lag"]) < TOLERANCE
+    assert error_if(lambda line: max(0, line["lag"] - 1)) > 5 * TOLERANCE
+
+
+def test_each_lagging_gradient_is_in_each_block_once_whatever_fails(lab):
+    lab.write_notes(offices=3, notes=20)
+    faults = (
+        Fault(kind="kill", target="client", on="apply", nth=40),
+        Fault(kind="reconnect", on="apply", nth=80),
+        Fault(kind="kill", target="leader", on="apply", nth=160),
+    )
+    job = lab.job(*COUNTABLE, "local.servers=2", "train.batch=2", "train.max_lag=2")
+    assert lab.complete(
+        job, FaultPlan(fault=faults), "lagging:start_with_known_gradients"
+    ).rollbacks
+    assert any(line["lag"] for line in lab.events("server-*", "apply"))
+    due, client, server = times_counted(lab, job)
+    torch.testing.assert_close(server, due, rtol=0, atol=1e-4)
+    torch.testing.assert_close(client, due, rtol=0, atol=1e-4)
