@@ -7,8 +7,10 @@ Each argument is a grid over the fields of `Case`. Unlike `plan`, it varies each
 
 import sys
 from collections import Counter
+from collections.abc import Collection
 from dataclasses import dataclass, replace
 from itertools import product
+from math import inf
 from random import Random
 from unittest.mock import patch
 
@@ -26,6 +28,9 @@ WARM_UP_SECONDS = 40
 @dataclass(frozen=True)
 class Case:
     max_lag: int = 0
+    # Two exact rules, which refresh what is late. They gain little: journal/version-waits.md.
+    deadline: float = inf  # a version that is half full closes after this many seconds
+    quorum: float = inf  # or with this share of its batch
     batch: int = 32
     mode: str = "async"
     servers: int = 16
@@ -84,6 +89,14 @@ def measure(case: Case) -> str:
     offices = [plan.Share(x, round(unit * sizes[x]), links[x], plan.Depth()) for x in sizes]
     with patch.multiple(plan, Server=Server, Office=Office):
         model = plan.Model(job, machines(case), offices)
+    leader, is_full = model.leader, model.leader.batching.is_full
+
+    def closes(batch: int, slow: Collection[str]) -> bool:
+        is_late = leader.now - leader.cadence.closed_at > case.deadline
+        has_enough = leader.batching.total("done") >= (0.5 if is_late else case.quorum) * case.batch
+        return is_full(batch, slow) or (has_enough and not leader.batching.total("expiring"))
+
+    leader.batching.is_full = closes  # type: ignore[method-assign]
     counts = []
     for until in WARM_UP_SECONDS, WARM_UP_SECONDS + case.seconds:
         while model.clock.now < until:

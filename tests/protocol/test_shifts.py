@@ -167,6 +167,14 @@ def test_servers_that_restart_every_night_still_let_the_job_complete():
     assert events(result, "finish")[-1]["time"] < 50 * TURN_SECONDS
 
 
+def test_even_a_shifts_first_turn_waits_for_the_others_anchors():
+    attendance, _ = attend(SIZES, "a")
+    attendance.present, attendance.lacking_anchors = set("bcd"), {"a"}
+    attendance.count({"a"}, 60)
+    attendance.weigh(dict.fromkeys("bcd", (100, 100)) | {"a": (90, 100)}, 1)
+    assert (attendance.owing_anchors, attendance.keep) == ({"a"}, 1)
+
+
 def test_an_office_that_restarts_in_a_moment_makes_no_second_shift():
     attendance, _ = attend(SIZES, "a")
     attendance.present = set("bcd")

@@ -36,7 +36,8 @@ def start(words, regroups=False):
 
     def watching(leader, now):
         effects = poll(leader, now)
-        is_busy = leader.open or leader.evaluator.scoring or leader.balancer.asked
+        is_asking = leader.evaluator.scoring or leader.balancer.asked or leader.anchoring.asked
+        is_busy = leader.open or is_asking
         is_idle = leader.measures.started_at and leader.batching.is_idle(leader.plan.admitting)
         if is_busy or not is_idle or leader.finished or set(leader.directory.owners) != awake():
             busy_at[0] = now

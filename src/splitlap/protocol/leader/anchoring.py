@@ -20,17 +20,17 @@ class Anchoring:
         self.core, self.servers, self.directory, self.measures = core, servers, directory, measures
         self.is_used = measures.job.train.server_learning_rate != 0  # they act on the server block
         self._held: dict[str, frozenset[str]] = {}  # by server
-        self._asked: set[str] = set()
+        self.asked: set[str] = set()
 
     def take(self, server: str, report: t.Anchored) -> bool:
         """Returns whether this completes the generation's first reports."""
         is_last = server not in self._held and len(self._held) == len(self.servers) - 1
         self._held[server] = report.offices
-        self._asked.discard(report.recalled)
+        self.asked.discard(report.recalled)
         return is_last
 
     def note_release(self, office: str) -> None:
-        self._asked.discard(office)
+        self.asked.discard(office)
 
     def lacking(self) -> set[str]:
         """Returns the shifts' offices for which no server's anchors stand."""
@@ -42,9 +42,9 @@ class Anchoring:
     def recall(self) -> None:
         """Asks those of them that are here, each for its share of its shift's anchors."""
         shifts, directory = self.measures.attendance.shifts, self.directory
-        for office in sorted(self.lacking() & directory.owners.keys() - self._asked):
+        for office in sorted(self.lacking() & directory.owners.keys() - self.asked):
             shift, accounts = shifts.of[office], directory.accounts
             text = sum(accounts[each].size(1) for each in shifts.members(shift) & accounts.keys())
             order = t.Recall(office, shift, min(1, max(0, accounts[office].size(1)) / max(1, text)))
-            self._asked.add(office)
+            self.asked.add(office)
             self.core.emit(ToShard(directory.owners[office], order))
