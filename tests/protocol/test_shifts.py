@@ -16,6 +16,7 @@ from splitlap.protocol.leader.effects import Finish, ToShard
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.messages import Score
 from splitlap.protocol.shard.anchors import Anchors
+from splitlap.protocol.shifts import Shifts
 from splitlap.protocol.tier_messages import Close, StartEvaluation
 from splitlap.server.turns import Turns
 from splitlap.storage.contents import read_sealed, to_file
@@ -173,6 +174,14 @@ def test_even_a_shifts_first_turn_waits_for_the_others_anchors():
     attendance.count({"a"}, 60)
     attendance.weigh(dict.fromkeys("bcd", (100, 100)) | {"a": (90, 100)}, 1)
     assert (attendance.owing_anchors, attendance.keep) == ({"a"}, 1)
+
+
+def test_a_first_turn_of_one_checkpoint_is_still_known_in_the_next_generation():
+    attendance = Attendance(1e9, Record(shifts=Shifts(current=1)))
+    attendance.present = set("bcd")
+    attendance.count({"a"}, 60)
+    attendance.weigh(dict.fromkeys("bcd", (100, 100)) | {"a": (50, 100)}, 1)
+    assert (attendance.shifts.of, attendance.anchored) == ({"a": 1}, 1 / 3)
 
 
 def test_an_office_that_restarts_in_a_moment_makes_no_second_shift():

@@ -14,6 +14,7 @@ Each turn would pull the model toward its own text. `shard/anchors.py` pushes ba
 from collections.abc import Collection, Mapping
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 SETTLED = 0.1  # of an office's work
 MIXED = 1 / 3  # of shift 1's work
@@ -50,6 +51,11 @@ class Shifts(Struct, frozen=True):
         `work` has each office's micro-batches, left and in all. `unknown` is a guess at those of
         the offices that have never come.
         """
+        settled = sorted(x for x in work if work[x][0] <= (1 - SETTLED) * work[x][1])
+        # A checkpoint has the shifts as they were before its own work was counted.
+        if gone := [x for x in settled if x not in present and x not in self.of]:
+            joined = replace(self, of=self.of | dict.fromkeys(gone, self.current))
+            return joined.observe(work, present, unknown)
         here = {office for office in work.keys() & present if work[office][0]}
         members = [self.members(shift) & work.keys() for shift in (0, 1)]
         texts = [_text(work, each) for each in members]
@@ -66,9 +72,6 @@ class Shifts(Struct, frozen=True):
             current = int(texts[1] < texts[0])
         else:
             current = int(_text(work, here) < half)
-        settled = (
-            x for x in sorted(work.keys() & present) if work[x][0] <= (1 - SETTLED) * work[x][1]
-        )
         of = dict.fromkeys(settled, current) | self.of
         done = 1 - sum(work[x][0] for x in members[1]) / texts[1] if texts[1] else 0
         together = self.together + max(0, done - self.done) * (len(working) == 2)
