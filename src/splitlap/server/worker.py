@@ -31,6 +31,7 @@ from splitlap.server.checksums import change, checksum
 from splitlap.wire.codec import Codec, held_out_codec, output_kind
 
 FRAMING_BYTES = 1024
+SAVED_BYTES, EXACT_SAVED_BYTES = 12, 36  # at most, for a weight with its optimizer's state
 LARGEST_OUTPUT = 1e6  # of a ruined model, which must still be scored
 SKETCH_CHANNELS = 16
 CHANGE_SAMPLE = 2**16
@@ -91,6 +92,7 @@ class Sizes:
         self.shape = (train.micro_batch, train.length, width)
         self.values = math.prod(self.shape)
         self.mask_bytes = self.codec.mask_bytes
+        self._saved_bytes = EXACT_SAVED_BYTES if job.wire.codec == "fp32" else SAVED_BYTES
         kind = torch.device(device).type
         self.pass_size = min(max(1, PASS_VALUES[kind] // self.values), LARGEST_PASS[kind])
         may_age = train.refreshes and train.bound > 0
@@ -120,7 +122,8 @@ class Sizes:
             float((change - again).norm() / change.norm()) ** 2,
         )
 
-    def costs(self, client_size: int, lanes: int) -> Costs:
+    def costs(self, client_size: int, lanes: int, saved: int = 0) -> Costs:
+        """`saved` is the number of weights in a checkpoint."""
         size = self.codec.size
         return Costs(
             trip_bytes=size(1) + size(2) + max(size(3), size(4)) + self.mask_bytes + FRAMING_BYTES,
@@ -129,6 +132,7 @@ class Sizes:
             contribution_bytes=len(self.codec.encode_change(torch.zeros(client_size))),
             pass_size=self.pass_size,
             lanes=lanes,
+            checkpoint_bytes=saved * self._saved_bytes,
             anchor_bytes=size(1) + self.mask_bytes,
         )
 
@@ -196,8 +200,8 @@ class Worker(Sizes):
         mask, opens = self._mask(items), self._opens(items)
         taught, _ = block.forward(task.teacher, activations, False, cut, opens)
         graph = block.trace(weights, activations, cut, opens=opens)
-        drift = torch.zeros_like(taught)
-        drift[mask] = block.expected(graph.outputs.detach()[mask]) - block.expected(taught[mask])
+        drift, target = torch.zeros_like(taught), block.head.target(taught[mask])
+        drift[mask] = block.head.drift(graph.outputs.detach()[mask], target)
         weighted = self._weighted(drift, items)
         if (raised := self._answer_weights(items)) is not None:
             weighted = weighted * raised
@@ -259,7 +263,7 @@ class Worker(Sizes):
         activations = decode(1, [item.activation for item in items], self.device)
         sent = decode(3, [item.gradient for item in items], self.device)
         refreshes = task.draft or (task.aged and self.refreshes) or self.codec.cancels_output_error
-        expected = self._expected(task, items) if refreshes else None
+        expected = self._expected(task, items) if refreshes or block.head.cap else None
         # Before any check, since reading a number would make a GPU wait in the middle of its pass.
         graph, gradient, pieces, opens = items[0].graph, None, [], self._opens(items)
         rows = len(mask) if graph or self.pass_size > 1 else self._rows_a_piece

@@ -15,13 +15,13 @@ from torch import Tensor
 
 from splitlap.client.trial import try_block, usual_seconds
 from splitlap.job import Job
+from splitlap.lab.plan.model import Machines, PassTime
 from splitlap.learning.blocks import ClientBlock
 from splitlap.learning.layout import Layout, Learnt
 from splitlap.learning.model import describe, initial_weights
 from splitlap.learning.optimizer import owners
 from splitlap.learning.speed import made_up_tokens, measure_speed
 from splitlap.learning.threads import use_cores
-from splitlap.operator.plan.model import Machines, PassTime
 from splitlap.profiles import Speed
 from splitlap.server.collective import Collective
 from splitlap.server.lanes import Lanes
@@ -88,7 +88,7 @@ class Bench:
         draft = sizes.sends_drafts(graph_bytes < job.server.memory_mib * 2**20)
         trial = try_block(block, job, draft)
         office = (trial.forward_seconds, trial.loss_seconds, trial.backward_seconds)
-        costs = sizes.costs(learnt.size, self._lanes.count)
+        costs = sizes.costs(learnt.size, self._lanes.count, len(weights) + len(client_weights))
         block_bytes = len(codec.encode_block(client_weights))
         machines = Machines(
             tuple(map(codec.size, (1, output_kind(draft), 3, 4))),
