@@ -16,7 +16,7 @@ from unittest.mock import patch
 
 from splitlap.job import Job, Model, with_settings
 from splitlap.lab.network.links import draw_links
-from splitlap.operator.plan import model as plan
+from splitlap.lab.plan import model as plan
 from splitlap.protocol.shard.admission import Costs
 from splitlap.protocol.shard.pipeline import Outcome, Pass
 

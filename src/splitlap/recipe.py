@@ -49,6 +49,8 @@ RATE, RATE_RANK, RATE_VERSIONS = 3e-3, 32, 128  # the best rate at that rank and
 UNCORRECTED_AGE = (
     2  # versions: gradients any older diverge at the whole rate, if nothing mends them
 )
+LAGGED_RATE = 2.5e-3  # the rate times the lag. journal/version-waits.md has what that costs
+GRAPH_VALUES = 2**17  # in a micro-batch: with more, a server on processors keeps its graphs
 MERGE_SHARE, DEEP_MERGE_SHARE = 0.1, 0.6  # of a link; the second if offices do half of the learning
 FEWEST_MERGES = 16
 REHEARSAL = 0.25  # the weight of public chats, against the offices' text
@@ -68,6 +70,7 @@ def resolve(job: Job, facts: Facts) -> Job:
         "model.lora_rank": _rank,
         "train.batch": _batch,
         "train.learning_rate": _rate,
+        "train.max_lag": _max_lag,
         "train.merge_every": _merge_every,
         "train.held_out_batches": _held_out_batches,
         "train.answer_tokens": _answer_tokens,
@@ -161,6 +164,16 @@ def _rate_when_fresh(job: Job, facts: Facts) -> float:
     higher = max(1, job.model.rank / RATE_RANK)
     noisier = _noise((job.train.batch or 1) * trip_tokens(job))
     return float(RATE / longer ** (1 / 3) / sqrt(higher) / noisier)
+
+
+def _max_lag(job: Job, facts: Facts) -> int:
+    """Returns the lag that gains more time than it costs in learning.
+
+    A small model fills its waits with forward passes, and only SOAP has been scored with a lag.
+    """
+    pays = trip_tokens(job) * facts.width > GRAPH_VALUES and job.train.optimizer == "soap"
+    rate = job.train.server_learning_rate or job.rate
+    return min(STALENESS, int(LAGGED_RATE / rate)) if pays and job.model.adapter == "lora" else 0
 
 
 def share_of_rate(tokens: float, fullest: float) -> float:

@@ -6,6 +6,10 @@ credit.
 
 A gradient is exact only if its version waits for it. So a slow server gets a few slots at a time,
 which it fills while the others work. Those that it had before it slowed are not waited for.
+
+Where gradients may lag (see `shard/pipeline.py`), a slot is good for the open version or one of the
+next `max_lag`. A version then waits only for the trips that are due, and batches are exact only on
+average.
 """
 
 from collections import Counter
