@@ -209,3 +209,10 @@ def test_bits_stay_where_the_largest_office_computes_for_longer_than_it_uploads(
 def test_above_its_floor_soaps_rate_is_cut_by_the_share_of_padding(padding):
     job = make_job("train.optimizer=soap", "train.sequence_length=128", "train.batch=16")
     assert share_for_padding(job, padding) == pytest.approx((1 - padding) ** 0.75)
+
+
+def test_only_a_large_models_gradients_may_lag_and_less_at_a_higher_rate():
+    lags = [resolved(f"train.learning_rate={x}").train.lag_bound for x in (4e-4, 1.2e-3, 3e-3)]
+    assert lags == [6, 2, 0] and resolved().train.lag_bound >= 2
+    assert not resolved(shape=PYTHIA).train.lag_bound
+    assert not resolved("train.mode=sync").train.lag_bound
