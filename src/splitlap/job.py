@@ -40,6 +40,7 @@ DERIVED = (
     "train.optimizer",
     "train.window",
     "train.max_staleness",
+    "train.max_lag",
     "train.merge_every",
     "train.held_out_batches",
     "train.answer_tokens",
@@ -110,6 +111,7 @@ class Model(Section, frozen=True):
 class Train(Section, frozen=True):
     mode: Literal["async", "sync"] = "async"
     epochs: Annotated[int, Meta(ge=1, le=100_000)] = 1
+    chat_epochs: Annotated[int, Meta(ge=1, le=100)] = 1
     max_tokens: Count | None = None
     max_seconds: Positive | None = None
     sequence_length: Length | None = None
@@ -123,6 +125,7 @@ class Train(Section, frozen=True):
     optimizer: str | None = None
     weight_decay: NonNegative = 0
     max_staleness: Annotated[int, Meta(ge=0, le=10_000)] | None = None
+    max_lag: Annotated[int, Meta(ge=0, le=64)] | None = None
     window: Annotated[int, Meta(ge=1, le=MOST_WINDOW)] | None = None
     correction: str = "refresh"
     held_out_batches: Annotated[int, Meta(ge=0, le=1024)] | None = None
@@ -139,11 +142,21 @@ class Train(Section, frozen=True):
         return min(self.longest, self.prose_length or self.longest)
 
     @property
+    def most_passes(self) -> int:
+        """Over any one piece of text."""
+        return self.epochs * self.chat_epochs
+
+    @property
     def bound(self) -> int:
         """K. Synchronous mode is K = 0."""
         if self.mode == "sync":
             return 0
         return STALENESS if self.max_staleness is None else self.max_staleness
+
+    @property
+    def lag_bound(self) -> int:
+        """The most versions by which a server's gradient may trail the weights that it joins."""
+        return min(self.max_lag or 0, self.bound) if self.refreshes else 0
 
     @property
     def refreshes(self) -> bool:
@@ -322,7 +335,7 @@ def require_resumable(saved: Job, new: Job) -> None:
     fixed += ["model.lora_targets", "model.cuts"]
     fixed += ["model.start_from", "model.start_digest", "model.start_rank"]
     fixed += ["train.sequence_length", "train.prose_length", "train.micro_batch"]
-    fixed += ["train.optimizer", "train.correction"]
+    fixed += ["train.chat_epochs", "train.optimizer", "train.correction"]
     for key in fixed:
         before, after = attrgetter(key)(saved), attrgetter(key)(new)
         if not _is_unset(new, key) and before != after:

@@ -18,6 +18,7 @@ from math import ceil, inf, sqrt
 from statistics import fmean
 
 from splitlap.job import MOST_WINDOW, STALENESS, Job, filled
+from splitlap.lengths import GRAPH_BYTES, with_lengths
 from splitlap.profiles import Facts, OfficeProfile
 
 USUAL_BYTES_A_SECOND, USUAL_RTT_SECONDS = 35e6 / 8, 0.19  # of a link that was not measured
@@ -35,7 +36,6 @@ FEWEST_TURNS = 16  # windows in the largest office's text
 OVERTAKEN = 1.5  # results come back out of order, so an age can be this many windows
 RESENDING_BYTES = 2**18  # a tensor this long often loses a packet, and so takes a round trip more
 BURST_HEADROOM = 0.5  # more for such tensors, since all those behind that packet then come at once
-GRAPH_BYTES = 50  # that a layer keeps for the backward pass, for each value of its input
 BATCH_TOKENS = 4  # times the root of the job's tokens
 LARGEST_BATCH_TOKENS = 16384  # the largest that has been scored
 FEWEST_VERSIONS = 128
@@ -49,6 +49,8 @@ RATE, RATE_RANK, RATE_VERSIONS = 3e-3, 32, 128  # the best rate at that rank and
 UNCORRECTED_AGE = (
     2  # versions: gradients any older diverge at the whole rate, if nothing mends them
 )
+LAGGED_RATE = 2.5e-3  # the rate times the lag. journal/version-waits.md has what that costs
+GRAPH_VALUES = 2**17  # in a micro-batch: with more, a server on processors keeps its graphs
 MERGE_SHARE, DEEP_MERGE_SHARE = 0.1, 0.6  # of a link; the second if offices do half of the learning
 FEWEST_MERGES = 16
 REHEARSAL = 0.25  # the weight of public chats, against the offices' text
@@ -59,7 +61,6 @@ LEAST_SCORED, SCORED_SHARE = 4096, 0.01  # tokens at all the offices together, a
 def resolve(job: Job, facts: Facts) -> Job:
     """For a job that has not begun, once its cut is chosen. A key that is set stays as it is."""
     choices = {
-        "train.sequence_length": _sequence_length,
         "model.rehearsal": _rehearsal,
         "train.optimizer": _optimizer,
         "train.schedule": _schedule,
@@ -69,17 +70,15 @@ def resolve(job: Job, facts: Facts) -> Job:
         "model.lora_rank": _rank,
         "train.batch": _batch,
         "train.learning_rate": _rate,
+        "train.max_lag": _max_lag,
         "train.merge_every": _merge_every,
         "train.held_out_batches": _held_out_batches,
         "train.answer_tokens": _answer_tokens,
     }
+    job = with_lengths(job, facts)
     for key, choose in choices.items():
         job = filled(job, {key: choose(job, facts)})
     return job
-
-
-def _sequence_length(job: Job, facts: Facts) -> int:
-    return job.train.longest
 
 
 def _rehearsal(job: Job, facts: Facts) -> float | None:
@@ -165,6 +164,16 @@ def _rate_when_fresh(job: Job, facts: Facts) -> float:
     higher = max(1, job.model.rank / RATE_RANK)
     noisier = _noise((job.train.batch or 1) * trip_tokens(job))
     return float(RATE / longer ** (1 / 3) / sqrt(higher) / noisier)
+
+
+def _max_lag(job: Job, facts: Facts) -> int:
+    """Returns the lag that gains more time than it costs in learning.
+
+    A small model fills its waits with forward passes, and only SOAP has been scored with a lag.
+    """
+    pays = trip_tokens(job) * facts.width > GRAPH_VALUES and job.train.optimizer == "soap"
+    rate = job.train.server_learning_rate or job.rate
+    return min(STALENESS, int(LAGGED_RATE / rate)) if pays and job.model.adapter == "lora" else 0
 
 
 def share_of_rate(tokens: float, fullest: float) -> float:

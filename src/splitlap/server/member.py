@@ -4,10 +4,12 @@ import asyncio
 import hashlib
 import itertools
 import time
+from collections import deque
 from collections.abc import Awaitable, Callable, Iterator
 from concurrent.futures import Executor, Future
 from dataclasses import dataclass
 from functools import cache, partial
+from statistics import fmean
 from typing import Any, cast
 
 import msgspec
@@ -17,12 +19,12 @@ from torch import Tensor
 
 from splitlap import parts
 from splitlap.learning.layout import Learnt
-from splitlap.learning.screening import ContributionScreen
+from splitlap.learning.screening import RECENT_TRIPS, ContributionScreen
 from splitlap.learning.threads import executor
 from splitlap.protocol import messages as m
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Effect, Log, Send
-from splitlap.protocol.ledger import BlockId, place
+from splitlap.protocol.ledger import BlockId, chat_epoch
 from splitlap.protocol.shard import effects as s
 from splitlap.protocol.shard.anchors import Kept
 from splitlap.protocol.shard.conduct import OVERFLOW, WRONG_ANSWER
@@ -85,6 +87,7 @@ class Member:
             begin.job, self.costs, begin.generation, start.record, block, begin.members, anchors
         )
         self.shard.set_pace(lanes.seconds_per_micro_batch)
+        self._trip_costs = deque([1.0], RECENT_TRIPS)  # in whole micro-batches, as lanes count
         self.poller = Poller(self._poll)
         self.at_cut: asyncio.Future[AtCut] | None = None
         self._saved_weights = self._scored_weights = self._for_passes(start.client, replica.weights)
@@ -133,7 +136,7 @@ class Member:
                         WRONG_ANSWER * (not right),
                     )
                     self.shard.from_client(link, name, message, time.monotonic(), refusal)
-                elif self._is_well_formed(message):
+                elif self._is_well_formed(link, message):
                     refusal = "" if self._is_finite(message) else OVERFLOW
                     self.shard.from_client(link, name, message, time.monotonic(), refusal)
                 else:
@@ -235,18 +238,19 @@ class Member:
         if link in self._channels:
             self._channels[link].limit = LEDGER_BYTES + max(costs.evaluation_bytes, owed)
 
-    def _is_well_formed(self, message: m.Message) -> bool:
+    def _is_well_formed(self, link: int, message: m.Message) -> bool:
         sizes = self.sizes
         match message:
             case m.Activation(_, payload):
-                return len(payload) == sizes.codec.size(1)
-            case m.Gradient(_, mask, payload):
-                positions = sizes.shape[0] * sizes.shape[1]
-                padding = int.from_bytes(mask) % 2 ** (-positions % 8)
-                sized = len(mask) == sizes.mask_bytes and not padding
-                return sized and len(payload) == sizes.codec.size(3)
+                return bool(sizes.codec.length_of(1, payload))
+            case m.Gradient(seq, mask, payload):
+                length, session = sizes.codec.length_of(3, payload), self.shard.sessions.get(link)
+                trip = session.trips.get(seq) if session else None
+                fits_trip = not trip or length == sizes.codec.length_of(1, trip.activation)
+                return bool(length) and fits_trip and sizes.codec.is_mask(mask, length)
             case m.Recalled(_, mask, payload) if mask or payload:
-                return (len(mask), len(payload)) == (sizes.mask_bytes, sizes.codec.size(1))
+                length = sizes.codec.length_of(1, payload)
+                return bool(length) and sizes.codec.is_mask(mask, length)
             case m.HeldOutActivation(payload):
                 return sizes.held_out_codec.check(1, payload)
         return True
@@ -261,7 +265,8 @@ class Member:
 
     def _epoch_of(self, link: int, offer: m.Contribution) -> int | None:
         per_epoch, edges = self.shard.sessions[link].account.per_epoch, offer.seqs.edges
-        epochs = {place(per_epoch, edge - at % 2)[0] for at, edge in enumerate(edges)}
+        passes = self.job.train.chat_epochs
+        epochs = {chat_epoch(per_epoch, passes, edge - at % 2) for at, edge in enumerate(edges)}
         return epochs.pop() if len(epochs) == 1 else None
 
     async def _take_contribution(self, link: int, name: str, offer: m.Contribution) -> None:
@@ -337,7 +342,8 @@ class Member:
             case s.Step(close, ages, anchors):
                 self._step(close, ages, anchors)
             case s.HeldOutPass(requests, of_base):
-                task = Task("held out", [self._item(x.client, payload) for x, payload in requests])
+                items = [self._item(x.client, payload, held_out=True) for x, payload in requests]
+                task = Task("held out", items)
                 weights = self._scored_weights
                 self._start(effect, task, torch.zeros_like(weights) if of_base else weights)
             case s.Fold(client):
@@ -362,31 +368,39 @@ class Member:
             replace(self._item(x.office, x.activation), mask=x.mask, weight=x.weight)
             for x in anchors
         ]
-        then = None if waits else self._stepped
-        self._run(self._tier, then, self._step_server, terms, items, close)
+        before = self._tier.submit(self._step_server, terms, items, close)
+        if not waits:
+            self._run(self._tier, self._stepped, self._next_for_passes, before, close)
         if close.merge:
             part, self._merge = self._merge, PartialMerge.empty(self._learnt_size, self.job)
             folded = self._merger.submit(self._take_merge_terms)  # after the folds before it
             self._run(self._tier, self._merged, self._merge_shared, part, folded, ages, close)
         if waits:
-            self._run(self._tier, self._stepped, self._newest_for_passes)
+            self._run(self._tier, self._stepped, self._next_for_passes, before, close)
         if close.cut is not None:
             self.at_cut = self._run(self._tier, None, self._copy_state)
             self.poller.spawn(self._report_copied(self.at_cut))
 
     def _step_server(self, terms: list[Term], anchors: list[Item], close: t.Close) -> Tensor:
-        self.replica.weights = self._turns.before_step(close, self.replica.weights)
+        """Steps the server block, and returns the weights that it stepped from."""
+        before = self.replica.weights = self._turns.before_step(close, self.replica.weights)
         if anchors:
             for gradient in self._pull_back(anchors):
                 self.replica.accumulate(gradient, 0, 0)
                 terms.append(Term(checksum(gradient)))
-        weights = self.replica.step(close.batch, close.progress, close.share)
+        self.replica.step(close.batch, close.progress, close.share)
         self._log_step("server", terms, self.replica)
-        return weights
+        return before
+
+    def _next_for_passes(self, stepped_from: Future[Tensor], close: t.Close) -> Tensor:
+        """Returns the new weights, and adds the last step once more if their gradients may lag."""
+        before, weights = stepped_from.result(), self.replica.weights
+        predicted = before.lerp(weights, 2) if close.max_lag else weights
+        return self._for_passes(self._shared.result().held, predicted)
 
     def _pull_back(self, anchors: list[Item]) -> Iterator[Tensor]:
         """Yields the server block's gradients for these anchors."""
-        weights = self._newest_for_passes()
+        weights = self._for_passes(self._shared.result().held, self.replica.weights)
         began = self._for_passes(self._shared.result().held, self._turns.state[BEGAN].to(weights))
         size = min(self.costs.pass_size, -(-len(anchors) // self.lanes.count))
         passes = [
@@ -411,16 +425,15 @@ class Member:
         has_both = self.job.model.serves_shared_block
         return torch.cat([client.to(server.device), server]) if has_both else server
 
-    def _newest_for_passes(self) -> Tensor:
-        return self._for_passes(self._shared.result().held, self.replica.weights)
-
     def _layers_at(self, link: int) -> int:
         return self._cut_of(self._channels[link].peer.name).layers
 
-    def _item(self, client: str, activation: bytes) -> Item:
+    def _item(self, client: str, activation: bytes, held_out: bool = False) -> Item:
         own, weights = self._cut_of(client), self.shard.weights
         weight = weights.raised.get(client, weights.others)
-        return Item(activation, cut=own.layers, cost=own.cost, weight=weight)
+        codec = self.sizes.held_out_codec if held_out else self.sizes.codec
+        cost = own.cost * self.sizes.cost_of(codec.length_of(1, activation))
+        return Item(activation, cut=own.layers, cost=cost, weight=weight)
 
     def _task(self, work: Pass) -> Task:
         trips = work.trips
@@ -460,7 +473,10 @@ class Member:
             done = self._corrected(done, effect.version)
             self._screen.note_pass(done.length, ((x.session.client, x.seq) for x in effect.trips))
         self._done = done
-        self.shard.set_pace(self.lanes.seconds_per_micro_batch)
+        if isinstance(effect, Pass) and effect.kind == "forward":
+            lengths = (self.sizes.codec.length_of(1, trip.activation) for trip in effect.trips)
+            self._trip_costs += map(self.sizes.cost_of, lengths)
+        self.shard.set_pace(self.lanes.seconds_per_micro_batch * fmean(self._trip_costs))
         self.shard.pass_finished(effect, done.outcomes, time.monotonic())
         self.poller.now()  # an Accumulate refers to this gradient
 
@@ -481,7 +497,10 @@ class Member:
         self._weights[pipeline.weights_version] = weights
         stashed = 0 if pipeline.on_current_weights else pipeline.bound
         self.poller.now()
-        self._weights.pop(pipeline.weights_version - stashed - 1, None)
+        of_graphs = {trip.weights_at for trip in pipeline.forwarded}
+        for version in self._weights.keys() - of_graphs:
+            if version < pipeline.weights_version - stashed:
+                del self._weights[version]
 
     def _flushed(self, link: int) -> None:
         self.shard.flushed(link)
@@ -495,6 +514,7 @@ class Member:
         gradient = gradient if share == 1 else share * gradient
         self._merge_terms.append(Term(checksum(gradient), len(seqs)))
         merge.add(gradient, fold.tokens, len(seqs), fold.padding)
+        merge.prose_padding += fold.prose_padding
         return share < 1
 
     def _fold_own(
