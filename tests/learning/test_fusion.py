@@ -5,12 +5,16 @@ from unittest.mock import Mock
 
 import pytest
 import torch
-from tiny_models import relative_error
+from current_families import LINEAR, TEXT_ONLY
+from tiny_models import GROUPED, RELATIVES, job_for, moved_weights, relative_error, write_model
 
 from splitlap.learning import fusion
+from splitlap.learning.blocks import ServerBlock
 from splitlap.learning.fusion import DeferredActivation, fused, fusing
 from splitlap.learning.kernels import rowwise, wide
 from splitlap.learning.kernels.fused_head import instruction_sets
+
+FAMILIES = RELATIVES | TEXT_ONLY | {"qwen3_5_text": LINEAR, "phi": {"qk_layernorm": True}}
 
 
 @pytest.fixture(params=instruction_sets()[:2], ids=lambda flags: flags[-1])
@@ -89,3 +93,18 @@ def test_a_norm_is_the_familys_own(family):
 def test_a_norm_that_only_has_the_name_is_left_alone():
     norm = type("CentredRMSNorm", (torch.nn.LayerNorm,), {})(8)
     assert fused(norm) is norm
+
+
+@pytest.mark.skipif(wide.library(torch.int16) is None, reason="needs a C compiler and AVX2")
+@pytest.mark.parametrize("family", FAMILIES)
+def test_fused_layers_of_any_family_agree_with_its_own_in_fp32(family, tmp_path, monkeypatch):
+    settings = GROUPED | FAMILIES[family]
+    settings |= {key: 32 for key in settings if key.endswith(("_size", "_dim"))}
+    settings |= {key: 32 for key in settings if key.startswith("linear_num")}
+    job = job_for(write_model(tmp_path, family, hidden_size=64, **settings))
+    exact, weights = ServerBlock(tmp_path, job), moved_weights(tmp_path, job)[1]
+    monkeypatch.setattr("splitlap.learning.blocks.layer_dtype", lambda *_: torch.int16)
+    inputs, gradient = torch.randn(2, 2, 11, 64)
+    graphs = [block.trace(weights, inputs) for block in (ServerBlock(tmp_path, job).twin(), exact)]
+    got, true = ((graph.outputs.detach(), *graph.backward(gradient, True)) for graph in graphs)
+    assert max(map(relative_error, got, true)) < 2e-3

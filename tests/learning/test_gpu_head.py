@@ -18,7 +18,7 @@ class ActedOut(Head):
         super().__init__(rows, None, CPU, rounded=False)
         self._weight = self._weight.bfloat16()
 
-    def expected(self, hidden):
+    def _sweep(self, hidden):
         return _on_gpu(self._weight, self._bias, hidden)
 
 

@@ -73,6 +73,10 @@ class Head:
 
     def expected(self, hidden: Tensor) -> tuple[Tensor, Tensor]:
         """For [tokens, width]: m(h), and the log of the sum of exp(logits)."""
+        return self._sweep(hidden)
+
+    def _sweep(self, hidden: Tensor) -> tuple[Tensor, Tensor]:
+        """`expected` with no cap on the logits."""
         if len(hidden) == 0:
             return hidden, hidden.sum(1)
         weight, bias = self._weight[: self._rows], self._bias[: self._rows]
@@ -112,7 +116,7 @@ class Head:
         """The row nearest to each point: m of a head so cold that one row has all the odds."""
         ruler, cold = copy(self), SHARPNESS / self.mean_square
         ruler._bias = torch.cat([-cold / 2 * self._squares, self._bias[len(self._squares) :]])
-        return Head.expected(ruler, cold * points)[0]  # never capped
+        return ruler._sweep(cold * points)[0]
 
     def gaps(self, points: Tensor) -> Tensor:
         """Each point's squared distance to the nearest row: exact, but slower than `nearest`."""

@@ -130,6 +130,7 @@ class Stack:
             self._config._attn_implementation = name
         self._layers = [self._load(base, base.layers[index]) for index in span]
         self._norm = self._load(base, base.norm) if final_norm else nn.Identity()
+        self._slots = {key: self._slots[key] for key in layout.names}
         # Scaled here, h gives the model's logits with a plain head, and the refresh stays exact.
         self._scale = base.logit_scale if final_norm else 1
         self._bound: Tensor | None = None
