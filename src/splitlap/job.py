@@ -31,6 +31,7 @@ DERIVED = (
     "model.client_layers",
     "model.cuts",
     "model.lora_rank",
+    "model.learns_a",
     "model.rehearsal",
     "train.batch",
     "train.learning_rate",
@@ -75,6 +76,7 @@ class Model(Section, frozen=True):
     cuts: tuple[OwnCut, ...] | None = None
     adapter: Literal["lora", "full"] = "lora"
     lora_rank: Annotated[int, Meta(ge=1, le=1024)] | None = None
+    learns_a: bool | None = None  # at the offices, above the first layer
     lora_targets: Annotated[tuple[str, ...], Meta(min_length=1)] | None = None  # None is all
     precision: Literal["auto", "fp32", "bf16"] = "auto"
     rehearsal: Annotated[float, Meta(ge=0, le=100)] | None = None
@@ -303,7 +305,7 @@ def filled(job: Job, values: Mapping[str, object]) -> Job:
 def require_resumable(saved: Job, new: Job) -> None:
     """Refuses a change to what the saved weights and the ledger's indices depend on."""
     fixed = ["seed", "model.client_layers", "model.adapter", "model.lora_rank", "model.name"]
-    fixed += ["model.lora_targets", "model.cuts"]
+    fixed += ["model.lora_targets", "model.cuts", "model.learns_a"]
     fixed += ["model.start_from", "model.start_digest", "model.start_rank"]
     fixed += ["train.sequence_length", "train.micro_batch", "train.optimizer", "train.correction"]
     for key in fixed:

@@ -17,7 +17,7 @@ from functools import lru_cache
 from math import ceil, inf, sqrt
 from statistics import fmean
 
-from splitlap.job import MOST_WINDOW, STALENESS, Job, filled
+from splitlap.job import HIDING_TOKENS, MOST_WINDOW, STALENESS, Job, filled
 from splitlap.profiles import Facts, OfficeProfile
 
 USUAL_BYTES_A_SECOND, USUAL_RTT_SECONDS = 35e6 / 8, 0.19  # of a link that was not measured
@@ -51,6 +51,7 @@ UNCORRECTED_AGE = (
 )
 MERGE_SHARE, DEEP_MERGE_SHARE = 0.1, 0.6  # of a link; the second if offices do half of the learning
 FEWEST_MERGES = 16
+FEWEST_STEPS_OF_A, NEURONS = 8, 4  # the second for each unit of width, as is usual
 REHEARSAL = 0.25  # the weight of public chats, against the offices' text
 NEWS_BYTES_A_SECOND = 300e6 / 8  # that one server may send
 LEAST_SCORED, SCORED_SHARE = 4096, 0.01  # tokens at all the offices together, and of the job's
@@ -66,6 +67,7 @@ def resolve(job: Job, facts: Facts) -> Job:
         "train.window": _window,
         "train.max_staleness": _max_staleness,
         "model.lora_rank": _rank,
+        "model.learns_a": learns_a,
         "train.batch": _batch,
         "train.learning_rate": _rate,
         "train.merge_every": _merge_every,
@@ -145,6 +147,13 @@ def _rank(job: Job, facts: Facts) -> int:
     return max(min(rank, max(16, facts.width // 2)), job.model.start_rank or 0)
 
 
+def learns_a(job: Job, facts: Facts) -> bool:
+    """Whether A would step often enough at the offices to pay for twice their upload."""
+    hides = job.model.adapter == "lora" and job.train.optimizer != "sgd"
+    steps = _tokens(job, facts) / (HIDING_TOKENS * NEURONS * facts.width)
+    return hides and job.model.cut > 1 and steps >= FEWEST_STEPS_OF_A
+
+
 def _rate(job: Job, facts: Facts) -> float:
     rate = _rate_when_fresh(job, facts)
     if job.train.correction == "none":
@@ -191,7 +200,8 @@ def _noise(tokens: float) -> float:
 def _merge_every(job: Job, facts: Facts) -> int:
     largest, batch = _largest(facts), job.train.batch or 1
     layer_bytes = _learnt_a_layer(job, facts) * _value_bytes(job, 4)
-    seconds = _layers(job, largest) * layer_bytes / _bytes_a_second(largest)
+    factors = 2 if job.model.learns_a else 1
+    seconds = _layers(job, largest) * factors * layer_bytes / _bytes_a_second(largest)
     if not job.train.bound:
         seconds += _rtt(largest)
     share = MERGE_SHARE + min(1, 2 * _depth(job, facts)) * (DEEP_MERGE_SHARE - MERGE_SHARE)

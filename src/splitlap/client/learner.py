@@ -25,7 +25,7 @@ from splitlap.protocol.effects import Effect
 from splitlap.protocol.ledger import BlockId, place
 from splitlap.protocol.ranges import Ranges
 from splitlap.records.snapshot import Snapshot
-from splitlap.wire.codec import Codec, decode_news, held_out_codec, output_kind
+from splitlap.wire.codec import Codec, decode_news, encode_news, held_out_codec, output_kind
 from splitlap.wire.quantiser import LARGEST
 
 WORST_LOSS = 1e15
@@ -73,6 +73,9 @@ class Learner:
         self.shared = torch.zeros(self.size)
         self._kept: dict[BlockId, Tensor] = {}
         self._learnt = Learnt(block.layout, job)
+        self._only_b = Learnt(block.layout, job, with_a=False)
+        nothing = self._only_b.take(self.shared)
+        self._bytes_of_b = len(encode_news(self.codec, nothing, nothing, job.model.cut)[0])
         self._optimizer = OwnSteps(job, self._learnt.layout.size)
         self._own_steps: dict[int, Tensor] = {}  # by contribution
         self._weights: Tensor | None = None
@@ -201,10 +204,11 @@ class Learner:
         if block.whole:
             self.shared = self.codec.decode_whole(block.payload, self.block.layout)
         else:
+            told = self._only_b if len(block.payload) == self._bytes_of_b else self._learnt
             part = decode_news(
-                self.codec, self._learnt.take(self.shared), block.payload, self.job.model.cut
+                self.codec, told.take(self.shared), block.payload, self.job.model.cut
             )
-            self.shared = self._learnt.put(self.shared, part)
+            self.shared = told.put(self.shared, part)
         self._kept[block.id], self._weights = self.shared, None
         self._kept = {each: self._kept[each] for each in kept}
 

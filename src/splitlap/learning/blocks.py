@@ -26,8 +26,8 @@ def _load(base: Base, server: bool, device: torch.device) -> tuple[Stem, Stack, 
     stem = Stem(base)
     base.forget_read_pages()  # the stem keeps its mapping, which must stay untouched
     dtype = layer_dtype(base, stem, span.stop, device)
-    layout = base.layouts()[server]
-    stack = Stack(base, stem, span, layout, dtype, device, final_norm=server, learns_a=server)
+    layout, learns_a = base.layouts()[server], server or bool(base.job.model.learns_a)
+    stack = Stack(base, stem, span, layout, dtype, device, final_norm=server, learns_a=learns_a)
     bias = None if base.head.bias is None else base.stored(base.head, "bias")
     head = Head(base.stored(base.head, "weight"), bias, device, allows_16_bits(base.job, device))
     base.forget_read_pages()
@@ -112,7 +112,13 @@ class ServerBlock:
         for index in range(job.model.lowest_served, self._cut):
             span, layout = range(index, index + 1), base.layer_layout(index)
             self._lower[index] = Stack(
-                base, stem, span, layout, self.dtype, self._device, learns_a=False
+                base,
+                stem,
+                span,
+                layout,
+                self.dtype,
+                self._device,
+                learns_a=bool(job.model.learns_a),
             )
         layers = range(self._cut if job.model.serves_shared_block else 0)
         self._sizes = [*(base.layer_layout(index).size for index in layers), self.layout.size]

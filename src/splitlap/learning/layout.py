@@ -1,5 +1,6 @@
 """How a block's trainable tensors lie in the one flat vector that travels and is optimised."""
 
+import re
 from collections.abc import Mapping
 from math import prod
 from typing import Self
@@ -35,42 +36,59 @@ class Layout(msgspec.Struct, frozen=True):
         """peft's default: Kaiming-uniform A, zero B."""
         flat = torch.zeros(self.size)
         for name, view in self.views(flat).items():
-            if name.endswith("lora_A.weight"):
+            if is_a(name):
                 bound = view.shape[1] ** -0.5
                 view.uniform_(-bound, bound, generator=generator)
         return flat
 
 
+def is_a(name: str) -> bool:
+    return name.endswith("lora_A.weight")
+
+
+def widest_input(layout: Layout) -> int:
+    """Returns the most inputs of any A: the MLP's neurons, unless the job leaves them out."""
+    shapes = zip(layout.names, layout.shapes, strict=True)
+    return max((shape[1] for name, shape in shapes if is_a(name)), default=0)
+
+
+def first_layers_a(layout: Layout) -> list[str]:
+    """Names the matrices that never learn: their gradient is a sum of embedding rows."""
+    return [name for name in layout.names if is_a(name) and re.search(r"(^|\.)0\.", name)]
+
+
 class Learnt:
     """The part of the client block that learns, which is all that travels.
 
-    Under LoRA that is B alone. A's gradient is a sum of the layer's inputs, from which any office
-    could read another's words, and leaving it out also halves the traffic.
+    Under LoRA that is B, and with `model.learns_a` A too. See `rare_steps.py`.
     """
 
-    def __init__(self, layout: Layout, job: Job) -> None:
+    def __init__(self, layout: Layout, job: Job, with_a: bool = True) -> None:
         self._whole = layout
-        self._evens = job.model.adapter == "lora" and job.train.optimizer != "sgd"
-        kept = {
-            name: shape
-            for name, shape in zip(layout.names, layout.shapes, strict=True)
-            if job.model.adapter == "full" or ".lora_A." not in name
-        }
+        is_lora, with_a = job.model.adapter == "lora", with_a and bool(job.model.learns_a)
+        shapes = zip(layout.names, layout.shapes, strict=True)
+        kept = {name: shape for name, shape in shapes if with_a or not is_a(name)}
         self.layout = Layout(tuple(kept), tuple(kept.values()))
+        self._blank = first_layers_a(self.layout)  # and not left out, so that layers are alike
+        evens, neurons = is_lora and job.train.optimizer != "sgd", widest_input(layout)
+        self._evened = [x for x, shape in kept.items() if evens and shape[is_a(x)] >= neurons]
 
     def take(self, flat: Tensor) -> Tensor:
         views = self._whole.views(flat)
         return torch.cat([views[name].flatten() for name in self.layout.names])
 
     def evened(self, gradient: Tensor) -> Tensor:
-        """What one micro-batch gives to a merge: `take`, with each B's rows made equally long.
+        """Returns what one micro-batch gives to a merge: `take`, with each neuron equally long.
 
         A rare token moves a few neurons far, and their rows of the merge would then point at it.
         """
         part = self.take(gradient)
-        for matrix in self.layout.views(part).values() if self._evens else ():
-            lengths = matrix.norm(dim=1, keepdim=True)
-            matrix.div_(lengths.clamp_min(1e-20)).mul_(lengths.norm() / len(matrix) ** 0.5)
+        views = self.layout.views(part)
+        for name in self._blank:
+            views[name].zero_()
+        for name in self._evened:
+            lengths = views[name].square().sum(0 if is_a(name) else 1, keepdim=True).sqrt_()
+            views[name].div_(lengths.clamp_min(1e-20)).mul_(lengths.norm() / lengths.numel() ** 0.5)
         return part
 
     def put(self, flat: Tensor, part: Tensor) -> Tensor:

@@ -7,7 +7,8 @@ of gradients that arrive late and that no refresh can mend, so its rule differs:
 - A micro-batch has the same weight in a merge of any size.
 - Lateness makes a step overshoot only where the loss curves sharply. So age damps those
   directions, and the flat ones keep a long step.
-- Every office is sent the change, so it must not list another's words. See `levelled`.
+- Every office is sent the change, so it must not list another's words. See `levelled`, and
+  `rare_steps.py` for LoRA's A.
 """
 
 import math
@@ -23,7 +24,8 @@ from torch import Tensor
 from splitlap import parts
 from splitlap.errors import UserError
 from splitlap.job import Job, Train
-from splitlap.learning.layout import Layout
+from splitlap.learning.layout import Layout, first_layers_a, is_a
+from splitlap.learning.rare_steps import RareSteps
 from splitlap.learning.soap import EPSILON, TURN_EVERY, Soap
 from splitlap.learning.threads import executor
 
@@ -34,6 +36,7 @@ CLIP_NORM = 1.0
 LARGEST_STEP = 7  # in rates, for Adam without momentum: what momentum would allow
 OWN_SHARE = 5e-5  # of the rate, for an office's own step: longer ones tell servers its answer
 SHARED_SHARE = 2.5  # of the rate: B makes up for A, which stays as it is
+A_SHARE = 1.0  # of B's rate
 SPARSE_RANK = 1 / 8  # of the width. An A that sees more of its input leaves less to make up for
 UNDECAYED_SHARE = 0.2  # with no decay, the noise of a long step stays in the model
 # The loss's curvature over one token's variance. It is far above 1 because many tensors move the
@@ -56,6 +59,7 @@ class Step:
     scale: float  # of that sum
     rate: float
     damping: float = 0
+    tokens: float = 0  # in a merge
 
 
 def server_step(job: Job, progress: float, tokens: float, batches: float) -> Step:
@@ -81,7 +85,7 @@ def shared_step(
         rate *= UNDECAYED_SHARE
     damping = SHARED_STIFFNESS * rank * (2 + age) * rate * tokens / batches
     # One root keeps the gradient's noise that of a batch, and the other makes up the weight.
-    return Step(math.sqrt(batches) / tokens, rate * math.sqrt(batches), damping)
+    return Step(math.sqrt(batches) / tokens, rate * math.sqrt(batches), damping, tokens)
 
 
 def schedule(train: Train, progress: float) -> float:
@@ -193,12 +197,12 @@ def _rules(
         if len(shape) != 2:
             rules[name,] = Adam(shape, momentum, index, device)
         elif kind is Soap:
-            alike[shape, index % TURN_EVERY].append(name)
+            alike[shape, index % TURN_EVERY, is_a(name)].append(name)
         elif kind in (Adam, Muon):
             rules[name,] = kind(shape, momentum, index, device)
         else:
             rules[name,] = FromTorch(kind, shape, device)
-    for (shape, phase), names in alike.items():
+    for (shape, phase, _), names in alike.items():
         most = max(1, STACKED_WEIGHTS // math.prod(shape))
         for stack in (tuple(names[at : at + most]) for at in range(0, len(names), most)):
             rules[stack] = Soap((len(stack), *shape), momentum, phase, device)
@@ -222,6 +226,14 @@ def _fits(rule: Rule, saved: dict[str, Tensor]) -> bool:
     return soap == ("left" in saved) and (soap or rule.state.keys() <= saved.keys())
 
 
+def _direct_a(sums: list[Tensor], rule: Rule, steps: int, damping: float, rates: float) -> None:
+    """Replaces the summed gradients of matrices A with their steps, in units of B's rate."""
+    stack = rule.direction(torch.stack(sums), steps, damping * rates * A_SHARE)
+    stack = levelled(stack.mT).mT * (rates * A_SHARE * min(1, steps / SOAP_WARM_UP_STEPS))
+    for view, direction in zip(sums, stack, strict=True):
+        view.copy_(direction)
+
+
 class BlockOptimizer:
     """Steps the tensors `owned` of a block. `shared` says that it is the shared client block."""
 
@@ -241,6 +253,9 @@ class BlockOptimizer:
         self._threaded = device == "cpu" and len(owned) > 1 and self.layout.size >= LARGE_BLOCK
         self._decay = job.train.weight_decay
         self._levels = shared and job.model.adapter == "lora"
+        has_a = self._levels and any(map(is_a, layout.names))
+        self._rare = RareSteps(layout, self.layout, device) if has_a else None
+        self._frozen = set(first_layers_a(layout) if has_a else ())
         soap = shared or job.train.optimizer == "soap"
         self.steps, self._warm_up = 0, SOAP_WARM_UP_STEPS if soap else WARM_UP_STEPS
 
@@ -259,9 +274,10 @@ class BlockOptimizer:
                 rule.weights.copy_(view)
         change = self._descent(gradient_sum, step, norm)
         if self._decay:  # decoupled, and not of norms and biases, as is usual for AdamW
-            pairs = zip(*(self.layout.views(x).values() for x in (change, weights)), strict=True)
-            for moved, view in pairs:
-                moved.sub_(view, alpha=step.rate * self._decay * (view.dim() == 2))
+            moved = self.layout.views(change)
+            for name, view in self.layout.views(weights).items():
+                if view.dim() == 2 and not (self._rare and is_a(name)):
+                    moved[name].sub_(view, alpha=step.rate * self._decay)
         return change
 
     def _descent(self, gradient_sum: Tensor, step: Step, norm: float | None) -> Tensor:
@@ -278,8 +294,15 @@ class BlockOptimizer:
         damping = step.damping * max(1, norm * step.scale / STIFFNESS_NORM)
 
         views = self.layout.views(change)
+        for name in self._frozen & views.keys():  # a contribution's rounding may have reached it
+            views[name].zero_()
+        rates = self._rare.gather(views, step.rate, step.tokens) if self._rare else 0
 
         def direct(names: tuple[str, ...], rule: Rule) -> None:
+            if self._rare and is_a(names[0]):
+                if rates:
+                    _direct_a([views[x] for x in names], rule, self._rare.steps, damping, rates)
+                return
             stack = torch.stack([views[name] for name in names])
             given = stack if isinstance(rule, Soap) else stack[0]
             stack = rule.direction(given, self.steps, damping).reshape(stack.shape)
@@ -298,7 +321,7 @@ class BlockOptimizer:
 
     def state(self) -> dict[str, Tensor]:
         """By tensor name. SOAP's is rounded, unless the job's codec is exact."""
-        state = {"steps": torch.tensor(self.steps)}
+        state = {"steps": torch.tensor(self.steps)} | (self._rare.state() if self._rare else {})
         for names, rule in self._rules.items():
             own = rule.packed() if isinstance(rule, Soap) and not self._exact else rule.state
             for key, tensor in own.items():
@@ -323,6 +346,8 @@ class BlockOptimizer:
         if not all(_fits(rule, saved[x]) for names, rule in self._rules.items() for x in names):
             return
         self.steps = int(state["steps"])
+        if self._rare:
+            self._rare.load(state)
         for names, rule in self._rules.items():
             own = saved[names[0]]
             if isinstance(rule, Soap):

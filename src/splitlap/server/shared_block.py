@@ -6,7 +6,7 @@ import torch
 from torch import Tensor
 
 from splitlap.job import Job
-from splitlap.learning.layout import Learnt
+from splitlap.learning.layout import Learnt, is_a
 from splitlap.protocol.shifts import Blend
 from splitlap.protocol.tier_messages import Close
 from splitlap.server.collective import Collective
@@ -57,6 +57,7 @@ class SharedBlock:
 
     def __init__(self, job: Job, start: Contents, collective: Collective, width: int) -> None:
         self._learnt = learnt = Learnt(start.layouts[0], job)
+        self._only_b = Learnt(start.layouts[0], job, with_a=False)
         weights, state = learnt.take(start.client), start.client_optimizer
         self.replica = Replica(learnt.layout, job, collective, weights, state, shared_width=width)
         # As the coded news leave it at the offices. The rounding joins the next news.
@@ -72,6 +73,7 @@ class SharedBlock:
     def merge(self, part: PartialMerge, ages: int, close: Close) -> tuple[bytes, bytes]:
         """Steps it with the other servers. Returns it coded whole, and as news."""
         learnt, codec = self._learnt, self._codec
+        before = self.replica.weights.cpu()
         self.replica.weights = self.turns.before_step(close, self.replica.weights)
         self.replica.accumulate(
             part.gradient, part.tokens, part.count, ages, part.layers, part.rehearsed, part.padding
@@ -81,6 +83,10 @@ class SharedBlock:
         weights = self.replica.step(close.batch, close.progress, share).cpu()
         if not weights.abs().max() <= LARGEST_WEIGHT:
             self.has_blown_up, weights = True, learnt.take(self.held)
+        old, new = learnt.layout.views(before), learnt.layout.views(weights)
+        if all(torch.equal(old[name], new[name]) for name in filter(is_a, old)):
+            learnt = self._only_b  # which halves the news
+            weights = torch.cat([new[name].flatten() for name in learnt.layout.names])
         news, held = encode_news(codec, learnt.take(self.held), weights, self._layers)
         self.held = learnt.put(self.held, held)
         return codec.encode_block(self.held), news
