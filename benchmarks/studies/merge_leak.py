@@ -97,7 +97,7 @@ def measure(study: Study, first: int) -> None:
     job, learnt, server = study.job, study.learnt, study.start[1]
     counts = study.text[:, 1:].flatten().bincount()
     rare = ((counts > 0) & (counts <= RARE * counts.sum())).nonzero().flatten()
-    tokens, found = study.batch * job.train.sequence_length, defaultdict[bool, Changes](Changes)
+    tokens, found = study.batch * job.train.length, defaultdict[bool, Changes](Changes)
     first_inputs = rare_inputs(study, study.start[0], rare)
     batches = (torch.cat(list(groups.values())) for groups in study.batches())
     for number, (rows, spare) in enumerate(zip(batches, batches, strict=False)):
