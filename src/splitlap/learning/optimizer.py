@@ -36,7 +36,6 @@ CLIP_NORM = 1.0
 LARGEST_STEP = 7  # in rates, for Adam without momentum: what momentum would allow
 OWN_SHARE = 5e-5  # of the rate, for an office's own step: longer ones tell servers its answer
 SHARED_SHARE = 2.5  # of the rate: B makes up for A, which stays as it is
-A_SHARE = 1.0  # of B's rate
 SPARSE_RANK = 1 / 8  # of the width. An A that sees more of its input leaves less to make up for
 UNDECAYED_SHARE = 0.2  # with no decay, the noise of a long step stays in the model
 # The loss's curvature over one token's variance. It is far above 1 because many tensors move the
@@ -226,14 +225,6 @@ def _fits(rule: Rule, saved: dict[str, Tensor]) -> bool:
     return soap == ("left" in saved) and (soap or rule.state.keys() <= saved.keys())
 
 
-def _direct_a(sums: list[Tensor], rule: Rule, steps: int, damping: float, rates: float) -> None:
-    """Replaces the summed gradients of matrices A with their steps, in units of B's rate."""
-    stack = rule.direction(torch.stack(sums), steps, damping * rates * A_SHARE)
-    stack = levelled(stack.mT).mT * (rates * A_SHARE * min(1, steps / SOAP_WARM_UP_STEPS))
-    for view, direction in zip(sums, stack, strict=True):
-        view.copy_(direction)
-
-
 class BlockOptimizer:
     """Steps the tensors `owned` of a block. `shared` says that it is the shared client block."""
 
@@ -296,17 +287,19 @@ class BlockOptimizer:
         views = self.layout.views(change)
         for name in self._frozen & views.keys():  # a contribution's rounding may have reached it
             views[name].zero_()
-        rates = self._rare.gather(views, step.rate, step.tokens) if self._rare else 0
+        of_a = self._rare.gather(views, step.rate, step.tokens) if self._rare else None
 
         def direct(names: tuple[str, ...], rule: Rule) -> None:
-            if self._rare and is_a(names[0]):
-                if rates:
-                    _direct_a([views[x] for x in names], rule, self._rare.steps, damping, rates)
+            if self._rare and is_a(names[0]) and not of_a:
                 return
             stack = torch.stack([views[name] for name in names])
             given = stack if isinstance(rule, Soap) else stack[0]
-            stack = rule.direction(given, self.steps, damping).reshape(stack.shape)
-            if self._levels and isinstance(rule, Soap):
+            if of_a and is_a(names[0]):
+                stack = rule.direction(given, of_a.number, damping * of_a.damping)
+                stack = levelled(stack.mT).mT * of_a.rate
+            else:
+                stack = rule.direction(given, self.steps, damping).reshape(stack.shape)
+            if self._levels and isinstance(rule, Soap) and not is_a(names[0]):
                 is_young = self.steps <= WHOLE_MERGES
                 stack = levelled(stack) if is_young else levelled_apart(stack, rule.right_gram())
             for name, direction in zip(names, stack, strict=True):
