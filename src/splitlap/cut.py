@@ -1,32 +1,52 @@
-"""Chooses `model.client_layers = "auto"`: the cuts that end the job soonest.
+"""Chooses `model.client_layers = "auto"`: the cuts that reach a good model soonest.
 
 Each layer at an office is one fewer for the servers. It costs that office time and memory, and it
 learns less from a token, since its gradients come late. So quick servers get a cut of one, and busy
-ones as deep a cut as still pays. A whole epoch waits for its largest office, while the small ones
-stand idle, so there each office gets as many layers as it can run without holding up the job.
+ones as deep a cut as still pays. A job waits for its largest office, while the small ones stand
+idle, so each office gets as many layers as it can run without holding up the job.
 
-A deep cut can cost a third of the gain, so a job that leaves the key out gets one layer.
+journal/cuts.md has the runs behind the constants.
 """
 
+from collections import defaultdict
+from collections.abc import Iterator
 from math import ceil, inf
+from typing import NamedTuple
 
 from splitlap.job import MOST_WINDOW, Job, OwnCut, filled
 from splitlap.lengths import with_lengths
 from splitlap.profiles import Facts, OfficeProfile
-from splitlap.recipe import EFFICIENCY, SLOW_LINK_BITS
+from splitlap.recipe import (
+    EFFICIENCY,
+    SLOW_LINK_BITS,
+    job_trips,
+    largest_window,
+    suits_a,
+    trip_tokens,
+)
 
 NARROWEST = 512  # a server batches a narrower model's passes, which makes them cheaper there
-TOKENS_FOR_ALL_LAYERS = 0.5  # more, if the offices had every layer
+TOKENS_FOR_ALL_LAYERS = 0.4  # more, if the offices had every layer
+LOST_TURNS = 5  # trips' lengths that a job loses to its start, its end and late gradients
 LEAST_GAIN = 1.1  # the timings are rough
+OFFICE_DUTY, SERVER_DUTY = 0.8, 0.85  # of their time that they are counted on to compute
+SHARE_OF_FREE = 0.75  # of a box's free memory. The rest stays with its owner
 MEMORY_HEADROOM = 1.18  # phi-1_5's layers took up to 16% more than their estimate
-COPIES_HELD = 24  # by an office, of the weights that learn: blocks, gradients and its own steps
+COPIES_HELD = 24  # by an office, of B's bytes: blocks, gradients and its own steps
+COPIES_FOR_A, INPUT_BYTES = 9, 2  # more where A learns, and for each input that a graph then keeps
 TOKENS_A_MERGE = 3072  # of all offices: a deep block learns only if it is merged this promptly
+MERGES_A_JOB = 20_000  # a longer job's merges are rarer than that
 CHANGE_BYTES, CHANGE_SECONDS = 0.5, 3e-8  # for each weight that learns: coded, and worked on
 OFFICES_A_MERGE, MERGES_A_BLOCK = 16, 8  # trips between merges; news as long as the whole block
 SERVER_BYTES_A_SECOND = 60e6  # half of a gigabit
-WINDOW_HEADROOM = 1.5
-RATE_STEP = 1.04  # between the paces that are tried
-SHARE_UNDER_A_LIMIT = 0.5  # an office may be cut short, but keeps this much of its share
+WINDOW_HEADROOM, QUEUEING = 1.5, 1.5  # the second is a trip's time at a server, over its passes'
+RATE_STEP = 1.03  # between the paces that are tried
+SHARE_UNDER_A_LIMIT = 0.5  # a large office may be cut short, but keeps this much of its share
+
+
+class Choice(NamedTuple):
+    rate: float  # trips a second, of all offices together
+    cuts: list[int]
 
 
 def has_choice(job: Job, width: int, layers: int) -> bool:
@@ -36,139 +56,185 @@ def has_choice(job: Job, width: int, layers: int) -> bool:
 
 
 def choose_cut(job: Job, facts: Facts) -> Job:
-    """A deep cut also sets the window and the rank, which cost memory for each layer."""
+    """Fills in the cut. A deep one also sets the keys that cost memory for each layer."""
     if not has_choice(job, facts.width, facts.layers):
         return filled(job, {"model.client_layers": 1})
     job = with_lengths(job, facts)  # first, since a cut must leave room for the longest chat
-    tier = _Model(job, facts)
-    depths = range(1, facts.layers)
-    rate, cut = max(((tier.rate_at_one_cut(each), each) for each in depths), key=tier.worth)
-    if tier.worth((rate, cut)) < LEAST_GAIN * tier.worth((tier.rate_at_one_cut(1), 1)):
-        rate, cut = tier.rate_at_one_cut(1), 1
-    window = max(tier.window(office, cut, rate) for office in facts.offices)
-    chosen: dict[str, object] = {"model.client_layers": cut}
-
-    if facts.layers_are_alike and rate and not job.train.has_limit:
-        own = [(tier.rate_at_own_cuts(each, rate), each) for each in depths if each > cut]
-        quicker, deepest = max(own, key=tier.worth, default=(0, cut))
-        if tier.worth((quicker, deepest)) > LEAST_GAIN * tier.worth((rate, cut)):
-            cuts = tier.own_cuts(quicker, deepest, unlisted=cut)
-            cut, window = max(x.layers for x in cuts), max(x.window for x in cuts)
-            chosen = {"model.client_layers": cut, "model.cuts": cuts}
-    if cut > 1:
-        chosen |= {"train.window": window, "model.lora_rank": job.model.rank}
+    pace = Pace(job, facts)
+    (rate, cuts), common = pace.best()
+    if max(cuts) == 1:
+        return filled(job, {"model.client_layers": 1})
+    own = pace.own_cuts(Choice(rate, cuts), unlisted=common)
+    chosen = {
+        "model.client_layers": max(cuts),
+        "model.cuts": own if min(cuts) < max(cuts) else None,
+        "train.window": max(each.window for each in own),
+        "model.lora_rank": job.model.rank,
+        "model.learns_a": pace.learns_a,
+    }
     return filled(job, chosen)
 
 
-class _Model:
-    """Of the job's pace. A rate is in trips a second, of all offices together."""
+class Office(NamedTuple):
+    profile: OfficeProfile
+    share: float  # of the job's trips
+    slowness: float  # over its timings, once the other nodes on its box are busy too
+    spare_bytes: float  # for its layers and graphs
+
+
+def _offices(job: Job, facts: Facts) -> list[Office]:
+    sizes = [float(each.per_epoch) for each in facts.offices]
+    if job.train.has_limit:
+        mean = sum(sizes) / len(sizes)
+        sizes = [min(each, max(mean, SHARE_UNDER_A_LIMIT * each)) for each in sizes]
+    total, boxes, offices = sum(sizes), _shared_out(job, facts), []
+    for profile, size in zip(facts.offices, sizes, strict=True):
+        slowness, free = boxes[profile.speed.box.name] if profile.speed.box else (1, inf)
+        allowed = job.clients.memory_mib * 2**20 - profile.speed.fixed_bytes
+        offices.append(Office(profile, size / total, slowness, min(free, allowed)))
+    return offices
+
+
+def _shared_out(job: Job, facts: Facts) -> dict[str, tuple[float, float]]:
+    """Returns, for each box, its offices' slowness and the free bytes of each.
+
+    Those of `splitlap run` share one, and it also has the servers. An office that has not come yet
+    is a copy of one that has, so it is taken to share that one's box only if others do.
+    """
+    speeds, found = defaultdict(list), {}
+    for office in facts.offices:
+        if office.speed.box:
+            speeds[office.speed.box.name].append(office.speed)
+    for name, listed in speeds.items():
+        boxes = [x.box for x in (listed if len(set(listed)) > 1 else listed[:1]) if x.box]
+        servers = [x.box for x in facts.servers if x.box and x.box.name == name]
+        cores = {n for box in boxes for n in box.cores} - {n for box in servers for n in box.cores}
+        slowness = max(1, sum(box.cores_used for box in boxes) / len(cores)) if cores else inf
+        a_server = job.server.memory_mib * 2**20 + facts.layers * listed[0].layer_bytes
+        free = min(box.free_bytes for box in boxes) - len(servers) * a_server
+        found[name] = slowness, SHARE_OF_FREE * free / len(boxes)
+    return found
+
+
+class Pace:
+    """A model of how many trips a second the job makes at given cuts."""
 
     def __init__(self, job: Job, facts: Facts) -> None:
-        self.job, self.facts = job, facts
-        self._total = sum(office.per_epoch for office in facts.offices)
-        # By an office between two of its trips, so that it is sent their news before the second.
-        self._merges_missed = min(MERGES_A_BLOCK, max(1, len(facts.offices) / OFFICES_A_MERGE))
-        self._paces = {cut: self._server_seconds(cut) for cut in range(1, facts.layers)}
+        self.job, self.facts, self.offices = job, facts, _offices(job, facts)
+        self.learns_a, self._trips_a_merge = False, TOKENS_A_MERGE / trip_tokens(job)
+        self._paces = {1: self._tier_seconds(1)}
+        self._shallow = min(1 / self._paces[1], *(self._job_rate(x, 1) for x in self.offices))
+        trips = job_trips(job, facts, self._shallow)
+        asked, deepest = job.model.learns_a, filled(job, {"model.client_layers": facts.layers - 1})
+        self.learns_a = suits_a(deepest, facts, trips) if asked is None else asked
+        self._trips_a_merge = max(self._trips_a_merge, trips / MERGES_A_JOB)
+        self._paces = {cut: self._tier_seconds(cut) for cut in range(1, facts.layers)}
+        # For each office and cut: the quickest job that it keeps up with.
+        self._rates = [{cut: self._job_rate(x, cut) for cut in self._paces} for x in self.offices]
 
-    def worth(self, rate_and_cut: tuple[float, int]) -> float:
-        rate, cut = rate_and_cut
-        return rate / (1 + TOKENS_FOR_ALL_LAYERS * cut / self.facts.layers)
+    def best(self) -> tuple[Choice, int]:
+        """Returns the best cuts, and the best that is the same for all. Simpler ones win a tie."""
+        count = len(self.offices)
+        best = Choice(self._shallow, [1] * count)
+        alike = (
+            Choice(min(1 / pace, *(rates[cut] for rates in self._rates)), [cut] * count)
+            for cut, pace in self._paces.items()
+        )
+        common = best = self._better(best, alike)
+        if self.facts.layers_are_alike:
+            best = self._better(best, map(self._quickest_up_to, self._paces))
+        return best, min(common.cuts[0], max(best.cuts))
 
-    def rate_at_one_cut(self, cut: int) -> float:
-        offices = self.facts.offices
-        rates = [self._office_rate(office, cut) for office in offices]
-        by_offices = min(r / self._share(x) for r, x in zip(rates, offices, strict=True))
-        if self.job.train.has_limit:
-            by_offices = min(sum(rates), by_offices / SHARE_UNDER_A_LIMIT)
-        return min(by_offices, 1 / self._paces[cut])
-
-    def rate_at_own_cuts(self, deepest: int, known: float) -> float:
-        """The most that the servers keep up with, from a rate that is `known` to be possible."""
-        offices, rate = self.facts.offices, known
-        cuts = [deepest] * len(offices)
-        while True:
-            rate *= RATE_STEP
-            cuts = [self._cut_for(x, rate, cut) for x, cut in zip(offices, cuts, strict=True)]
-            if not all(cuts) or rate * self._pace(cuts) > 1:
-                return rate / RATE_STEP
-
-    def own_cuts(self, rate: float, deepest: int, unlisted: int) -> tuple[OwnCut, ...]:
+    def own_cuts(self, choice: Choice, unlisted: int) -> tuple[OwnCut, ...]:
         """An office that has not come yet may be large, so it gets the best cut for all."""
-        offices = self.facts.offices
-        cuts = [self._cut_for(office, rate, deepest) for office in offices]
-        pace, largest = self._pace(cuts), max(offices, key=self._share)
-        named = {x.name: (x, cut) for x, cut in zip(offices, cuts, strict=True)}
+        pace, largest = self._mean_pace(choice.cuts), max(self.offices, key=lambda x: x.share)
+        named = {x.profile.name: (x, cut) for x, cut in zip(self.offices, choice.cuts, strict=True)}
         return tuple(
-            OwnCut(name, cut, self.window(office, cut, rate), round(self._paces[cut] / pace, 2))
-            for name, (office, cut) in (named | {"": (largest, unlisted)}).items()
+            OwnCut(name, cut, self._window(x, cut, choice.rate), round(self._paces[cut] / pace, 2))
+            for name, (x, cut) in (named | {"": (largest, unlisted)}).items()
         )
 
-    def window(self, office: OfficeProfile, cut: int, rate: float) -> int:
+    def _better(self, known: Choice, others: Iterator[Choice]) -> Choice:
+        other = max(others, key=self._worth)
+        return other if self._worth(other) > LEAST_GAIN * self._worth(known) else known
+
+    def _worth(self, choice: Choice) -> float:
+        """Returns the rate, less what depth and long trips cost in learning."""
+        rate, cuts = choice
+        if not rate:
+            return 0
+        pairs = zip(self.offices, cuts, strict=True)
+        in_flight = rate * sum(x.share * self._trip_seconds(x, cut) for x, cut in pairs)
+        lost = LOST_TURNS * in_flight / max(1, job_trips(self.job, self.facts, rate))
+        return rate / (1 + TOKENS_FOR_ALL_LAYERS * max(cuts) / self.facts.layers + lost)
+
+    def _quickest_up_to(self, deepest: int) -> Choice:
+        """Raises the rate, and takes layers from offices that fall behind, while servers keep up."""
+        best, rate = Choice(0, [deepest] * len(self.offices)), self._shallow
+        while rate > best.rate:
+            cuts = [
+                next((cut for cut in range(most, 0, -1) if rates[cut] >= rate), 0)
+                for rates, most in zip(self._rates, best.cuts, strict=True)
+            ]
+            if not all(cuts) or rate * self._mean_pace(cuts) > 1:
+                break
+            best, rate = Choice(rate, cuts), rate * RATE_STEP
+        return best
+
+    def _window(self, office: Office, cut: int, rate: float) -> int:
         """By Little's law. More would only make gradients later."""
-        share = 1 / len(self.facts.offices) if self.job.train.has_limit else self._share(office)
-        needed = WINDOW_HEADROOM * rate * share * self._trip_seconds(office, cut)
+        needed = WINDOW_HEADROOM * rate * office.share * self._trip_seconds(office, cut)
         return max(1, min(self._most_in_flight(office, cut), ceil(needed)))
 
-    def _cut_for(self, office: OfficeProfile, rate: float, deepest: int) -> int:
-        """0 if it cannot keep up even with one layer."""
-        needed = rate * self._share(office)
-        return next((c for c in range(deepest, 0, -1) if self._office_rate(office, c) >= needed), 0)
+    def _mean_pace(self, cuts: list[int]) -> float:
+        return sum(x.share * self._paces[cut] for x, cut in zip(self.offices, cuts, strict=True))
 
-    def _share(self, office: OfficeProfile) -> float:
-        return office.per_epoch / self._total
-
-    def _pace(self, cuts: list[int]) -> float:
-        pairs = zip(self.facts.offices, cuts, strict=True)
-        return sum(self._share(office) * self._paces[cut] for office, cut in pairs)
-
-    def _server_seconds(self, cut: int) -> float:
-        """Of the whole tier, for one trip."""
+    def _tier_seconds(self, cut: int) -> float:
+        """For one trip. An office is sent the news of the merges since its last."""
         layers = self.facts.layers - cut
         seconds = (x.fixed_seconds + layers * x.layer_seconds for x in self.facts.servers)
-        carrying = (1 + self._merges_missed) * self._change_bytes(cut) / SERVER_BYTES_A_SECOND
-        return 1 / sum(1 / max(1e-6, each, carrying) for each in seconds)
+        missed = min(MERGES_A_BLOCK, max(1, len(self.offices) / OFFICES_A_MERGE))
+        carrying = (1 + missed) * self._change_bytes(cut) / SERVER_BYTES_A_SECOND
+        return 1 / sum(1 / max(1e-6, each / SERVER_DUTY, carrying) for each in seconds)
 
     def _change_bytes(self, cut: int) -> float:
-        """Of a contribution, or of one merge's news, beyond those of the first layer."""
+        """Of one merge's news of B, beyond those of the first layer."""
         return CHANGE_BYTES * (cut - 1) * self.facts.learnt_a_rank * self.job.model.rank
 
-    def _office_rate(self, office: OfficeProfile, cut: int) -> float:
+    def _job_rate(self, office: Office, cut: int) -> float:
         its_server = len(self.facts.servers) * self._paces[cut]  # it has only one
         computing, uploading = self._stages(office, cut)
-        longest = max(computing, uploading / EFFICIENCY, its_server)
+        longest = max(computing / OFFICE_DUTY, uploading / EFFICIENCY, its_server)
         by_window = self._most_in_flight(office, cut) / self._trip_seconds(office, cut)
-        return min(1 / longest if longest else inf, by_window)
+        return min(1 / longest, by_window) / office.share
 
-    def _stages(self, office: OfficeProfile, cut: int) -> tuple[float, float]:
+    def _stages(self, office: Office, cut: int) -> tuple[float, float]:
         """Its seconds of computing and of uploading, with a trip's share of a contribution."""
-        train, rate, width = self.job.train, office.upload_bytes_a_second, self.facts.width
-        tokens, (first, _, third, _) = train.micro_batch * train.length, SLOW_LINK_BITS
-        share = min(1, tokens * len(self.facts.offices) / TOKENS_A_MERGE)
-        sent = tokens * width * (first + third) / 8 + share * self._change_bytes(cut)
-        learnt = self._change_bytes(cut) / CHANGE_BYTES
-        speed = office.speed
-        computing = speed.fixed_seconds + cut * speed.layer_seconds + CHANGE_SECONDS * learnt
-        return computing, sent / rate if rate else 0
+        speed, rate = office.profile.speed, office.profile.upload_bytes_a_second
+        first, _, third, _ = SLOW_LINK_BITS
+        contribution = (1 + self.learns_a) * self._change_bytes(cut)
+        sent = trip_tokens(self.job) * self.facts.width * (first + third) / 8
+        sent += contribution / max(1, office.share * self._trips_a_merge)
+        computing = speed.fixed_seconds + cut * speed.layer_seconds
+        computing += CHANGE_SECONDS * contribution / CHANGE_BYTES
+        return office.slowness * max(1e-6, computing), sent / rate if rate else 0
 
-    def _trip_seconds(self, office: OfficeProfile, cut: int) -> float:
-        """At the server it waits about as long as it runs."""
+    def _trip_seconds(self, office: Office, cut: int) -> float:
         computing, uploading = self._stages(office, cut)
-        serving = 2 * len(self.facts.servers) * self._paces[cut]
-        return computing + 2 * (uploading + office.rtt_seconds) + serving
+        serving = QUEUEING * sum(x.lanes for x in self.facts.servers) * self._paces[cut]
+        return computing + 2 * (uploading + office.profile.rtt_seconds) + serving
 
-    def _most_in_flight(self, office: OfficeProfile, cut: int) -> int:
-        """As many as fit into `clients.memory_mib`. 0 if those that the job asks for do not."""
-        job, speed = self.job, office.speed
-        layer = speed.layer_bytes + 4 * COPIES_HELD * self.facts.learnt_a_rank * job.model.rank
-        room = (job.clients.memory_mib * 2**20 - speed.fixed_bytes) / MEMORY_HEADROOM - cut * layer
+    def _most_in_flight(self, office: Office, cut: int) -> int:
+        """As many as fit into its memory. 0 if those that the job asks for do not."""
+        job, speed, learnt = self.job, office.profile.speed, self.facts.learnt_a_rank
+        copies = COPIES_HELD + self.learns_a * COPIES_FOR_A
+        layer = speed.layer_bytes + 4 * copies * learnt * job.model.rank
+        graph = cut * (speed.graph_bytes + self.learns_a * INPUT_BYTES * learnt * trip_tokens(job))
+        room = office.spare_bytes / MEMORY_HEADROOM - cut * layer
         if job.train.longest > job.train.length:
-            room -= cut * speed.graph_bytes * job.train.longest / job.train.length
-        fitting = int(room / max(1, cut * speed.graph_bytes))
+            room -= graph * job.train.longest / job.train.length
+        fitting = int(room / max(1, graph))
         if cut == 1:  # there is no other choice
-            fitting = max(fitting, job.train.most_in_flight)
+            fitting = MOST_WINDOW
         asked = job.train.window or (1 if job.train.mode == "sync" else 0)
-        return (
-            0
-            if fitting < max(1, asked)
-            else asked or min(fitting, job.train.bound + 1, MOST_WINDOW)
-        )
+        return 0 if fitting < max(1, asked) else asked or min(fitting, largest_window(job))

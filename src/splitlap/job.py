@@ -6,6 +6,7 @@ values for good. Code that may see a job before then reads them through the prop
 
 import tomllib
 from collections.abc import Iterable, Mapping
+from math import sqrt
 from operator import attrgetter
 from pathlib import Path
 from typing import Annotated, Any, Literal
@@ -23,6 +24,7 @@ SEQUENCE_LENGTH, FORMER_SEQUENCE_LENGTH = 512, 128
 STALENESS, WINDOW = 10, 6
 MOST_WINDOW = 1024
 HIDING_TOKENS = 64  # for each unit of rank: among fewer, a merge shows which tokens were there
+HIDING_TOKENS_OF_A = 12  # for each input, times the root of the rows that show it
 HIDING_TRIPS = 4  # however long they are, so that none is most of a row
 DERIVED = (
     "model.revision",
@@ -260,6 +262,11 @@ class Job(Section, frozen=True):
         tokens = self.train.micro_batch * self.train.length
         hidden = max(HIDING_TRIPS, -(-HIDING_TOKENS * self.model.rank // tokens))
         return 1 if self.train.optimizer == "sgd" else hidden
+
+    def tokens_to_hide(self, inputs: int) -> float:
+        """Returns the fewest in a step of the offices' matrices A, if the widest has `inputs`."""
+        rows = self.model.rank * (self.model.cut - 1)
+        return inputs * max(HIDING_TOKENS, HIDING_TOKENS_OF_A * sqrt(rows))
 
 
 def job_number(job: JobId) -> int:

@@ -11,6 +11,15 @@ Whole = Annotated[int, Meta(ge=0, le=2**40)]
 ChatCounts = Annotated[tuple[tuple[Whole, Whole], ...], Meta(max_length=32)]
 
 
+class Box(Struct, frozen=True):
+    """The machine that a node runs on, which other nodes may share."""
+
+    name: Annotated[str, Meta(max_length=64)]  # a digest, which changes when it boots
+    cores: Annotated[tuple[Whole, ...], Meta(max_length=4096)]  # that the node may run on
+    cores_used: Amount  # while it was timed
+    free_bytes: Amount = 0
+
+
 class Speed(Struct, frozen=True):
     """For one micro-batch. All 0 if the job leaves no choice that it bears on."""
 
@@ -19,6 +28,8 @@ class Speed(Struct, frozen=True):
     layer_bytes: Amount = 0  # one layer's weights
     graph_bytes: Amount = 0  # what one layer keeps for the backward pass
     fixed_bytes: Amount = 0  # the process, the embedding and the head
+    lanes: Annotated[int, Meta(ge=1, le=4096)] = 1  # of a server. Its times are for all together
+    box: Box | None = None
 
 
 class OfficeProfile(Struct, frozen=True):

@@ -17,7 +17,7 @@ from functools import lru_cache
 from math import ceil, inf, sqrt
 from statistics import fmean
 
-from splitlap.job import HIDING_TOKENS, MOST_WINDOW, STALENESS, Job, filled
+from splitlap.job import MOST_WINDOW, STALENESS, Job, filled
 from splitlap.lengths import GRAPH_BYTES, with_lengths
 from splitlap.profiles import Facts, OfficeProfile
 
@@ -51,7 +51,7 @@ UNCORRECTED_AGE = (
 )
 MERGE_SHARE, DEEP_MERGE_SHARE = 0.1, 0.6  # of a link; the second if offices do half of the learning
 FEWEST_MERGES = 16
-FEWEST_STEPS_OF_A, NEURONS = 8, 4  # the second for each unit of width, as is usual
+FEWEST_STEPS_OF_A, NEURONS = 6, 4  # the second for each unit of width, as is usual
 REHEARSAL = 0.25  # the weight of public chats, against the offices' text
 NEWS_BYTES_A_SECOND = 300e6 / 8  # that one server may send
 LEAST_SCORED, SCORED_SHARE = 4096, 0.01  # tokens at all the offices together, and of the job's
@@ -67,7 +67,7 @@ def resolve(job: Job, facts: Facts) -> Job:
         "train.window": _window,
         "train.max_staleness": _max_staleness,
         "model.lora_rank": _rank,
-        "model.learns_a": learns_a,
+        "model.learns_a": _learns_a,
         "train.batch": _batch,
         "train.learning_rate": _rate,
         "train.merge_every": _merge_every,
@@ -117,10 +117,7 @@ def _window(job: Job, facts: Facts) -> int:
     needed = headroom * _trip_seconds(job, facts, largest) / pace
     graph_bytes = _layers(job, largest) * GRAPH_BYTES * trip_tokens(job) * facts.width
     fitting = int(job.clients.memory_mib * 2**20 / 2 / graph_bytes)
-    # Only a refresh makes an old gradient as good as a new one.
-    may_grow = job.train.max_staleness is None and job.train.refreshes
-    bound = MOST_STALENESS if may_grow else job.train.bound
-    window = min(max(LEAST_WINDOW, ceil(needed)), fitting, ceil(bound / OVERTAKEN) + 1)
+    window = min(max(LEAST_WINDOW, ceil(needed)), fitting, largest_window(job))
     trips = _tokens(job, facts) / trip_tokens(job) / _active_offices(job, facts)
     # A window often arrives in one piece, and versions in a row then chase one office's answers.
     if len(facts.offices) > 1:
@@ -128,7 +125,14 @@ def _window(job: Job, facts: Facts) -> int:
         window = min(window, max(2, batch, int(trips / FEWEST_TURNS)))
     if depth := _depth(job, facts):  # no refresh mends the shared block's gradients
         window = min(window, max(2, round(FLIGHT_SHARE * trips / depth**2)))
-    return max(1, min(window, MOST_WINDOW))
+    return max(1, window)
+
+
+def largest_window(job: Job) -> int:
+    """Returns the most that K has room for. K grows only if a refresh mends old gradients."""
+    may_grow = job.train.max_staleness is None and job.train.refreshes
+    bound = MOST_STALENESS if may_grow else job.train.bound
+    return min(ceil(bound / OVERTAKEN) + 1, MOST_WINDOW)
 
 
 def _max_staleness(job: Job, facts: Facts) -> int:
@@ -149,11 +153,15 @@ def _rank(job: Job, facts: Facts) -> int:
     return max(min(rank, max(16, facts.width // 2)), job.model.start_rank or 0)
 
 
-def learns_a(job: Job, facts: Facts) -> bool:
+def _learns_a(job: Job, facts: Facts) -> bool:
+    return job.model.cut > 1 and suits_a(job, facts, _tokens(job, facts) / trip_tokens(job))
+
+
+def suits_a(job: Job, facts: Facts, trips: float) -> bool:
     """Whether A would step often enough at the offices to pay for twice their upload."""
     hides = job.model.adapter == "lora" and job.train.optimizer != "sgd"
-    steps = _tokens(job, facts) / (HIDING_TOKENS * NEURONS * facts.width)
-    return hides and job.model.cut > 1 and steps >= FEWEST_STEPS_OF_A
+    steps = trips * trip_tokens(job) / job.tokens_to_hide(NEURONS * facts.width)
+    return hides and steps >= FEWEST_STEPS_OF_A
 
 
 def _rate(job: Job, facts: Facts) -> float:
@@ -244,14 +252,19 @@ def _versions(job: Job, facts: Facts) -> float:
 
 
 def _tokens(job: Job, facts: Facts) -> float:
-    """That the job is expected to run. `max_tokens` counts only those that have a loss."""
+    pace = _trips_a_second(job, facts) if job.train.max_seconds else inf
+    return job_trips(job, facts, pace) * trip_tokens(job)
+
+
+def job_trips(job: Job, facts: Facts, trips_a_second: float) -> float:
+    """Returns how many the job is expected to make. `max_tokens` counts only tokens with a loss."""
     train, per_epoch = job.train, sum(office.per_epoch for office in facts.offices)
     trips = float(train.epochs * per_epoch)
     if train.max_tokens:
         trips = min(trips, train.max_tokens * per_epoch / _learnt_an_epoch(job, facts))
     if train.max_seconds:
-        trips = min(trips, train.max_seconds * _trips_a_second(job, facts))
-    return trips * trip_tokens(job)
+        trips = min(trips, train.max_seconds * trips_a_second)
+    return trips
 
 
 def _useful_tokens(job: Job, facts: Facts) -> float:

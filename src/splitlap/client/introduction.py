@@ -7,7 +7,10 @@ from concurrent.futures import Executor, Future
 from contextlib import suppress
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from splitlap.client.dialler import FROM_SERVER, Dialler, OfficeOptions
+from splitlap.client.memory import free_bytes
 from splitlap.client.preparation import base_model, office_snapshot
 from splitlap.cut import has_choice
 from splitlap.job import Job
@@ -54,8 +57,10 @@ async def introduce(
 
 
 def _speed(base: Base, job: Job) -> Speed:
-    is_timed = has_choice(job, base.width, len(base.layers))
-    return measure_speed(base.folder, job) if is_timed else Speed()
+    if not has_choice(job, base.width, len(base.layers)):
+        return Speed()
+    speed = measure_speed(base.folder, job)
+    return replace(speed, box=speed.box and replace(speed.box, free_bytes=free_bytes()))
 
 
 async def _size(options: OfficeOptions, folder: Path, job: Job, compute: Executor) -> Size:

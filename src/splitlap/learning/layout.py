@@ -72,7 +72,7 @@ class Learnt:
         self._blank = first_layers_a(self.layout)  # and not left out, so that layers are alike
         evens, neurons = is_lora and job.train.optimizer != "sgd", widest_input(layout)
         self._evened = [
-            x for x, shape in kept.items() if evens and (not is_a(x) or shape[1] == neurons)
+            x for x, shape in kept.items() if evens and shape[is_a(x)] >= neurons
         ]
 
     def take(self, flat: Tensor) -> Tensor:

@@ -245,7 +245,7 @@ class BlockOptimizer:
         self._decay = job.train.weight_decay
         self._levels = shared and job.model.adapter == "lora"
         has_a = self._levels and any(map(is_a, layout.names))
-        self._rare = RareSteps(layout, self.layout, device) if has_a else None
+        self._rare = RareSteps(job, layout, self.layout, device) if has_a else None
         self._frozen = set(first_layers_a(layout) if has_a else ())
         soap = shared or job.train.optimizer == "soap"
         self.steps, self._warm_up = 0, SOAP_WARM_UP_STEPS if soap else WARM_UP_STEPS

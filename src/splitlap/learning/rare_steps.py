@@ -11,7 +11,7 @@ from typing import NamedTuple
 import torch
 from torch import Tensor
 
-from splitlap.job import HIDING_TOKENS
+from splitlap.job import Job
 from splitlap.learning.layout import Layout, is_a, widest_input
 
 SUM, COUNTS = "gathered", "gathered_counts"
@@ -28,8 +28,8 @@ class StepOfA(NamedTuple):
 class RareSteps:
     """Holds the sums for the matrices A in `owned`, one server's part of the block `whole`."""
 
-    def __init__(self, whole: Layout, owned: Layout, device: str) -> None:
-        self._least_tokens = HIDING_TOKENS * widest_input(whole)
+    def __init__(self, job: Job, whole: Layout, owned: Layout, device: str) -> None:
+        self._least_tokens = job.tokens_to_hide(widest_input(whole))
         self._share = math.sqrt(min(2.5, EQUAL_INPUTS / widest_input(whole)))
         shapes = zip(owned.names, owned.shapes, strict=True)
         self._sums = {

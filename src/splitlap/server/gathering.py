@@ -81,7 +81,8 @@ class Gathering:
             with executor("timing", cores // lanes) as threads:
                 one = await asyncio.wrap_future(threads.submit(measure_speed, base.folder, job))
             passes = COST_WITHOUT_GRAPHS if values <= NARROW_VALUES else 1  # those keep none
-            speed = Speed(passes * one.layer_seconds / lanes, one.fixed_seconds / lanes)
+            seconds = passes * one.layer_seconds / lanes, one.fixed_seconds / lanes
+            speed = Speed(*seconds, lanes=lanes, box=one.box)
         await asyncio.to_thread(profiles.note_server, self.registry, self.watch.server.name, speed)
         self._speed = speed
 
