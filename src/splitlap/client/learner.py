@@ -86,7 +86,8 @@ class Learner:
         self._only_b = Learnt(block.layout, job, with_a=False)
         nothing = self._only_b.take(self.shared)
         self._bytes_of_b = len(encode_news(self.codec, nothing, nothing, job.model.cut)[0])
-        self._optimizer = OwnSteps(job, self._learnt.layout.size)
+        self._b_of_gradient = Learnt(self._learnt.layout, job, with_a=False).take
+        self._optimizer = OwnSteps(job, len(nothing))
         self._own_steps: dict[int, Tensor] = {}  # by contribution
         self._weights: Tensor | None = None
         self._next_update: Gradients | None = None
@@ -99,8 +100,8 @@ class Learner:
     def weights(self) -> Tensor:
         """A new tensor after each change, since trips in flight hold the old."""
         if self._weights is None:
-            own = sum(self._own_steps.values(), self._learnt.take(self.shared))
-            self._weights = self._learnt.put(self.shared, own)
+            own = sum(self._own_steps.values(), self._only_b.take(self.shared))
+            self._weights = self._only_b.put(self.shared, own)
         return self._weights
 
     def carry_out(self, work: Effect | m.Evaluate | m.HeldOutOutput) -> m.Message | None:
@@ -217,10 +218,10 @@ class Learner:
         if number in self._own_steps:
             self._contribution += gradients.total
         else:
-            self._own_steps[number] = torch.zeros_like(gradients.total)
+            self._own_steps[number] = torch.zeros(self._only_b.layout.size)
             self._contribution = gradients.total
         if steps:
-            mean = gradients.total / max(1, gradients.tokens)
+            mean = self._b_of_gradient(gradients.total).div_(max(1, gradients.tokens))
             self._own_steps[number] += self._optimizer.change(mean, progress)
             self._weights = None
 
