@@ -13,7 +13,7 @@ from splitlap.choices import choices, describe_choices
 from splitlap.cut import choose_cut
 from splitlap.job import Job, Model, with_settings
 from splitlap.lab.network.links import draw_links
-from splitlap.operator.plan import model as plan
+from splitlap.lab.plan import model as plan
 from splitlap.profiles import Facts, OfficeProfile, Speed
 from splitlap.protocol.shard.admission import Costs
 from splitlap.recipe import resolve

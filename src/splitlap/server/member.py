@@ -79,7 +79,8 @@ class Member:
         self.sizes, self.replica, self.lanes = sizes, replica, lanes
         self._learnt = Learnt(start.layouts[0], begin.job)
         self._learnt_size, self._cut_of = self._learnt.layout.size, cache(begin.job.cut_of)
-        self.costs = sizes.costs(self._learnt_size, lanes.count)
+        saved = len(start.client) + len(start.server)
+        self.costs = sizes.costs(self._learnt_size, lanes.count, saved)
         self.log, self.to_leader, self._earlier = log, to_leader, earlier
         block = self._whole_block(start)
         self.shard = Shard(
@@ -505,6 +506,7 @@ class Member:
         gradient = gradient if share == 1 else share * gradient
         self._merge_terms.append(Term(checksum(gradient), len(seqs)))
         merge.add(gradient, fold.tokens, len(seqs), fold.padding)
+        merge.prose_padding += fold.prose_padding
         return share < 1
 
     def _fold_own(
