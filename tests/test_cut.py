@@ -93,9 +93,9 @@ def test_the_largest_office_leaves_its_one_server_no_more_to_do_than_it_has_itse
 @pytest.mark.parametrize("seed", range(30))
 def test_no_report_that_a_server_accepts_leaves_the_job_unresolved_or_unreadable(seed):
     pick, extremes = Random(seed).choice, [0, 5e-324, 1, 1e15]
-    speed = dict.fromkeys(Speed.__struct_fields__, 0) | {
-        pick(Speed.__struct_fields__): pick(extremes)
-    }
+    box = {"name": "a", "cores": pick([[], [0]]), "cores_used": pick(extremes)}
+    speed = {pick(Speed.__struct_fields__[:5]): pick(extremes)}
+    speed["box"] = pick([None, box | {"free_bytes": pick(extremes)}])
     said = {"per_epoch": pick([1, 2**36]), "speed": speed, "rtt_seconds": pick(extremes)}
     try:
         odd = msgspec.convert(said | {"upload_bytes_a_second": pick(extremes)}, OfficeProfile)

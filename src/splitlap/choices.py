@@ -4,7 +4,7 @@ from operator import attrgetter
 
 from splitlap.job import DERIVED, Job, filled
 
-Choices = dict[str, int | float | str | tuple[int, ...]]  # by key of the job file
+Choices = dict[str, bool | int | float | str | tuple[int, ...]]  # by key of the job file
 FEWEST_LAYERS = "fewest_client_layers"  # only where each office has its own cut
 
 _LABELS = {

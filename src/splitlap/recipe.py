@@ -51,7 +51,7 @@ UNCORRECTED_AGE = (
 )
 MERGE_SHARE, DEEP_MERGE_SHARE = 0.1, 0.6  # of a link; the second if offices do half of the learning
 FEWEST_MERGES = 16
-FEWEST_STEPS_OF_A, NEURONS = 6, 4  # the second for each unit of width, as is usual
+FEWEST_STEPS_OF_A, NEURONS = 16, 4  # the second for each unit of width, as is usual
 REHEARSAL = 0.25  # the weight of public chats, against the offices' text
 NEWS_BYTES_A_SECOND = 300e6 / 8  # that one server may send
 LEAST_SCORED, SCORED_SHARE = 4096, 0.01  # tokens at all the offices together, and of the job's

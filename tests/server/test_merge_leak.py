@@ -9,7 +9,7 @@ from transformers import AutoConfig, AutoModelForCausalLM
 
 from splitlap.job import Job, Model, Train, with_settings
 from splitlap.learning.blocks import ClientBlock, ServerBlock
-from splitlap.learning.layout import Learnt
+from splitlap.learning.layout import Learnt, is_a
 from splitlap.learning.model import initial_weights
 from splitlap.server.collective import Collective
 from splitlap.server.replica import Replica
@@ -39,11 +39,9 @@ class Cooperative:
             model=Model(name=str(folder), client_layers=cut, lora_rank=RANK, precision="fp32"),
             train=Train(sequence_length=LENGTH),
         )
-        self.job = job = with_settings(job, settings)
+        self.job = job = with_settings(job, [*settings, *["model.learns_a=true"] * a_learns])
         self.client, self.server = ClientBlock(folder, job), ServerBlock(folder, job)
         self.weights, self.learnt = initial_weights(folder, job), Learnt(self.client.layout, job)
-        if a_learns:
-            self.learnt.layout = self.client.layout
         self.inputs = inputs_of_rare_tokens(model)
         self.begin(4)
 
@@ -78,7 +76,8 @@ class Cooperative:
         """Of each rare token, by the second and by the fourth moment of its trace."""
         public, total = self.client.layout.views(self.weights[0]), 0
         for name, matrix in self.learnt.layout.views(change).items():
-            if matrix.dim() == 1:
+            is_attacked = matrix.any() and (is_a(name) or not self.job.model.learns_a)
+            if matrix.dim() == 1 or not is_attacked:
                 continue
             inputs = self.inputs[name.removesuffix(".weight").partition(".lora_")[0]]
             if "lora_B" in name:
@@ -132,6 +131,11 @@ def test_a_jobs_first_merges_show_no_more(model, after):
     assert cooperative.best_attack(cooperative.job.fewest_merged, after) < CHANCE
 
 
+def test_no_step_of_a_shows_them_either(model):
+    cooperative = Cooperative(*model, 2, a_learns=True)
+    assert cooperative.best_attack(int(cooperative.job.tokens_to_hide(256) / LENGTH) + 1) < CHANCE
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only LoRA under SOAP is hidden")
 @pytest.mark.parametrize("setting", ["train.optimizer=sgd", "model.adapter=full"])
 def test_plain_sgd_and_whole_layers_show_no_rare_tokens_either(model, setting):
@@ -142,6 +146,7 @@ def test_plain_sgd_and_whole_layers_show_no_rare_tokens_either(model, setting):
 @pytest.mark.parametrize("a_learns", [True, False])
 def test_the_attack_reads_a_lone_micro_batch_that_is_not_hidden(model, monkeypatch, a_learns):
     monkeypatch.setattr(Job, "fewest_merged", 1)
+    monkeypatch.setattr(Job, "tokens_to_hide", lambda *_: 1)
     monkeypatch.setattr(Learnt, "evened", Learnt.take)
     monkeypatch.setattr("splitlap.learning.optimizer.levelled", lambda change: change)
-    assert Cooperative(*model, 1, a_learns).best_attack(1) > 0.8
+    assert Cooperative(*model, 1 + a_learns, a_learns).best_attack(1) > 0.8

@@ -5,6 +5,9 @@ from test_system_mathematics import EXACT, assert_equals_unsplit_training
 
 from splitlap.lab.faults.plan import Fault, FaultPlan
 from splitlap.learning.builtin import write_builtin_model
+from splitlap.learning.layout import first_layers_a
+from splitlap.learning.model import initial_weights
+from splitlap.operator.control import load_checkpoint
 
 CUTS = [
     "model.client_layers=3",
@@ -47,3 +50,15 @@ def test_servers_that_rehearse_run_every_layer_and_the_job_still_learns(deep):
     summary = deep.complete(job)
     assert summary.loss_after < summary.loss_before - 0.1
     assert not deep.events("server-*", "expel") + deep.events("server-*", "pause")
+
+
+def test_a_learns_above_the_first_layer_and_every_office_follows_its_news(deep):
+    deep.write_notes(offices=3, notes=14)
+    job = deep.job(*CUTS, "model.learns_a=true", "train.batch=8")
+    deep.complete(job, FaultPlan(fault=(Fault(kind="kill", target="leader", on="commit"),)))
+    saved = load_checkpoint(deep.out)
+    change = saved.layouts[0].views(saved.client - initial_weights(deep.model, job)[0])
+    moved = [name for name, view in change.items() if view.abs().max() > 1e-3]
+    assert moved == [name for name in change if name not in first_layers_a(saved.layouts[0])]
+    news = [x["size"] for x in deep.events("client-2", "adopt") if not x["whole"]]
+    assert news.count(min(news)) > 2 * news.count(max(news))

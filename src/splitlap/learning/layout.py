@@ -67,7 +67,7 @@ class Learnt:
         self._whole = layout
         is_lora, with_a = job.model.adapter == "lora", with_a and bool(job.model.learns_a)
         shapes = zip(layout.names, layout.shapes, strict=True)
-        kept = {name: shape for name, shape in shapes if with_a or not is_a(name)}
+        kept = {name: shape for name, shape in shapes if with_a or not (is_lora and is_a(name))}
         self.layout = Layout(tuple(kept), tuple(kept.values()))
         self._blank = first_layers_a(self.layout)  # and not left out, so that layers are alike
         evens, neurons = is_lora and job.train.optimizer != "sgd", widest_input(layout)

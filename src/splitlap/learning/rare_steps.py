@@ -48,7 +48,7 @@ class RareSteps:
         self._squared_rates += rate**2
         self._cover += rate * math.sqrt(tokens)
         # Kish's effective sample size: text that weighs little hides little.
-        if self._cover**2 <= self._least_tokens * self._squared_rates * (1 - 1e-9):
+        if self._cover**2 <= self._least_tokens * self._squared_rates * (1 - 1e-6):
             return None
         length = math.sqrt(self._squared_rates)
         for name, total in self._sums.items():
@@ -59,7 +59,7 @@ class RareSteps:
         return StepOfA(self.steps, warm * self._share * longer, max(1, DAMPING_SHARE * longer))
 
     def state(self) -> dict[str, Tensor]:
-        counts = torch.tensor([self.steps, self._squared_rates, self._cover], dtype=torch.float64)
+        counts = torch.tensor([self.steps, self._squared_rates, self._cover])
         sums = {f"{name}/{SUM}": total.to("cpu", copy=True) for name, total in self._sums.items()}
         return sums | {COUNTS: counts}
 
