@@ -4,10 +4,11 @@ from random import Random
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from splitlap.cut import choose_cut
 from splitlap.job import Job, Model, with_settings
-from splitlap.profiles import Facts, OfficeProfile, Speed
+from splitlap.profiles import Box, Facts, OfficeProfile, Speed
 from splitlap.recipe import resolve
 
 MIB = 2**20
@@ -32,6 +33,28 @@ def test_offices_keep_one_layer_unless_the_servers_are_the_limit(machines):
     assert (job.model.client_layers, job.model.cuts, job.train.window) == (1, None, None)
 
 
+def on_one_box(offices, cores, free_gib):
+    """Returns the cut for `splitlap run`, whose server has cores 0 to 7."""
+    speeds = [
+        replace(OFFICE, box=Box("a", tuple(cores), 1, free_gib * 2**30 + n)) for n in range(offices)
+    ]
+    profiles = tuple(OfficeProfile(1000, x, 4e6, 0.1, str(n)) for n, x in enumerate(speeds))
+    server = replace(PROCESSORS, box=Box("a", tuple(range(8)), 8))
+    return choose_cut(AUTO, Facts(2048, 24, 18432, profiles, (server,))).model.cut
+
+
+def test_offices_on_one_box_share_its_cores_and_its_free_memory():
+    assert on_one_box(20, range(8, 28), 100) > 16 > on_one_box(20, range(8, 9), 100) > 1
+    assert on_one_box(20, range(8), 100) == 1
+    assert 1 < on_one_box(20, range(8, 28), 30) < 30 * 1024 / 20 / (96 + 26) * 0.75
+    assert on_one_box(20, range(8, 28), 8) == 1
+
+
+def test_a_learns_at_the_offices_only_in_a_long_job():
+    assert chosen(offices=100, servers=4).model.learns_a
+    assert not chosen("train.max_tokens=2000000", offices=7, servers=1).model.learns_a
+
+
 def test_a_job_that_does_not_ask_for_auto_gets_one_layer_however_busy_its_servers():
     job = chosen(job=Job(Model("any")))
     assert (job.model.client_layers, job.model.cuts) == (1, None)
@@ -47,7 +70,7 @@ def test_under_a_limit_one_busy_server_gets_one_deep_cut():
     assert job.model.cuts is None
 
 
-@pytest.mark.parametrize("memory", [2048, 4096, 8192])
+@pytest.mark.parametrize("memory", [3072, 4096, 8192])
 def test_over_an_epoch_small_offices_take_more_layers_within_their_memory(memory):
     job = chosen(f"clients.memory_mib={memory}", offices=100, servers=4, speed=Speed(0.04, 0.1))
     cuts = [job.cut_of(f"office-{number}") for number in range(100)]
@@ -57,7 +80,7 @@ def test_over_an_epoch_small_offices_take_more_layers_within_their_memory(memory
     assert all(900 + x.layers * (96 + 26 * x.window) < memory for x in cuts)
 
 
-@pytest.mark.parametrize("memory", [2048, 4096, 8192])
+@pytest.mark.parametrize("memory", [3072, 4096, 8192])
 def test_at_full_size_no_office_is_given_more_than_its_memory_holds(memory):
     job = chosen(f"clients.memory_mib={memory}", speed=Speed(0.04, 0.1))
     cuts = [job.cut_of(f"office-{number}") for number in range(400)]

@@ -26,7 +26,7 @@ from splitlap.recipe import (
 )
 
 NARROWEST = 512  # a server batches a narrower model's passes, which makes them cheaper there
-TOKENS_FOR_ALL_LAYERS = 0.4  # more, if the offices had every layer
+TOKENS_FOR_ALL_LAYERS = 0.5  # more, if the offices had every layer
 LOST_TURNS = 5  # trips' lengths that a job loses to its start, its end and late gradients
 LEAST_GAIN = 1.1  # the timings are rough
 OFFICE_DUTY, SERVER_DUTY = 0.8, 0.85  # of their time that they are counted on to compute
@@ -169,7 +169,7 @@ class Pace:
         return rate / (1 + TOKENS_FOR_ALL_LAYERS * max(cuts) / self.facts.layers + lost)
 
     def _quickest_up_to(self, deepest: int) -> Choice:
-        """Raises the rate, and takes layers from offices that fall behind, while servers keep up."""
+        """Raises the rate while servers keep up, and takes layers from offices that lag."""
         best, rate = Choice(0, [deepest] * len(self.offices)), self._shallow
         while rate > best.rate:
             cuts = [

@@ -71,9 +71,7 @@ class Learnt:
         self.layout = Layout(tuple(kept), tuple(kept.values()))
         self._blank = first_layers_a(self.layout)  # and not left out, so that layers are alike
         evens, neurons = is_lora and job.train.optimizer != "sgd", widest_input(layout)
-        self._evened = [
-            x for x, shape in kept.items() if evens and shape[is_a(x)] >= neurons
-        ]
+        self._evened = [x for x, shape in kept.items() if evens and shape[is_a(x)] >= neurons]
 
     def take(self, flat: Tensor) -> Tensor:
         views = self._whole.views(flat)

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import numpy as np
 import torch
+from msgspec.structs import replace
 from torch import Tensor
 
 from splitlap.client.trial import try_block, usual_seconds
@@ -23,8 +24,9 @@ from splitlap.learning.optimizer import owners
 from splitlap.learning.speed import made_up_tokens, measure_speed
 from splitlap.learning.threads import use_cores
 from splitlap.profiles import Speed
+from splitlap.recipe import trip_tokens
 from splitlap.server.collective import Collective
-from splitlap.server.lanes import Lanes
+from splitlap.server.lanes import Lanes, count_lanes
 from splitlap.server.replica import Replica, exchanged_dtype
 from splitlap.server.worker import Item, Sizes, Task
 from splitlap.wire.codec import output_kind
@@ -56,12 +58,14 @@ class Bench:
     def speeds(self, model: Path, job: Job, office_cores: int) -> tuple[Speed, Speed]:
         """An office's and a server's, as each reports it before a job's first step."""
         use_cores(office_cores)
-        office = measure_speed(model, job)
+        office = replace(measure_speed(model, job), box=None)  # each will have its own
         if self._device != "cpu":
             return office, Speed()
         with _pinned(self._cores):
             use_cores(len(self._cores))
-            return office, measure_speed(model, job)
+            values = trip_tokens(job) * describe(model, job).width
+            lanes = count_lanes(model, values, len(self._cores))
+            return office, replace(measure_speed(model, job), lanes=lanes, box=None)
 
     def time(self, model: Path, job: Job, office_cores: int) -> Timing:
         """`job` is resolved."""
