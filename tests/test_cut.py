@@ -70,21 +70,22 @@ def test_under_a_limit_one_busy_server_gets_one_deep_cut():
     assert job.model.cuts is None
 
 
-@pytest.mark.parametrize("memory", [3072, 4096, 8192])
+@pytest.mark.parametrize("memory", [2048, 4096, 8192])
 def test_over_an_epoch_small_offices_take_more_layers_within_their_memory(memory):
     job = chosen(f"clients.memory_mib={memory}", offices=100, servers=4, speed=Speed(0.04, 0.1))
     cuts = [job.cut_of(f"office-{number}") for number in range(100)]
     assert cuts[0].layers <= cuts[-1].layers == job.model.cut
-    assert cuts[0].layers < job.model.cut
+    assert (cuts[0].layers < job.model.cut) == (memory > 2048)  # a few layers do not pay
     assert job.cut_of("a newcomer").layers <= job.model.cut
     assert all(900 + x.layers * (96 + 26 * x.window) < memory for x in cuts)
 
 
-@pytest.mark.parametrize("memory", [3072, 4096, 8192])
+@pytest.mark.parametrize("memory", [2048, 4096, 8192])
 def test_at_full_size_no_office_is_given_more_than_its_memory_holds(memory):
     job = chosen(f"clients.memory_mib={memory}", speed=Speed(0.04, 0.1))
     cuts = [job.cut_of(f"office-{number}") for number in range(400)]
-    assert 1 < cuts[0].layers <= cuts[-1].layers == job.model.cut
+    assert (cuts[0].layers > 1) == (memory > 2048)
+    assert cuts[0].layers <= cuts[-1].layers == job.model.cut
     assert all(900 + x.layers * (96 + 26 * x.window) < memory for x in cuts)
 
 
