@@ -6,6 +6,7 @@ values for good. Code that may see a job before then reads them through the prop
 
 import tomllib
 from collections.abc import Iterable, Mapping
+from math import sqrt
 from operator import attrgetter
 from pathlib import Path
 from typing import Annotated, Any, Literal
@@ -23,6 +24,7 @@ SEQUENCE_LENGTH, FORMER_SEQUENCE_LENGTH = 512, 128
 STALENESS, WINDOW = 10, 6
 MOST_WINDOW = 1024
 HIDING_TOKENS = 64  # for each unit of rank: among fewer, a merge shows which tokens were there
+HIDING_TOKENS_OF_A = 12  # for each input, times the root of the rows that show it
 HIDING_TRIPS = 4  # however long they are, so that none is most of a row
 DERIVED = (
     "model.revision",
@@ -31,6 +33,7 @@ DERIVED = (
     "model.client_layers",
     "model.cuts",
     "model.lora_rank",
+    "model.learns_a",
     "model.rehearsal",
     "train.sequence_length",
     "train.prose_length",
@@ -80,6 +83,7 @@ class Model(Section, frozen=True):
     cuts: tuple[OwnCut, ...] | None = None
     adapter: Literal["lora", "full"] = "lora"
     lora_rank: Annotated[int, Meta(ge=1, le=1024)] | None = None
+    learns_a: bool | None = None  # at the offices, above the first layer
     lora_targets: Annotated[tuple[str, ...], Meta(min_length=1)] | None = None  # None is all
     precision: Literal["auto", "fp32", "bf16"] = "auto"
     rehearsal: Annotated[float, Meta(ge=0, le=100)] | None = None
@@ -266,6 +270,11 @@ class Job(Section, frozen=True):
         hidden = max(HIDING_TRIPS, -(-HIDING_TOKENS * self.model.rank // tokens))
         return 1 if self.train.optimizer == "sgd" else hidden
 
+    def tokens_to_hide(self, inputs: int) -> float:
+        """Returns the fewest in a step of the offices' matrices A, if the widest has `inputs`."""
+        rows = self.model.rank * (self.model.cut - 1)
+        return inputs * max(HIDING_TOKENS, HIDING_TOKENS_OF_A * sqrt(rows))
+
 
 def job_number(job: JobId) -> int:
     return int(job.partition("-")[0])
@@ -332,7 +341,7 @@ def filled(job: Job, values: Mapping[str, object]) -> Job:
 def require_resumable(saved: Job, new: Job) -> None:
     """Refuses a change to what the saved weights and the ledger's indices depend on."""
     fixed = ["seed", "model.client_layers", "model.adapter", "model.lora_rank", "model.name"]
-    fixed += ["model.lora_targets", "model.cuts"]
+    fixed += ["model.lora_targets", "model.cuts", "model.learns_a"]
     fixed += ["model.start_from", "model.start_digest", "model.start_rank"]
     fixed += ["train.sequence_length", "train.prose_length", "train.micro_batch"]
     fixed += ["train.chat_epochs", "train.optimizer", "train.correction"]
