@@ -122,6 +122,11 @@ def path_setting(key: str, path: Path) -> str:
     return f"{key}={msgspec.json.encode(str(path)).decode()}"
 
 
+def trip_length(job: Job) -> int:
+    """Returns `job.train.length`, in a way that also works under release 0.2."""
+    return int(getattr(job.train, "length", job.train.sequence_length))
+
+
 def _read(file: Path, job: Job, inputs: dict[str, Any]) -> Kept | None:
     if not file.exists():
         return None

@@ -17,7 +17,7 @@ from typing import Any
 
 import msgspec
 
-from benchmarks.bench import Bench, Figures, path_setting
+from benchmarks.bench import Bench, Figures, path_setting, trip_length
 from benchmarks.corpora import RANDOM_SHAPES, made, texts, write_texts
 from benchmarks.footprint import watch_footprint
 from benchmarks.results import Measure, ratio
@@ -56,7 +56,7 @@ def timed_run(
     python = os.environ[RELEASE] if release else sys.executable
     chosen = _changes(msgspec.to_builtins(job), msgspec.to_builtins(_defaults(job)))
     chosen["model"]["name"] = job.model.name
-    chosen["train"]["sequence_length"] = job.train.length
+    chosen["train"]["sequence_length"] = trip_length(job)
     if release and job.model.client_layers == "auto":  # which it lacks
         del chosen["model"]["client_layers"]
     started = time.monotonic()
@@ -82,7 +82,7 @@ def gain(job: Job, adapter: Path) -> float:
     assert job.local.data
     if Path(job.model.name).name in RANDOM_SHAPES:
         return math.nan
-    held_out, length = Path(job.local.data).with_name(HELD_OUT_FILE), job.train.length
+    held_out, length = Path(job.local.data).with_name(HELD_OUT_FILE), trip_length(job)
     loss = partial(_loss, job.model.name, held_out, length)
     kept = held_out.with_name(f"base-loss-{Path(job.model.name).name}-{length}")
     base = made(kept, lambda draft: draft.write_text(str(loss(None))))

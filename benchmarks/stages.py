@@ -10,7 +10,7 @@ from typing import Any
 
 from websockets.uri import parse_uri
 
-from benchmarks.bench import Figures
+from benchmarks.bench import Figures, trip_length
 from splitlap.client.trial import try_block
 from splitlap.job import Job
 from splitlap.lab.cores import plan_cores, usable_cores
@@ -62,7 +62,7 @@ def slowest_stages(job: Job, stages: Figures, capacity: Figures) -> dict[str, fl
 
 
 def batch_tokens(job: Job) -> int:
-    return job.train.micro_batch * job.train.length
+    return job.train.micro_batch * trip_length(job)
 
 
 def _goodputs(job: Job, upward: bool) -> dict[str, float]:
