@@ -18,6 +18,7 @@ from pathlib import Path
 import torch
 from torch import Tensor
 
+from benchmarks.bench import trip_length
 from splitlap.job import Job, Model, with_settings
 from splitlap.learning.base import Base
 from splitlap.learning.head import Head
@@ -69,7 +70,7 @@ class Study:
         self.job = job = with_settings(
             Job(model=Model(name="EleutherAI/pythia-14m")), options.settings
         )
-        folder, length = resolve_model(job.model.name), job.train.length
+        folder, length = resolve_model(job.model.name), trip_length(job)
         tokens = read_tokens(options.corpus, folder)
         held_out, self.text = (each.unfold(0, length + 1, length) for each in tokens)
         count = options.held_out // length
@@ -140,7 +141,7 @@ class Study:
 
     def pooled(self) -> Iterator[tuple[Tensor, Tensor]]:
         (client, server), (lower, upper) = self.start, self.layouts
-        job, tokens = self.job, self.batch * self.job.train.length
+        job, tokens = self.job, self.batch * trip_length(self.job)
         learning = 2 if job.train.server_learning_rate != 0 else 1
         whole = Layout(lower.names + upper.names, lower.shapes + upper.shapes)
         optimizer = BlockOptimizer(whole if learning == 2 else lower, job)
@@ -156,7 +157,7 @@ class Study:
 
     def split(self) -> Iterator[tuple[Tensor, Tensor]]:
         (client, server), job, learnt = self.start, self.job, self.learnt
-        length, every = job.train.length, job.train.merge_every or 1
+        length, every = trip_length(job), job.train.merge_every or 1
         upper, lower = (
             BlockOptimizer(self.layouts[1], job),
             BlockOptimizer(learnt.layout, job, True),
