@@ -21,7 +21,7 @@ LORA_LEARNING_RATE = 5e-4
 FULL_LEARNING_RATE = 2e-5  # the default for LoRA makes whole layers diverge
 SEQUENCE_LENGTH, FORMER_SEQUENCE_LENGTH = 512, 128
 STALENESS, WINDOW = 10, 6
-MOST_WINDOW = 1024
+MOST_WINDOW, MOST_BOOST = 1024, 32
 HIDING_TOKENS = 64  # for each unit of rank: among fewer, a merge shows which tokens were there
 HIDING_TRIPS = 4  # however long they are, so that none is most of a row
 DERIVED = (
@@ -36,6 +36,7 @@ DERIVED = (
     "train.prose_length",
     "train.batch",
     "train.learning_rate",
+    "train.steady_boost",
     "train.schedule",
     "train.optimizer",
     "train.window",
@@ -120,6 +121,7 @@ class Train(Section, frozen=True):
     merge_every: Count | None = None
     learning_rate: Positive | None = None
     server_learning_rate: NonNegative | None = None
+    steady_boost: Annotated[int, Meta(ge=1, le=MOST_BOOST)] | None = None  # see soap.py
     schedule: Literal["constant", "cosine", "linear"] | None = None
     optimizer: str | None = None
     weight_decay: NonNegative = 0

@@ -7,17 +7,18 @@ They trade against each other, so each is derived from those before it:
    short job it is shorter, so that the offices' text stays mixed.
 3. The rank and the batch follow the job's tokens, as far as they have been scored. A larger batch
    learns less, so it never grows for the sake of the offices or the servers.
-4. The rate falls with the rank, the versions and the noise.
+4. The rate falls with the rank, the versions and the noise. A lower one that the job sets is
+   taken for Adam's, and gets the boost and the schedule with which SOAP keeps up.
 5. Merges take a small share of the largest office's link, at that rank.
 
-journal/recipe.md has the runs behind the constants.
+journal/recipe.md, long-jobs.md and own-rates.md have the runs behind the constants.
 """
 
 from functools import lru_cache
 from math import ceil, inf, sqrt
 from statistics import fmean
 
-from splitlap.job import MOST_WINDOW, STALENESS, Job, filled
+from splitlap.job import MOST_BOOST, MOST_WINDOW, STALENESS, Job, filled
 from splitlap.lengths import GRAPH_BYTES, with_lengths
 from splitlap.profiles import Facts, OfficeProfile
 
@@ -37,15 +38,17 @@ OVERTAKEN = 1.5  # results come back out of order, so an age can be this many wi
 RESENDING_BYTES = 2**18  # a tensor this long often loses a packet, and so takes a round trip more
 BURST_HEADROOM = 0.5  # more for such tensors, since all those behind that packet then come at once
 BATCH_TOKENS = 4  # times the root of the job's tokens
-LARGEST_BATCH_TOKENS = 16384  # the largest that has been scored
+LARGEST_BATCH_TOKENS = 65536  # the largest that has been scored
 FEWEST_VERSIONS = 128
 USEFUL_EPOCHS = 4  # a job with more may be at its best by then, so its rank and versions suit that
 QUIET_TOKENS = 1024  # a smaller batch is too noisy for the whole rate
 NOISE_POWER = 0.75  # of its tokens, by which the rate falls
+CALM_TOKENS, CALM_POWER = 4096, 0.25  # a larger batch bears a higher rate, by that power
 PADDED_TOKENS = 512  # the batch below whose rate padding cuts no step
 NOISIEST_TOKENS = 128  # the smallest for which the rate was tuned
 RANK_FROM_TOKENS = {1500: 64, 400: 32, 0: 16}  # tokens for each unit of the model's width
 RATE, RATE_RANK, RATE_VERSIONS = 3e-3, 32, 128  # the best rate at that rank and those versions
+UNDECAYED_BOOST = 4  # a rate this many times too low leaves no noise for a decay to take out
 UNCORRECTED_AGE = (
     2  # versions: gradients any older diverge at the whole rate, if nothing mends them
 )
@@ -61,12 +64,13 @@ def resolve(job: Job, facts: Facts) -> Job:
     choices = {
         "model.rehearsal": _rehearsal,
         "train.optimizer": _optimizer,
-        "train.schedule": _schedule,
         "wire.bits": _bits,
         "train.window": _window,
         "train.max_staleness": _max_staleness,
         "model.lora_rank": _rank,
         "train.batch": _batch,
+        "train.steady_boost": _steady_boost,
+        "train.schedule": _schedule,
         "train.learning_rate": _rate,
         "train.merge_every": _merge_every,
         "train.held_out_batches": _held_out_batches,
@@ -89,7 +93,17 @@ def _optimizer(job: Job, facts: Facts) -> str:
 
 
 def _schedule(job: Job, facts: Facts) -> str:
-    return "linear" if job.train.optimizer == "soap" else "constant"
+    """A deep cut keeps its decay, without which the shared block takes far shorter steps."""
+    is_slow = (job.train.steady_boost or 1) >= UNDECAYED_BOOST and not _depth(job, facts)
+    return "linear" if job.train.optimizer == "soap" and not is_slow else "constant"
+
+
+def _steady_boost(job: Job, facts: Facts) -> int:
+    """Returns how many times the job's own rate falls short of the one that it would be given."""
+    if job.train.learning_rate is None or job.train.optimizer != "soap":
+        return 1
+    own = max(job.rate, job.train.server_learning_rate or 0)
+    return int(min(MOST_BOOST, max(1, _rate(job, facts) / own)))
 
 
 def _bits(job: Job, facts: Facts) -> tuple[int, ...] | None:
@@ -159,8 +173,9 @@ def _rate_when_fresh(job: Job, facts: Facts) -> float:
         return job.rate
     longer = max(1, _versions(job, facts) / RATE_VERSIONS)
     higher = max(1, job.model.rank / RATE_RANK)
-    noisier = _noise((job.train.batch or 1) * trip_tokens(job))
-    return float(RATE / longer ** (1 / 3) / sqrt(higher) / noisier)
+    tokens = min((job.train.batch or 1) * trip_tokens(job), LARGEST_BATCH_TOKENS)
+    calmer = max(1, tokens / CALM_TOKENS) ** CALM_POWER
+    return float(RATE * calmer / longer ** (1 / 3) / sqrt(higher) / _noise(tokens))
 
 
 def share_of_rate(tokens: float, fullest: float) -> float:

@@ -202,7 +202,7 @@ def test_an_offices_own_step_is_short_and_turns_with_the_gradient():
 
 def test_the_servers_damping_grows_with_the_batch_only_while_that_is_noisy():
     job = make_job(optimizer="soap")
-    small, double, large, huge = (server_step(job, 0, 2**n, 1).damping for n in (12, 13, 14, 17))
+    small, double, large, huge = (server_step(job, 0, 2**n, 1).damping for n in (10, 11, 12, 17))
     assert 0 < 4 * small == 2 * double == large == huge
 
 

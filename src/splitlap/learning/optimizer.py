@@ -39,7 +39,7 @@ UNDECAYED_SHARE = 0.2  # with no decay, the noise of a long step stays in the mo
 # The loss's curvature over one token's variance. It is far above 1 because many tensors move the
 # model's output the same way at once.
 STIFFNESS = 150
-NOISY_TOKENS = 16384  # a larger batch's variance is mostly the gradient's drift, and not its noise
+NOISY_TOKENS = 4096  # a larger batch's variance is mostly the gradient's drift, and not its noise
 SHARED_STIFFNESS = 1.5  # for each unit of rank, and each version that a step goes unseen
 RANK_FOR_EACH_STEEP, STEEP_SHARE = 16, 0.25  # see `levelled_apart`
 WHOLE_MERGES = 8  # are levelled whole: a few merges' steepest directions show their words
@@ -201,7 +201,8 @@ def _rules(
     for (shape, phase), names in alike.items():
         most = max(1, STACKED_WEIGHTS // math.prod(shape))
         for stack in (tuple(names[at : at + most]) for at in range(0, len(names), most)):
-            rules[stack] = Soap((len(stack), *shape), momentum, phase, device)
+            boost = train.steady_boost or 1
+            rules[stack] = Soap((len(stack), *shape), momentum, phase, device, boost)
     return rules
 
 

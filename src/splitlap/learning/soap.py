@@ -9,6 +9,11 @@ A direction's curvature is about its gradient's variance. Where that is high Ada
 overshoot, so `damping` times it is added to the divisor, which makes the step Newton's. A fresh
 gradient that keeps its sign shows no curvature, so its mean is taken out first. A late one, which
 goes without momentum, keeps its sign while it overshoots.
+
+A steady gradient has few directions. Adam moves every weight along it by the rate, but SOAP moves
+only those directions, so at a rate that suits Adam it learns far less. With a `boost`, the variance
+is taken about the momentum, as in AdaBelief (arXiv 2010.07468). Noise keeps its step, and a steady
+direction's grows up to that many times.
 """
 
 import math
@@ -31,9 +36,11 @@ BASIS_LEVELS = 127
 class Soap:
     """For a matrix, or a stack of them. `phase` spreads the dear steps of many over time."""
 
-    def __init__(self, shape: tuple[int, ...], momentum: float, phase: int, device: str) -> None:
+    def __init__(
+        self, shape: tuple[int, ...], momentum: float, phase: int, device: str, boost: int = 1
+    ) -> None:
         widest = min(WIDEST_TILE, LONGEST_TILE * min(shape[-2:]))
-        self._shape, self._beta, self._phase = shape, momentum, phase
+        self._shape, self._beta, self._phase, self._boost = shape, momentum, phase, boost
         high, wide = (max(n for n in range(1, widest + 1) if side % n == 0) for side in shape[-2:])
         self._grid = math.prod(shape[:-1]) // high, high, shape[-1] // wide, wide
         tiles = self._grid[0] * self._grid[2]
@@ -52,7 +59,8 @@ class Soap:
         newest = self._weight_of_newest(steps)
         state["left_gram"].baddbmm_(turned, turned.mT, beta=1 - newest, alpha=newest)
         state["right_gram"].baddbmm_(turned.mT, turned, beta=1 - newest, alpha=newest)
-        state["variance"].mul_(1 - newest).addcmul_(turned, turned, value=newest)
+        noise = self._noise(turned, steps)
+        state["variance"].mul_(1 - newest).addcmul_(noise, noise, value=newest)
         if self._beta:
             state["mean"].lerp_(turned, newest)
             turned = state["momentum"].lerp_(turned, 1 - self._beta) / (1 - self._beta**steps)
@@ -69,6 +77,14 @@ class Soap:
         columns = tiles.view(self._shape[0], -1, across, wide, wide).sum(1)
         blocks = columns.permute(0, 2, 3, 1).diag_embed(dim1=1, dim2=3)
         return blocks.reshape(-1, across * wide, across * wide)
+
+    def _noise(self, turned: Tensor, steps: int) -> Tensor:
+        """Returns the part of a gradient that counts towards its variance."""
+        if self._boost == 1 or steps == 1 or not self._beta:
+            return turned
+        expected = self.state["momentum"] / (1 - self._beta ** (steps - 1))
+        surprise = (turned - expected).square_() * (1 + self._beta) / 2  # less the momentum's own
+        return surprise.lerp_(turned.square(), self._boost**-2).sqrt_()
 
     def _weight_of_newest(self, steps: int) -> float:
         """Without momentum the first gradients' mean stays in the variance, and damps for long."""
