@@ -7,7 +7,7 @@
 #include <omp.h>
 #include <stdatomic.h>
 
-#include "vectors.h"
+#include "floats.h"
 
 enum { ROWS = LANES / 2 };
 
@@ -21,9 +21,7 @@ enum { DEEP = 32, LARGEST = 16383, ZERO = 0, LONGEST = 46000 };
 #endif
 enum { SIDE = 32, BAND = 8, CELLS = 16, DEEPEST = 32, CHUNK = DEEP * DEEPEST };
 enum { VECTORS = SIDE / LANES, LINE = 64 };
-enum { PANELS = 2, BANDS = 64 };  // a task's most outputs and tokens, in SIDEs and BANDs
-
-typedef float floats __attribute__((vector_size(4 * LANES), aligned(4)));
+enum { PANELS = 2, BANDS = 64, FEWEST_BANDS = 8 };  // a task's outputs in SIDEs, and its tokens
 
 // A cell is the 32 bits that one lane multiplies: two or four neighbours along the summed axis.
 typedef struct { words at[CELLS][VECTORS]; } Tile;  // DEEP inputs by SIDE outputs of the weight
@@ -43,7 +41,19 @@ typedef struct {
     Scale *scales;           // [bands, chunks]
     float *low;              // [bands * BAND, room], where `room` is the rank in whole vectors
     float *y;                // [tokens, outputs], or NULL if only the counts and `low` are wanted
+    // With a `curve`, x is first activated, and multiplied by `factor` if there is one. The slopes
+    // by x and by the factor are kept unless NULL. Going backward they give y and d_factor.
+    const float *factor;
+    void *slopes[2];  // [width / SIDE, bands * BAND, SIDE]
+    float *d_factor;
+    // Going backward: what the forward pass made, and the pair's gradients. d_down may be NULL.
+    const Strip *kept_strips;
+    const Scale *kept_scales;
+    const float *kept_low;
+    float *d_down, *d_up;
     long tokens, inputs, outputs, rank, room, backward, threads;
+    long is_counted;  // another projection of the same x has filled in the strips and scales
+    float curve[3];
 } Product;
 
 #define ROLLED _Pragma("GCC unroll 1")
@@ -94,15 +104,22 @@ INLINE void multiply(words sums[ROWS][2], const Strip *a, int row, const Tile *b
 }
 
 #ifdef BYTES
-// A Hadamard transform of DEEP values, which spreads an outlier over them all.
-INLINE void mix(floats to[4], const floats x[4]) {
+INLINE float flip(int i) { return __builtin_parity(i & i >> 1 & 0x15) ? -1 : 1; }
+
+// A Hadamard transform of DEEP values, which spreads an outlier over them all. The signs on either
+// side of it spread their mean too, which it would otherwise gather in the first.
+INLINE void mix(floats to[4], const floats from[4]) {
     const ints lanes = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
+    floats x[4], flips;
+    UNROLLED(lane, LANES) flips[lane] = flip(lane);
+    UNROLLED(v, 4) x[v] = from[v] * (flips * flip(v * LANES));
     floats a = x[0] + x[1], b = x[0] - x[1], c = x[2] + x[3], d = x[2] - x[3];
     to[0] = a + c, to[1] = b + d, to[2] = a - c, to[3] = b - d;
     UNROLLED(round, 4) {
         floats signs = __builtin_convertvector(1 - 2 * (lanes >> round & 1), floats);
         UNROLLED(v, 4) to[v] = to[v] * signs + __builtin_shuffle(to[v], lanes ^ 1 << round);
     }
+    UNROLLED(v, 4) to[v] *= flips * flip(v * LANES);
 }
 
 // Mixes and rounds one chunk of one token. Its unit is NaN if any value is not finite.
@@ -209,6 +226,60 @@ static void transpose(void *to, const void *from) {
 }
 #endif
 
+// Slopes are kept in fp16. But in int8, an activation's own are from -0.13 to 1.13, and get a byte.
+#define SLOPE_LEVELS 112.0f
+#define LARGEST_FP16 65504.0f
+
+INLINE long slope_index(const Product *p, long token, unsigned long column) {
+    return (column / SIDE * parts(p->tokens, BAND) * BAND + token) * VECTORS + column % SIDE / LANES;
+}
+
+INLINE void keep_slope(const Product *p, int which, long index, floats slope) {
+#ifdef BYTES
+    if (!p->slopes[1]) {
+        bits levels = _mm512_cvtps_epi32(slope * SLOPE_LEVELS);
+        ((__m128i *)p->slopes[0])[index] = _mm512_cvtsepi32_epi8(levels);
+        return;
+    }
+#endif
+    slope = most(all(-LARGEST_FP16), fewest(all(LARGEST_FP16), slope));
+    ((half_bits *)p->slopes[which])[index] = WIDE(cvtps_ph)(slope, _MM_FROUND_TO_NEAREST_INT);
+}
+
+INLINE floats kept_slope(const Product *p, int which, long index) {
+#ifdef BYTES
+    if (!p->slopes[1]) {
+        bits levels = _mm512_cvtepi8_epi32(((__m128i *)p->slopes[0])[index]);
+        return _mm512_cvtepi32_ps(levels) * (1 / SLOPE_LEVELS);
+    }
+#endif
+    return WIDE(cvtph_ps)(((half_bits *)p->slopes[which])[index]);
+}
+
+// x sigmoid(a x + b x^3 + c x^5) for one chunk of a band, where `curve` is a, b and c.
+static void activate(const Product *given, long band, long from, long size, float to[BAND][CHUNK]) {
+    const Product own = *given, *p = &own;  // which no store can change
+    const float a = p->curve[0], b = p->curve[1], c = p->curve[2];
+    long rows = least(BAND, p->tokens - band * BAND);
+    for (long k = 0; k < size; k += SIDE)
+        for (long r = 0; r < rows; r++) UNROLLED(v, VECTORS) {
+            long token = band * BAND + r, column = from + k + v * LANES;
+            long at = token * p->inputs + column, index = slope_index(p, token, column);
+            __builtin_prefetch(p->x + at + 8 * SIDE, 0, 2);
+            floats x = *(floats *)(p->x + at), square = fewest(all(49), x * x);
+            floats exponent = x * ((c * square + b) * square + a) * -LOG2_E;
+            floats gate = 1 / (1 + power_of_two(fewest(all(60), exponent))), y = x * gate;
+            floats slope = gate + y * (1 - gate) * ((5 * c * square + 3 * b) * square + a);
+            if (p->factor) {
+                __builtin_prefetch(p->factor + at + 8 * SIDE, 0, 2);
+                if (p->slopes[1]) keep_slope(p, 1, index, y);
+                y *= *(floats *)(p->factor + at), slope *= *(floats *)(p->factor + at);
+            }
+            if (p->slopes[0]) keep_slope(p, 0, index, slope);
+            ((floats *)(to[r] + k))[v] = y;
+        }
+}
+
 // Fills in the band's strips, scales and `low`. Zeros stand in for tokens past the last.
 static void prepare_band(const Product *p, long band) {
     static const float nothing[CHUNK];
@@ -216,8 +287,12 @@ static void prepare_band(const Product *p, long band) {
     for (long chunk = 0; chunk < chunks; chunk++) {
         long from = chunk * CHUNK, size = least(CHUNK, p->inputs - from);
         const float *x[BAND];
-        for (long r = 0, token = band * BAND; r < BAND; r++, token++)
-            x[r] = token < p->tokens ? p->x + token * p->inputs + from : nothing;
+        _Alignas(LINE) float activated[BAND][CHUNK];
+        if (*p->curve) activate(p, band, from, size, activated);
+        for (long r = 0, token = band * BAND; r < BAND; r++, token++) {
+            x[r] = *p->curve ? activated[r] : p->x + token * p->inputs + from;
+            if (token >= p->tokens) x[r] = nothing;
+        }
         for (long j = 0; j < p->room; j += LANES) {
             floats sums[BAND] = {0};
             for (long k = 0; k < size; k++) UNROLLED(r, BAND)
@@ -227,7 +302,7 @@ static void prepare_band(const Product *p, long band) {
                 *low = chunk ? *low + sums[r] : sums[r];
             }
         }
-        for (int r = 0; r < BAND; r++)
+        for (int r = 0; r < BAND && !p->is_counted; r++)
             count(p, from, p->strips + band * depth + from / DEEP,
                   p->scales + band * chunks + chunk, r, (const floats *)x[r], size / DEEP);
     }
@@ -293,8 +368,11 @@ INLINE void multiply_band(const Product *p, Panel *panel, long index, long band,
     long chunks = parts(p->inputs, CHUNK), depth = p->inputs / DEEP, from = chunk * DEEPEST;
     long token = band * BAND + row, column = index * SIDE + vector * LANES;
     long last = chunk == chunks - 1;
-    float *y = p->y + token * p->outputs + column;
-    if (last) EACH __builtin_prefetch(y + r * p->outputs + v * LANES, 1, 2);
+    if (last) EACH {
+        long at = (token + r) * p->outputs + column + v * LANES;
+        __builtin_prefetch(p->y + at, 1, 2);
+        if (p->d_factor) __builtin_prefetch(p->d_factor + at, 1, 2);
+    }
 
     words whole[ROWS][2];
     multiply_chunk(whole, p->strips + band * depth + from, row, panel->tiles, vector,
@@ -310,8 +388,15 @@ INLINE void multiply_band(const Product *p, Panel *panel, long index, long band,
 
 typedef struct { long top, bottom, first, panels; } Task;  // in bands and panels
 
+INLINE void put(const Product *p, long token, long column, floats sum) {
+    long at = token * p->outputs + column, index = slope_index(p, token, column);
+    if (p->d_factor) *(floats *)(p->d_factor + at) = sum * kept_slope(p, 1, index);
+    *(floats *)(p->y + at) = p->backward && p->slopes[0] ? sum * kept_slope(p, 0, index) : sum;
+}
+
 // Turns a band's sums into outputs, with the bias and the LoRA pair.
-static void finish_band(const Product *p, Panel *panels, Task task, long band) {
+static void finish_band(const Product *given, Panel *panels, Task task, long band) {
+    const Product own = *given, *p = &own;  // which no store can change
 #ifdef BYTES
     const floats *units = (floats *)p->units + 2 * task.first;
     const floats *lengths = (floats *)p->lengths + 2 * task.first;
@@ -338,20 +423,23 @@ static void finish_band(const Product *p, Panel *panels, Task task, long band) {
                 const floats *second = (floats *)(p->second + index * p->rank * SIDE) + vector;
                 for (long j = 0; j < p->rank; j++)
                     EACH sums[r][v] += p->low[(token + r) * p->room + j] * second[j * VECTORS + v];
-                EACH if (token + r < p->tokens)
-                    ((floats *)(p->y + (token + r) * p->outputs + column))[v] = sums[r][v];
+                EACH if (token + r < p->tokens) put(p, token + r, column + v * LANES, sums[r][v]);
             }
 }
 
 // Tasks shrink as the queue empties, so that the threads end together however their speeds differ.
+// The queue counts bands: down BANDS of them, then across the outputs, and then on to the next.
 static Task take_task(const Product *p, atomic_long *queue) {
-    long across = p->outputs / SIDE, bands = parts(p->tokens, BAND);
-    long all = across * parts(bands, BANDS), at = *queue, panels;
-    do panels = least(least(PANELS, across - at % across),
-                      SQUARES * parts(all - at, SQUARES * p->threads));
-    while (!atomic_compare_exchange_weak(queue, &at, at + panels));
-    long top = at / across * BANDS;
-    return (Task){top, least(bands, top + BANDS), at % across, panels};
+    long panels = p->outputs / SIDE, across = parts(panels, PANELS), bands = parts(p->tokens, BAND);
+    for (long at = *queue; at < across * bands;) {
+        long top = at / (across * BANDS) * BANDS, high = least(BANDS, bands - top);
+        long first = (at - top * across) / high * PANELS, done = (at - top * across) % high;
+        long share = FEWEST_BANDS * parts(across * bands - at, FEWEST_BANDS * (2 * p->threads - 1));
+        long taken = least(high - done, share);
+        if (atomic_compare_exchange_weak(queue, &at, at + taken))
+            return (Task){top + done, top + done + taken, first, least(PANELS, panels - first)};
+    }
+    return (Task){0};
 }
 
 // Takes the next task in time to fetch the start of it.
@@ -383,17 +471,55 @@ static void run_task(const Product *p, Task task, Task *next, atomic_long *queue
     }
 }
 
+// sums = thin' x, for thin [bands * BAND, room] and strip number k of x as it was counted.
+static void correlate(const Product *p, const Strip *strips, const Scale *scales, const float *thin,
+                      long width, long k, floats (*sums)[DEEP / LANES]) {
+    long depth = width / DEEP, chunks = parts(width, CHUNK), bands = parts(p->tokens, BAND);
+    for (long j = 0, room = p->room; j < p->rank; j += ROWS)
+        for (int vector = 0; vector < DEEP / LANES; vector += 2) {
+            floats sum[ROWS][2] = {0}, x[2];
+            for (long band = 0; band < bands; band++)
+                for (int token = 0; token < BAND; token++) {
+                    const Strip *strip = strips + band * depth + k;
+                    __builtin_prefetch(strip[1].at[token], 0, 2);
+                    __builtin_prefetch(strip[4 * depth].at[token]);
+                    float unit = scales[band * chunks + k / DEEPEST].unit[token];
+                    UNROLLED(v, 2) x[v] = counts_of(strip->at[token], vector + v) * unit;
+                    EACH sum[r][v] += thin[(band * BAND + token) * room + j + r] * x[v];
+                }
+            EACH sums[j + r][vector + v] = sum[r][v];
+        }
+}
+
+// DEEP columns of d_down, or rows of d_up.
+static void learn(const Product *p, int is_up, long k) {
+    floats sums[p->room][DEEP / LANES];
+    if (is_up) correlate(p, p->strips, p->scales, p->kept_low, p->inputs, k, sums);
+    else correlate(p, p->kept_strips, p->kept_scales, p->low, p->outputs, k, sums);
+    for (long j = 0; j < p->rank; j++) {
+#ifdef BYTES
+        if (is_up) UNROLLED(v, 4) sums[j][v] /= ((floats *)p->units)[4 * k + v];
+        mix(sums[j], sums[j]);
+        UNROLLED(v, 4) sums[j][v] *= 1.0f / DEEP;
+        if (is_up) UNROLLED(v, 4) sums[j][v] /= ((floats *)p->lengths)[4 * k + v];
+#endif
+        float *to = is_up ? p->d_up + k * DEEP * p->rank + j : p->d_down + j * p->outputs + k * DEEP;
+        for (long i = 0; i < DEEP; i++) to[is_up ? i * p->rank : i] = ((float *)sums[j])[i];
+    }
+}
+
 void project(const Product *p) {
     atomic_long queue = 0;
     long inputs = p->inputs, outputs = p->outputs, rank = p->rank, room = p->room;
+    long ups = p->d_up ? inputs / DEEP : 0, downs = p->d_down ? outputs / DEEP : 0;
 #pragma omp parallel num_threads(p->threads)
     {
-#pragma omp for nowait
+#pragma omp for
         for (long k = 0; k < inputs; k++)
             for (long j = 0; j < room; j++)
                 p->first[k * room + j] =
                     j >= rank ? 0 : p->backward ? p->up[k * rank + j] : p->down[j * inputs + k];
-#pragma omp for
+#pragma omp for nowait
         for (long n = 0; n < outputs; n += SIDE)
             for (long j = 0; j < rank; j++)
                 for (long i = 0; i < SIDE; i++)
@@ -401,31 +527,11 @@ void project(const Product *p) {
                         p->backward ? p->down[j * outputs + n + i] : p->up[(n + i) * rank + j];
 #pragma omp for schedule(dynamic)
         for (long band = 0; band < parts(p->tokens, BAND); band++) prepare_band(p, band);
+#pragma omp for schedule(dynamic, 4) nowait
+        for (long k = 0; k < ups + downs; k++) learn(p, k < ups, k < ups ? k : k - ups);
         if (p->y)
             for (Task next = take_task(p, &queue); next.panels;) run_task(p, next, &next, &queue);
     }
-}
-
-// sums [room, width] = thin' x, for thin [bands * BAND, room] and x as it was counted.
-void correlate(const Strip *strips, const Scale *scales, const float *thin, float *sums, long bands,
-               long width, long room, long threads) {
-    long depth = width / DEEP, chunks = parts(width, CHUNK);
-#pragma omp parallel for num_threads(threads) schedule(dynamic, 4)
-    for (long k = 0; k < depth; k++)
-        for (long j = 0; j < room; j += ROWS)
-            for (int vector = 0; vector < DEEP / LANES; vector += 2) {
-                floats sum[ROWS][2] = {0}, x[2];
-                for (long band = 0; band < bands; band++)
-                    for (int token = 0; token < BAND; token++) {
-                        const Strip *strip = strips + band * depth + k;
-                        __builtin_prefetch(strip[1].at[token], 0, 2);
-                        __builtin_prefetch(strip[4 * depth].at[token]);
-                        float unit = scales[band * chunks + k / DEEPEST].unit[token];
-                        UNROLLED(v, 2) x[v] = counts_of(strip->at[token], vector + v) * unit;
-                        EACH sum[r][v] += thin[(band * BAND + token) * room + j + r] * x[v];
-                    }
-                EACH ((floats *)(sums + (j + r) * width + k * DEEP))[vector + v] = sum[r][v];
-            }
 }
 
 #ifdef BYTES
@@ -458,7 +564,7 @@ static void lay_out_rows(const void *weight, long kind, Tile *tiles, float *unit
     for (long r = 0; r < DEEP; r++) {
         float length = _mm_sqrt_ss(_mm_set_ss(DEEP * lengths[top + r] / total))[0];
         lengths[top + r] = length > 0.5f ? length : 0.5f;
-        gains[r] = 1 / (lengths[top + r] * DEEP * DEEP);
+        gains[r] = flip(r) / (lengths[top + r] * DEEP * DEEP);
     }
     for (long k = 0; k < across; k++) {
         floats *column = rows[k];
@@ -473,7 +579,7 @@ static void lay_out_rows(const void *weight, long kind, Tile *tiles, float *unit
     }
     for (long r = 0; r < DEEP; r++) {
         float peak = ((floats)_mm512_set1_epi32(_mm512_reduce_max_epi32(peaks[r])))[0];
-        units[top + r] = (peak + 1e-15f) / LARGEST, gains[r] = 1 / units[top + r];
+        units[top + r] = (peak + 1e-15f) / LARGEST, gains[r] = flip(r) / units[top + r];
     }
     for (long k = 0; k < across; k++)
         for (long r = 0; r < DEEP; r++) {
