@@ -212,7 +212,11 @@ def test_above_its_floor_soaps_rate_is_cut_by_the_share_of_padding(padding):
 
 
 def test_only_a_large_models_gradients_may_lag_and_less_at_a_higher_rate():
-    lags = [resolved(f"train.learning_rate={x}").train.lag_bound for x in (4e-4, 1.2e-3, 3e-3)]
+    lags = [
+        resolved("train.steady_boost=1", f"train.learning_rate={x}").train.lag_bound
+        for x in (4e-4, 1.2e-3, 3e-3)
+    ]
     assert lags == [6, 2, 0] and resolved().train.lag_bound >= 2
+    assert resolved("train.learning_rate=1e-4").train.lag_bound == resolved().train.lag_bound
     assert not resolved(shape=PYTHIA).train.lag_bound
     assert not resolved("train.mode=sync").train.lag_bound

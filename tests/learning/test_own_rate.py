@@ -3,7 +3,7 @@
 import pytest
 import torch
 
-from splitlap.job import Job, Model, continued, with_settings
+from splitlap.job import Job, Model, Train, continued, with_settings
 from splitlap.learning.blocks import ClientBlock, ServerBlock
 from splitlap.learning.builtin import write_builtin_model
 from splitlap.learning.model import initial_weights
@@ -13,7 +13,7 @@ from splitlap.profiles import Facts, OfficeProfile, Speed
 from splitlap.recipe import resolve
 
 BATCH, VERSIONS, LENGTH = 64, 57, 64
-UNSET = Job(model=Model(name="any"))
+UNSET = Job(model=Model(name="any"), train=Train(sequence_length=LENGTH))
 
 
 def resolved(batch, *settings):
