@@ -147,11 +147,14 @@ class LocalEtcd:
         write_file(pid_file, str(self.processes[member].pid).encode(), sync=False)
 
     def _end_orphan(self, pid_file: Path) -> None:
-        """A member outlives a run that was killed, and keeps its data locked."""
+        """A member outlives a run that was killed, and keeps its data and its port."""
         with contextlib.suppress(FileNotFoundError, ValueError, psutil.Error):
             orphan = psutil.Process(int(pid_file.read_text()))
             if orphan.name() == "etcd" and Path(orphan.cwd()) == self.folder:
                 orphan.kill()
+                # Its last thread frees the port. `wait` would also need its parent to reap it.
+                while orphan.status() != psutil.STATUS_ZOMBIE or orphan.num_threads() > 1:
+                    time.sleep(0.01)
 
 
 def _self_signed(hosts: Sequence[str]) -> tuple[bytes, bytes]:
