@@ -178,6 +178,7 @@ def test_even_a_shifts_first_turn_waits_for_the_others_anchors():
 
 def test_a_first_turn_of_one_checkpoint_is_still_known_in_the_next_generation():
     attendance = Attendance(1e9, Record(shifts=Shifts(current=1)))
+    attendance.weigh(dict.fromkeys("bcd") | {"a": (50, 100)}, 1)
     attendance.present = set("bcd")
     attendance.count({"a"}, 60)
     attendance.weigh(dict.fromkeys("bcd", (100, 100)) | {"a": (50, 100)}, 1)

@@ -96,7 +96,9 @@ class Attendance:
         if not total:
             return
         awaited = [work.get(client) or (total / len(known),) * 2 for client in self.awaited]
-        unknown = sum(client not in known for client in self.awaited) * total / len(known)
+        # Not from `awaited`, which is empty until a generation has first counted who is away.
+        to_come = [client for client, each in work.items() if not each and self.grace_left(client)]
+        unknown = len(to_come) * total / len(known)
         self.keep = share = 0.0
         for left, size in sorted(awaited, key=lambda each: -each[0] / each[1]):
             share += left / (total + unknown)  # at those with this much left, or more
