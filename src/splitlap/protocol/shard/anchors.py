@@ -79,7 +79,14 @@ class Anchors:
 
     def note(self, trip: Trip) -> None:
         """Offers a trip whose gradient has been accepted."""
-        if self.kept.trips and (office := trip.session.client) not in self.kept.recalled:
+        office = trip.session.client
+        if recalled := self.kept.recalled.get(office):
+            if recalled.anchors:  # the oldest goes: one that has long been used holds less well
+                recalled.anchors = [
+                    *recalled.anchors[1:],
+                    Anchor(office, trip.activation, trip.mask),
+                ]
+        elif self.kept.trips:
             self._open_offices.append(office)
             if len(self._open) < self._most_a_version and self._has_room():
                 self._open.append(Anchor(office, trip.activation, trip.mask))
