@@ -159,6 +159,12 @@ def test_a_shift_never_trains_without_the_others_anchors_whichever_servers_resta
     assert result.status.ending == "complete" and unheld and not any(unheld.values())
 
 
+def test_a_first_turn_ends_with_anchors_from_its_last_shared_block():
+    (recall,) = events(run([60] * 4, *taking_turns(4, [0])), "recall")
+    assert (recall["client"], recall["anchors"]) == ("client-0", 30)
+    assert recall["time"] < AWAKE_SECONDS
+
+
 def test_servers_that_restart_every_night_still_let_the_job_complete():
     nights = [
         Fault("crash_server", (n + 0.6) * TURN_SECONDS, 1, x) for n in range(50) for x in (0, 1)

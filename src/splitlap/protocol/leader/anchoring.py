@@ -21,12 +21,14 @@ class Anchoring:
         self.is_used = measures.job.train.server_learning_rate != 0  # they act on the server block
         self._held: dict[str, frozenset[str]] = {}  # by server
         self.asked: set[str] = set()
+        self._renewed: set[str] = set()
 
     def take(self, server: str, report: t.Anchored) -> bool:
         """Returns whether this completes the generation's first reports."""
         is_last = server not in self._held and len(self._held) == len(self.servers) - 1
         self._held[server] = report.offices
         self.asked.discard(report.recalled)
+        self._renewed.add(report.recalled)
         return is_last
 
     def note_release(self, office: str) -> None:
@@ -39,10 +41,26 @@ class Anchoring:
             return set()
         return (shifts.of.keys() & self.measures.roster).difference(*self._held.values())
 
+    def renew(self) -> None:
+        """Recalls, once each, the offices of a first turn that can go no further.
+
+        The shared block has learnt all through that turn, so few of its trips would still serve.
+        """
+        attendance = self.measures.attendance
+        if (
+            self.is_used
+            and attendance.keep
+            and not (attendance.anchored or attendance.shifts.are_two)
+        ):
+            self._ask(attendance.shifts.of.keys() - self._renewed)
+
     def recall(self) -> None:
+        self._ask(self.lacking())
+
+    def _ask(self, offices: set[str]) -> None:
         """Asks those of them that are here, each for its share of its shift's anchors."""
         shifts, directory = self.measures.attendance.shifts, self.directory
-        for office in sorted(self.lacking() & directory.owners.keys() - self.asked):
+        for office in sorted(offices & directory.owners.keys() - self.asked):
             shift, accounts = shifts.of[office], directory.accounts
             text = sum(accounts[each].size(1) for each in shifts.members(shift) & accounts.keys())
             order = t.Recall(office, shift, min(1, max(0, accounts[office].size(1)) / max(1, text)))

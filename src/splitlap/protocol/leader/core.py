@@ -365,6 +365,8 @@ class Leader(Core):
         unsaved = has_work or (self.measures.attendance.needs_saving and not ending)
         if can_cut and idle and not (unsaved or ending) and self.measures.attendance.take_note():
             self.emit(KeepScores())
+        if can_cut and idle and admitting and not has_work:
+            self.anchoring.renew()
         wants_cut = can_cut and (short or (idle and unsaved) or (full and due))
         wants_merge = full and self.version + 1 - self._merged_at >= (
             self.job.train.merge_every or 1

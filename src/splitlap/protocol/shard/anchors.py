@@ -111,6 +111,9 @@ class Anchors:
 
     def recall(self, session: Session, order: t.Recall) -> None:
         """Begins to ask the office for micro-batches that it has sent before."""
+        if session.client in self.kept.recalled:  # in an earlier generation
+            self._to_ask[session] = []
+            return
         sent = list(islice(session.server_set, MOST_TO_DRAW_FROM))
         count = min(len(sent), ceil(order.share * self._most))
         self._to_ask[session] = self._random.sample(sent, count)
@@ -125,8 +128,8 @@ class Anchors:
 
     def stop(self, session: Session) -> None:
         """Forgets a recall that the session's end has cut short."""
-        if self._to_ask.pop(session, None) is not None:
-            self._withdraw({session.client})
+        if self._to_ask.pop(session, None) or session.recalls:
+            self.kept.recalled.pop(session.client, None)
 
     def advance(self, now: float) -> None:
         """Call before giving credit, so that anchors get their room even under overload."""
@@ -139,6 +142,8 @@ class Anchors:
             if not (seqs or session.recalls):
                 del self._to_ask[session]
                 if sample := self.kept.recalled.get(session.client):
+                    self._withdraw({session.client})
+                    self.kept.recalled[session.client] = sample
                     self.kept.offices |= {session.client}
                     self.core.log("recall", client=session.client, anchors=len(sample.anchors))
                 self.core.emit(Send(t.Anchored(self.kept.offices, session.client)))
