@@ -33,7 +33,7 @@ def test_a_wide_model_on_quick_servers_gets_only_scored_values_and_a_window_that
     job = resolved()
     assert (job.train.optimizer, job.train.schedule, job.model.rank) == ("soap", "linear", 16)
     assert job.wire.bits == (4, 2, 4, 2)
-    assert job.train.batch * job.train.sequence_length == 16384
+    assert job.train.batch * job.train.sequence_length == 65536
     assert job.train.most_in_flight == job.train.window >= 15
 
 
@@ -212,7 +212,11 @@ def test_above_its_floor_soaps_rate_is_cut_by_the_share_of_padding(padding):
 
 
 def test_only_a_large_models_gradients_may_lag_and_less_at_a_higher_rate():
-    lags = [resolved(f"train.learning_rate={x}").train.lag_bound for x in (4e-4, 1.2e-3, 3e-3)]
+    lags = [
+        resolved("train.steady_boost=1", f"train.learning_rate={x}").train.lag_bound
+        for x in (4e-4, 1.2e-3, 3e-3)
+    ]
     assert lags == [6, 2, 0] and resolved().train.lag_bound >= 2
+    assert resolved("train.learning_rate=1e-4").train.lag_bound == resolved().train.lag_bound
     assert not resolved(shape=PYTHIA).train.lag_bound
     assert not resolved("train.mode=sync").train.lag_bound

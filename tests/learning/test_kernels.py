@@ -116,10 +116,48 @@ def test_a_projection_does_not_depend_on_the_number_of_threads(dtype):
     assert all(map(torch.equal, alone, projected(dtype, *inputs)))
 
 
+ACTIVATIONS = {
+    wide.SILU: torch.nn.SiLU(),
+    wide.GELU: torch.nn.GELU(),
+    wide.GELU_TANH: torch.nn.GELU("tanh"),
+}
+
+
+@pytest.mark.usefixtures("wide_build")
+@pytest.mark.parametrize("curve", ACTIVATIONS)
+@pytest.mark.parametrize("gated", [False, True])
+def test_an_activation_inside_a_projection_is_torchs(gated, curve, dtype):
+    (x, down, up), weight, bias, gradient = layer(13, 33 * wide.DEEP[dtype], 64, 4)
+    x[0] *= 300
+    tensors = [2 * x, 0.05 * down, up, *[torch.randn_like(x)] * gated]
+
+    def fused(x, down, up, factor=None):
+        return wide.project(x, down, up, wide.Frozen(weight, dtype), bias, curve, factor)
+
+    def reference(x, down, up, factor=1):
+        return ACTIVATIONS[curve](x) * factor @ (weight + up @ down).T + bias
+
+    got = results(fused, tensors, gradient)
+    true = results(reference, [each.double() for each in tensors], gradient.double())
+    assert max(map(relative_error, got, true)) < 1.5 * TOLERANCES[dtype]  # slopes are rounded too
+    assert relative_error(got[0][1:], true[0][1:]) < TOLERANCES[dtype]
+
+
+@pytest.mark.usefixtures("wide_build")
+def test_projections_of_one_tensor_share_its_counts_until_it_changes(dtype):
+    (x, down, up), weight, bias, _ = layer(6, 64, 64, 4)
+    rest = down.requires_grad_(), up, wide.Frozen(weight, dtype), bias
+    first, second = wide.project(x, *rest), wide.project(x, *rest)
+    assert torch.equal(first, second)
+    assert first.grad_fn.saved_tensors[3] is second.grad_fn.saved_tensors[3]
+    assert torch.equal(wide.project(x.add_(1), *rest), wide.project(x.clone(), *rest))
+
+
 @pytest.mark.usefixtures("causal_build", "threads")
 @pytest.mark.parametrize("threads", [1, 3], indirect=True)
 @pytest.mark.parametrize("sizes", [(2, 16, 1), (32, 64, 4), (77, 48, 2), (130, 80, 4)])
-def test_attention_and_its_gradients_are_torchs(sizes):
+@pytest.mark.parametrize(("may_round", "tolerance"), [(False, 1e-5), (True, 0.015)])
+def test_attention_and_its_gradients_are_torchs(sizes, may_round, tolerance):
     length, width, key_heads = sizes
     torch.manual_seed(0)
     q, k, v = (torch.randn(2, length, n, width).transpose(1, 2) for n in (4, key_heads, key_heads))
@@ -130,9 +168,9 @@ def test_attention_and_its_gradients_are_torchs(sizes):
         return attend(*leaves, is_causal=True, scale=0.3, enable_gqa=True).transpose(1, 2)
 
     assert causal.suits(*tensors)
-    got = results(lambda *leaves: causal.attend(*leaves, 0.3), tensors, gradient)
+    got = results(lambda *leaves: causal.attend(*leaves, 0.3, may_round), tensors, gradient)
     true = results(reference, [each.double() for each in tensors], gradient.double())
-    assert max(map(relative_error, got, true)) < 1e-5
+    assert max(map(relative_error, got, true)) < tolerance
 
 
 @pytest.mark.skipif(not shutil.which("cc"), reason="needs a C compiler")

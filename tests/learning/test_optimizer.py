@@ -202,7 +202,7 @@ def test_an_offices_own_step_is_short_and_turns_with_the_gradient():
 
 def test_the_servers_damping_grows_with_the_batch_only_while_that_is_noisy():
     job = make_job(optimizer="soap")
-    small, double, large, huge = (server_step(job, 0, 2**n, 1).damping for n in (12, 13, 14, 17))
+    small, double, large, huge = (server_step(job, 0, 2**n, 1).damping for n in (10, 11, 12, 17))
     assert 0 < 4 * small == 2 * double == large == huge
 
 
@@ -316,7 +316,8 @@ def test_a_part_that_is_not_installed_is_refused_with_those_that_are(key):
 
 
 def test_no_neuron_stands_out_in_what_a_micro_batch_gives_to_a_merge():
-    gradient, learnt = torch.randn(LORA.size) ** 5, Learnt(LORA, make_job())
+    widening = Layout(LORA.names, ((16, 192), (256, 16)))
+    gradient, learnt = torch.randn(LORA.size) ** 5, Learnt(widening, make_job())
     plain, evened = (learnt.layout.views(x(gradient)) for x in (learnt.take, learnt.evened))
     for before, after in zip(plain.values(), evened.values(), strict=True):
         assert torch.isclose(after.norm(), before.norm())

@@ -28,17 +28,26 @@ from splitlap.protocol.effects import Effect
 from splitlap.protocol.ledger import BlockId, place
 from splitlap.protocol.ranges import Ranges
 from splitlap.records.snapshot import Batch, Snapshot
-from splitlap.wire.codec import Codec, CodecError, decode_news, held_out_codec, output_kind
+from splitlap.wire.codec import (
+    Codec,
+    CodecError,
+    decode_news,
+    encode_news,
+    held_out_codec,
+    output_kind,
+)
 from splitlap.wire.quantiser import LARGEST
 
 WORST_LOSS = 1e15
 ANSWER_EVERY = 16  # contributions
 LONGEST_GRADIENT = LARGEST / 1e3  # so that a sum of many can still be coded
 
+Tape = Graph | Callable[[], Graph]
+
 
 @dataclass(slots=True)
 class Held:
-    tape: Callable[[], Graph]
+    tape: Tape
     labels: Tensor
     mask: bytes
     tokens: int
@@ -76,7 +85,11 @@ class Learner:
         self.shared = torch.zeros(self.size)
         self._kept: dict[BlockId, Tensor] = {}
         self._learnt = Learnt(block.layout, job)
-        self._optimizer = OwnSteps(job, self._learnt.layout.size)
+        self._only_b = Learnt(block.layout, job, with_a=False)
+        nothing = self._only_b.take(self.shared)
+        self._bytes_of_b = len(encode_news(self.codec, nothing, nothing, job.model.cut)[0])
+        self._b_of_gradient = Learnt(self._learnt.layout, job, with_a=False).take
+        self._optimizer = OwnSteps(job, len(nothing))
         self._own_steps: dict[int, Tensor] = {}  # by contribution
         self._weights: Tensor | None = None
         self._next_update: Gradients | None = None
@@ -89,8 +102,8 @@ class Learner:
     def weights(self) -> Tensor:
         """A new tensor after each change, since trips in flight hold the old."""
         if self._weights is None:
-            own = sum(self._own_steps.values(), self._learnt.take(self.shared))
-            self._weights = self._learnt.put(self.shared, own)
+            own = sum(self._own_steps.values(), self._only_b.take(self.shared))
+            self._weights = self._only_b.put(self.shared, own)
         return self._weights
 
     def carry_out(self, work: Effect | m.Evaluate | m.HeldOutOutput) -> m.Message | None:
@@ -172,16 +185,15 @@ class Learner:
         pairs = zip((*batch, opens), (0, NO_LOSS, False), strict=True)
         return [torch.constant_pad_nd(torch.tensor(each), (0, more), fill) for each, fill in pairs]
 
-    def _run_block(self, input_ids: Tensor, opens: Tensor) -> tuple[Tensor, Callable[[], Graph]]:
-        """Returns tensor 1, and what gives its graph.
+    def _run_block(self, input_ids: Tensor, opens: Tensor) -> tuple[Tensor, Tape]:
+        """Returns tensor 1, and its graph or what makes that.
 
         A long chat's graph is made again when it is needed, so the window need not shrink for it.
         """
         block, given = self.block, (self.weights, input_ids, opens)
         if input_ids.shape[1] > self.job.train.length:
             return block.run(*given), lambda: block.forward(*given)[1]
-        activation, tape = block.forward(*given)
-        return activation, lambda: tape
+        return block.forward(*given)
 
     def _loss(self, seq: int, payload: bytes, draft: bool) -> m.Gradient:
         held = self._held[seq]
@@ -191,7 +203,8 @@ class Learner:
 
     def _backward(self, seq: int, payload: bytes) -> None:
         held = self._held.pop(seq)
-        whole = self.block.backward(held.tape(), _decoded(self.codec, 4, payload, held.labels))
+        tape = held.tape() if callable(held.tape) else held.tape
+        whole = self.block.backward(tape, _decoded(self.codec, 4, payload, held.labels))
         self._overflowed = self._overflowed.minus(seq)
         if not whole.norm() <= LONGEST_GRADIENT:
             self._overflowed, whole = self._overflowed.plus(seq), torch.zeros_like(whole)
@@ -207,10 +220,10 @@ class Learner:
         if number in self._own_steps:
             self._contribution += gradients.total
         else:
-            self._own_steps[number] = torch.zeros_like(gradients.total)
+            self._own_steps[number] = torch.zeros(self._only_b.layout.size)
             self._contribution = gradients.total
         if steps:
-            mean = gradients.total / max(1, gradients.tokens)
+            mean = self._b_of_gradient(gradients.total).div_(max(1, gradients.tokens))
             self._own_steps[number] += self._optimizer.change(mean, progress)
             self._weights = None
 
@@ -225,10 +238,11 @@ class Learner:
         if block.whole:
             self.shared = self.codec.decode_whole(block.payload, self.block.layout)
         else:
+            told = self._only_b if len(block.payload) == self._bytes_of_b else self._learnt
             part = decode_news(
-                self.codec, self._learnt.take(self.shared), block.payload, self.job.model.cut
+                self.codec, told.take(self.shared), block.payload, self.job.model.cut
             )
-            self.shared = self._learnt.put(self.shared, part)
+            self.shared = told.put(self.shared, part)
         self._kept[block.id], self._weights = self.shared, None
         self._kept = {each: self._kept[each] for each in kept}
 

@@ -28,8 +28,8 @@ def _load(base: Base, server: bool, device: torch.device) -> tuple[Stem, Stack, 
     stem = Stem(base)
     base.forget_read_pages()  # the stem keeps its mapping, which must stay untouched
     dtype = layer_dtype(base, stem, span.stop, device)
-    layout = base.layouts()[server]
-    stack = Stack(base, stem, span, layout, dtype, device, final_norm=server, learns_a=server)
+    layout, learns_a = base.layouts()[server], server or bool(base.job.model.learns_a)
+    stack = Stack(base, stem, span, layout, dtype, device, final_norm=server, learns_a=learns_a)
     bias = None if base.head.bias is None else base.stored(base.head, "bias")
     weight, rounded = base.stored(base.head, "weight"), allows_16_bits(base.job, device)
     cap = base.logit_cap
@@ -111,12 +111,20 @@ class ServerBlock:
         self._device = torch.device(device)
         stem, self._stack, self.head = _load(base, True, self._device)
         self.dtype, self._draft_head = self._stack.dtype, self.head.draft()
+        if not self.dtype.is_floating_point and not self.head.cap:
+            self.head.prepare_estimates()
         self._cut, self._lower = job.model.cut, {}
         self.folder, self.embed = folder, stem.embed
         for index in range(job.model.lowest_served, self._cut):
             span, layout = range(index, index + 1), base.layer_layout(index)
             self._lower[index] = Stack(
-                base, stem, span, layout, self.dtype, self._device, learns_a=False
+                base,
+                stem,
+                span,
+                layout,
+                self.dtype,
+                self._device,
+                learns_a=bool(job.model.learns_a),
             )
         layers = range(self._cut if job.model.serves_shared_block else 0)
         self._sizes = [*(base.layer_layout(index).size for index in layers), self.layout.size]
@@ -178,6 +186,7 @@ class ServerBlock:
             flat = torch.constant_pad_nd(flat, (len(weights) - len(flat), 0))
         return flat, returned
 
+    @torch.no_grad()
     def refresh(
         self, outputs: Tensor, gradients: Tensor, mask: Tensor, expected_sent: Tensor | None
     ) -> Tensor:
@@ -193,9 +202,10 @@ class ServerBlock:
             return torch.zeros_like(outputs).index_put_((mask,), true)
         if expected_sent is not None:
             if whole or outputs.is_cuda:  # picking rows would wait for the GPU
-                now = self.expected(outputs)
+                now = self.head.estimate(outputs.flatten(0, -2)).view(outputs.shape)
             else:
-                now = torch.zeros_like(outputs).index_put_((mask,), self.expected(outputs[mask]))
+                now = torch.zeros_like(outputs)
+                now[mask] = self.head.estimate(outputs[mask])
             gradients = now.sub_(expected_sent.to(self._device)).add_(gradients)
         return gradients if whole else gradients * mask.unsqueeze(-1)
 

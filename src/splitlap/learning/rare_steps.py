@@ -1,0 +1,70 @@
+"""Sums the gradients of LoRA's A in the shared block over many merges, for one step on them all.
+
+A's gradient is a sum of the layer's inputs, at their whole width, where B's sees only `rank` of
+their directions. So it takes that much more text to hide a word. B steps at every merge, and A
+when it has that text. See journal/deep-cuts-learn.md.
+"""
+
+import math
+from typing import NamedTuple
+
+import torch
+from torch import Tensor
+
+from splitlap.job import Job
+from splitlap.learning.layout import Layout, is_a, widest_input
+
+SUM, COUNTS = "gathered", "gathered_counts"
+EQUAL_INPUTS = 1300  # at which A has B's rate. Its entries shrink with their root, and so its rate
+DAMPING_SHARE, WARM_UP_STEPS = 0.4, 3
+
+
+class StepOfA(NamedTuple):
+    number: int
+    rate: float  # over B's in this merge, as is the damping
+    damping: float
+
+
+class RareSteps:
+    """Holds the sums for the matrices A in `owned`, one server's part of the block `whole`."""
+
+    def __init__(self, job: Job, whole: Layout, owned: Layout, device: str) -> None:
+        self._least_tokens = job.tokens_to_hide(widest_input(whole))
+        self._share = math.sqrt(min(2.5, EQUAL_INPUTS / widest_input(whole)))
+        shapes = zip(owned.names, owned.shapes, strict=True)
+        self._sums = {
+            name: torch.zeros(shape, device=device) for name, shape in shapes if is_a(name)
+        }
+        self.steps, self._squared_rates, self._cover = 0, 0.0, 0.0
+
+    def gather(self, gradients: dict[str, Tensor], rate: float, tokens: float) -> StepOfA | None:
+        """Takes one merge's gradients of A, and returns its step if one is due.
+
+        In their place it leaves zeros, or the sum to step on, scaled to one merge's noise.
+        """
+        for name, total in self._sums.items():
+            total.add_(gradients[name], alpha=rate)
+            gradients[name].zero_()
+        self._squared_rates += rate**2
+        self._cover += rate * math.sqrt(tokens)
+        # Kish's effective sample size: text that weighs little hides little.
+        if self._cover**2 <= self._least_tokens * self._squared_rates * (1 - 1e-6):
+            return None
+        length = math.sqrt(self._squared_rates)
+        for name, total in self._sums.items():
+            torch.div(total, length, out=gradients[name])
+            total.zero_()
+        self.steps, self._squared_rates, self._cover = self.steps + 1, 0, 0
+        longer, warm = length / rate, min(1, self.steps / WARM_UP_STEPS)
+        return StepOfA(self.steps, warm * self._share * longer, max(1, DAMPING_SHARE * longer))
+
+    def state(self) -> dict[str, Tensor]:
+        counts = torch.tensor([self.steps, self._squared_rates, self._cover])
+        sums = {f"{name}/{SUM}": total.to("cpu", copy=True) for name, total in self._sums.items()}
+        return sums | {COUNTS: counts}
+
+    def load(self, state: dict[str, Tensor]) -> None:
+        steps, self._squared_rates, self._cover = state[COUNTS].tolist()
+        self.steps = int(steps)
+        for name, total in self._sums.items():
+            total.copy_(state[f"{name}/{SUM}"])
