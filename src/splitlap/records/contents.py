@@ -79,6 +79,14 @@ class Version(msgspec.Struct, array_like=True):
     serials: list[bytes]
 
 
+class Listing(msgspec.Struct):
+    """What a training office reads of its `Contents`. The rest takes thrice the text's size."""
+
+    files: dict[str, Stamp] = {}
+    held: dict[str, msgspec.Raw] = {}
+    columns: tuple[str, ...] = ()
+
+
 class Contents(msgspec.Struct):
     files: dict[str, Stamp] = field(default_factory=dict)
     sources: list[Source] = field(default_factory=list)

@@ -35,7 +35,7 @@ def files_in(manifest: Manifest) -> Files:
     """Lists the files whose text a snapshot may hold."""
     if not manifest.contents:
         return dict.fromkeys(manifest.report.read)
-    contents = manifest.read_contents()
+    contents = manifest.read_listing()
     return {name: contents.files.get(name) for name in contents.held}
 
 

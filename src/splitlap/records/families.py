@@ -120,6 +120,7 @@ class Families:
             if key not in self._prompts and all(of[name] is family for name in part.holders):
                 family.keys.append(key)
                 family.ticket = max(family.ticket, part.ticket)
+        self._parts, self._placed = {}, {}  # three times the text's size
         return of
 
     def _is_common(self, part: _Part) -> bool:

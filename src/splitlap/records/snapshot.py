@@ -189,7 +189,7 @@ class Snapshot:
         """How the folder has changed since it was last read. Empty if that changes nothing."""
         if self.manifest.is_blind:
             return ""
-        known = self.manifest.read_contents().files if self.manifest.contents else {}
+        known = self.manifest.read_listing().files if self.manifest.contents else {}
         try:
             now = stamps(data, node_dir, known, exclude)
         except UserError:
@@ -205,7 +205,7 @@ class Snapshot:
     ) -> bool:
         if any(why.startswith(NEEDS) for each in self.report.skipped.values() for why in each):
             return True  # that program may have been installed since
-        chosen = self.manifest.read_contents().columns if self.manifest.contents else columns
+        chosen = self.manifest.read_listing().columns if self.manifest.contents else columns
         return tuple(chosen) != tuple(columns) or bool(self.differences(data, node_dir, exclude))
 
     def note_accepted(self, job_dir: Path) -> None:

@@ -21,7 +21,7 @@ from msgspec.structs import replace
 
 from splitlap.protocol.ledger import Account, is_new
 from splitlap.protocol.ranges import Ranges
-from splitlap.records.contents import Contents
+from splitlap.records.contents import Contents, Listing
 from splitlap.records.packing import OWNER, Indices, Owned
 from splitlap.records.report import Report
 from splitlap.records.tokenising import NO_LOSS
@@ -111,6 +111,9 @@ class Manifest(msgspec.Struct, frozen=True):
         rows = spans[:, 1] // (self.recipe.sequence_length + 1)
         found = (spans[(rows >= x.start) & (rows < x.start + x.sequences), 0] for x in parts)
         return {owner for owners in found for owner in owners.tolist()}
+
+    def read_listing(self) -> Listing:
+        return msgspec.msgpack.decode(self.contents, type=Listing)
 
     def read_contents(self) -> Contents:
         contents = msgspec.msgpack.decode(self.contents, type=Contents)
