@@ -1,11 +1,15 @@
 """A new box must make the same snapshot, so the detector may not depend on the processor."""
 
+import copy
 import os
 import subprocess
 import sys
 
+import pytest
 import torch
-from transformers import BertConfig, BertForTokenClassification
+from transformers import BertConfig, BertForTokenClassification, BertModel
+
+from splitlap.learning.kernels import encoder
 
 SCORE = """
 import pathlib, sys, torch
@@ -25,3 +29,25 @@ def test_the_detector_gives_the_same_without_vector_instructions(tmp_path):
         subprocess.run(command, env=os.environ | more, check=True)
     own, plain = (torch.load(tmp_path / name) for name in ("own", "plain"))
     assert (own - plain).abs().max() < 1e-12
+
+
+@pytest.mark.parametrize("flags", encoder.builds(), ids=lambda flags: flags[-1])
+@pytest.mark.parametrize("is_extreme", [False, True])
+def test_each_build_of_the_kernels_gives_what_torch_gives(flags, is_extreme):
+    torch.manual_seed(0)
+    sizes = {"hidden_size": 128, "intermediate_size": 320, "num_attention_heads": 2}
+    config = BertConfig(vocab_size=99, num_hidden_layers=3, **sizes)
+    fast = BertModel(config, add_pooling_layer=False).eval().requires_grad_(False)
+    for name, each in fast.named_parameters():
+        each += 0.1 * torch.randn_like(each)
+        if is_extreme and "LayerNorm.bias" in name:  # so that sums do not fit in int16
+            each += 4
+        elif is_extreme and each.dim() == 2 and "encoder" in name:
+            each[::7] = 0.004 * each[::7, :1].sign()
+    twin = copy.deepcopy(fast)
+    encoder.quantise(fast, flags)
+    encoder.quantise(twin, None)
+    assert not list(fast.encoder.parameters())
+    for tokens in 2, 5, 6, 7, 33, 100, 512:
+        ids = torch.randint(99, (1, tokens))
+        assert (fast(ids)[0] - twin(ids)[0]).abs().max() < 1e-12

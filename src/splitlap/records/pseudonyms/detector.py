@@ -9,7 +9,6 @@ The hub is asked only for a model that is not yet on the box.
 import hashlib
 import re
 import sqlite3
-import warnings
 import zlib
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
@@ -27,6 +26,7 @@ from tokenizers.implementations.bert_wordpiece import BertWordPieceTokenizer
 
 from splitlap.errors import UserError
 from splitlap.learning.hub import knock
+from splitlap.learning.kernels import encoder
 from splitlap.learning.threads import executor
 
 NAME = "dslim/bert-base-NER-uncased"  # MIT. Uncased, because notes are often in lower case.
@@ -175,19 +175,23 @@ def load_reader(folder: Path | None) -> Reader:
     first, last = tokenizer.token_to_id("[CLS]"), tokenizer.token_to_id("[SEP]")
     model = _load_model(folder)
 
-    def run(ids: list[int]) -> tuple[torch.Tensor, torch.Tensor]:
+    def run(ids: list[int], opens: list[bool]) -> tuple[torch.Tensor, torch.Tensor]:
         output = model(torch.tensor([[first, *ids, last]]), output_hidden_states=True)
+        rows = torch.tensor([False, *opens]).nonzero()[:, 0]
         # The labels are: none, then a first and a later word of each of Tag's four kinds.
-        by_kind = output.logits[0, 1:-1].softmax(-1)[:, 1:].view(-1, 4, 2).sum(-1)
-        return by_kind, torch.cat(output.hidden_states[PROBED_LAYERS], -1)[0, 1:-1]
+        by_kind = output.logits[0, rows].softmax(-1)[:, 1:].view(-1, 4, 2).sum(-1)
+        probed = output.hidden_states[PROBED_LAYERS]
+        return by_kind, torch.cat([each[0].index_select(0, rows) for each in probed], -1)
 
     @torch.no_grad()
     def read(window: str) -> Reading:
         pieces = tokenizer.encode(window, add_special_tokens=False)
         ids, offsets, words = pieces.ids, pieces.offsets, [*pieces.word_ids, None]
-        parts = [run(ids[at : at + MOST_PIECES]) for at in range(0, len(ids) or 1, MOST_PIECES)]
-        firsts = [at for at in range(len(ids)) if words[at - 1] != words[at]]
-        chances, states = (torch.cat(column)[firsts] for column in zip(*parts, strict=True))
+        opens = [words[at - 1] != words[at] for at in range(len(ids))]
+        cuts = (slice(at, at + MOST_PIECES) for at in range(0, len(ids) or 1, MOST_PIECES))
+        parts = [run(ids[cut], opens[cut]) for cut in cuts]
+        firsts = [at for at, is_first in enumerate(opens) if is_first]
+        chances, states = map(torch.cat, zip(*parts, strict=True)) if parts[1:] else parts[0]
         whole = [words[at + 1] != words[at] for at in firsts]
         return Reading([offsets[at][0] for at in firsts], whole, chances, states)
 
@@ -244,8 +248,6 @@ def _from_hub() -> Path:
 
 def _load_model(folder: Path) -> Any:
     from safetensors.torch import load_file
-    from torch.ao.nn.quantized.dynamic import Linear as Quantised
-    from torch.ao.quantization import per_channel_dynamic_qconfig, quantize_dynamic
     from transformers import BertConfig, BertForTokenClassification
 
     # Not from_pretrained, which changes torch's defaults for the thread that loads the base model.
@@ -254,17 +256,8 @@ def _load_model(folder: Path) -> Any:
     ).eval()
     weights = load_file(folder / "model.safetensors")
     model.load_state_dict({name: weights[name] for name in model.state_dict()}, assign=True)
-    with warnings.catch_warnings(action="ignore"):  # torch means to move this to another package
-        # Eight bits are twice as quick on a processor with only AVX2.
-        quantize_dynamic(model.bert, {torch.nn.Linear: per_channel_dynamic_qconfig}, inplace=True)
-    # Products of integers are exact. All else differs between processors in its last bit, which
-    # rounding to eight bits would magnify. In double precision that bit is rounded off first.
-    for module in model.modules():
-        if isinstance(module, torch.nn.LayerNorm | torch.nn.Linear):
-            module.double().register_forward_pre_hook(lambda _, given: given[0].double())
-        elif isinstance(module, Quantised):
-            module.register_forward_pre_hook(lambda _, given: given[0].float())
-            module.register_forward_hook(lambda _, __, made: made.double())
+    encoder.quantise(model.bert, next(reversed(encoder.builds()), None))
+    model.classifier.double()
     return model
 
 
