@@ -30,6 +30,7 @@ def offered(*settings, model="f1", job="1"):
         (FULL, Policy(allow_revealing_merges=True), None),
         ("train.epochs=3", Policy(max_epochs=3), None),
         ("train.epochs=4", Policy(max_epochs=3), "epochs"),
+        ("train.chat_epochs=4", Policy(max_epochs=3), "epochs"),
         ("seed=1", Policy(models=("org/base",)), None),
         ("seed=1", Policy(models=("f1",)), None),
         ("seed=1", Policy(models=("org/other",)), "model"),

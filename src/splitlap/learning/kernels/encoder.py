@@ -9,7 +9,6 @@ encoder.c gives the same as torch does. It is optional: it needs a C compiler an
 import ctypes
 import warnings
 from ctypes import c_double, c_long, c_void_p
-from functools import partial
 from pathlib import Path
 from typing import Any
 
