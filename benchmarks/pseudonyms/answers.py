@@ -74,7 +74,7 @@ def taught(pairs: list[list[str]], detector: Detector) -> list[list[str]]:
     digests = [hashlib.sha256(repr(pair).encode()).digest() for pair in pairs]
     chats = [Chat((Message("user", asked), Message("assistant", said))) for asked, said in pairs]
     office.study(lambda: texts, 4, lambda _: None)
-    office.keep_labels(lambda: zip(digests, chats, strict=True), texts)
+    office.keep_labels(lambda: zip(digests, chats, strict=True), lambda: texts)
     return [
         office.replace(pair, [[(0, len(text))] for text in pair], digest)
         for pair, digest in zip(pairs, digests, strict=True)

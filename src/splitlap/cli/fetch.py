@@ -74,4 +74,4 @@ def _own_snapshot(job_dir: Path) -> tuple[str, ...]:
         manifest = read_sealed(job_dir / ACCEPTED, Manifest)
     except (OSError, ValueError):
         return ()
-    return () if manifest.rereads else (manifest.digest,)
+    return () if len(manifest.rereads) > manifest.parts.digests else (manifest.digest,)

@@ -9,7 +9,7 @@ from collections.abc import Collection
 from contextlib import closing, suppress
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Literal
+from typing import TYPE_CHECKING, Literal
 
 import msgspec
 
@@ -34,6 +34,9 @@ from splitlap.wire.channel import OFFICE_HEARTBEAT_SECONDS, Channel, ChannelClos
 from splitlap.wire.connect import dial
 from splitlap.wire.credentials import Credentials
 from splitlap.wire.revocation import SERVERS_PATH, Revocation, Servers
+
+if TYPE_CHECKING:
+    from splitlap.client.parts import LaterParts
 
 FROM_SERVER: msgspec.msgpack.Decoder[m.Message] = msgspec.msgpack.Decoder(m.FromServer)
 _SERVERS = msgspec.msgpack.Decoder(Servers)
@@ -81,6 +84,7 @@ class OfficeOptions:
     reread: Literal["", "changes", "all"] = ""
     job: str = FIRST_JOB  # the one that a server has named
     early: EarlyReading | None = None  # the folder as it was at the start
+    parts: "LaterParts | None" = None  # with it, an office trains on those that are ready
 
     @property
     def job_folder(self) -> Path:

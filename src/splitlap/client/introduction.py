@@ -15,7 +15,7 @@ from splitlap.learning.base import Base
 from splitlap.learning.speed import measure_speed
 from splitlap.profiles import OfficeProfile, Speed
 from splitlap.protocol import messages as m
-from splitlap.records.snapshot import Size
+from splitlap.records.reading import Size
 from splitlap.wire.channel import Channel, ChannelClosed
 from splitlap.wire.probe import measure_mbps
 

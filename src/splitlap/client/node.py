@@ -24,6 +24,7 @@ from splitlap.client.dialler import (
 )
 from splitlap.client.introduction import introduce
 from splitlap.client.learner import Learner
+from splitlap.client.parts import LaterParts
 from splitlap.client.policy import JobDeclined, note_joined, objection_to
 from splitlap.client.preparation import (
     OutOfHours,
@@ -88,6 +89,7 @@ async def run_client(options: OfficeOptions) -> Ending:
     """Trains until the job is over, or with `stay` for ever."""
     assert options.data is not None
     with occupy(options.folder), reading_at_once(options) as options:
+        options = dataclasses.replace(options, parts=(parts := LaterParts()))
         dialler, compute = await Dialler.open(options), executor("compute", options.cores)
         just_ended = None  # a server may take a moment to hear of it
         first_job = None  # a reread that was asked for waits for it, as it was read at the start
@@ -104,7 +106,10 @@ async def run_client(options: OfficeOptions) -> Ending:
             _log.info("Joining job %d.", job_number(settings.id))
             dialler.put_back(channel, settings)
             try:
-                with closing(EventLog(dialler.options.job_folder / LOG_NAME)) as log:
+                with (
+                    closing(EventLog(dialler.options.job_folder / LOG_NAME)) as log,
+                    closing(parts),
+                ):
                     ending = await _train(dialler, compute, log)
                 events = read_events(dialler.options.job_folder)
                 if ending in LAST_ENDINGS and not any(x["event"] == "apply" for x in events):
@@ -228,7 +233,9 @@ async def _train(dialler: Dialler, compute: Executor, log: EventLog) -> Ending:
                 gc.collect()  # an error that ended its session refers to it
                 office = await _set_up(dialler, settings, compute, log)
                 on_trial = on_trial or office.learner.snapshot.is_fresh  # after a damaged one
+            office.take_new_parts()
         except OutOfHours:
+            office = None
             channel.close("the office's working hours are over")
             continue
         await office.catch_up()
@@ -237,6 +244,7 @@ async def _train(dialler: Dialler, compute: Executor, log: EventLog) -> Ending:
             ending = await office.session(channel)
         except UserError:
             if on_trial and not office.core.generation:  # or it would hide the right --data
+                await asyncio.to_thread(office.parts.stop)
                 snapshot.unlink(missing_ok=True)
             raise
         except FilesExcluded:
@@ -268,6 +276,7 @@ async def _train(dialler: Dialler, compute: Executor, log: EventLog) -> Ending:
                 office = await _set_up(dialler, settings, compute, log, other)
         if office is not None:
             await office.sit_out_pause()
+            await office.wait_if_behind()
         if ending is not None and ending in LAST_ENDINGS:
             return ending
         if ending is not None:
@@ -312,7 +321,7 @@ async def _set_up(
     _log.log(logging.WARNING if is_blind else logging.INFO, "%s", learner.snapshot.describe())
     office = Office(dialler, settings, learner, compute, log)
     office.wants_account = bool(settings.job.model.start_digest) and other is None
-    if (rereads := office.core.account.rereads).digests:
+    if (rereads := office.core.account.rereads).was_reread:
         added, withdrawn = rereads.added * settings.job.train.epochs, len(rereads.withdrawn)
         steps = counted(added, "step")
         _log.info("Rereading has added %s, and left %d with no text.", steps, withdrawn)
@@ -339,6 +348,9 @@ class Office:
         snapshot, train = learner.snapshot, settings.job.train
         text = snapshot.account(train.epochs)
         self.core = c.Client(dialler.name, train, text, snapshot.held_out, settings.model)
+        self.parts = dialler.options.parts or LaterParts()
+        self._may_be_behind = True  # in making again the parts that the servers know
+        self._is_behind = self._has_new_parts = False
         self.other_text: Account | None = None  # the servers' account, if it is not of this text
         values = train.micro_batch * train.longest * learner.block.width
         self._largest_message = LEDGER_BYTES + 4 * max(values, learner.size)
@@ -359,6 +371,21 @@ class Office:
         self._looked_at = time.monotonic()
         if news := await asyncio.to_thread(outdated, self.dialler.options, self.learner.snapshot):
             self.dialler.commentary.say(news, gap=IDLE_NEWS_SECONDS)
+
+    def take_new_parts(self) -> None:
+        """Moves to the newest snapshot, between two sessions. Raises what broke off its making."""
+        snapshot = self.parts.newest(self.learner.snapshot)
+        if snapshot is not self.learner.snapshot:
+            self.learner.snapshot, self._has_new_parts = snapshot, True
+            self.core.take_up(snapshot.account(self.core.train.epochs))
+            if not snapshot.manifest.pending:
+                _log.info("All of your text is prepared.\n%s", snapshot.describe())
+
+    async def wait_if_behind(self) -> None:
+        while self._is_behind and not self.parts.has_news(self.learner.snapshot):
+            self.dialler.commentary.say("Making again the text that this office had prepared.")
+            await asyncio.sleep(LOAD_SECONDS)
+        self._is_behind = False
 
     async def sit_out_pause(self) -> None:
         reason, self._paused_for = self._paused_for, None
@@ -384,11 +411,14 @@ class Office:
     async def session(self, channel: Channel) -> Ending | None:
         """One connection. Returns the job's ending, if that is what the server had to say."""
         channel.limit = self._largest_message
+        self._may_be_behind &= bool(self.learner.snapshot.manifest.pending)
         channel.send(
             replace(
                 self.core.hello(),
                 home=self.dialler.home,
-                may_reread=bool(self.dialler.options.reread or self.wants_account),
+                may_reread=bool(
+                    self.dialler.options.reread or self.wants_account or self._may_be_behind
+                ),
                 known_answer=self.learner.block.known_answer,
                 stops=self.learner.snapshot.manifest.stops,
                 held_out_digest=self.learner.snapshot.held_out_digest,
@@ -403,7 +433,8 @@ class Office:
         try:
             return await self._listen(channel)
         except ChannelClosed as closed:
-            if self._failure is None and self.dialler.options.hours.are_now():
+            is_meant = self._failure or self.parts.has_news(self.learner.snapshot)
+            if not is_meant and self.dialler.options.hours.are_now():
                 self._say(f"Lost {self.dialler.address} ({closed.reason}). Connecting again.")
             if time.monotonic() - channel.last_progress > SILENCE_SECONDS:
                 self.dialler.avoid()  # a paused server would take as long again to fail
@@ -435,7 +466,7 @@ class Office:
                     self.dialler.worked()
                     total = account.total(self.core.train.epochs)
                     self.dialler.commentary.progress(
-                        len(account.saved), total, self._job_progress, bool(account.rereads.digests)
+                        len(account.saved), total, self._job_progress, account.rereads.was_reread
                     )
                 case m.Evaluate() | m.HeldOutOutput():
                     self.compute.submit(self._compute, [message], channel)
@@ -452,7 +483,7 @@ class Office:
                         self.is_astray = True
                         return None
                     self._mark = message.marks[-1:]
-                    if not self.core.generation:
+                    if self._has_new_parts or not self.core.generation:
                         self._note_accepted()
                     self.dialler.served()
                     self._say(f"Training with {self.dialler.address}.")
@@ -468,8 +499,8 @@ class Office:
                 case m.Paused(reason):
                     self._paused_for = reason
                     return None
-                case m.OtherText(account) if self.dialler.options.reread or self.wants_account:
-                    self.other_text = account
+                case m.OtherText(account):
+                    self._take_other_text(account)
                     return None
                 case m.Refused(reason):
                     # A copy that stayed, and tried again, would push the other out in its turn.
@@ -478,9 +509,15 @@ class Office:
                     return ending
             self._carry_out(self.core.receive(message), channel)
 
+    def _take_other_text(self, account: Account) -> None:
+        self._may_be_behind &= self.learner.snapshot.account(1).precedes(account)
+        self._is_behind = self._may_be_behind
+        if not self._is_behind and (self.dialler.options.reread or self.wants_account):
+            self.other_text = account
+
     def _note_accepted(self) -> None:
         """The office asked for one reread. It is not done again when the job is resumed."""
-        options = self.dialler.options
+        options, self._has_new_parts = self.dialler.options, False
         note_joined(self.settings, options.folder)
         self.learner.snapshot.note_accepted(options.job_folder)
         end_early_reading(options)
@@ -554,6 +591,10 @@ class Office:
             await asyncio.sleep(LOAD_SECONDS)
             if time.monotonic() - self._looked_at > FOLDER_SECONDS:
                 await self.look_at_folder()
+            if self.parts.has_news(self.learner.snapshot):
+                self.dialler.worked()
+                channel.close("the office has prepared more text")
+                return
             if cores > 1:
                 self.compute.submit(use_cores, spare.count())
             results, busy = self._results, self.learner.busy_seconds

@@ -13,7 +13,6 @@ from huggingface_hub.errors import HFValidationError
 from huggingface_hub.utils import validate_repo_id  # type: ignore[attr-defined]
 
 from splitlap.client.dialler import OfficeOptions
-from splitlap.client.hours import Hours
 from splitlap.client.learner import Learner
 from splitlap.client.requests import ask_folder
 from splitlap.client.trouble import blaming
@@ -32,8 +31,9 @@ from splitlap.records.pseudonyms.detector import (
     is_detector,
     load_tagger,
 )
+from splitlap.records.reading import Size
 from splitlap.records.report import Report
-from splitlap.records.snapshot import SNAPSHOT, Size, Snapshot, open_snapshot
+from splitlap.records.snapshot import SNAPSHOT, Snapshot, open_snapshot
 from splitlap.storage.jobs import job_folders
 from splitlap.wire.transfer import DETECTOR, FILES_FOLDER
 
@@ -46,9 +46,11 @@ class OutOfHours(Exception):
     """Waiting in the search for names would hold its memory and its lock, so it is broken off."""
 
 
-def _keep_to(hours: Hours) -> None:
-    if not hours.are_now():
+def _require_leave_to_work(options: OfficeOptions) -> None:
+    if not options.hours.are_now():
         raise OutOfHours
+    if options.parts:
+        options.parts.require_running()
 
 
 def require_data(options: OfficeOptions) -> None:
@@ -151,6 +153,8 @@ def office_snapshot(
     assert options.data is not None
     if not (options.job_folder / SNAPSHOT).exists():
         require_detector(options)
+    if options.parts:
+        options.parts.stop()
     try:
         return open_snapshot(
             options.data,
@@ -167,7 +171,8 @@ def office_snapshot(
             other=other,
             choice=choice,
             early=options.early,
-            on_progress=partial(_keep_to, options.hours),
+            on_progress=partial(_require_leave_to_work, options),
+            rest=options.parts.rest if options.parts else None,
         )
     finally:
         load_tagger.cache_clear()  # training needs its memory
@@ -193,13 +198,21 @@ def prepare(options: OfficeOptions, settings: Settings, other: Account | None = 
     choice = choice_in(other.digest) if other else None
     other = other if options.reread else None  # giving a snapshot up takes the office's consent
     snapshot = office_snapshot(options, folder, job, other=other, choice=choice)
-    if job.model.start_digest:
-        snapshot.leave_taught_unscored(options.folder, options.job_folder)
+
+    def finish(each: Snapshot) -> None:
+        if job.model.start_digest:
+            each.leave_taught_unscored(options.folder, options.job_folder)
+        load_tagger.cache_clear()
+
+    finish(snapshot)
     block = ClientBlock(folder, job)
     learner = Learner(job, block, snapshot)
     with blaming("model"):
         require_unchanged(settings.model, folder)
         learner.time_a_trip()
+    if options.parts and snapshot.manifest.pending:
+        require_detector(options)
+        options.parts.start(finish)
     return learner
 
 

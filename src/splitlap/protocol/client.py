@@ -140,6 +140,10 @@ class Client(Core):
     def merges(self) -> int:
         return self.block[1] if self.block else 0
 
+    def take_up(self, text: ledger.Account) -> None:
+        """Moves to a snapshot with more parts, between two sessions."""
+        self._rereads = text.rereads
+
     def hello(self) -> m.Hello:
         return m.Hello(
             self.incarnation,

@@ -18,6 +18,14 @@ UNTRAINED: BlockId = (0, 0)
 EARLIER: BlockId = (0, -1)  # that of a kept checkpoint, which an office scores to compare with
 ADDED_FROM, MOST_ADDED = 2**48, 2**30
 MOST_REREADS = 500  # so that a Hello stays small
+Added = Annotated[int, Meta(ge=0, lt=MOST_ADDED)]  # micro-batches an epoch
+
+
+class Parts(Struct, frozen=True):
+    """How much of `Rereads` is no reread, but the later parts of a large folder's first reading."""
+
+    digests: Annotated[int, Meta(ge=0, le=MOST_REREADS)] = 0
+    added: Added = 0
 
 
 class Rereads(Struct, frozen=True):
@@ -26,8 +34,14 @@ class Rereads(Struct, frozen=True):
     digests: Annotated[
         tuple[Annotated[str, Meta(max_length=16)], ...], Meta(max_length=MOST_REREADS)
     ] = ()  # of its snapshot after each, so that an older copy cannot bring deleted text back
-    added: Annotated[int, Meta(ge=0, lt=MOST_ADDED)] = 0  # micro-batches an epoch
+    added: Added = 0
     withdrawn: Ranges = Ranges()
+    parts: Parts = Parts()
+    pending: Added = 0  # roughly, of text that it is still preparing; they have no numbers yet
+
+    @property
+    def was_reread(self) -> bool:
+        return len(self.digests) > self.parts.digests
 
 
 class Account(Struct, frozen=True):
@@ -49,15 +63,24 @@ class Account(Struct, frozen=True):
         return numbers - self.rereads.withdrawn if self.rereads.digests else numbers
 
     def size(self, epochs: int) -> int:
-        """The length of `due`, quickly."""
-        return (self.per_epoch + self.rereads.added) * epochs - len(self.rereads.withdrawn)
+        """The length of `due`, quickly, with what is pending."""
+        return self.whole_epoch * epochs - len(self.rereads.withdrawn)
+
+    @property
+    def whole_epoch(self) -> int:
+        return self.per_epoch + self.rereads.added + self.rereads.pending
+
+    def deferred(self, epochs: int) -> int:
+        """Counts what cannot be sent yet. A second epoch waits until all of the first is ready."""
+        pending = self.rereads.pending
+        return pending and pending + self.whole_epoch * (epochs - 1)
 
     def total(self, epochs: int) -> int:
         """With what it trained before the job's epochs were lowered."""
         return self.due_but(self.client_set, epochs) + len(self.client_set)
 
     def due_but(self, done: Ranges, epochs: int) -> int:
-        """The length of `due` - `done`. Added text has a range an epoch, too many to list often."""
+        """Like `size`, without `done`. Added text has a range an epoch, too many to list often."""
 
         def below(edge: int) -> int:
             epoch, index = divmod(max(0, edge - ADDED_FROM), MOST_ADDED)
@@ -66,7 +89,7 @@ class Account(Struct, frozen=True):
 
         edges = (done | self.rereads.withdrawn).edges
         gone = sum(map(below, edges[1::2])) - sum(map(below, edges[::2]))
-        return (self.per_epoch + self.rereads.added) * epochs - gone
+        return self.whole_epoch * epochs - gone
 
     def has(self, seq: int, epochs: int) -> bool:
         epoch, index = place(self.per_epoch, seq)
@@ -79,9 +102,14 @@ class Account(Struct, frozen=True):
         follows = rereads.digests[: len(own.digests)] == own.digests and rereads.added >= own.added
         return (digest, per_epoch) == (self.digest, self.per_epoch) and follows
 
+    def precedes(self, later: "Account") -> bool:
+        """Whether that is of the same snapshot, after more parts or rereads."""
+        has_more = later.rereads.digests != self.rereads.digests
+        return has_more and self.leads_to(later.digest, later.per_epoch, later.rereads)
+
     def after(self, rereads: Rereads, epochs: int) -> "Account":
         """What is saved or retired already cannot be withdrawn."""
-        if not rereads.digests:
+        if not (rereads.digests or rereads.pending):
             return self
         offered = rereads.withdrawn & all_numbers(self.per_epoch, rereads.added, epochs)
         withdrawn = offered - self.client_set - self.retired
@@ -132,8 +160,10 @@ class Record(Struct, frozen=True, kw_only=True):
 
     @property
     def candidate(self) -> Candidate:
-        first_epoch = Ranges((ADDED_FROM, ADDED_FROM + MOST_ADDED))
-        added = sum(len(account.saved & first_epoch) for account in self.accounts.values())
+        added = sum(
+            len(x.saved & Ranges((ADDED_FROM + x.rereads.parts.added, ADDED_FROM + MOST_ADDED)))
+            for x in self.accounts.values()
+        )
         figures = self.tokens_saved, self.seconds, self.saved, self.steps
         return Candidate(self.trained, *figures, added=added, same_as=self.same_as)
 
@@ -181,7 +211,7 @@ def is_new(applied: Ranges, offered: Ranges) -> bool:
 
 def unsent(account: Account, epochs: int) -> Ranges:
     """Enforces *complete*: what is not in both blocks, retired or withdrawn is sent again."""
-    return account.due(epochs) - account.saved - account.retired
+    return account.due(1 if account.rereads.pending else epochs) - account.saved - account.retired
 
 
 def count_unsent(account: Account, epochs: int) -> int:

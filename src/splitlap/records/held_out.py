@@ -19,48 +19,57 @@ from splitlap.records.earlier_jobs import History
 from splitlap.records.families import Families, Family
 from splitlap.records.packing import Indices
 from splitlap.records.report import Report, some
-from splitlap.records.segment import Entry
+from splitlap.records.segment import BYTES_A_TOKEN, Entry
 from splitlap.text import counted
 
 HASH_CHARACTERS, CHOICE_CHARACTERS = 32, 92  # a digest has 128 at most
 LARGEST_FAMILY = 0.25  # of the text; more, in over two documents, may be a whole kind of them
 
 
-def split(
-    families: Families, sizes: dict[bytes, int], earlier: int, history: History, choice: str | None
-) -> tuple[tuple[Indices, Indices], str | None]:
-    """Returns the places in `sizes` to train on and to hold out, and any choice that history made.
-
-    Text that is added to `earlier` tokens gives only its share, so a few new notes are all learnt.
-    """
-    draw = _Draw(families, sizes, earlier)
-    held = set() if families.main else draw.pick(draw.sizes)
-    if choice is None and history.taught and held:
-        choice = _choose(draw, history)
-        if history.doubtful and not draw.repeat(choice):
-            history.fall_back_on_doubtful()
+class Split:
+    def __init__(
+        self,
+        families: Families,
+        earlier: int,
+        history: History,
+        choice: str | None,
+        report: Report,
+        entries: Sequence[Entry],
+    ) -> None:
+        """Text that is added to `earlier` tokens gives only its share, so a few notes give none."""
+        draw = _Draw(families, {x.digest: x.size // BYTES_A_TOKEN for x in entries}, earlier)
+        held = set() if families.main else draw.pick(draw.sizes)
+        if choice is None and history.taught and held:
             choice = _choose(draw, history)
-        choice = None if draw.repeat(choice) == held else choice
-    if choice is not None:
-        held = draw.repeat(choice)
-    names = list(sizes)
-    order = np.array(sorted(range(len(names)), key=lambda at: families.of[names[at]].lot), int)
-    is_held = np.array([families.of[names[at]] in held for at in order], bool)
-    return (order[~is_held], order[is_held]), choice
+            if history.doubtful and not draw.repeat(choice):
+                history.fall_back_on_doubtful()
+                choice = _choose(draw, history)
+            choice = None if draw.repeat(choice) == held else choice
+        self.choice, self.lacks_history = choice, history.is_lacking  # any that history made
+        self._families, self._held = families, held if choice is None else draw.repeat(choice)
+        self._report_on(entries, report)
 
+    def holds_out(self, entry: Entry) -> bool:
+        return self._families.of[entry.digest] in self._held
 
-def report_on(families: Families, entries: Sequence[Entry], held: Indices, report: Report) -> None:
-    """Names the families that cost text or a vote: they may be letters from a template."""
-    places = defaultdict(list)
-    for each in entries:
-        places[families.of[each.digest]].append(each.named)
+    def sides(self, entries: Sequence[Entry]) -> tuple[Indices, Indices]:
+        """Returns the places of those to train on and of those to hold out, by their lots."""
+        lots = [self._families.of[each.digest].lot for each in entries]
+        order = np.array(sorted(range(len(lots)), key=lots.__getitem__), int)
+        is_held = np.array([self.holds_out(entries[at]) for at in order], bool)
+        return order[~is_held], order[is_held]
 
-    def named(family: Family) -> str:
-        return f"{counted(len(places[family]), 'document')} ({some(places[family])})"
+    def _report_on(self, entries: Sequence[Entry], report: Report) -> None:
+        """Names the families that cost text or a vote: they may be letters from a template."""
+        places = defaultdict(list)
+        for each in entries:
+            places[self._families.of[each.digest]].append(each.named)
 
-    whole = {families.of[entries[at].digest] for at in held}
-    report.held_families = sorted(named(each) for each in whole if len(places[each]) > 1)
-    report.main_family = [named(each) for each in places if each is families.main]
+        def named(family: Family) -> str:
+            return f"{counted(len(places[family]), 'document')} ({some(places[family])})"
+
+        report.held_families = sorted(named(each) for each in self._held if len(places[each]) > 1)
+        report.main_family = [named(each) for each in places if each is self._families.main]
 
 
 def with_choice(digest: str, choice: str | None) -> str:

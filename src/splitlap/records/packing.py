@@ -41,6 +41,7 @@ class Spool:
 
     def __init__(self, file: IO[bytes], documents: Iterable[Encoded], first_owner: int) -> None:
         self._first_owner = first_owner
+        file.seek(0)
         chats, bounds, firsts = bytearray(), array("q", [0]), array("q", [0])
         for document in documents:
             for tokens in document if isinstance(document, list) else [document]:
@@ -75,7 +76,7 @@ def pack_both(
     split: tuple[Indices, Indices],
     earlier: int,
     length: int,
-    micro_batch: int,
+    fewest: int,
     tokeniser: Tokeniser,
 ) -> tuple[Iterator[Owned], Iterator[Owned]]:
     """The sequences to train on and to hold out. Of added text, read the latter first.
@@ -83,7 +84,7 @@ def pack_both(
     If that has too few documents to give its share, its first sequences make up the rest. No others
     could: a document's tokens must stay in order in the file, where held-out text comes before it.
     """
-    rows = pack(spool, split[0], length, tokeniser, FEWEST_MICRO_BATCHES * micro_batch)
+    rows = pack(spool, split[0], length, tokeniser, fewest)
     held = pack(spool, split[1], length, tokeniser)
     if not earlier:
         return rows, held

@@ -37,11 +37,10 @@ class Earlier:
     manifest: Manifest
     contents: Contents
     sequences: Tokens | None  # None if they are lost
+    is_current: bool = False  # they are earlier parts of the same reading
 
-    def copy(
-        self, present: Container[bytes], writer: Writer, tokeniser: Tokeniser, held: Iterable[Owned]
-    ) -> Manifest:
-        """Writes the sequences without the documents and pieces that are not `present`.
+    def copy(self, writer: Writer, tokeniser: Tokeniser, held: Iterable[Owned]) -> Manifest:
+        """Writes the sequences without the documents and pieces that no file holds.
 
         `held` joins the held-out text. Scores that saw none of what is added would count only what
         it costs the rest, and choose a checkpoint from before it.
@@ -52,9 +51,10 @@ class Earlier:
         flat, width = self.sequences.reshape(-1), self.sequences.shape[1]
         spans, prose = old.owners(), ProseTokens(tokeniser)
         changed: dict[int, dict[int, int]] = defaultdict(dict)  # tokens, by row and column
+        present = set() if self.is_current else self.contents.present
         by_owner = spans[np.argsort(spans[:, 0], kind="stable")]
         for owner, source in enumerate(self.contents.sources, 1):
-            if source.digest not in present:
+            if not (self.is_current or source.digest in present):
                 own = by_owner[slice(*np.searchsorted(by_owner[:, 0], [owner, owner + 1]))]
                 places = np.concatenate([np.arange(*span[1:]) for span in [*own, (0, 0, 0)]])
                 now = self._withdraw(source, flat[places], present, prose)
@@ -84,6 +84,7 @@ class Earlier:
         old, is_lost = self.manifest, self.sequences is None
         tokens = [sum(p.tokens for p in (m.training, m.held_out, *m.later)) for m in (old, copied)]
         changed = is_lost or new.training.sequences or tokens[0] != tokens[1]
+        changed = changed or new.pending != old.pending
         if changed and len(old.rereads) == MOST_REREADS:
             raise UserError(f"a job takes at most {MOST_REREADS} rereads. Leave out --reread.")
         if not is_lost and old.report.replaced is not None:
@@ -99,6 +100,7 @@ class Earlier:
             held_out=new.held_out if is_lost else copied.held_out,
             report=new.report,
             stops=new.stops,
+            pending=new.pending,
             lacks_history=(new if is_lost else old).lacks_history,
             privacy=new.privacy if is_lost or new.privacy == NAMES_KEPT else old.privacy,
             later=(*copied.later, new.training) if new.training.sequences else copied.later,
@@ -109,7 +111,7 @@ class Earlier:
         """Writes the snapshot as a reread would if only these files had gone."""
         old, report = self.manifest, self.manifest.report
         self.contents.forget(files)
-        copied = self.copy(self.contents.present, writer, tokeniser, ())
+        copied = self.copy(writer, tokeniser, ())
         report = replace(
             report,
             read={name: each for name, each in report.read.items() if name not in files},
@@ -172,6 +174,7 @@ def lost(
         report=Report(),
         later=(Part(0, 0, 0, lost=rereads.added),),
         rereads=rereads.digests,
+        parts=rereads.parts,
         is_blind=is_blind,
         unlearnt=Ranges() if is_blind or all_new else unlearnt,
     )

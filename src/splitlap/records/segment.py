@@ -15,6 +15,7 @@ import sys
 from collections import Counter
 from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from contextlib import closing
+from functools import partial
 from math import ceil
 from pathlib import Path
 from typing import IO, NamedTuple, Never
@@ -34,6 +35,7 @@ from splitlap.records.repeats import Repeats, Stretch
 from splitlap.records.report import Report
 from splitlap.records.rewrapping import Wrappings, wrapping_of
 from splitlap.records.skipped_rows import SkippedRows
+from splitlap.records.snapshot_file import Recipe
 from splitlap.text import printable
 
 NOT_ENGLISH = (
@@ -79,12 +81,14 @@ class Segment:
         earlier: Contents,
         privacy: Privacy,
         screen: Callable[[Document], Document] = lambda document: document,
+        on_progress: Callable[[], object] = lambda: None,
     ) -> None:
         """Keeps what `screen` makes of each document, and skips those for which it raises.
 
         Brings the `chats` and `wrappings` of `earlier` up to date, and `documents` its `doubts`.
         """
         self._scratch, self._report, self._privacy = scratch, report, privacy
+        self._on_progress = on_progress
         self.replaced: Counter[tuple[str, str]] = Counter()  # by kind and original
         self.held: dict[str, set[bytes]] = {}  # by file: the digests of its documents and pieces
         digests, usable = set(), []
@@ -97,6 +101,7 @@ class Segment:
         wrappings = Wrappings(earlier, seen)
         self.families, skipped = Families(), SkippedRows(earlier, wrappings)
         for file, place, document in found:
+            on_progress()
             if isinstance(document, Unusable):
                 skipped.add(file, document)
                 continue
@@ -115,7 +120,7 @@ class Segment:
             in_file.update([digest], digests_of(own))
             if isinstance(document, Chat):
                 in_file.update(answer.piece for _, answer in answers(document))
-            elif digest not in earlier.wrappings:
+            elif not (digest in known and digest in earlier.wrappings):
                 earlier.wrappings[digest] = wrapping_of(document.text)
                 if earlier.withdrawn:
                     wrappings.mark_stayed(document.text, own)
@@ -134,69 +139,68 @@ class Segment:
         just = EditedChats((said, name not in staying) for name, said in last.items())
         repeats = Repeats(seen, ever, earlier.withdrawn, present, just)
         self._searched: list[Entry] = []  # for names that recur
-        self._entries: list[Entry] = []
+        self.entries: list[Entry] = []
         # The lowest lots are held out. They come last, so that a repeat is trained on once.
         usable.sort(key=lambda entry: self.families.rank(entry.digest), reverse=True)
-        for entry, document in self._read(usable):
+        for entry in usable:
             repeats.has_waiting = False
             try:
                 new = None if entry.digest in known else repeats
-                entry = self._prepared(entry, document, lines.pop(entry.digest), new)
+                entry = self._prepared(entry, self.read(entry), lines.pop(entry.digest), new)
             except Unusable as problem:
                 self.skip(entry, str(problem))
             else:
                 self._searched.append(entry)
                 report.waiting += [entry.named] * repeats.has_waiting
-                self._entries += [entry] if entry.size else []
+                self.entries += [entry] if entry.size else []
         report.repeats += repeats.dropped
         self._doubts = earlier.doubts
         self._keep_doubts(earlier, present)
 
-    def estimate(self, length: int, micro_batch: int, chat_epochs: int = 1) -> tuple[int, int]:
-        """Roughly its micro-batches, and its tokens that have a loss."""
-        chats = [entry for entry in self._entries if entry.is_chat]
-        prose = sum(entry.size for entry in self._entries if not entry.is_chat) / BYTES_A_TOKEN
-        tight = sum(entry.size for entry in chats) / BYTES_A_TOKEN / length
-        loose = min(len(chats), FEWEST_MICRO_BATCHES * micro_batch)
-        whole = sum(len(entry.answers) for entry in chats)  # a long one is still one sequence
-        sequences = prose / length + chat_epochs * max(min(tight, whole), loose)
-        passes = self._entries + chats * (chat_epochs - 1)
-        learnt = sum(entry.learnt / BYTES_A_TOKEN + len(entry.answers) for entry in passes)
-        return ceil(sequences / micro_batch), ceil(learnt)
-
     def documents(
-        self, tags: Path, cores: int, on_progress: Callable[[], object] = lambda: None
-    ) -> Generator[tuple[Entry, Document], None, None]:
-        """As they are to be learnt. `tags` is a file that keeps the detector's work."""
+        self, parts: list[list[Entry]], tags: Path, cores: int
+    ) -> Generator[Iterator[tuple[Entry, Document]], None, None]:
+        """Yields each part's as they are to be learnt. `tags` keeps the detector's work."""
         privacy = self._privacy
         self._report.replaced = None if privacy.keep_names else {}
-        if privacy.keep_names or not self._entries:
-            yield from ((e, _new_part(e, each)) for e, each in self._read(self._entries))
+        if privacy.keep_names or not self.entries:
+            yield from (((x, _new_part(x, self.read(x))) for x in part) for part in parts)
             return
         # These take seconds to import.
         from splitlap.records.pseudonyms.detector import Detector, load_tagger
         from splitlap.records.pseudonyms.pseudonymiser import Pseudonymiser, known_names
 
-        tagger = load_tagger(privacy.detector)
-        # Slow on purpose: in a very small segment, the few names are all that there is to guess.
-        key = hashlib.scrypt(self._whole, salt=b"splitlap pseudonyms", n=2**14, r=8, p=4)
-        with closing(Detector(tagger, tags)) as detector:
-            names = Pseudonymiser(detector, known_names(listed_names(privacy)), key)
-            with _progress_bar(sum(map(len, self._texts()))) as bar:
-                names.study(self._texts, cores, lambda done: (bar.update(done), on_progress()))
-            told = names.keep_labels(self.chats, self._texts())
-            for entry in (each for each in self._entries if each.digest in told):
-                self._doubt(entry, told[entry.digest])
-            for entry, document in self._read(self._entries):
-                texts, own = _in_context(document)
-                shown = own if entry.is_chat else [entry.new]
-                texts = names.replace(texts, shown, entry.digest)
+        def replaced(part: list[Entry]) -> Iterator[tuple[Entry, Document]]:
+            for entry in part:
+                texts, own = _in_context(document := self.read(entry))
+                texts = names.replace(texts, own if entry.is_chat else [entry.new], entry.digest)
                 for why in names.doubts:
                     self._doubt(entry, why)
                 yield entry, with_strings(document, texts)
-        self.replaced = names.replaced
-        kinds = Counter(kind for kind, _ in names.replaced.elements())
-        self._report.replaced = dict(kinds.most_common())
+            kinds = Counter(kind for kind, _ in names.replaced.elements())
+            self._report.replaced = dict(kinds.most_common())
+            self.replaced.update(names.replaced)
+            names.replaced.clear()
+
+        def advance(characters: int) -> None:
+            bar.update(characters)
+            self._on_progress()
+
+        tagger, every = load_tagger(privacy.detector), partial(self._texts, self._searched)
+        # Slow on purpose: in a very small segment, the few names are all that there is to guess.
+        key = hashlib.scrypt(self._whole, salt=b"splitlap pseudonyms", n=2**14, r=8, p=4)
+        unstudied, size = {x.digest: x for x in self._searched}, sum(map(len, every()))
+        with closing(Detector(tagger, tags)) as detector, _progress_bar(size) as bar:
+            names = Pseudonymiser(detector, known_names(listed_names(privacy)), key)
+            for part in parts:
+                # The last also has the documents with nothing new, whose names count.
+                own = [*unstudied] if part is parts[-1] else [entry.digest for entry in part]
+                texts = partial(self._texts, [*map(unstudied.pop, own)])
+                names.study(texts, cores, advance, partial(self._texts, unstudied.values()))
+                told = names.keep_labels(self.chats, every) if part is parts[0] else {}
+                for entry in (each for each in self.entries if each.digest in told):
+                    self._doubt(entry, told[entry.digest])
+                yield replaced(part)
 
     def _keep_doubts(self, earlier: Contents, present: set[bytes]) -> None:
         """Reports again what is to be checked in the documents that have no new text.
@@ -256,24 +260,40 @@ class Segment:
         if not self._report.read[entry.file]:
             del self._report.read[entry.file]
 
-    def _texts(self) -> Iterator[str]:
-        for _, document in self._read(self._searched):
-            yield from _in_context(document)[0]
+    def _texts(self, entries: Iterable[Entry]) -> Iterator[str]:
+        return (text for entry in entries for text in _in_context(self.read(entry))[0])
 
     def chats(self) -> Iterator[tuple[bytes, Chat]]:
-        chats = self._read([entry for entry in self._searched if entry.is_chat])
-        return ((entry.digest, each) for entry, each in chats if isinstance(each, Chat))
+        chats = ((entry.digest, self.read(entry)) for entry in self._searched if entry.is_chat)
+        return ((name, each) for name, each in chats if isinstance(each, Chat))
 
-    def _read(self, entries: list[Entry]) -> Iterator[tuple[Entry, Document]]:
+    def read(self, entry: Entry) -> Document:
+        self._on_progress()
         self._scratch.flush()
-        for entry in entries:
-            offset, size = entry.stored
-            content = os.pread(self._scratch.fileno(), size, offset)
-            yield entry, msgspec.json.decode(content, type=Chat if entry.is_chat else Text)
+        content = os.pread(self._scratch.fileno(), *reversed(entry.stored))
+        return msgspec.json.decode(content, type=Chat if entry.is_chat else Text)
 
     def _write(self, entry: Entry, document: Document) -> Entry:
         offset = self._scratch.tell()
         return entry._replace(stored=(offset, self._scratch.write(msgspec.json.encode(document))))
+
+
+def estimate(
+    entries: list[Entry], recipe: Recipe, fewest: int = FEWEST_MICRO_BATCHES
+) -> tuple[int, int]:
+    """Returns roughly their micro-batches, and their tokens that have a loss."""
+    chats, row = (
+        [entry for entry in entries if entry.is_chat],
+        BYTES_A_TOKEN * recipe.sequence_length,
+    )
+    prose = sum(entry.size for entry in entries if not entry.is_chat) / row
+    tight = sum(entry.size for entry in chats) / row
+    loose = min(len(chats), fewest * recipe.micro_batch)
+    whole = sum(len(entry.answers) for entry in chats)  # a long one is still one sequence
+    sequences = prose + recipe.chat_epochs * max(min(tight, whole), loose)
+    passes = entries + chats * (recipe.chat_epochs - 1)
+    learnt = sum(entry.learnt / BYTES_A_TOKEN + len(entry.answers) for entry in passes)
+    return ceil(sequences / recipe.micro_batch), ceil(learnt)
 
 
 def _new_part(entry: Entry, document: Document) -> Document:

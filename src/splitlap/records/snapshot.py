@@ -5,15 +5,15 @@ import logging
 import mmap
 import os
 import sqlite3
-from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections import Counter, defaultdict, deque
+from collections.abc import Callable, Generator, Iterator, Sequence
 from contextlib import closing, contextmanager, suppress
-from dataclasses import dataclass, field
+from functools import partial
+from itertools import chain
 from pathlib import Path
 from tempfile import TemporaryFile
-from typing import IO, Literal, NamedTuple, TypeVar
+from typing import IO, Literal, NamedTuple
 
-import msgspec
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
@@ -22,31 +22,29 @@ from splitlap.errors import UserError
 from splitlap.job import Job
 from splitlap.learning.positions import longest_input
 from splitlap.lengths import LONGEST_DERIVED, count_long
-from splitlap.profiles import ChatCounts
 from splitlap.protocol.ledger import Account, Rereads, number
 from splitlap.protocol.ranges import Ranges
 from splitlap.records import packing
-from splitlap.records.contents import Contents, Source, Stamp, differences, stamps
-from splitlap.records.documents import Document, Unusable
+from splitlap.records.contents import Contents, Stamp, differences, stamps
 from splitlap.records.earlier_jobs import History, history_of
-from splitlap.records.early import EarlyReading, read_now
+from splitlap.records.early import EarlyReading
 from splitlap.records.excluded_later import excluded_among, files_in
 from splitlap.records.folder import read_with_skipped_rows
 from splitlap.records.formats.found import NEEDS
 from splitlap.records.formats.readers import reader
-from splitlap.records.held_out import choice_in, report_on, split, with_choice
-from splitlap.records.lines import Piece
-from splitlap.records.prose_tokens import ProseTokens
-from splitlap.records.pseudonyms.options import PSEUDONYMS, Privacy, listed_names
+from splitlap.records.held_out import choice_in
+from splitlap.records.pseudonyms.options import PSEUDONYMS, Privacy
+from splitlap.records.reading import Reading, Size, privacy_mark
 from splitlap.records.report import NoUsableText, Report, some
 from splitlap.records.rereading import Earlier, lost
-from splitlap.records.segment import BYTES_A_TOKEN, Entry, Segment
+from splitlap.records.segment import Segment
 from splitlap.records.snapshot_file import ACCEPTED as ACCEPTED
 from splitlap.records.snapshot_file import (
+    CHECKSUM_BYTES,
     FORMAT,
     NAMES_KEPT,
+    TAGS,
     Damaged,
-    Manifest,
     Recipe,
     Writer,
     insisting,
@@ -54,7 +52,8 @@ from splitlap.records.snapshot_file import (
     read_accepted,
     shuffled,
 )
-from splitlap.records.tokenising import NO_LOSS, Encoded, Passage, Tokeniser, Tokens
+from splitlap.records.snapshot_file import SNAPSHOT as SNAPSHOT
+from splitlap.records.tokenising import NO_LOSS, Tokeniser, Tokens
 from splitlap.storage.files import (
     encode_sealed,
     locked,
@@ -64,17 +63,13 @@ from splitlap.storage.files import (
 )
 from splitlap.text import counted, printable
 
-T = TypeVar("T")
 Reread = Literal["", "changes", "all"]  # "all": none of the folder was learnt under this name
 Batch = tuple[NDArray[np.int64], NDArray[np.int64]]
 
 IGNORED_LABEL = -100
 ID_BITS = ~(NO_LOSS | packing.OPENS | packing.LEAD | packing.GOES_ON)
-SNAPSHOT = Path("snapshot/tokens.bin")
-TAGS = SNAPSHOT.with_name("tags.sqlite")
 MOST_GAPS = 1500  # in the ledger, which each gap slows. Further empty micro-batches are sent.
 SAMPLE_TOKENS = 160
-PSEUDONYM_GROWTH = 1.05
 TOKENIZER_FILES = ("tokenizer.json", "vocab.json", "merges.txt", "tokenizer.model")
 BLIND = (
     "This office has lost its record of what it taught in this job, so it teaches nothing more "
@@ -94,14 +89,6 @@ NO_HISTORY = (
 log = logging.getLogger(__name__)
 
 
-class Size(NamedTuple):
-    """What an office tells the servers of its text before a job's first step."""
-
-    per_epoch: int  # micro-batches
-    tokens: int  # with a loss, in one epoch
-    long_chats: ChatCounts
-
-
 class Decoded(NamedTuple):
     text: str
     learnt: str  # the part of the text that has a loss
@@ -114,6 +101,7 @@ class Snapshot:
         self.manifest, self._content = manifest, _ = insisting(lambda: open_verified(path))
         self.recipe, self._made_at = manifest.recipe, path.stat().st_mtime_ns
         self.digest, self.size = manifest.digest, len(self._content)
+        self.checksum = self._content[-CHECKSUM_BYTES:]
         self.report, self.privacy = manifest.report, manifest.privacy
         # By kind and original. Only a new snapshot has these: real names are not stored.
         self.replaced: Counter[tuple[str, str]] = Counter()
@@ -164,7 +152,12 @@ class Snapshot:
 
     def measure(self) -> Size:
         counts = count_long(self.long_chats(), self.recipe.sequence_length)
-        return Size(self.per_epoch, self.tokens, counts)
+        ready = sum(map(self.manifest.micro_batches, self._parts))
+        whole = ready + self.manifest.pending
+        return Size(whole, self.tokens * whole // ready, counts)
+
+    def as_earlier(self) -> Earlier:
+        return Earlier(self.manifest, self.manifest.read_contents(), self.rows)
 
     def account(self, epochs: int) -> Account:
         """What the servers are told of it."""
@@ -180,7 +173,8 @@ class Snapshot:
                 emptied += (start + np.flatnonzero(empty.all(1))).tolist()
             first += manifest.micro_batches(part)
         withdrawn = gone | Ranges(Ranges.of(emptied).edges[-2 * MOST_GAPS :])
-        rereads = Rereads(manifest.rereads, first - per_epoch, withdrawn)
+        added = first - per_epoch
+        rereads = Rereads(manifest.rereads, added, withdrawn, manifest.parts, manifest.pending)
         return Account(self.digest, per_epoch, rereads=rereads)
 
     def batch(self, epoch: int, index: int) -> Batch:
@@ -258,6 +252,8 @@ class Snapshot:
             f"{counted(held.documents, 'document')} ({counted(held.tokens, 'token')}) "
             "to measure the loss."
         )
+        if steps := self.manifest.pending:
+            lines.append(f"About {counted(steps, 'more step')} an epoch are yet to be prepared.")
         return "\n".join(lines)
 
     def describe_replaced(self, most: int | None = None) -> str:
@@ -329,6 +325,48 @@ class Snapshot:
         return ids[:, :-1].copy(), np.where(tokens[:, 1:] < NO_LOSS, ids[:, 1:], IGNORED_LABEL)
 
 
+class Rest:
+    """The parts of a reading that are still to come. Iterating seals each, and yields the whole."""
+
+    def __init__(self) -> None:
+        self._paused: tuple[Reading, Generator[Snapshot, None, None], object] | None = None
+
+    def begin(
+        self,
+        reading: Reading,
+        parts: Generator[Snapshot, None, None],
+        path: Path,
+        first: Snapshot | None = None,
+    ) -> Snapshot:
+        """Takes the parts that follow `first`, or else makes the first of them."""
+        self.close()
+        first = first or next(parts)
+        self._paused = reading, parts, (path, first.checksum)
+        if not first.manifest.pending:
+            self.close()
+        return first
+
+    def goes_on_from(self, kept: Snapshot, path: Path, recipe: Recipe) -> bool:
+        """Tells whether it does, and then takes `recipe`: the job may have been resolved since."""
+        if self._paused and self._paused[2] == (path, kept.checksum):
+            self._paused[0].recipe = recipe
+            return True
+        return False
+
+    def __iter__(self) -> Iterator[Snapshot]:
+        while self._paused:
+            reading, parts, _ = self._paused
+            with _writing_in(reading.node_dir):
+                if not (snapshot := next(parts)).manifest.pending:
+                    self.close()
+            yield snapshot
+
+    def close(self) -> None:
+        paused, self._paused = self._paused, None
+        if paused:
+            paused[1].close()
+
+
 def open_snapshot(
     data: Path,
     node_dir: Path,
@@ -346,6 +384,7 @@ def open_snapshot(
     early: EarlyReading | None = None,
     on_progress: Callable[[], object] = lambda: None,
     choice: str | None = None,
+    rest: Rest | None = None,
 ) -> Snapshot:
     """The snapshot in `node_dir`. `data` is read only if there is no good one for this job.
 
@@ -355,6 +394,7 @@ def open_snapshot(
     With `reread` it is brought up to date with `data`. `other` is the servers' account of this
     office, if they have found that it is of other text than this snapshot. `early` stands in for
     `data` while it is open. `choice` is the one of held-out text that the servers have on record.
+    Given `rest`, it returns as soon as a part is ready, and leaves the others there.
     """
     train, job_dir = job.train, job_dir or node_dir
     path, recipe = job_dir / SNAPSHOT, _recipe(job, model_folder)
@@ -375,12 +415,13 @@ def open_snapshot(
                     raise UserError(ONLY_WHOLE.format(min(excluded)))
             if kept.manifest.is_blind and reread == "all":
                 other = other or kept.account(train.epochs)
-            if not (
-                other or (reread and kept.is_outdated(data, node_dir, columns, privacy.exclude))
-            ):
+            is_due = other or (
+                reread and kept.is_outdated(data, node_dir, columns, privacy.exclude)
+            )
+            if not (is_due or (keep and kept.manifest.pending)):
                 return kept
-            if kept.manifest.contents:  # one of release 0.1.0 can only be given up
-                earlier = Earlier(kept.manifest, kept.manifest.read_contents(), kept.rows)
+            if is_due and kept.manifest.contents:  # one of release 0.1.0 can only be given up
+                earlier = kept.as_earlier()
         if other:
             earlier = lost(other, train.epochs, read_accepted(job_dir), recipe, reread == "all")
         cores = cores or len(os.sched_getaffinity(0))
@@ -388,14 +429,19 @@ def open_snapshot(
         goes_on = job.model.start_from or job.model.start_digest
         history = history_of(node_dir, job_dir) if goes_on else History()
         history.is_lacking = bool(job.model.start_is_export) and not (history.taught or choice)
-        reading = _Reading(
-            data, node_dir, recipe, tokeniser, cores, privacy, columns, early, history, choice
-        )
-        snapshot, replaced = _written(
-            path, keep, lambda to: reading.write(to, path.parent, earlier, on_estimate, on_progress)
-        )
-        snapshot.replaced, snapshot.lots, snapshot.is_fresh = replaced, reading.lots, not kept
-        return snapshot
+        reading = Reading(data, node_dir, recipe, tokeniser, cores, privacy, columns, on_progress)
+        own = rest or Rest()
+        if kept and not is_due:
+            if not own.goes_on_from(snapshot := kept, path, recipe):
+                own.begin(reading, _resumed(kept, path, reading, history), path, kept)
+        else:
+            seal = partial(_written, path, lambda _: keep)
+            parts = reading.parts(seal, earlier, history, choice, early, on_estimate)
+            snapshot = own.begin(reading, parts, path)
+    if not (rest and snapshot.manifest.pending):
+        (snapshot,) = deque(chain([snapshot], own), maxlen=1)
+    snapshot.replaced, snapshot.lots, snapshot.is_fresh = reading.replaced, reading.lots, not kept
+    return snapshot
 
 
 def _recipe(job: Job, model_folder: Path) -> Recipe:
@@ -407,19 +453,46 @@ def _recipe(job: Job, model_folder: Path) -> Recipe:
     return Recipe(FORMAT, tokenizer, *shape, train.chat_epochs)
 
 
-def _written(path: Path, keep: bool, write: Callable[[Writer], T]) -> tuple[Snapshot, T]:
-    """Opens what `write` writes, and with `keep` puts it in the place of the one at `path`."""
-    partial = path.with_suffix(".partial")
+def _written(
+    path: Path, keeps: Callable[[Snapshot], bool], write: Callable[[Writer], None]
+) -> Snapshot:
+    """Opens what `write` writes, and if it `keeps` that, puts it in the place of `path`."""
+    unfinished = path.with_suffix(".partial")
     try:
-        with _private_file(partial) as file:
-            result = write(Writer(file))
-        snapshot = Snapshot(partial)
-        if keep:
-            partial.replace(path)
+        with _private_file(unfinished) as file:
+            write(Writer(file))
+        if keeps(snapshot := Snapshot(unfinished)):
+            unfinished.replace(path)
             sync_folder(path.parent)
-        return snapshot, result
+        return snapshot
     finally:
-        partial.unlink(missing_ok=True)
+        unfinished.unlink(missing_ok=True)
+
+
+def _resumed(
+    kept: Snapshot, path: Path, reading: Reading, history: History
+) -> Generator[Snapshot, None, None]:
+    """Yields the parts that are left of a reading that was broken off.
+
+    An unchanged folder gives the same parts again. What is left of any other is taken as a reread.
+    """
+    own = kept.account(1)
+
+    def is_later(snapshot: Snapshot) -> bool:
+        return own.precedes(snapshot.account(1))
+
+    changes = partial(kept.differences, reading.data, reading.node_dir, reading.privacy.exclude)
+    if not (own.rereads.was_reread or changes()):
+        history.is_lacking = kept.manifest.lacks_history
+        seal = partial(_written, path, is_later)
+        with closing(reading.parts(seal, None, history, choice_in(kept.digest))) as again:
+            for snapshot in again:
+                if is_later(snapshot):
+                    yield from chain([snapshot], again)
+                    return
+                if (now := snapshot.account(1)) != own and not now.precedes(own):
+                    break
+    yield from reading.parts(partial(_written, path, lambda _: True), kept.as_earlier(), history)
 
 
 def _without_files(
@@ -432,8 +505,8 @@ def _without_files(
             counted(len(files), "excluded file"),
             some(files),
         )
-    earlier = Earlier(kept.manifest, kept.manifest.read_contents(), kept.rows)
-    return _written(path, keep, lambda to: earlier.write_without(files, to, tokeniser))[0]
+    write = partial(kept.as_earlier().write_without, files, tokeniser=tokeniser)
+    return _written(path, lambda _: keep, write)
 
 
 def find_names_ahead(
@@ -444,126 +517,10 @@ def find_names_ahead(
     with _writing_in(node_dir), TemporaryFile(dir=node_dir / SNAPSHOT.parent) as texts:
         found = read_with_skipped_rows(data, report, node_dir, columns, cores, privacy.exclude)
         segment = Segment(texts, found, report, Contents(), privacy)
-        with closing(segment.documents(node_dir / TAGS, cores)) as documents:
-            if next(documents, None) is None:  # the first comes when all have been searched
-                raise NoUsableText(data, report)
+        if not segment.entries:
+            raise NoUsableText(data, report)
+        deque(segment.documents([segment.entries], node_dir / TAGS, cores), maxlen=0)
     return report
-
-
-@dataclass
-class _Reading:
-    """One pass over the folder, which makes one segment."""
-
-    data: Path
-    node_dir: Path
-    recipe: Recipe
-    tokeniser: Tokeniser
-    cores: int
-    privacy: Privacy
-    columns: Sequence[str]
-    early: EarlyReading | None
-    history: History
-    choice: str | None  # of held-out text, by a lost snapshot that this one is to equal
-    entries: list[Entry] = field(default_factory=list)  # the documents that the model can learn
-    lots: list[bytes] = field(default_factory=list)  # of their families
-    longest_example: int = 0
-
-    def write(
-        self,
-        writer: Writer,
-        scratch: Path,
-        earlier: Earlier | None,
-        on_estimate: Callable[[Size], object] | None,
-        on_progress: Callable[[], object],
-    ) -> Counter[tuple[str, str]]:
-        """Returns what was replaced."""
-        recipe, contents = self.recipe, earlier.contents if earlier else Contents()
-        files, report, found = (self.early and self.early.take()) or read_now(
-            self.data, self.node_dir, self.columns, self.cores, contents.files, self.privacy.exclude
-        )
-        if earlier:
-            self.history.add(earlier.manifest, contents)
-        if earlier and earlier.manifest.is_blind:
-            found = iter(())
-        with TemporaryFile(dir=scratch) as texts, TemporaryFile(dir=scratch) as tokens:
-            # Before pseudonyms, which would take the word inside a control token for a name.
-            screen = self.tokeniser.without_controls
-            segment = Segment(texts, found, report, contents, self.privacy, screen)
-            contents.take_reading(files, segment.held, segment.unread, self.columns, report)
-            size = segment.estimate(recipe.sequence_length, recipe.micro_batch, recipe.chat_epochs)
-            if on_estimate and size[0] and not self.privacy.keep_names:
-                counts = count_long(self._chat_lengths(segment), recipe.sequence_length)
-                on_estimate(Size(*size, counts))
-            tags = self.node_dir / TAGS
-            with closing(segment.documents(tags, self.cores, on_progress)) as documents:
-                encoded = self.tokeniser.encode_all(self._laid_out(segment, documents), self.cores)
-                first = len(contents.sources) + 1
-                spool = packing.Spool(tokens, self._listed(encoded, segment, contents), first)
-            if not (self.entries or earlier):
-                raise NoUsableText(self.data, report)
-            kept = earlier.sequences if earlier else None
-            had = 0 if kept is None else max(1, kept.size)
-            sizes = {entry.digest: entry.size // BYTES_A_TOKEN for entry in self.entries}
-            sides, choice = split(segment.families, sizes, had, self.history, self.choice)
-            report_on(segment.families, self.entries, sides[1], report)
-            had *= not segment.families.main  # or the start of a bare note is held out
-            rows, held = packing.pack_both(
-                spool, sides, had, recipe.sequence_length, recipe.micro_batch, self.tokeniser
-            )
-            # If the earlier sequences are copied, they take all of `held` with them.
-            before = earlier and earlier.copy(contents.present, writer, self.tokeniser, held)
-            training, held_out = writer.add_part(rows), writer.add_part(held)
-        digest = with_choice(writer.digest(recipe, training), choice)
-        made = Manifest(
-            recipe,
-            digest,
-            training,
-            held_out,
-            report,
-            _privacy_mark(self.privacy),
-            self.tokeniser.stops,
-            lacks_history=self.history.is_lacking,
-            longest_example=self.longest_example,
-        )
-        writer.finish(earlier.joined(before, made) if earlier and before else made, contents)
-        return segment.replaced
-
-    def _chat_lengths(self, segment: Segment) -> Iterator[int]:
-        """Yields each example's tokens as it is written, with room for longer pseudonyms."""
-        for _, chat in segment.chats() if self.recipe.longest_chat else ():
-            with suppress(Unusable):
-                examples = self.tokeniser.lay_out(chat, self.recipe.longest)
-                yield from (int(PSEUDONYM_GROWTH * len(each)) for each in examples)
-
-    def _laid_out(
-        self, segment: Segment, documents: Iterable[tuple[Entry, Document]]
-    ) -> Iterator[Passage]:
-        for entry, document in documents:
-            try:
-                passage = self.tokeniser.lay_out(document, self.recipe.longest)
-            except Unusable as problem:
-                segment.skip(entry, str(problem))
-            else:
-                self.entries.append(entry)
-                for example in passage if isinstance(passage, list) else ():
-                    self.longest_example = max(self.longest_example, len(example) - 1)
-                yield passage
-
-    def _listed(
-        self, encoded: Iterable[Encoded], segment: Segment, contents: Contents
-    ) -> Iterator[Encoded]:
-        """Adds each document to `contents`, and marks the leads and gaps in its tokens."""
-        prose = ProseTokens(self.tokeniser)
-        for at, tokens in enumerate(encoded):
-            entry = self.entries[at]
-            pieces = [Piece(answer.piece, 0, True) for answer in entry.answers]
-            if not isinstance(tokens, list):
-                tokens, pieces = prose.mark(tokens, entry.stretches)
-            marks = b"".join(sorted(segment.families.sentences[entry.digest]))
-            source = Source(entry.digest, entry.is_chat, pieces, entry.answers, marks)
-            contents.sources.append(source)
-            self.lots.append(segment.families.of[entry.digest].lot)
-            yield tokens
 
 
 @contextmanager
@@ -596,11 +553,6 @@ def _kept(path: Path, recipe: Recipe, any_length: bool) -> Snapshot | None:
     return None
 
 
-def _privacy_mark(privacy: Privacy) -> str:
-    listed = msgspec.json.encode(listed_names(privacy))
-    return NAMES_KEPT if privacy.keep_names else hashlib.sha256(listed).hexdigest()
-
-
 def _require_privacy(kept: Snapshot, privacy: Privacy, path: Path) -> None:
     """A job goes on with the text that it began with, but real names need consent each time.
 
@@ -612,7 +564,7 @@ def _require_privacy(kept: Snapshot, privacy: Privacy, path: Path) -> None:
             "--keep-names again (for `run`, local.pseudonymise = false). If this office has not "
             "begun to train, you can delete it instead."
         )
-    if kept.privacy != _privacy_mark(privacy) and not (privacy.keep_names and not kept.privacy):
+    if kept.privacy != privacy_mark(privacy) and not (privacy.keep_names and not kept.privacy):
         log.warning(
             "Your text was prepared %s. It stays as it is for this job.",
             "with another --names or --keep-names"

@@ -19,7 +19,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from splitlap.protocol.ledger import Account, is_new
+from splitlap.protocol.ledger import Account, Parts, is_new
 from splitlap.protocol.ranges import Ranges
 from splitlap.records.contents import Contents, Listing
 from splitlap.records.packing import GOES_ON, OPENS, OWNER, Indices, Owned
@@ -28,6 +28,8 @@ from splitlap.records.tokenising import NO_LOSS
 from splitlap.storage.files import read_sealed
 
 FORMAT = 1
+SNAPSHOT = Path("snapshot/tokens.bin")
+TAGS = SNAPSHOT.with_name("tags.sqlite")
 ACCEPTED = "accepted.json"
 NAMES_KEPT = "kept"
 LENGTH = struct.Struct("<Q")
@@ -93,6 +95,8 @@ class Manifest(msgspec.Struct, frozen=True):
     unlearnt: Ranges = Ranges()  # numbers of a lost one, whose text this one may hold again
     lacks_history: bool = False  # it cannot tell what the office taught the starting model
     longest_example: int = 0  # of the first segment's chats: any limit above it gives these tokens
+    parts: Parts = Parts()  # this and the next are as in `Rereads`
+    pending: int = 0
 
     @property
     def rows(self) -> int:

@@ -87,7 +87,8 @@ def test_a_label_stays_after_a_tools_reply(office):
     with TemporaryFile() as scratch:
         found = [("a.jsonl", None, Chat(tuple(each))) for each in turns]
         segment = Segment(scratch, found, Report(), Contents(), Privacy())
-        made = [chat for _, chat in segment.documents(office.folder / "tags", 1)]
+        parts = segment.documents([segment.entries], office.folder / "tags", 1)
+        made = [chat for part in parts for _, chat in part]
     assert {chat.messages[-1].content for chat in made} == set(RISK[1])
 
 

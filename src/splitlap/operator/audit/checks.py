@@ -116,6 +116,8 @@ def _check_complete(record: Record, job: Job, clients: list[str], report: Report
         if (account := record.accounts.get(client)) is None:
             report.violate("complete", f"The job is called complete with nothing of {client}.")
             continue
+        if account.rereads.pending:
+            report.violate("complete", f"The job is called complete while {client} prepares text.")
         due = all_numbers(account.per_epoch, account.rereads.added, job.train.epochs)
         excused = account.retired | account.rereads.withdrawn
         if (missing := due - (account.server_set & account.client_set) - excused).edges:

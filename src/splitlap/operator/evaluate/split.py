@@ -49,13 +49,11 @@ def is_an_offices(
             return False
         if theirs.digest in facts.snapshots:
             # Pseudonyms leave foreign text out, which can move the split.
-            trained = _documents(theirs, theirs.manifest.training)
+            trained = _documents(theirs, theirs.manifest.training, *theirs.manifest.later)
             return trained.isdisjoint(_documents(today, today.manifest.held_out))
     return False
 
 
-def _documents(snapshot: Snapshot, part: Part) -> set[bytes]:
-    sources, spans = snapshot.manifest.read_contents().sources, snapshot.manifest.owners()
-    rows = spans[:, 1] // (snapshot.recipe.sequence_length + 1)
-    owners = spans[(rows >= part.start) & (rows < part.start + part.sequences), 0]
-    return {sources[owner - 1].digest for owner in set(owners.tolist())}
+def _documents(snapshot: Snapshot, *parts: Part) -> set[bytes]:
+    sources = snapshot.manifest.read_contents().sources
+    return {sources[owner - 1].digest for owner in snapshot.manifest.documents(*parts)}

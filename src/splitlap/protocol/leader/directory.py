@@ -94,8 +94,10 @@ class Directory:
     def _open_account(self, client: str, hello: Hello) -> Account:
         known = self.accounts.get(client, Account(hello.digest, hello.per_epoch, rebuildable=True))
         account = self.accounts[client] = known.after(hello.rereads, self.epochs)
-        if (rereads := account.rereads) != known.rereads:
-            self.reread.add(client)
+        rereads, scored = account.rereads, self.held_out_digests.get(client)
+        if rereads != known.rereads and rereads.digests:
+            if rereads.was_reread or scored not in (None, hello.held_out_digest):
+                self.reread.add(client)  # a part alone outdates no score and no anchor
             self.core.log(
                 "reread", client=client, added=rereads.added, seqs=rereads.withdrawn.edges
             )

@@ -41,7 +41,7 @@ class Weighting:
         trips = self._trips
         if trips.total() <= len(trips):
             return Weigh()
-        sizes = {name: each.per_epoch + each.rereads.added for name, each in accounts.items()}
+        sizes = {name: each.whole_epoch for name, each in accounts.items()}
         offered = {client: sizes[client] * self._reports[client] for client in trips}
         usual = median_high(trips[client] / offered[client] for client in trips)
         weights = {}

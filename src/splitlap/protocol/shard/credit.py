@@ -44,8 +44,9 @@ class CreditDesk:
     def anchor(self, session: Session) -> None:
         """Gives a client that has come with work its place in the data plan, and in the line."""
         left, session.reserve = self.plan.left, self._reserve_of(session)
+        session.deferred = session.account.deferred(self.train.epochs)
         # Without its lead, each client that moved would be the last, and stop the clock.
-        session.anchor = (left * (1 - session.lead), session.remaining)
+        session.anchor = (left * (1 - session.lead), session.remaining + session.deferred)
         # A limit runs the clock down faster than any client, so a newcomer would seem far ahead.
         places = [x.place_in_line(0) for x in self.sessions if x is not session and x.remaining]
         session.boost = max(1, median(places) / left) if places and left else 1
@@ -62,7 +63,8 @@ class CreditDesk:
             self.review(session)
 
     def _reserve_of(self, session: Session) -> int:
-        return int(self.plan.keep * session.account.size(self.train.epochs))
+        account, epochs = session.account, self.train.epochs
+        return max(0, int(self.plan.keep * account.size(epochs)) - account.deferred(epochs))
 
     def grant(self, slots: int | None, paused: bool, version: int, now: float) -> tuple[int, int]:
         """Returns the credit that lacked only a slot, and the number of clients that still wait.

@@ -95,6 +95,7 @@ class Session:
     moving_to: str | None = None
     load: ClientLoad = field(default_factory=ClientLoad)
     anchor: tuple[float, int] = (1, 0)  # the plan's clock and the work left, when it joined
+    deferred: int = 0  # work that it is still preparing, which the plan counts as left
     boost: float = 1  # how far the other clients were behind that clock
 
     @property
@@ -187,7 +188,7 @@ class Session:
     def left_to_grant(self, more: int) -> float:
         """Where the plan's clock would stand if it followed this client's credit, and `more`."""
         clock, work = self.anchor
-        return clock * (self.wanted - self.granted - more) / work if work else 0
+        return clock * (self.wanted + self.deferred - self.granted - more) / work if work else 0
 
     def place_in_line(self, more: int) -> float:
         """The highest gets scarce credit first."""
@@ -200,7 +201,7 @@ class Session:
 
     def is_last_in_plan(self, left: float) -> bool:
         clock, work = self.anchor
-        return work * left <= clock * (self.remaining + PLAN_SLACK)
+        return work * left <= clock * (self.remaining + self.deferred + PLAN_SLACK)
 
     def allowed_by_plan(self, plan: Plan) -> int:
         """Enforces the data plan: no client runs dry before the job's expected end.
@@ -210,9 +211,10 @@ class Session:
         """
         clock, work = self.anchor
         on_time = work * plan.left / clock if clock > 0 else 0
-        size = min(1, self.remaining / (LARGE_SHARE * plan.most_work)) if plan.most_work else 1
+        left = self.remaining + self.deferred
+        size = min(1, left / (LARGE_SHARE * plan.most_work)) if plan.most_work else 1
         must_keep = int(on_time - max(1, size * (PLAN_LEAD * on_time + self.window + PLAN_SLACK)))
-        return max(0, self.wanted - self.granted - max(0, must_keep))
+        return max(0, self.wanted - self.granted - max(0, must_keep - self.deferred))
 
 
 @dataclass(slots=True, eq=False)

@@ -42,6 +42,7 @@ class Tallying:
             if in_flight or remaining > session.reserve:
                 active += 1
                 open_trips += in_flight
+                remaining += session.deferred
                 if remaining > most_work:
                     most_work = remaining
                 clock, work = session.anchor

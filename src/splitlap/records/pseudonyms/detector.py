@@ -83,7 +83,7 @@ class Detector:
         if not _is_sound(file):  # it only saves time
             file.unlink()
         file.touch(0o600)
-        self._kept = sqlite3.connect(file, timeout=60)
+        self._kept = sqlite3.connect(file, timeout=60, check_same_thread=False)  # one at a time
         self._kept.execute(
             "CREATE TABLE IF NOT EXISTS windows (digest BLOB PRIMARY KEY, tags BLOB)"
         )
@@ -111,6 +111,7 @@ class Detector:
                     keep_oldest()
             while running:
                 keep_oldest()
+        self._kept.commit()
 
     def tags(self, text: str) -> dict[int, Tag]:
         """Of a text that has been studied, by the position of each word."""

@@ -19,10 +19,12 @@ from splitlap.records.pseudonyms import words
 from splitlap.records.pseudonyms.detector import Detector
 from splitlap.records.pseudonyms.finding import NO_TAG, PLAUSIBLE
 from splitlap.records.pseudonyms.patterns import Kind, Span
+from splitlap.records.pseudonyms.recurring import Texts
 from splitlap.records.pseudonyms.words import keys_of
 
 Chats = Callable[[], Iterable[tuple[bytes, Chat]]]  # each with its digest
 Finder = Callable[[list[str]], list[list[Span]]]
+Study = Callable[[Texts], None]
 
 DOUBTED = (
     "has answers that recur like labels but may be names, and so are replaced; if they are labels, "
@@ -94,13 +96,23 @@ class Answers:
 
 
 def find_labels(
-    chats: Chats, texts: Iterable[str], find: Finder, detector: Detector, listed: Container[str]
+    chats: Chats,
+    texts: Texts,
+    find: Finder,
+    study: Study,
+    detector: Detector,
+    listed: Container[str],
 ) -> tuple[dict[bytes, set[str]], dict[bytes, str]]:
-    """Returns the words that stay in each chat, and what the office is told of a chat."""
-    at_risk = _at_risk(chats, find)
+    """Returns the words that stay in each chat, and what the office is told of a chat.
+
+    Texts go to `study` before they go to `find`.
+    """
+    at_risk = _at_risk(chats, find, study)
     sets = [x for x in at_risk if _are_words(x, listed) and not _read_as_names(x, detector)]
     unnamed = {key for each in sets for key in each.taken}
-    for text in texts if sets else ():
+    if sets:
+        study(lambda: (text for text in texts() if not unnamed.isdisjoint(keys_of(text))))
+    for text in texts() if sets else ():
         if not unnamed.isdisjoint(keys_of(text)):
             for span in find([text])[0]:
                 if span.kind in NAMES and not any(each.explain(text, span) for each in sets):
@@ -118,7 +130,7 @@ def is_label(text: str, span: Span, labels: set[str]) -> bool:
     return span.kind in NAMES and labels.issuperset(keys_of(text[span.start : span.end]))
 
 
-def _at_risk(chats: Chats, find: Finder) -> list[Answers]:
+def _at_risk(chats: Chats, find: Finder, study: Study) -> list[Answers]:
     """The closed sets of which a word would be replaced.
 
     A question is known by its prompt's commonest sentence, since the rest is the case in hand.
@@ -143,6 +155,8 @@ def _at_risk(chats: Chats, find: Finder) -> list[Answers]:
     for answers, value, *_ in labelled():
         answers.counts[value["label"]] += 1
     closed = {x for x in sets.values() if 1 < len(x.counts) <= x.counts.total() / FEWEST_USES}
+    if closed:
+        study(lambda: (x for each, _, _, texts, _ in labelled() if each in closed for x in texts))
     for answers, value, digest, texts, question in labelled() if closed else ():
         if answers in closed:
             answers.chats.add(digest)

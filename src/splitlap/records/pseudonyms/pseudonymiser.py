@@ -1,7 +1,7 @@
 """Replaces the identifiers in the documents of one segment of an office's text.
 
-It reads them twice. The first reading finds the names that recur, since a client who is missed in
-one note of a hundred would still be learnt. The second replaces them, afresh in each document.
+It reads them twice. The first reading finds the names that recur. The second replaces them,
+afresh in each document.
 """
 
 import hmac
@@ -10,13 +10,15 @@ from bisect import bisect_left, bisect_right
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import replace
+from functools import partial
 
 from splitlap.records.pseudonyms import words
 from splitlap.records.pseudonyms.births import has_bound
 from splitlap.records.pseudonyms.detector import Detector
-from splitlap.records.pseudonyms.finding import LIKELY, MOSTLY_WORDS, Known, find, is_distinctive
+from splitlap.records.pseudonyms.finding import MOSTLY_WORDS, Known, find, is_distinctive
 from splitlap.records.pseudonyms.labels import Chats, find_labels, is_label
 from splitlap.records.pseudonyms.patterns import Kind, Span
+from splitlap.records.pseudonyms.recurring import Recurring, Texts, uncommon_words
 from splitlap.records.pseudonyms.repeated import agreeing
 from splitlap.records.pseudonyms.surrogates import Surrogates
 from splitlap.records.pseudonyms.tables import may_be_sums
@@ -32,34 +34,35 @@ FIGURE = (
 class Pseudonymiser:
     def __init__(self, detector: Detector, listed: Known, key: bytes) -> None:
         self._detector, self._key = detector, key
-        self._known = listed
+        self._known, self._listed, self._recurring = listed, listed.words, Recurring(detector)
         self._labels: dict[bytes, set[str]] = {}  # the words that stay, by their chat's digest
         self.replaced: Counter[tuple[str, str]] = Counter()
         self.doubts: list[str] = []  # what to report of the document that was replaced last
 
     def study(
-        self, texts: Callable[[], Iterable[str]], cores: int, advance: Callable[[int], object]
+        self, texts: Texts, cores: int, advance: Callable[[int], object], rest: Texts = tuple
     ) -> None:
-        """Call first, with a way to read every string of the segment."""
+        """Searches the strings that are to be replaced next. `rest` gives those of later parts."""
         self._detector.study(texts(), cores, advance)
-        votes: Counter[str] = Counter()
-        for text in texts():
-            tags = self._detector.tags(text)
-            for match in words.WORD.finditer(text):
-                if len(key := words.fold(match[0])) > 2 and not words.is_common(key):
-                    tag = tags.get(match.start())
-                    votes[key] += 2 if tag and tag.person >= LIKELY else -1
-        recurring = {key: Kind.PERSON for key, vote in votes.items() if vote >= 0}
-        self._known = replace(self._known, words=recurring | self._known.words)
+        self._rest = rest
+        self._tag = partial(self._detector.study, cores=cores, advance=lambda _: advance(0))
+        self._settle(self._recurring.count(texts()))
 
-    def keep_labels(self, chats: Chats, texts: Iterable[str]) -> dict[bytes, str]:
+    def keep_labels(self, chats: Chats, texts: Texts) -> dict[bytes, str]:
         """Spares closed sets of answers. Returns what to report of a chat, by its digest."""
-        # A message that follows a tool's was studied only with that tool's name before it.
-        said = (x.content for _, chat in chats() for x in chat.messages if x.role != "tool")
-        self._detector.study(said, 1, lambda _: None)
-        known = self._known.words.keys() | self._known.seldom
-        self._labels, told = find_labels(chats, texts, self.spans, self._detector, known)
+
+        def study(some: Texts) -> None:
+            self._tag(some())
+            self._settle(uncommon_words(some()))
+
+        listed = self._listed.keys() | self._known.seldom
+        self._labels, told = find_labels(chats, texts, self.spans, study, self._detector, listed)
         return told
+
+    def _settle(self, keys: set[str]) -> None:
+        """Decides which of these words are names wherever they stand."""
+        names = self._known.words.keys() - keys | self._recurring.among(keys, self._rest, self._tag)
+        self._known = replace(self._known, words=dict.fromkeys(names, Kind.PERSON) | self._listed)
 
     def spans(self, texts: list[str]) -> list[list[Span]]:
         tags = [self._detector.tags(text) for text in texts]

@@ -1,0 +1,73 @@
+"""Prepares the later parts of a large folder on a thread of their own, while the office trains."""
+
+import os
+import sys
+import threading
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor, wait
+from contextlib import closing, suppress
+
+from splitlap.client.trouble import blaming
+from splitlap.records.snapshot import Rest, Snapshot
+
+NICENESS = 10  # on Linux that is the thread's own, and of those that it starts
+SWITCH_SECONDS = 1e-4  # training takes the interpreter's lock back after each of torch's operations
+
+
+class _Stopped(Exception):
+    pass
+
+
+class LaterParts:
+    def __init__(self) -> None:
+        self.rest = Rest()
+        self._newest: Snapshot | None = None
+        self._work: Future[None] | None = None
+        self._stopping = threading.Event()
+
+    def start(self, finish: Callable[[Snapshot], None]) -> None:
+        """Goes on with `rest`, and passes each new snapshot to `finish` before it is taken."""
+        thread = ThreadPoolExecutor(1, "parts", os.nice, (NICENESS,))
+        self._work = thread.submit(self._prepare, finish)
+        thread.shutdown(wait=False)
+
+    def has_news(self, used: Snapshot) -> bool:
+        """Tells whether `newest` would give another snapshot, or fail."""
+        return bool(self._failure()) or self._newest not in (None, used)
+
+    def newest(self, used: Snapshot) -> Snapshot:
+        if failure := self._failure():
+            raise failure
+        return self._newest or used
+
+    def require_running(self) -> None:
+        """Breaks off the thread's work once it has been told to stop."""
+        if self._stopping.is_set():
+            raise _Stopped
+
+    def close(self) -> None:
+        """Tells the thread to stop, and does not wait."""
+        if self._work:
+            self._stopping.set()
+
+    def stop(self) -> None:
+        """Waits until nothing more will be written."""
+        self.close()
+        wait(filter(None, [self._work]))
+        self._newest = self._work = None
+        self._stopping.clear()
+
+    def _failure(self) -> BaseException | None:
+        return work.exception() if (work := self._work) and work.done() else None
+
+    @blaming("files")
+    def _prepare(self, finish: Callable[[Snapshot], None]) -> None:
+        usual = sys.getswitchinterval()
+        sys.setswitchinterval(SWITCH_SECONDS)
+        try:
+            with closing(self.rest), suppress(_Stopped):
+                for snapshot in self.rest:
+                    finish(snapshot)
+                    self._newest = snapshot
+        finally:
+            sys.setswitchinterval(usual)

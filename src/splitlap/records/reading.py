@@ -1,0 +1,248 @@
+"""One pass over an office's folder, which writes its snapshot a part at a time.
+
+Finding the names in a large folder takes hours, so the office trains on the parts that are ready.
+The key, the held-out families and each part's documents are fixed before any name is looked for,
+and follow from the text alone. The first part has all the held-out text. Each later one is added
+as a reread's text is, so no number ever changes its meaning.
+"""
+
+import hashlib
+from collections import Counter
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
+from contextlib import closing, suppress
+from dataclasses import dataclass, field
+from functools import partial
+from math import ceil
+from pathlib import Path
+from tempfile import TemporaryFile
+from typing import NamedTuple, Protocol, TypeVar
+
+import msgspec
+from msgspec.structs import replace
+
+from splitlap.lengths import count_long
+from splitlap.profiles import ChatCounts
+from splitlap.protocol.ledger import Parts
+from splitlap.records import packing
+from splitlap.records.contents import Contents, Source
+from splitlap.records.documents import Document, Unusable
+from splitlap.records.earlier_jobs import History
+from splitlap.records.early import EarlyReading, read_now
+from splitlap.records.held_out import Split, with_choice
+from splitlap.records.lines import Piece
+from splitlap.records.prose_tokens import ProseTokens
+from splitlap.records.pseudonyms.options import Privacy, listed_names
+from splitlap.records.report import NoUsableText, Report
+from splitlap.records.rereading import Earlier
+from splitlap.records.segment import Entry, Segment, estimate
+from splitlap.records.snapshot_file import NAMES_KEPT, TAGS, Manifest, Recipe, Writer
+from splitlap.records.tokenising import Encoded, Passage, Tokeniser, Tokens
+
+FIRST_PART = 2**20  # bytes to train on. Up to twice as many are not divided.
+LARGEST_SHARE = 1 / 8  # of a later part, which is otherwise as large as all before it
+PSEUDONYM_GROWTH = 1.05
+
+
+class Size(NamedTuple):
+    """What an office tells the servers of its text before a job's first step."""
+
+    per_epoch: int  # micro-batches
+    tokens: int  # with a loss, in one epoch
+    long_chats: ChatCounts
+
+
+class Sealed(Protocol):
+    manifest: Manifest
+    rows: Tokens
+
+
+S = TypeVar("S", bound=Sealed)
+
+
+def privacy_mark(privacy: Privacy) -> str:
+    listed = msgspec.json.encode(listed_names(privacy))
+    return NAMES_KEPT if privacy.keep_names else hashlib.sha256(listed).hexdigest()
+
+
+def _divided(
+    entries: list[Entry], split: Split, fits: Callable[[Entry], bool]
+) -> list[list[Entry]]:
+    """Deals the documents by their digests, so that each part is a fair sample.
+
+    The first must have something to train on, so it goes on until a document `fits` a sequence.
+    """
+    parts = [[entry for entry in entries if split.holds_out(entry)]]
+    most, done, end = LARGEST_SHARE * sum(entry.size for entry in entries), 0, float(FIRST_PART)
+    has_text = False
+    for entry in sorted(entry for entry in entries if not split.holds_out(entry)):
+        if done >= end and has_text:
+            parts.append([])
+            end = done + max(FIRST_PART, min(done, most))
+        parts[-1].append(entry)
+        done, has_text = done + entry.size, has_text or fits(entry)
+    return parts
+
+
+@dataclass
+class Reading:
+    data: Path
+    node_dir: Path
+    recipe: Recipe
+    tokeniser: Tokeniser
+    cores: int
+    privacy: Privacy
+    columns: Sequence[str]
+    on_progress: Callable[[], object]
+    lots: list[bytes] = field(default_factory=list)  # of each added document's family
+    replaced: Counter[tuple[str, str]] = field(default_factory=Counter)  # by kind and original
+
+    def parts(
+        self,
+        seal: Callable[[Callable[[Writer], None]], S],
+        earlier: Earlier | None,
+        history: History,
+        choice: str | None = None,
+        early: EarlyReading | None = None,
+        on_estimate: Callable[[Size], object] | None = None,
+    ) -> Generator[S, None, None]:
+        """Yields what `seal` makes of each part, which is written together with all before it.
+
+        `choice` is that of held-out text, by a snapshot that this one is to equal.
+        """
+        contents, is_first = earlier.contents if earlier else Contents(), not earlier
+        files, report, found = (early and early.take()) or read_now(
+            self.data, self.node_dir, self.columns, self.cores, contents.files, self.privacy.exclude
+        )
+        if earlier:
+            history.add(earlier.manifest, contents)
+        if earlier and earlier.manifest.is_blind:
+            found = iter(())
+        had = 0 if not earlier or earlier.sequences is None else max(1, earlier.sequences.size)
+        tags = self.node_dir / TAGS
+        with TemporaryFile(dir=tags.parent) as texts, TemporaryFile(dir=tags.parent) as tokens:
+            # Before pseudonyms, which would take the word inside a control token for a name.
+            screen = self.tokeniser.without_controls
+            segment = Segment(
+                texts, found, report, contents, self.privacy, screen, self.on_progress
+            )
+            contents.take_reading(files, segment.held, segment.unread, self.columns, report)
+            entries, is_slow, self.replaced = (
+                segment.entries,
+                not self.privacy.keep_names,
+                segment.replaced,
+            )
+            if on_estimate and is_slow and (size := estimate(entries, self.recipe))[0]:
+                counts = count_long(self._chat_lengths(segment), self.recipe.sequence_length)
+                on_estimate(Size(*size, counts))
+            choose = partial(Split, segment.families, had, history, choice, report)
+            is_large = is_slow and sum(entry.size for entry in entries) > 2 * FIRST_PART
+            split = choose(entries) if is_large else None
+            parts = _divided(entries, split, partial(self._fits, segment)) if split else [entries]
+            chats = [sum(entry.is_chat for entry in each) for each in parts]
+            with closing(segment.documents(parts, tags, self.cores)) as replaced:
+                for at, documents in enumerate(replaced):
+                    waiting = [entry for each in parts[at + 1 :] for entry in each]
+                    share = chats[at] / max(1, sum(chats))
+                    part = _Part(self, segment, contents, report, waiting, share)
+                    spool = packing.Spool(tokens, part.encode(documents), len(contents.sources) + 1)
+                    split = split or choose(part.entries)
+                    if not earlier and all(map(split.holds_out, part.entries)):
+                        raise NoUsableText(self.data, report)
+                    yield (last := seal(partial(part.write, spool, split, had, earlier, is_first)))
+                    earlier, had = Earlier(last.manifest, contents, last.rows, is_current=True), 0
+
+    def _fits(self, segment: Segment, entry: Entry) -> bool:
+        with suppress(Unusable):
+            return bool(self.tokeniser.lay_out(segment.read(entry), self.recipe.sequence_length))
+        return False
+
+    def _chat_lengths(self, segment: Segment) -> Iterator[int]:
+        """Yields each example's tokens as it is written, with room for longer pseudonyms."""
+        for _, chat in segment.chats() if self.recipe.longest_chat else ():
+            with suppress(Unusable):
+                examples = self.tokeniser.lay_out(chat, self.recipe.longest)
+                yield from (int(PSEUDONYM_GROWTH * len(each)) for each in examples)
+
+
+@dataclass
+class _Part:
+    reading: Reading
+    segment: Segment
+    contents: Contents
+    report: Report
+    waiting: list[Entry]  # the documents of later parts
+    share_of_chats: float
+    entries: list[Entry] = field(default_factory=list)  # its own that the model can learn
+    longest_example: int = 0
+
+    def encode(self, documents: Iterable[tuple[Entry, Document]]) -> Iterator[Encoded]:
+        """Adds each document to the contents, and marks the leads and gaps in its tokens."""
+        tokeniser, families = self.reading.tokeniser, self.segment.families
+        prose = ProseTokens(tokeniser)
+        for at, tokens in enumerate(
+            tokeniser.encode_all(self._laid_out(documents), self.reading.cores)
+        ):
+            entry = self.entries[at]
+            pieces = [Piece(answer.piece, 0, True) for answer in entry.answers]
+            if not isinstance(tokens, list):
+                tokens, pieces = prose.mark(tokens, entry.stretches)
+            marks = b"".join(sorted(families.sentences[entry.digest]))
+            source = Source(entry.digest, entry.is_chat, pieces, entry.answers, marks)
+            self.contents.sources.append(source)
+            self.reading.lots.append(families.of[entry.digest].lot)
+            yield tokens
+
+    def _laid_out(self, documents: Iterable[tuple[Entry, Document]]) -> Iterator[Passage]:
+        for entry, document in documents:
+            try:
+                passage = self.reading.tokeniser.lay_out(document, self.reading.recipe.longest)
+            except Unusable as problem:
+                self.segment.skip(entry, str(problem))
+            else:
+                self.entries.append(entry)
+                for example in passage if isinstance(passage, list) else ():
+                    self.longest_example = max(self.longest_example, len(example) - 1)
+                yield passage
+
+    def write(
+        self,
+        spool: packing.Spool,
+        split: Split,
+        had: int,
+        earlier: Earlier | None,
+        is_first: bool,
+        writer: Writer,
+    ) -> None:
+        """Writes it after `earlier`, which `had` so many tokens before this reading."""
+        recipe, tokeniser = self.reading.recipe, self.reading.tokeniser
+        had *= not self.segment.families.main  # or the start of a bare note is held out
+        fewest = ceil(packing.FEWEST_MICRO_BATCHES * recipe.micro_batch * self.share_of_chats) or 1
+        sides = split.sides(self.entries)
+        rows, held = packing.pack_both(spool, sides, had, recipe.sequence_length, fewest, tokeniser)
+        # If the earlier sequences are copied, they take all of `held` with them.
+        before = earlier and earlier.copy(writer, tokeniser, held)
+        training, held_out = writer.add_part(rows), writer.add_part(held)
+        made = Manifest(
+            recipe,
+            with_choice(writer.digest(recipe, training), split.choice),
+            training,
+            held_out,
+            self.report,
+            privacy_mark(self.reading.privacy),
+            tokeniser.stops,
+            lacks_history=split.lacks_history,
+            longest_example=self.longest_example,
+        )
+        if self.waiting:
+            own = estimate([self.entries[at] for at in sides[0]], recipe, 0)[0]
+            error = (made.micro_batches(training) + 1) / (own + 1)
+            made = replace(made, pending=ceil(error * estimate(self.waiting, recipe, 0)[0]) or 1)
+        if earlier and before:
+            made = earlier.joined(before, made)
+        if is_first:
+            added = sum(map(made.micro_batches, made.later))
+            made = replace(made, parts=Parts(len(made.rereads), added))
+        # A chat that is listed there counts as taught, if this reading is broken off.
+        unsealed, chats = {entry.digest for entry in self.waiting}, self.contents.chats
+        chats = {name: each for name, each in chats.items() if name not in unsealed}
+        writer.finish(made, replace(self.contents, chats=chats))

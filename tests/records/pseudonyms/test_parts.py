@@ -1,0 +1,103 @@
+"""A large folder is sealed in parts. However that is broken off, each document is taught once."""
+
+import random
+import re
+import shutil
+from collections import Counter
+from contextlib import closing
+from itertools import count, islice, pairwise
+
+import pytest
+
+from splitlap.records import reading
+from splitlap.records.pseudonyms import detector
+from splitlap.records.snapshot import Rest, Snapshot, open_snapshot
+
+NOUNS = ["roof", "door", "fence", "drain", "boiler", "window", "garden", "ceiling", "kitchen"]
+MATTERS = [f"<{a} {b}>" for a in NOUNS for b in NOUNS]
+
+
+@pytest.fixture(autouse=True)
+def _small_parts(monkeypatch, tagged):
+    monkeypatch.setattr(reading, "FIRST_PART", 600)
+
+
+def document(matter):
+    said = f"Orla Venkatrell asked about the {matter} and what is owed for it."
+    if len(matter) % 3:
+        return said
+    turns = "Hello.", "Good morning.", "What is new?", said  # the first answer is a repeat
+    roles = zip(["user", "assistant"] * 2, turns, strict=True)
+    return {"messages": [{"role": role, "content": text} for role, text in roles]}
+
+
+def start(office, documents, node="node", **more):
+    data, node = office.write(documents), office.folder / node
+    return open_snapshot(data, node, office.model, office.job, 1, office._tokeniser, **more)
+
+
+def taught(office, snapshot):
+    text = " ".join(office.texts(snapshot))
+    assert "Venkatrell" not in text
+    return Counter(re.findall(r"<\w+ \w+>", text))
+
+
+def test_each_part_is_ready_before_the_rest_is_searched_and_changes_no_earlier_one(office, tagged):
+    documents = [*map(document, MATTERS)]
+    first = start(office, documents, rest=(rest := Rest()))
+    assert len(set(tagged)) < len(documents) / 2
+    steps = [first, *rest]
+    assert len(steps) > 5 and taught(office, steps[-1]) == Counter(MATTERS)
+    for before, after in pairwise(steps):
+        assert before.manifest.pending and before.account(1).precedes(after.account(1))
+        assert (before.rows == after.rows[: len(before.rows)]).all()
+        assert before.held_out and before.held_out_digest == after.held_out_digest
+    account = steps[-1].account(1)
+    assert not (account.rereads.pending or account.rereads.was_reread)
+    assert steps[-1].report.replaced == {"people": len(MATTERS)}
+    assert start(office, documents[::-1], "another").account(1) == account
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_kills_wipes_and_edits_in_mid_preparation_lose_and_repeat_nothing(office, seed):
+    draw, matters = random.Random(seed), MATTERS[:50]
+    unused, told = iter(MATTERS[50:]), []
+    for _ in range(4):
+        calls, last = count(), draw.randrange(3000)
+
+        def kill(calls=calls, last=last):
+            if next(calls) == last:
+                raise KeyboardInterrupt
+
+        try:
+            with closing(rest := Rest()):
+                told.append(start(office, map(document, matters), rest=rest, on_progress=kill))
+                told.extend(islice(rest, draw.randrange(3)))
+        except KeyboardInterrupt:
+            pass
+        if seed % 2:
+            matters = [*draw.sample(matters, len(matters) - 2), next(unused)]
+        elif draw.random() < 0.3:
+            shutil.rmtree(office.folder / "node")
+    whole = start(office, map(document, matters))
+    assert taught(office, whole) == Counter(matters) and not whole.manifest.pending
+    assert all(each.account(1).precedes(whole.account(1)) for each in told if each.manifest.pending)
+    assert Snapshot.load(office.folder / "node").manifest == whole.manifest
+    assert seed % 2 or whole.account(1) == start(office, map(document, matters), "new").account(1)
+
+
+def test_a_name_that_only_later_parts_show_is_replaced_in_the_first(office, monkeypatch):
+    def tag(window):
+        found = re.finditer(r"(?<=We met )\w+", window)
+        return [detector.Tag(word.start(), 0, 99, 0, 0, False) for word in found]
+
+    monkeypatch.setattr(detector, "load_tagger", lambda _: tag)
+    names = [f"zq{a}{b}x" for a in "abcd" for b in "abcde"]  # which only the detector can tell
+    documents = [
+        f"{verb} {name} about the {matter} and what is owed for it on Monday."
+        for name, matter in zip([*names, *["zqoften"] * 40], MATTERS, strict=False)
+        for verb in ("We met", "We saw", "We rang")
+    ]
+    snapshot = start(office, [*documents, "We saw zqword about it on Monday."])
+    assert len(snapshot.manifest.later) > 5
+    assert re.findall(r"zq\w+", " ".join(office.texts(snapshot))) == ["zqword"]
