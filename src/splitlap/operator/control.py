@@ -433,7 +433,7 @@ def export_checkpoint(
         record.steps,
         record.older_split,
         snapshots=tuple(
-            sorted(x.digest for x in record.accounts.values() if not x.rereads.digests)
+            sorted(x.digest for x in record.accounts.values() if not x.rereads.was_reread)
         ),
     )
     return record.number
