@@ -9,7 +9,6 @@ from collections.abc import Callable, Mapping, Sequence
 from contextlib import ExitStack
 from pathlib import Path
 
-import msgspec
 from msgspec.structs import replace
 
 from splitlap.errors import UserError
@@ -18,7 +17,6 @@ from splitlap.operator.cluster import Cluster, reaching_registry, writing
 from splitlap.operator.control import fetch_copy, open_cluster, require_current
 from splitlap.operator.folders import Folders, choose
 from splitlap.operator.serials import next_serial
-from splitlap.protocol.ledger import Record
 from splitlap.protocol.lifecycle import backups
 from splitlap.protocol.lifecycle.recovery import Evidence, NoServerHas, plan_recovery
 from splitlap.server import peers
@@ -36,6 +34,7 @@ from splitlap.storage.jobs import (
     JobRegistry,
     other_jobs,
 )
+from splitlap.storage.migration import read_record
 from splitlap.storage.ownership import backup_strays, copy_paths, store_of
 from splitlap.storage.rebuilding import read_evidence, rebuild
 from splitlap.storage.registry import RegistryUnavailable
@@ -81,12 +80,7 @@ def back_up(folder: Path, out: Path) -> Commit:
             whole, commit = commit, _with_copies(folder, out, commit, earlier)
             if not _missing(out, whole, backups.wanted):
                 break
-        missing = _missing(out, commit)
-        if commit.newest in missing or _unreached(cluster, out, commit):
-            raise UserError(
-                f"no good copy of checkpoint {missing[-1].number} can be reached. Start the "
-                "servers that hold it, and run this again."
-            )
+        backups.require_start(commit, _missing(out, commit), _unreached(cluster, out, commit))
         registry = JobRegistry(cluster.shared, commit.job)
         copy = RegistryCopy(
             cluster=cluster.id,
@@ -110,18 +104,10 @@ def back_up(folder: Path, out: Path) -> Commit:
         shutil.rmtree(out / INCOMING, ignore_errors=True)
         for job in copy.jobs:
             _store(out, job.commit).prune(backups.holding(job.commit, copy.strays))
-        if lacking := [x.commit.job for x in copy.other_jobs if _unreached(cluster, out, x.commit)]:
-            raise UserError(
-                f"no good copy of job {job_number(lacking[-1])}'s model can be reached. {out} has "
-                "all else, and what it had of that job. Start the servers, and run this again."
-            )
-        for each in whole, *(other.commit for other in others):
-            for reference in _unreached(cluster, out, each, backups.wanted):
-                raise UserError(
-                    f"no good copy of checkpoint {reference.number} of job {job_number(each.job)} "
-                    f"can be reached. {out} has the job's model, and the older checkpoints that it "
-                    "had. Start the servers, and run this again."
-                )
+        commits = [whole, *(other.commit for other in others)]
+        unreached = [(each, _unreached(cluster, out, each, backups.wanted)) for each in commits]
+        backups.require_whole(unreached, str(out))
+        for each in commits:
             for reference in _missing(out, each, backups.wanted):
                 _log.warning(LOST, reference.number, job_number(each.job))
     return commit
@@ -235,7 +221,7 @@ def _former_evidence(cluster: Cluster, folders: Folders, number: int | None) -> 
 
 def _name_forgotten_offices(cluster: Cluster, files: Mapping[str, bytes]) -> None:
     if RECORD_FILE in files:
-        trained = msgspec.json.decode(files[RECORD_FILE], type=Record).accounts
+        trained = read_record(files[RECORD_FILE]).accounts
         if names := sorted(trained.keys() - cluster.roster.last_read().members.keys()):
             _log.warning(FORGOTTEN, ", ".join(map(repr, names)))
 
