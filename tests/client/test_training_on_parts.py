@@ -83,5 +83,6 @@ def test_each_note_is_learnt_once_after_a_fault_in_mid_preparation(site, capsys,
         assert sorted(re.findall(r"<\d+ \d+>", text)) == sorted(MARKS) and "zqorla" not in text
         nodes, changing = site.cluster.folder / "nodes", shutil.ignore_patterns(".*", "checkpoints")
         shutil.copytree(site.folder / "server-0.state", nodes / "server-0", ignore=changing)
+        assert main(["ledger", str(site.options.invite), "--out", str(nodes / "a.ledger")]) == 0
         assert main(["audit", str(site.cluster.folder)]) == 0
-        assert "once      held: " in capsys.readouterr().out
+        assert "once      held" in capsys.readouterr().out

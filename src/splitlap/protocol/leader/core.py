@@ -430,7 +430,8 @@ class Leader(Core):
         lefts = [tally.most_left for tally in tallies if tally.most_left is not None]
         # One that moves is in no server's tally. Among hundreds some small one always does, and
         # can catch up, so the clock waits only for a large one.
-        if any(measures.work_left(x) >= LARGE_SHARE * self.plan.most_work for x in self._moving()):
+        away = self._moving() + self.directory.between_parts(now)
+        if any(measures.work_left(x) >= LARGE_SHARE * self.plan.most_work for x in away):
             lefts = []
         left = min(self.plan.left, max(lefts, default=1))
         if measures.limit_left_at_start:

@@ -25,6 +25,7 @@ OTHER_DATA = (
 )
 SUPERSEDED = "a newer process of this office has joined. Run only one."
 SUSPECT_AWAITED_SECONDS = 60
+RETURN_SECONDS, TALLY_SECONDS = 5, 0.25  # for an office to dial again, and then to be counted
 INCARNATIONS_A_GENERATION = 2**28
 
 
@@ -55,6 +56,7 @@ class Directory:
         self._offences: Counter[str] = Counter()
         self._merged_at_offence: dict[str, int] = {}
         self._barred: dict[str, tuple[float, str]] = {}
+        self._returns: dict[str, tuple[int, float]] = {}  # its parts when it left, and by when
 
     def claim(self, server: str, claim: t.Claim, now: float) -> None:
         client = claim.client
@@ -107,7 +109,13 @@ class Directory:
         known, hello = self.accounts.get(claim.client), claim.hello
         return bool(known and not known.leads_to(hello.digest, hello.per_epoch, hello.rereads))
 
+    def between_parts(self, now: float) -> list[str]:
+        """Lists the clients that may have hung up only to come back with more of their text."""
+        return [client for client, (_, until) in self._returns.items() if now < until]
+
     def confirm(self, confirm: t.Confirm, now: float) -> None:
+        if awaited := self._returns.get(confirm.client):
+            self._returns[confirm.client] = awaited[0], min(awaited[1], now + TALLY_SECONDS)
         if confirm.client not in self.answered:
             self.answered.add(confirm.client)
             self.newcomer_at = now
@@ -118,6 +126,9 @@ class Directory:
         del self.owners[client]
         self._leads[client] = release.lead
         self.accounts[client] = release.account
+        parts = len(release.account.rereads.digests)
+        if release.account.rereads.pending and parts > self._returns.get(client, (-1, 0))[0]:
+            self._returns[client] = parts, now + RETURN_SECONDS
         if release.offence:
             merged = len(release.account.client_set)
             if merged > self._merged_at_offence.get(client, 0):  # whether or not any was saved
