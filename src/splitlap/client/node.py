@@ -356,9 +356,7 @@ class Office:
         self._largest_message = LEDGER_BYTES + 4 * max(values, learner.size)
         self._loop = asyncio.get_running_loop()
         self._tracer = Tracer()
-        data, patterns = dialler.options.data, dialler.options.privacy.exclude
-        assert data is not None
-        self._exclusions = ExclusionWatch(snapshot.manifest, data, patterns)
+        self._exclusions = self._watch()
         self._failure: BaseException | None = None
         self._results = self._output_bytes = 0
         self._job_progress: float | None = None
@@ -372,12 +370,18 @@ class Office:
         if news := await asyncio.to_thread(outdated, self.dialler.options, self.learner.snapshot):
             self.dialler.commentary.say(news, gap=IDLE_NEWS_SECONDS)
 
+    def _watch(self) -> ExclusionWatch:
+        data, patterns = self.dialler.options.data, self.dialler.options.privacy.exclude
+        assert data is not None
+        return ExclusionWatch(self.learner.snapshot.manifest, data, patterns)
+
     def take_new_parts(self) -> None:
         """Moves to the newest snapshot, between two sessions. Raises what broke off its making."""
         snapshot = self.parts.newest(self.learner.snapshot)
         if snapshot is not self.learner.snapshot:
             self.learner.snapshot, self._has_new_parts = snapshot, True
-            self.core.take_up(snapshot.account(self.core.train.epochs))
+            self.core.take_up(snapshot.account(self.core.train.epochs), snapshot.held_out)
+            self._exclusions = self._watch()  # a folder that had changed may have given more files
             if not snapshot.manifest.pending:
                 _log.info("All of your text is prepared.\n%s", snapshot.describe())
 

@@ -140,9 +140,9 @@ class Client(Core):
     def merges(self) -> int:
         return self.block[1] if self.block else 0
 
-    def take_up(self, text: ledger.Account) -> None:
+    def take_up(self, text: ledger.Account, held_out: int) -> None:
         """Moves to a snapshot with more parts, between two sessions."""
-        self._rereads = text.rereads
+        self._rereads, self.held_out = text.rereads, held_out
 
     def hello(self) -> m.Hello:
         return m.Hello(

@@ -192,7 +192,7 @@ def test_the_size_is_estimated_before_any_name_is_looked_for(office, tagged):
     heard, data = [], office.write(["Orla wrote. " * 2000])
 
     def hear(size):
-        heard.append((size, len(tagged)))
+        heard.append((size[:2], len(tagged)))
 
     open_snapshot(data, office.folder / "node", office.model, office.job, on_estimate=hear)
     # 24,000 bytes, at 4 a token and 2,048 tokens a micro-batch
@@ -204,7 +204,7 @@ def test_the_estimate_counts_loosely_packed_chats_and_only_their_answers(office,
     data = office.write([chat(f"Who has file {n}?", "The north desk") for n in range(pairs)])
     heard, node = [], office.folder / "node"
     made = open_snapshot(data, node, office.model, office.job, on_estimate=heard.append)
-    [(micro_batches, tokens)] = heard
+    [(micro_batches, tokens, _)] = heard
     assert made.per_epoch / 2 <= micro_batches <= 2 * made.per_epoch
     assert tokens == 4.5 * pairs  # 14 characters, and the end of the turn
 
