@@ -24,7 +24,7 @@ def simulate_in_parts(scenario, sizes, seconds):
         text = Account("digest", first, rereads=own)
         referee.texts[NAME] = referee._versions[NAME, digests] = text
         for office in run._running(NAME):
-            office.core.take_up(text)
+            office.core.take_up(text, office.spec.held_out)
             if office.connection:
                 office._hang_up(office.connection)
 

@@ -100,8 +100,8 @@ class Word:
         return bool(initial or JOINED.fullmatch(self.gap)) and "\n" not in self.gap
 
     def follows(self, keys: frozenset[str]) -> bool:
-        near = AFTER_SHORT_FORM.fullmatch(self.gap)
-        return bool(self.before and self.before.key in keys and near)
+        before = self.before
+        return bool(before and before.key in keys and AFTER_SHORT_FORM.fullmatch(self.gap))
 
 
 def find(texts: list[str], tags: list[dict[int, Tag]], known: Known) -> list[list[Span]]:
@@ -233,6 +233,8 @@ def is_distinctive(key: str, kind: Kind) -> bool:
 
 
 def _is_titled(word: Word) -> bool:
+    if not word.follows(words.TITLES):
+        return False
     if word.key in words.TRADES or word.key in words.PUBLIC_BODIES:
         return word.follows(FORMS_OF_ADDRESS)
     if word.follows(frozenset({"mr", "mrs", "mx"})):
@@ -370,8 +372,10 @@ def _extend_people(string: list[Word], casual: bool) -> None:
     """The rest of a name of which one word is known."""
     pairs = list(pairwise(string))
     for first, second in [*pairs, *reversed(pairs)]:
+        if bool(first.kind) == bool(second.kind):
+            continue
         initial = len(first.key) == 1 and AFTER_SHORT_FORM.fullmatch(second.gap)
-        if not (initial or JOINED.fullmatch(second.gap)) or bool(first.kind) == bool(second.kind):
+        if not (initial or JOINED.fullmatch(second.gap)):
             continue
         named, word = (first, second) if first.kind else (second, first)
         particle = word is first and word.key in words.PARTICLES and word.may_be_name

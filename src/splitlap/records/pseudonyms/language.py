@@ -1,7 +1,7 @@
 """Finds text that is not English, in which the detector would miss names."""
 
 import re
-from functools import cache
+from functools import cache, lru_cache
 from typing import Any
 
 from splitlap.records.pseudonyms import words
@@ -37,18 +37,29 @@ def english_lines(lines: list[str]) -> list[str]:
     return kept
 
 
-def _is_foreign(sentence: str) -> bool:
-    found = words.WORD.findall(NOT_WORDS.sub(" ", sentence))
+@lru_cache(maxsize=2**16)
+def _weighed(piece: str) -> tuple[int, int, int, int, list[str]]:
+    """Counts what stands between two spaces.
+
+    That is its letters, those of other scripts, its telling words and the common ones of those.
+    Last come its words that are no names, since names say nothing of the language around them.
+    """
+    found = words.WORD.findall(NOT_WORDS.sub(" ", piece))
     other = sum(len(word) for word in found if not words.is_latin(words.fold(word)))
-    if other >= FEWEST_OTHER_LETTERS and 2 * other > sum(map(len, found)):
-        return True
-    # Names say nothing of the language around them.
     plain = [word.lower() for word in found if not word.istitle()]
     telling = [word for word in plain if len(word) > 2 and not words.is_known_name(word)]
     common = sum(word.isascii() and words.is_common(word) for word in telling)
-    if len(plain) < FEWEST_WORDS or len(telling) - common < FEWEST_STRANGE:
+    return sum(map(len, found)), other, len(telling), common, plain
+
+
+def _is_foreign(sentence: str) -> bool:
+    *counts, pieces = zip(*map(_weighed, ["", *sentence.split()]), strict=True)
+    letters, other, telling, common = map(sum, counts)
+    if other >= FEWEST_OTHER_LETTERS and 2 * other > letters:
+        return True
+    if telling - common < FEWEST_STRANGE or common >= MOST_COMMON * telling:
         return False
-    if common >= MOST_COMMON * len(telling):
+    if len(plain := [word for piece in pieces for word in piece]) < FEWEST_WORDS:
         return False
     ranked = dict(_identifier().rank(" ".join(plain)))
     return bool(max(ranked.values()) > max(ranked["en"] + MARGIN, ranked["la"]))  # or a maxim

@@ -8,6 +8,7 @@ from splitlap.records.pseudonyms.patterns import Span
 from splitlap.records.pseudonyms.tables import BORDER, CONTENT, Reading, after_labels, along_rows
 
 FREE, CITED, TAKEN, INNOCENT, INSTITUTION = range(5)
+DIGIT = re.compile(r"\d")
 SPEAKER = re.compile(r"(?:^[ \t\d]{0,12}|\?\s)([QA])[.\s]", re.M)  # in a transcript, no initial
 
 
@@ -26,7 +27,7 @@ class Claims:
 
     def protect(self, found: Iterable[tuple[int, int]], state: int) -> None:
         for start, end in found:
-            self.states[start:end] = bytes(old or state for old in self.states[start:end])
+            self.states[start:end] = self.states[start:end].replace(b"\0", bytes([state]))
 
 
 def claims_on(text: str, previous: str) -> Claims:
@@ -57,6 +58,8 @@ def _numbers(text: str, previous: str, in_tables: Iterable[Span]) -> Claims:
     claims.take(births.further_births(plain, claims.spans))
     claims.take(in_tables)
     claims.protect(authorities.cited_cases(text), CITED)
+    if not DIGIT.search(text):
+        return claims
     claims.take(patterns.matches(patterns.LABELLED, plain))
     claims.protect((match.span() for match in patterns.INNOCENT.finditer(plain)), INNOCENT)
     claims.take(patterns.matches(patterns.LIKELY, plain))

@@ -3,6 +3,7 @@
 import re
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
+from functools import lru_cache
 
 from splitlap.records.pseudonyms.patterns import BORN, DATE, MONEY, NUMBERED, YEAR, Span, compiled
 
@@ -90,6 +91,7 @@ def may_be_sums(text: str) -> Iterator[tuple[int, int]]:
                 yield cell.span()
 
 
+@lru_cache(maxsize=1)
 def _sums(text: str) -> set[int]:
     """Where the bare figures start that their column shows to be sums.
 
@@ -117,16 +119,18 @@ def _sums(text: str) -> set[int]:
     return found
 
 
-def _rows(text: str) -> Iterator[tuple[dict[int, Cell], dict[int, str]]]:
+@lru_cache(maxsize=1)  # a text is read in several orders
+def _rows(text: str) -> list[tuple[dict[int, Cell], dict[int, str]]]:
     """Each line's filled cells, and the headings above them, by column."""
-    headings, opens = dict[int, str](), True
+    rows, headings, opens = [], dict[int, str](), True
     for line in LINE.finditer(text):
         found = (CONTENT.search(text, *cell.span()) for cell in CELL.finditer(text, *line.span()))
         cells = {column: cell for column, cell in enumerate(found) if cell}
-        yield cells, headings
+        rows.append((cells, headings))
         if len(cells) != 1 and all(HEADING.fullmatch(cell[0]) for cell in cells.values()):
             own = {column: cell[0][-LONGEST_LABEL:] for column, cell in cells.items()}
             headings = (headings | own if opens else own | headings) if cells else {}
         elif len(cells) > 1 and not headings:
             headings = {-1: ""}  # a table has begun, though no column is named
         opens = len(cells) < 2
+    return rows
