@@ -64,9 +64,7 @@ def privacy_mark(privacy: Privacy) -> str:
     return NAMES_KEPT if privacy.keep_names else hashlib.sha256(listed).hexdigest()
 
 
-def _divided(
-    entries: list[Entry], split: Split, fits: Callable[[Entry], bool]
-) -> list[list[Entry]]:
+def divided(entries: list[Entry], split: Split, fits: Callable[[Entry], bool]) -> list[list[Entry]]:
     """Deals the documents by their digests, so that each part is a fair sample.
 
     The first must have something to train on, so it goes on until a document `fits` a sequence.
@@ -137,7 +135,7 @@ class Reading:
             choose = partial(Split, segment.families, had, history, choice, report)
             is_large = is_slow and sum(entry.size for entry in entries) > 2 * FIRST_PART
             split = choose(entries) if is_large else None
-            parts = _divided(entries, split, partial(self._fits, segment)) if split else [entries]
+            parts = divided(entries, split, partial(self._fits, segment)) if split else [entries]
             chats = [sum(entry.is_chat for entry in each) for each in parts]
             with closing(segment.documents(parts, tags, self.cores)) as replaced:
                 for at, documents in enumerate(replaced):

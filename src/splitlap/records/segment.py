@@ -183,6 +183,7 @@ class Segment:
             names.replaced.clear()
 
         def advance(characters: int) -> None:
+            bar.set_postfix_str("" if characters else "looking up rare words", refresh=False)
             bar.update(characters)
             self._on_progress()
 
@@ -322,6 +323,7 @@ def _progress_bar(characters: int) -> "tqdm[Never]":
         unit=" characters",
         unit_scale=True,
         mininterval=seconds,
+        miniters=0,
         maxinterval=60,
         delay=seconds,
     )
