@@ -4,10 +4,11 @@ from random import Random
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from splitlap.cut import choose_cut
 from splitlap.job import Job, Model, with_settings
-from splitlap.profiles import Facts, OfficeProfile, Speed
+from splitlap.profiles import Box, Facts, OfficeProfile, Speed
 from splitlap.recipe import resolve
 
 MIB = 2**20
@@ -32,6 +33,28 @@ def test_offices_keep_one_layer_unless_the_servers_are_the_limit(machines):
     assert (job.model.client_layers, job.model.cuts, job.train.window) == (1, None, None)
 
 
+def on_one_box(offices, cores, free_gib):
+    """Returns the cut for `splitlap run`, whose server has cores 0 to 7."""
+    speeds = [
+        replace(OFFICE, box=Box("a", tuple(cores), 1, free_gib * 2**30 + n)) for n in range(offices)
+    ]
+    profiles = tuple(OfficeProfile(1000, x, 4e6, 0.1, str(n)) for n, x in enumerate(speeds))
+    server = replace(PROCESSORS, box=Box("a", tuple(range(8)), 8))
+    return choose_cut(AUTO, Facts(2048, 24, 18432, profiles, (server,))).model.cut
+
+
+def test_offices_on_one_box_share_its_cores_and_its_free_memory():
+    assert on_one_box(20, range(8, 28), 100) > 16 > on_one_box(20, range(8, 9), 100) > 1
+    assert on_one_box(20, range(8), 100) == 1
+    assert 1 < on_one_box(20, range(8, 28), 30) < 30 * 1024 / 20 / (96 + 26) * 0.75
+    assert on_one_box(20, range(8, 28), 8) == 1
+
+
+def test_a_learns_at_the_offices_only_in_a_long_job():
+    assert chosen(offices=100, servers=4).model.learns_a
+    assert not chosen("train.max_tokens=2000000", offices=7, servers=1).model.learns_a
+
+
 def test_a_job_that_does_not_ask_for_auto_gets_one_layer_however_busy_its_servers():
     job = chosen(job=Job(Model("any")))
     assert (job.model.client_layers, job.model.cuts) == (1, None)
@@ -52,7 +75,7 @@ def test_over_an_epoch_small_offices_take_more_layers_within_their_memory(memory
     job = chosen(f"clients.memory_mib={memory}", offices=100, servers=4, speed=Speed(0.04, 0.1))
     cuts = [job.cut_of(f"office-{number}") for number in range(100)]
     assert cuts[0].layers <= cuts[-1].layers == job.model.cut
-    assert cuts[0].layers < job.model.cut
+    assert (cuts[0].layers < job.model.cut) == (memory > 2048)  # a few layers do not pay
     assert job.cut_of("a newcomer").layers <= job.model.cut
     assert all(900 + x.layers * (96 + 26 * x.window) < memory for x in cuts)
 
@@ -61,7 +84,8 @@ def test_over_an_epoch_small_offices_take_more_layers_within_their_memory(memory
 def test_at_full_size_no_office_is_given_more_than_its_memory_holds(memory):
     job = chosen(f"clients.memory_mib={memory}", speed=Speed(0.04, 0.1))
     cuts = [job.cut_of(f"office-{number}") for number in range(400)]
-    assert 1 < cuts[0].layers <= cuts[-1].layers == job.model.cut
+    assert (cuts[0].layers > 1) == (memory > 2048)
+    assert cuts[0].layers <= cuts[-1].layers == job.model.cut
     assert all(900 + x.layers * (96 + 26 * x.window) < memory for x in cuts)
 
 
@@ -93,9 +117,9 @@ def test_the_largest_office_leaves_its_one_server_no_more_to_do_than_it_has_itse
 @pytest.mark.parametrize("seed", range(30))
 def test_no_report_that_a_server_accepts_leaves_the_job_unresolved_or_unreadable(seed):
     pick, extremes = Random(seed).choice, [0, 5e-324, 1, 1e15]
-    speed = dict.fromkeys(Speed.__struct_fields__, 0) | {
-        pick(Speed.__struct_fields__): pick(extremes)
-    }
+    box = {"name": "a", "cores": pick([[], [0]]), "cores_used": pick(extremes)}
+    speed = {pick(Speed.__struct_fields__[:5]): pick(extremes)}
+    speed["box"] = pick([None, box | {"free_bytes": pick(extremes)}])
     said = {"per_epoch": pick([1, 2**36]), "speed": speed, "rtt_seconds": pick(extremes)}
     try:
         odd = msgspec.convert(said | {"upload_bytes_a_second": pick(extremes)}, OfficeProfile)

@@ -7,17 +7,18 @@ They trade against each other, so each is derived from those before it:
    short job it is shorter, so that the offices' text stays mixed.
 3. The rank and the batch follow the job's tokens, as far as they have been scored. A larger batch
    learns less, so it never grows for the sake of the offices or the servers.
-4. The rate falls with the rank, the versions and the noise.
+4. The rate falls with the rank, the versions and the noise. A lower one that the job sets is
+   taken for Adam's, and gets the boost and the schedule with which SOAP keeps up.
 5. Merges take a small share of the largest office's link, at that rank.
 
-journal/recipe.md has the runs behind the constants.
+journal/recipe.md, long-jobs.md and own-rates.md have the runs behind the constants.
 """
 
 from functools import lru_cache
 from math import ceil, inf, sqrt
 from statistics import fmean
 
-from splitlap.job import MOST_WINDOW, STALENESS, Job, filled
+from splitlap.job import MOST_BOOST, MOST_WINDOW, STALENESS, Job, filled
 from splitlap.lengths import GRAPH_BYTES, with_lengths
 from splitlap.profiles import Facts, OfficeProfile
 
@@ -37,20 +38,25 @@ OVERTAKEN = 1.5  # results come back out of order, so an age can be this many wi
 RESENDING_BYTES = 2**18  # a tensor this long often loses a packet, and so takes a round trip more
 BURST_HEADROOM = 0.5  # more for such tensors, since all those behind that packet then come at once
 BATCH_TOKENS = 4  # times the root of the job's tokens
-LARGEST_BATCH_TOKENS = 16384  # the largest that has been scored
+LARGEST_BATCH_TOKENS = 65536  # the largest that has been scored
 FEWEST_VERSIONS = 128
 USEFUL_EPOCHS = 4  # a job with more may be at its best by then, so its rank and versions suit that
 QUIET_TOKENS = 1024  # a smaller batch is too noisy for the whole rate
 NOISE_POWER = 0.75  # of its tokens, by which the rate falls
+CALM_TOKENS, CALM_POWER = 4096, 0.25  # a larger batch bears a higher rate, by that power
 PADDED_TOKENS = 512  # the batch below whose rate padding cuts no step
 NOISIEST_TOKENS = 128  # the smallest for which the rate was tuned
 RANK_FROM_TOKENS = {1500: 64, 400: 32, 0: 16}  # tokens for each unit of the model's width
 RATE, RATE_RANK, RATE_VERSIONS = 3e-3, 32, 128  # the best rate at that rank and those versions
+UNDECAYED_BOOST = 4  # a rate this many times too low leaves no noise for a decay to take out
 UNCORRECTED_AGE = (
     2  # versions: gradients any older diverge at the whole rate, if nothing mends them
 )
+LAGGED_RATE = 2.5e-3  # the rate times the lag. journal/version-waits.md has what that costs
+GRAPH_VALUES = 2**17  # in a micro-batch: with more, a server on processors keeps its graphs
 MERGE_SHARE, DEEP_MERGE_SHARE = 0.1, 0.6  # of a link; the second if offices do half of the learning
 FEWEST_MERGES = 16
+FEWEST_STEPS_OF_A, NEURONS = 16, 4  # the second for each unit of width, as is usual
 REHEARSAL = 0.25  # the weight of public chats, against the offices' text
 NEWS_BYTES_A_SECOND = 300e6 / 8  # that one server may send
 LEAST_SCORED, SCORED_SHARE = 4096, 0.01  # tokens at all the offices together, and of the job's
@@ -61,13 +67,16 @@ def resolve(job: Job, facts: Facts) -> Job:
     choices = {
         "model.rehearsal": _rehearsal,
         "train.optimizer": _optimizer,
-        "train.schedule": _schedule,
         "wire.bits": _bits,
         "train.window": _window,
         "train.max_staleness": _max_staleness,
         "model.lora_rank": _rank,
+        "model.learns_a": _learns_a,
         "train.batch": _batch,
+        "train.steady_boost": _steady_boost,
+        "train.schedule": _schedule,
         "train.learning_rate": _rate,
+        "train.max_lag": _max_lag,
         "train.merge_every": _merge_every,
         "train.held_out_batches": _held_out_batches,
         "train.answer_tokens": _answer_tokens,
@@ -89,7 +98,17 @@ def _optimizer(job: Job, facts: Facts) -> str:
 
 
 def _schedule(job: Job, facts: Facts) -> str:
-    return "linear" if job.train.optimizer == "soap" else "constant"
+    """A deep cut keeps its decay, without which the shared block takes far shorter steps."""
+    is_slow = (job.train.steady_boost or 1) >= UNDECAYED_BOOST and not _depth(job, facts)
+    return "linear" if job.train.optimizer == "soap" and not is_slow else "constant"
+
+
+def _steady_boost(job: Job, facts: Facts) -> int:
+    """Returns how many times the job's own rate falls short of the one that it would be given."""
+    if job.train.learning_rate is None or job.train.optimizer != "soap":
+        return 1
+    own = max(job.rate, job.train.server_learning_rate or 0)
+    return int(min(MOST_BOOST, max(1, _rate(job, facts) / own)))
 
 
 def _bits(job: Job, facts: Facts) -> tuple[int, ...] | None:
@@ -115,10 +134,7 @@ def _window(job: Job, facts: Facts) -> int:
     needed = headroom * _trip_seconds(job, facts, largest) / pace
     graph_bytes = _layers(job, largest) * GRAPH_BYTES * trip_tokens(job) * facts.width
     fitting = int(job.clients.memory_mib * 2**20 / 2 / graph_bytes)
-    # Only a refresh makes an old gradient as good as a new one.
-    may_grow = job.train.max_staleness is None and job.train.refreshes
-    bound = MOST_STALENESS if may_grow else job.train.bound
-    window = min(max(LEAST_WINDOW, ceil(needed)), fitting, ceil(bound / OVERTAKEN) + 1)
+    window = min(max(LEAST_WINDOW, ceil(needed)), fitting, largest_window(job))
     trips = _tokens(job, facts) / trip_tokens(job) / _active_offices(job, facts)
     # A window often arrives in one piece, and versions in a row then chase one office's answers.
     if len(facts.offices) > 1:
@@ -126,7 +142,14 @@ def _window(job: Job, facts: Facts) -> int:
         window = min(window, max(2, batch, int(trips / FEWEST_TURNS)))
     if depth := _depth(job, facts):  # no refresh mends the shared block's gradients
         window = min(window, max(2, round(FLIGHT_SHARE * trips / depth**2)))
-    return max(1, min(window, MOST_WINDOW))
+    return max(1, window)
+
+
+def largest_window(job: Job) -> int:
+    """Returns the most that K has room for. K grows only if a refresh mends old gradients."""
+    may_grow = job.train.max_staleness is None and job.train.refreshes
+    bound = MOST_STALENESS if may_grow else job.train.bound
+    return min(ceil(bound / OVERTAKEN) + 1, MOST_WINDOW)
 
 
 def _max_staleness(job: Job, facts: Facts) -> int:
@@ -147,6 +170,17 @@ def _rank(job: Job, facts: Facts) -> int:
     return max(min(rank, max(16, facts.width // 2)), job.model.start_rank or 0)
 
 
+def _learns_a(job: Job, facts: Facts) -> bool:
+    return job.model.cut > 1 and suits_a(job, facts, _tokens(job, facts) / trip_tokens(job))
+
+
+def suits_a(job: Job, facts: Facts, trips: float) -> bool:
+    """Whether A would step often enough at the offices to pay for twice their upload."""
+    hides = job.model.adapter == "lora" and job.train.optimizer != "sgd"
+    steps = trips * trip_tokens(job) / job.tokens_to_hide(NEURONS * facts.width)
+    return hides and steps >= FEWEST_STEPS_OF_A
+
+
 def _rate(job: Job, facts: Facts) -> float:
     rate = _rate_when_fresh(job, facts)
     if job.train.correction == "none":
@@ -159,8 +193,19 @@ def _rate_when_fresh(job: Job, facts: Facts) -> float:
         return job.rate
     longer = max(1, _versions(job, facts) / RATE_VERSIONS)
     higher = max(1, job.model.rank / RATE_RANK)
-    noisier = _noise((job.train.batch or 1) * trip_tokens(job))
-    return float(RATE / longer ** (1 / 3) / sqrt(higher) / noisier)
+    tokens = min((job.train.batch or 1) * trip_tokens(job), LARGEST_BATCH_TOKENS)
+    calmer = max(1, tokens / CALM_TOKENS) ** CALM_POWER
+    return float(RATE * calmer / longer ** (1 / 3) / sqrt(higher) / _noise(tokens))
+
+
+def _max_lag(job: Job, facts: Facts) -> int:
+    """Returns the lag that gains more time than it costs in learning.
+
+    A small model fills its waits with forward passes, and only SOAP has been scored with a lag.
+    """
+    pays = trip_tokens(job) * facts.width > GRAPH_VALUES and job.train.optimizer == "soap"
+    rate = (job.train.server_learning_rate or job.rate) * (job.train.steady_boost or 1)
+    return min(STALENESS, int(LAGGED_RATE / rate)) if pays and job.model.adapter == "lora" else 0
 
 
 def share_of_rate(tokens: float, fullest: float) -> float:
@@ -193,7 +238,8 @@ def _noise(tokens: float) -> float:
 def _merge_every(job: Job, facts: Facts) -> int:
     largest, batch = _largest(facts), job.train.batch or 1
     layer_bytes = _learnt_a_layer(job, facts) * _value_bytes(job, 4)
-    seconds = _layers(job, largest) * layer_bytes / _bytes_a_second(largest)
+    factors = 2 if job.model.learns_a else 1
+    seconds = _layers(job, largest) * factors * layer_bytes / _bytes_a_second(largest)
     if not job.train.bound:
         seconds += _rtt(largest)
     share = MERGE_SHARE + min(1, 2 * _depth(job, facts)) * (DEEP_MERGE_SHARE - MERGE_SHARE)
@@ -234,14 +280,19 @@ def _versions(job: Job, facts: Facts) -> float:
 
 
 def _tokens(job: Job, facts: Facts) -> float:
-    """That the job is expected to run. `max_tokens` counts only those that have a loss."""
+    pace = _trips_a_second(job, facts) if job.train.max_seconds else inf
+    return job_trips(job, facts, pace) * trip_tokens(job)
+
+
+def job_trips(job: Job, facts: Facts, trips_a_second: float) -> float:
+    """Returns how many the job is expected to make. `max_tokens` counts only tokens with a loss."""
     train, per_epoch = job.train, sum(office.per_epoch for office in facts.offices)
     trips = float(train.epochs * per_epoch)
     if train.max_tokens:
         trips = min(trips, train.max_tokens * per_epoch / _learnt_an_epoch(job, facts))
     if train.max_seconds:
-        trips = min(trips, train.max_seconds * _trips_a_second(job, facts))
-    return trips * trip_tokens(job)
+        trips = min(trips, train.max_seconds * trips_a_second)
+    return trips
 
 
 def _useful_tokens(job: Job, facts: Facts) -> float:
