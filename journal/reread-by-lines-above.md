@@ -88,7 +88,8 @@ The manifest grew from 1.36 to 1.49 MB. A snapshot of 0.2.0 has no record, so it
 - With no record, every passage that 0.2.0 had taught was joined into one line, even in a new file. In a form, an answer opens the next question's passage. So under a new question it became part of a long repeat, and was never taught.
   Now a passage that still has its bounds is left alone. The table has 30 histories of each kind, stored by 0.2.0 itself and reread once. The words that are taught twice are short lines that open a passage, as under the first rule.
 - A tab that indents a line was part of a word, so a sentence seemed to leave the folder at each rewrap. Wrapped back, it waited for the next job: 2 of 12 such histories of court opinions lost over 1,600 words, as they lost 800 or more in 0.2.0. Sentences' checksums now ignore tabs.
-  Taking the tabs as gaps would also spare teaching that text again. It was not built, since it could undo the move of a cross to another column.
+  Such text was still taught again at each rewrap, so the tabs that open a line are now part of its break. That cannot undo the move of a cross to another column:
+  the cross opens a line in both versions, and a break that stays in its place keeps its new tabs.
 
 | | all joined | now |
 |---|---|---|

@@ -21,7 +21,7 @@ from splitlap.records.contents import Contents
 from splitlap.records.lines import KEY_BYTES, Line, digest, words_of
 
 # A line may also break beside a dash or a slash, so each of those is a word.
-WORD_AND_GAP = re.compile(r"([^- \n/\u2013\u2014]+|[^ \n])( *(?:\n[> ]*)*)")
+WORD_AND_GAP = re.compile(r"([^- \n/\u2013\u2014]+|[^ \n])( *(?:\n[> \t]*)*)")
 STOPS = tuple(stop + close for stop in ".?!:" for close in ("", '"', "'", "\u201d", ")"))
 MOST_SENTENCES = 64  # in a passage of release 0.2.0 that is looked for
 
@@ -32,13 +32,14 @@ class Passage(NamedTuple):
     key: bytes
     marks: list[int]  # a checksum of each sentence, without its tabs
     gaps: Gaps
+    ending: str = "\n"  # the gap after it, with the next line's indent
 
 
 class _Sentences:
     """A text as words and the gaps after them. Its methods take a run of sentences."""
 
     def __init__(self, text: str) -> None:
-        found = WORD_AND_GAP.findall(rest := text.lstrip("> \n"))
+        found = WORD_AND_GAP.findall(rest := text.lstrip("> \t\n"))
         self.indent = text[: len(text) - len(rest)]
         self.words, self.gaps = [word for word, _ in found], [gap for _, gap in found]
         ends = (
@@ -72,22 +73,32 @@ class _Sentences:
         inner = self.gaps[self.starts[first] : self.starts[end] - 1]
         return {at: gap for at, gap in enumerate(inner) if gap != " "}
 
-    def moved(self, first: int, end: int, old: Gaps) -> list[str]:
-        """Its gaps with the line breaks of `old`. A change of spaces alone may change a sign."""
+    def moved(self, first: int, end: int, old: Gaps, ending: str) -> list[str]:
+        """Its gaps with the line breaks of `old`, and `ending` if no break follows it now."""
         *inner, last = self.gaps[self.starts[first] : self.starts[end]]
         pairs = ((old.get(at, " "), now) for at, now in enumerate(inner))
-        last = last if "\n" in last or end == self.count else "\n"
-        return [*(was if "\n" in was + now else now for was, now in pairs), last]
+        last = last if "\n" in last or end == self.count else ending
+        return [*(was if _is_rewrap(was, now) else now for was, now in pairs), last]
 
     def written(self, first: int, gaps: list[str]) -> str:
         start = self.starts[first]
         return "".join(map(str.__add__, self.words[start : start + len(gaps)], gaps))
 
 
+def _is_rewrap(was: str, now: str) -> bool:
+    """Other spaces within a line may change a sign, and other tabs before it a cell's column."""
+    if "\n" in was and "\n" in now:
+        return was.count("\t") == now.count("\t")
+    return "\n" in was + now
+
+
 def wrapping_of(text: str) -> bytes:
     """Records where a document's lines break, with none of its words."""
     own = _Sentences(text)
-    passages = [Passage(own.key(*x), own.marks[slice(*x)], own.odd_gaps(*x)) for x in own.passages]
+    passages = [
+        Passage(own.key(*x), own.marks[slice(*x)], own.odd_gaps(*x), own.gaps[own.starts[x[1]] - 1])
+        for x in own.passages
+    ]
     return msgspec.msgpack.encode(passages)
 
 
@@ -105,11 +116,14 @@ class Wrappings:
         self._unrecorded = () if earlier.wrappings else taught
         self._lengths: dict[int, set[int]] = defaultdict(set)
         self._gaps: dict[bytes, list[Gaps]] = defaultdict(list)
+        self._endings: dict[bytes, str] = {}
         self._neighbours: set[tuple[bytes, bytes]] = set()
         for record in earlier.wrappings.values():
             passages = msgspec.msgpack.decode(record, type=list[Passage])
             self._neighbours.update(pairwise(each.key for each in passages))
-            for key, marks, gaps in passages:
+            for key, marks, gaps, ending in passages:
+                if "\n" in ending:
+                    self._endings[key] = ending
                 self._marks.update(marks)
                 self._lengths[marks[0]].add(len(marks))
                 self._gaps[key] += [gaps] * (gaps not in self._gaps[key])
@@ -125,7 +139,7 @@ class Wrappings:
         for at in range(own.count):
             arrived = paths.pop(at, {})
             for end, key, old in self._passages_at(own, at):
-                moved = own.moved(at, end, old)
+                moved = own.moved(at, end, old, self._endings.get(key, "\n"))
                 ways = [x for y, x in arrived.items() if not key or (y, key) in self._neighbours]
                 for first, before in [(at, []), *ways] if at in new_before else ways:
                     if end not in new_before:

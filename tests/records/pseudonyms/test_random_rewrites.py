@@ -117,7 +117,27 @@ def test_text_that_tabs_indent_is_not_lost_when_it_is_wrapped_back(office):
         assert words == text.split()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a tab may be an empty cell")
+@pytest.mark.parametrize(
+    ("first", "others"), [("\t", "\t"), ("\t", ""), ("1.\t", "\t"), ("\t\t", "\t  "), ("> ", "> ")]
+)
+@pytest.mark.parametrize("seed", range(4))
+def test_wrapping_changes_no_token_under_any_indent(office, seed, first, others):
+    draw, numbers = random.Random(seed), count(100)
+    texts = [" ".join(uneven_sentence(draw, numbers) for _ in range(n)) for n in (3, 6, 9)]
+    rereads, rows = Rereads(office, gap="\n" * (1 + seed % 2)), set()
+    for width in draw.sample(WIDTHS, 3):
+        wrapper = textwrap.TextWrapper(width, first, others, break_long_words=False)
+        rereads.read([[*map(wrapper.fill, texts)]])
+        rows.add(rereads.snapshot.rows.tobytes())
+    assert len(rows) == 1
+
+
+@pytest.mark.parametrize("gap", ["\n", "\n\n"])
+def test_a_cross_that_moves_to_another_column_is_no_rewrap(office, gap):
+    forms = ([["Good\tFair\tPoor", "\t" * column + "X", "End."]] for column in (1, 2, 0, 1))
+    Rereads(office, gap=gap).check(*forms)
+
+
 def test_wrapping_text_that_tabs_indent_adds_nothing(office):
     draw, numbers, rereads = random.Random(0), count(10_000), Rereads(office, gap="\n")
     text = " ".join(sentence(draw, numbers, 7) for _ in range(20))
