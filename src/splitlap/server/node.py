@@ -33,6 +33,7 @@ from splitlap.server.enrol import ServerIdentity, open_server, serve
 from splitlap.server.gathering import Gathering
 from splitlap.server.gpu import require_gpu
 from splitlap.server.lanes import Lanes, PassHung
+from splitlap.server.loans import LOANS_PATH
 from splitlap.server.member import FROM_CLIENT
 from splitlap.server.model_check import require_checked
 from splitlap.server.poller import first_of
@@ -251,6 +252,10 @@ class Node:
         with suppress(ChannelClosed):
             if channel.path == FILES_PATH:
                 await self._supplies.serve(channel)
+                return
+            if channel.peer.role == "server" and channel.path.startswith(LOANS_PATH):
+                if self.tier.member:
+                    await self.tier.member.loans.serve(channel)
                 return
             if channel.peer.role == "client":
                 try:

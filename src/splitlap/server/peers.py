@@ -171,7 +171,7 @@ class Reader:
         return message
 
 
-async def _reach(address: str, name: str, credentials: Credentials, path: str = "/") -> Channel:
+async def reach(address: str, name: str, credentials: Credentials, path: str = "/") -> Channel:
     """A host name may still lead to another server, whose word is not that of `name`."""
     channel = await dial(address, credentials, silence=SILENCE_SECONDS, path=path)
     if name and channel.peer.name != name:
@@ -189,7 +189,7 @@ async def download(
     name: str = "",
 ) -> Answer:
     """It has no files if that server has no good copy. Raises `ChannelClosed`."""
-    with closing(await _reach(address, name, credentials)) as channel:
+    with closing(await reach(address, name, credentials)) as channel:
         channel.send(Get(reference, but))
         answer = await Reader(channel, on_piece).receive()
     if not isinstance(answer, Answer):
@@ -208,7 +208,7 @@ async def ask(
     """None if it does not answer in time."""
     with suppress(ChannelClosed, TimeoutError):
         async with asyncio.timeout(seconds):
-            with closing(await _reach(address, name, credentials, path)) as channel:
+            with closing(await reach(address, name, credentials, path)) as channel:
                 channel.send(request)
                 answer = await Reader(channel).receive()
                 if isinstance(answer, TellKnown):
@@ -307,7 +307,7 @@ async def unreachable(addresses: Mapping[str, str], credentials: Credentials) ->
             async with asyncio.timeout(KNOCK_SECONDS):  # the kernel answers this, however busy
                 (await asyncio.open_connection(*split_address(address)))[1].close()
             async with asyncio.timeout(SILENCE_SECONDS):
-                with closing(await _reach(address, name, credentials, KNOCK_PATH)) as channel:
+                with closing(await reach(address, name, credentials, KNOCK_PATH)) as channel:
                     channel.send(Knock((), None))
                     await channel.receive(DECODER)
                     return True

@@ -506,6 +506,7 @@ class Tier:
         self._cleanup.enter_context(closing(met))
         earlier = partial(self._earlier, begin)
         member = self.member = await engine.member(begin, start, met, self.log, to_leader, earlier)
+        member.link_to_others(self.watch.server.credentials, self.watch.commit.job)
         self._cleanup.callback(member.close)
         self._spawn(member.poller.failure())
         self.other_addresses = {*begin.members.values()} - {begin.members[self.name]}

@@ -365,7 +365,8 @@ def _pace(model: Model, office: Office) -> float:
     own, depth = office.depth.client * sum(machines.client), office.depth.server
     serving = depth * (machines.forward.of(1) + machines.backward.of(1))
     trip = own + up + down + 2 * link.rtt_ms / 1000 + serving
-    return max(own, up, down, depth * machines.pace, trip / office.core.train.most_in_flight)
+    by_tier = depth * machines.pace / len(model.servers)
+    return max(own, up, down, by_tier, trip / office.core.train.most_in_flight)
 
 
 def _carrying(link: LinkSettings, size: float) -> float:

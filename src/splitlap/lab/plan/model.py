@@ -19,9 +19,12 @@ from splitlap.protocol.effects import Send
 from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.leader.effects import ToShard
 from splitlap.protocol.ledger import Account, Record
+from splitlap.protocol.loans import Answer, Loan
 from splitlap.protocol.shard import effects as s
 from splitlap.protocol.shard.admission import Costs
+from splitlap.protocol.shard.borrowing import ToLender
 from splitlap.protocol.shard.core import Shard
+from splitlap.protocol.shard.lending import GuestPass, ToHome
 from splitlap.protocol.shard.pipeline import Outcome, Pass
 from splitlap.server.poller import TICK_SECONDS
 
@@ -106,7 +109,7 @@ class Model(Process):
         ]
         self.depths = {each.name: each.depth for each in offices}
         self.leader.set_roster(frozenset(office.core.name for office in self.offices))
-        self._stepping: list[tuple[Server, bool]] = []
+        self._stepping: dict[str, s.Step] = {}
 
     @property
     def seconds(self) -> float:
@@ -128,12 +131,14 @@ class Model(Process):
         self.leader.from_shard(server, message, self.clock.now)
         self.poller.soon()
 
-    def step(self, server: "Server", merge: bool) -> None:
-        self._stepping.append((server, merge))
+    def step(self, server: "Server", step: s.Step) -> None:
+        self._stepping[server.name], merge = step, step.close.merge
         if len(self._stepping) == len(self.servers):
             self.stepping_seconds += self.machines.step + merge * self.machines.merge
-            while self._stepping:
-                server, merge = self._stepping.pop()
+            steps, self._stepping = self._stepping, {}
+            for name, server in self.servers.items():
+                if step.close.settles:
+                    server.shard.lending.settled({x: steps[x].settlements[name] for x in steps})
                 self.after(self.machines.step, server.stepped)
                 if merge:
                     self.after(self.machines.step + self.machines.merge, server.merged)
@@ -156,6 +161,8 @@ class Server:
         self.shard.set_pace(self.machines.pace)
         self.poller = Poller(model, TURN_SECONDS, self._poll)
         self._ends: dict[int, float] = {}  # of the passes under way
+        self.lent: dict[int, Pass] = {}  # by the loan's number
+        self._sending_until = 0.0  # to the other servers
 
     def from_client(self, office: "Office", message: m.Message) -> None:
         self.shard.from_client(office.number, office.core.name, message, self.model.clock.now)
@@ -163,6 +170,14 @@ class Server:
 
     def from_leader(self, message: t.ToShardMessage) -> None:
         self.shard.from_leader(message, self.model.clock.now)
+        self.poller.soon()
+
+    def take_loan(self, home: str, loan: Loan) -> None:
+        self.shard.lending.take(home, loan)
+        self.poller.soon()
+
+    def answered(self, answer: Answer) -> None:
+        self.shard.answered(answer, self.model.clock.now)
         self.poller.soon()
 
     def stepped(self) -> None:
@@ -186,38 +201,60 @@ class Server:
                         self.shard.flushed(link)
                 case Send(message):
                     model.after(self.delay, model.from_shard, self.name, message)
-                case Pass():
+                case Pass() | GuestPass():
                     self._start(effect)
-                case s.Step(close):
+                case ToLender(lender, loan, work):
+                    self.lent[loan.number] = work
+                    size = sum(self.machines.sizes[: 1 if work.kind == "forward" else 3])
+                    arrival = self._carry(len(work.trips) * size)
+                    model.at(arrival, model.servers[lender].take_loan, self.name, loan)
+                case ToHome(home, answer):
+                    arrival = self._carry(len(answer.outcomes) * self.machines.sizes[0])
+                    model.at(arrival, model.servers[home].answered, answer)
+                case s.Step():
                     if len(self._ends) == self.machines.costs.lanes:  # no core is free for it
                         self._ends = {k: v + self.machines.step_work for k, v in self._ends.items()}
-                    model.step(self, close.merge)
+                    model.step(self, effect)
         return self.shard.wake_at or model.next_tick
 
-    def _start(self, task: Pass) -> None:
-        machines, count, outcome = self.machines, len(task.trips), Outcome(PAYLOAD)
-        depth = fmean(self.model.depths[trip.session.client].server for trip in task.trips)
+    def _carry(self, size: int) -> float:
+        """Returns when a message of that size would reach another server."""
+        seconds = 8 * size / self.model.job.local.tier_mbps / 1e6
+        self._sending_until = max(self._sending_until, self.model.clock.now) + seconds
+        return self._sending_until + self.machines.tier_delay
+
+    def _start(self, task: Pass | GuestPass) -> None:
+        if isinstance(task, Pass):
+            work, graph = task, task.trips[0].graph
+        else:
+            work, graph = self.model.servers[task.home].lent.pop(task.loan.number), task.graph
+        machines, count, outcome = self.machines, len(work.trips), Outcome(PAYLOAD)
+        depth = fmean(self.model.depths[trip.session.client].server for trip in work.trips)
         graph_bytes = round(depth * machines.graph_bytes)
-        if task.kind == "forward" and 0 < graph_bytes < task.spare_bytes:
+        if work.kind == "forward" and 0 < graph_bytes < task.spare_bytes:
             seconds = machines.graph_trip[0]
             outcome = Outcome(PAYLOAD, graph=PAYLOAD, graph_bytes=graph_bytes)
-        elif task.kind == "forward":
+        elif work.kind == "forward":
             seconds = machines.forward.of(count)
-        elif task.trips[0].graph is not None:
+        elif graph is not None:
             seconds = machines.graph_trip[1]
         else:
             seconds = machines.backward.of(count)
         self.model.lane_seconds += depth * seconds
         self._ends[id(task)] = self.model.clock.now + depth * seconds
-        self._finish(task, outcome)
+        self._finish(task, [outcome] * count)
 
-    def _finish(self, task: Pass, outcome: Outcome) -> None:
+    def _finish(self, task: Pass | GuestPass, outcomes: list[Outcome]) -> None:
         now = self.model.clock.now
         if now < self._ends[id(task)]:
-            self.model.at(self._ends[id(task)], self._finish, task, outcome)
+            self.model.at(self._ends[id(task)], self._finish, task, outcomes)
             return
         del self._ends[id(task)]
-        self.shard.pass_finished(task, [outcome] * len(task.trips), now)
+        if isinstance(task, Pass):
+            self.shard.pass_finished(task, outcomes, now)
+        else:
+            gradient = PAYLOAD if task.loan.kind == "backward" else None
+            self.shard.guest_finished(task, outcomes, gradient)
         self.poller.soon()
 
 

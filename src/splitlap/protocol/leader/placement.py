@@ -23,7 +23,7 @@ class Placement:
         self.reports: dict[str, Report] = {}
         self.loads: dict[str, ClientLoad] = {}  # the last that each client measured
         self.paces = dict.fromkeys(servers, 1.0)  # the time for a micro-batch, over the median
-        self._lasting_paces = dict(self.paces)  # a move takes seconds, so it ignores a moment's
+        self.lasting_paces = dict(self.paces)  # a move takes seconds, so it ignores a moment's
         self._slow_reports = dict.fromkeys(servers, 0)
         self._slow_until = dict.fromkeys(servers, float("-inf"))
         self._moved: dict[str, tuple[float, str]] = {}
@@ -65,7 +65,7 @@ class Placement:
             self.paces[server] = load.seconds_per_micro_batch / usual
         elif not self.is_slow(server, now):
             self.paces[server] += FADE * (1 - self.paces[server])
-        self._lasting_paces[server] += FADE * (self.paces[server] - self._lasting_paces[server])
+        self.lasting_paces[server] += FADE * (self.paces[server] - self.lasting_paces[server])
         slow = busy and self.paces[server] > SLOW_FACTOR
         self._slow_reports[server] = self._slow_reports[server] + 1 if slow else 0
         if self._slow_reports[server] >= SLOW_REPORTS_IN_A_ROW and not self.is_slow(server, now):
@@ -91,7 +91,7 @@ class Placement:
             for client in report.clients
             if owners.get(client) == server and client not in under_way
         }
-        paces = self._lasting_paces
+        paces = self.lasting_paces
         for client, server in (settled | under_way).items():
             if server in loads:
                 loads[server] += weigh(client) * paces[server]

@@ -1,0 +1,79 @@
+"""Decides which servers may borrow other servers' lanes, and tells them where there is room.
+
+A server borrows if it is slow, or if its offices have more than its share of the work, could send
+more than it can run, and are too large for a move to mend that. No other server ever does.
+"""
+
+from statistics import median_low
+
+from splitlap.protocol.leader.batching import Batching
+from splitlap.protocol.leader.measures import Measures, most_trips_a_second
+from splitlap.protocol.leader.placement import BUSY_SHARE, LARGE_SHARE, TOLERANCE, Placement
+from splitlap.protocol.tier_messages import Borrow, Lender
+
+LINGER_SECONDS = 30  # after its last need, so that a server's loans end before they are taken back
+
+
+class Broker:
+    def __init__(self, placement: Placement, batching: Batching, measures: Measures) -> None:
+        self._placement, self._batching, self._measures = placement, batching, measures
+        self.reach: dict[str, float] = {}  # each borrower's work, over what it can do alone
+        self._needed_at: dict[str, float] = {}
+        self._slow: set[str] = set()
+        self._usual_seconds = 0.0
+        self._is_unsettled = False
+
+    @property
+    def paces(self) -> dict[str, float]:
+        """Each server's time for a micro-batch with the lanes that it borrows, over the median."""
+        paces = self._placement.paces
+        return paces | {server: paces[server] / reach for server, reach in self.reach.items()}
+
+    def review(self, now: float) -> list[str]:
+        """Works out who needs lanes. Returns the servers that are to be sent their `terms`."""
+        placement, before = self._placement, self.reach
+        paces = (report.load.seconds_per_micro_batch for report in placement.reports.values())
+        self._usual_seconds = median_low([pace for pace in paces if pace] or [0])
+        self._slow = {server for server in placement.servers if placement.is_slow(server, now)}
+        needs = self._overloads() | {x: max(1, placement.paces[x]) for x in sorted(self._slow)}
+        self._needed_at |= dict.fromkeys(needs, now)
+        recent = (server for server, at in self._needed_at.items() if now - at < LINGER_SECONDS)
+        self.reach = {server: needs.get(server, 1) for server in recent}
+        self._is_unsettled |= bool(self.reach)
+        return list(before | self.reach)
+
+    def terms(self, home: str) -> Borrow:
+        if home not in self.reach:
+            return Borrow()
+        tallies, lenders = self._batching.tallies, {}
+        unfit = {home, *self._slow, *self._placement.suspects}
+        for server, tally in tallies.items():
+            if server not in unfit and (self.reach.get(server, 1) == 1 or home in self._slow):
+                guests = sum(tallies[x].lent.get(server, 0) for x in self.reach if x != home)
+                own = tally.scheduled + self._batching.in_transit(server) - sum(tally.lent.values())
+                seconds = self._usual_seconds * self._placement.paces[server]
+                lenders[server] = Lender(max(0, own) + guests, seconds)
+        return Borrow(self.reach[home] if lenders else 1, lenders, home in self._slow)
+
+    def close_version(self) -> bool:
+        """Returns whether a loan can have been open in it, so that its step must settle them."""
+        settles, self._is_unsettled = self._is_unsettled, bool(self.reach)
+        return settles
+
+    def _overloads(self) -> dict[str, float]:
+        placement, weigh = self._placement, self._measures.load_of
+        reports = {x: report for x, report in placement.reports.items() if x not in self._slow}
+        loads = {x: {office: weigh(office) for office in it.clients} for x, it in reports.items()}
+        speeds = {server: 1 / placement.lasting_paces[server] for server in reports}
+        work, speed = sum(sum(each.values()) for each in loads.values()), sum(speeds.values())
+        overloads = {}
+        for server, report in reports.items():
+            fair = work * speeds[server] / speed
+            large = {x: load for x, load in loads[server].items() if load > LARGE_SHARE * fair}
+            if sum(large.values()) <= (1 + TOLERANCE) * fair:
+                continue
+            offered = sum(most_trips_a_second(report.clients[office]) for office in large)
+            demand = max(report.load.busy_share, offered * report.load.seconds_per_micro_batch)
+            if demand > BUSY_SHARE:
+                overloads[server] = sum(loads[server].values()) / fair
+        return overloads

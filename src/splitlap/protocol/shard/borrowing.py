@@ -1,0 +1,152 @@
+"""Runs a server's passes on other servers' lanes, when its own cannot keep up with its offices.
+
+1. The leader says whether it may borrow, and from whom. A pass goes to the lender that would
+   finish it first, but a backward pass goes where its graph is.
+2. An answer is judged as an own lane's is, so the ledger and the offices see no difference.
+3. The gradient stays with the lender. It joins a version only if this server's settlement of that
+   version names it, and tensor 4 leaves only for gradients that will be named.
+4. A loan that is late, refused or lost is taken back, and its trips wait for another lane. Its
+   answer is then ignored, so its gradient is never named.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Callable
+from dataclasses import dataclass
+from math import ceil, inf
+from typing import NamedTuple
+
+from splitlap.protocol.effects import Core, Effect
+from splitlap.protocol.loans import Answer, Loan, Settlement
+from splitlap.protocol.shard.effects import Accumulate
+from splitlap.protocol.shard.pipeline import Pass
+from splitlap.protocol.shard.session import Trip
+from splitlap.protocol.shard.trips import Trips
+from splitlap.protocol.tier_messages import Borrow
+
+LOANS_A_LANE = 2  # one runs, and one waits for the lender's own pass to end
+LATE_FACTOR, LEAST_PATIENCE_SECONDS = 4, 2.0  # the first is times a whole trip on the lender's lane
+SHUNNED_IF_LATE, SHUNNED_IF_REFUSED = 10, 0.25  # times that patience
+
+
+@dataclass(slots=True)
+class ToLender(Effect):
+    """Send the loan with this pass's tensors. Call `answered` if an answer comes."""
+
+    lender: str
+    loan: Loan
+    work: Pass
+    late_at: float
+
+
+class LentGraph(NamedTuple):
+    lender: str
+    number: int
+
+
+class Borrowing:
+    def __init__(self, core: Core, trips: Trips) -> None:
+        self.core, self.trips, self.pipeline, self.costs = core, trips, trips.pipeline, trips.costs
+        self.terms = Borrow()
+        self._open: dict[int, ToLender] = {}
+        self._taken: defaultdict[str, dict[int, Accumulate]] = defaultdict(dict)  # by lender
+        self._shunned_until: dict[str, float] = {}
+        self._next_number = 0
+
+    @property
+    def spares_own_lanes(self) -> bool:
+        """Whether lenders get the first pick. Never just after a failure, so that all trips end."""
+        return self.terms.is_slow and not self._shunned_until
+
+    def follow(self, terms: Borrow) -> None:
+        gone, self.terms = self.terms.lenders.keys() - terms.lenders.keys(), terms
+        for lender in sorted(gone):
+            self._take_back_from(lender)
+
+    def advance(self, now: float) -> None:
+        """Takes back what is late, and sends each ready trip whose graph is at a lender."""
+        if not self.terms.lenders:
+            return
+        for lender in sorted({each.lender for each in self._open.values() if now > each.late_at}):
+            self.lose(lender, now)
+        self._shunned_until = {x: until for x, until in self._shunned_until.items() if now < until}
+        while work := self.pipeline.next_backward(lambda trip: isinstance(trip.graph, LentGraph)):
+            self._send(work.trips[0].graph.lender, work, now)
+
+    def borrow(self, next_pass: Callable[[], Pass | None], now: float) -> None:
+        """Sends passes that need no graph, while it has borrowed lanes for them."""
+        lenders = {x: it for x, it in self.terms.lenders.items() if x not in self._shunned_until}
+        extra = 1 if self.terms.is_slow else self.terms.reach - 1
+        most = ceil(LOANS_A_LANE * self.costs.lanes * extra) if lenders else 0
+        while len(self._open) < most and (work := next_pass()):
+            ours = self.trips_at()
+            ends = {x: (it.trips + ours[x] + 1) * it.seconds for x, it in lenders.items()}
+            self._send(min(ends, key=ends.__getitem__), work, now)
+
+    def take(self, answer: Answer, now: float) -> ToLender | None:
+        """Returns the loan that has finished, unless it was refused or taken back."""
+        if (sent := self._open.get(answer.number)) is None:
+            return None
+        if not answer.outcomes:
+            self._shun(sent.lender, SHUNNED_IF_REFUSED, now)
+            self._take_back(sent)
+            return None
+        if answer.has_graph:
+            answer.outcomes[0].graph = LentGraph(sent.lender, answer.number)
+        return self._open.pop(answer.number)
+
+    def note_joined(self, sent: ToLender, joined: Accumulate) -> None:
+        self._taken[sent.lender][sent.loan.number] = joined
+
+    def lose(self, lender: str, now: float) -> None:
+        if lender in self.terms.lenders:
+            self._shun(lender, SHUNNED_IF_LATE, now)
+            self._take_back_from(lender)
+
+    def settle(self, lender: str) -> Settlement:
+        """Enforces *once* for lent passes: each gradient that joined is named for one version."""
+        loans = [each.loan for each in self._open.values() if each.lender == lender]
+        numbers = {loan.number for loan in loans}
+        numbers.update(loan.graph for loan in loans if loan.graph is not None)
+        numbers.update(x.graph.number for x in self._with_graphs() if x.graph.lender == lender)
+        return Settlement(self._taken.pop(lender, {}), frozenset(numbers), self._next_number)
+
+    def trips_at(self) -> Counter[str]:
+        """Counts this server's trips that have a pass or a graph at each lender."""
+        places = {trip: trip.graph.lender for trip in self._with_graphs()}
+        places |= {trip: each.lender for each in self._open.values() for trip in each.work.trips}
+        return Counter(places.values())
+
+    def _with_graphs(self) -> list[Trip]:
+        trips = self.pipeline.forwarded if self._next_number else ()
+        return [trip for trip in trips if isinstance(trip.graph, LentGraph)]
+
+    def _send(self, lender: str, work: Pass, now: float) -> None:
+        graph, size = work.trips[0].graph, len(work.trips) * self.costs.trip_bytes
+        number, work.lender, keeps_graph = self._next_number, lender, work.spare_bytes > 0
+        loan = Loan(number, work.kind, work.version, size, keeps_graph, graph and graph.number)
+        self._next_number += 1
+        self._open[number] = ToLender(lender, loan, work, now + self._patience(lender))
+        self.core.emit(self._open[number])
+
+    def _patience(self, lender: str) -> float:
+        trip = self.terms.lenders[lender].seconds * self.costs.lanes * self.costs.pass_size
+        return max(LEAST_PATIENCE_SECONDS, LATE_FACTOR * trip)
+
+    def _shun(self, lender: str, factor: float, now: float) -> None:
+        until = now + factor * self._patience(lender)
+        self._shunned_until[lender] = max(until, self._shunned_until.get(lender, -inf))
+
+    def _take_back_from(self, lender: str) -> None:
+        for sent in [each for each in self._open.values() if each.lender == lender]:
+            self._take_back(sent)
+        for trip in self._with_graphs():
+            if trip.graph.lender == lender:
+                self.trips.graphs.let_go(trip)
+
+    def _take_back(self, sent: ToLender) -> None:
+        del self._open[sent.loan.number]
+        self.trips.leave_pass(sent.work)
+        for trip in sent.work.trips:
+            self.trips.graphs.let_go(trip)
+            if trip.alive and sent.work.kind == "forward":
+                self.pipeline.put_back(trip)

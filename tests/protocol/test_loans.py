@@ -1,0 +1,127 @@
+"""Passes that run on other servers' lanes, on a virtual clock."""
+
+from collections import Counter
+from dataclasses import replace
+from itertools import cycle
+
+import pytest
+from msgspec import structs
+from test_protocol_graphs import COSTS
+
+from splitlap.job import Train
+from splitlap.lab.simulator.referee import Violation
+from splitlap.lab.simulator.scenario import TOKENS, OfficeSpec, Scenario, draw_with_loans, make_job
+from splitlap.lab.simulator.world import World, simulate
+from splitlap.protocol.leader.broker import Broker
+from splitlap.protocol.shard.borrowing import Borrowing
+from splitlap.protocol.shard.effects import Accumulate
+from splitlap.protocol.shard.lending import Lending
+
+SERVERS, TRIP_SECONDS = 4, 1
+
+
+def scenario(*sizes, budget_trips=2**14, **keys):
+    job = make_job(Train(sequence_length=TOKENS, window=12, **keys), budget_trips)
+    offices = tuple(OfficeSpec(f"client-{n}", size, 0) for n, size in enumerate(sizes))
+    return Scenario(job, offices, SERVERS, (), replace(COSTS, lanes=1), True, TRIP_SECONDS / 2)
+
+
+@pytest.mark.parametrize(
+    ("keys", "gain"), [({"max_lag": 3}, 2.5), ({"max_lag": 0}, 1.8), ({"mode": "sync"}, 1.8)]
+)
+def test_a_large_office_outruns_one_server(keys, gain):
+    result = simulate(scenario(600, 40, 40, 40, batch=12, **keys))
+    assert result.status.seconds < 600 * TRIP_SECONDS / gain
+
+
+def test_nothing_is_lent_or_settled_where_moves_can_even_the_load(monkeypatch):
+    monkeypatch.setattr(Borrowing, "settle", None)
+    assert not simulate(scenario(*[10] * 24, batch=12, max_lag=3)).referee.counts["loan"]
+
+
+@pytest.mark.parametrize("mode", ["async", "sync"])
+@pytest.mark.parametrize("astray", [0.2, 1])
+def test_late_and_lost_answers_cost_no_trip_and_no_generation(mode, astray):
+    result = simulate(replace(scenario(200, 20, batch=8, mode=mode), loans_astray=astray))
+    assert result.referee.counts["loan"] and not result.referee.counts["drop"]
+    assert (result.status.ending, result.status.generation) == ("complete", 1)
+
+
+def test_a_lender_with_no_room_refuses_and_the_pass_runs_at_home():
+    result = simulate(scenario(100, batch=4, budget_trips=3))
+    assert result.referee.counts["loan"] and not result.referee.counts["drop"]
+    assert not any("lender" in line for each in result.events.values() for line in each)
+
+
+def test_lenders_hold_nothing_for_loans_that_have_ended():
+    world = World(replace(scenario(9999, batch=4, max_lag=2), loans_astray=0.1))
+    while world.referee.counts["loan"] < 500:
+        world.clock.step()
+    members = world.tier.generation.members.values()
+    a_trip = 4 * COSTS.trip_bytes + world.scenario.block_bytes  # with its graph and its gradient
+    assert sum(each.shard.lending.held_bytes for each in members) <= 12 * a_trip
+
+
+@pytest.mark.parametrize("seeds", [range(12), range(12, 24), range(24, 36)])
+def test_every_promise_holds_under_random_faults(seeds):
+    counts = sum((simulate(draw_with_loans(seed)).referee.counts for seed in seeds), Counter())
+    assert counts["loan"] > 200
+
+
+def a_taken_gradient_is_never_named(patch):
+    patch.setattr(Borrowing, "note_joined", lambda *_: None)
+
+
+def a_lender_adds_what_nobody_took(patch):
+    gradients = Lending.gradients
+
+    def with_the_ended(self, settlements):
+        yield from gradients(self, settlements)
+        for (home, number), guest in self._finished.items():
+            theirs = settlements[home]
+            if guest.gradient and theirs.ends(number) and number not in theirs.taken:
+                yield guest.gradient, Accumulate(0, len(guest.gradient), [], 0)
+
+    patch.setattr(Lending, "gradients", with_the_ended)
+
+
+def only_some_steps_settle(patch):
+    close, turns = Broker.close_version, cycle([False, False, True])
+    patch.setattr(Broker, "close_version", lambda self: close(self) and next(turns))
+
+
+def a_lender_forgets_the_weights_of_a_waiting_loan(patch):
+    patch.setattr(Lending, "versions", set())
+
+
+def a_backward_pass_takes_any_graph(patch):
+    take = Lending.take
+
+    def with_the_first(self, home, loan):
+        graphs = [n for (of, n), each in self._finished.items() if of == home and each.graph]
+        take(self, home, structs.replace(loan, graph=graphs[0]) if loan.graph and graphs else loan)
+
+    patch.setattr(Lending, "take", with_the_first)
+
+
+def a_lender_never_frees_its_budget(patch):
+    patch.setattr(Lending, "settled", lambda *_: None)
+
+
+@pytest.mark.parametrize(
+    ("mutate", "promises"),
+    [
+        (a_taken_gradient_is_never_named, {"saved"}),
+        (a_lender_adds_what_nobody_took, {"once", "fresh", "saved"}),
+        (only_some_steps_settle, {"fresh", "saved"}),
+        (a_lender_forgets_the_weights_of_a_waiting_loan, {"fresh"}),
+        (a_backward_pass_takes_any_graph, {"fresh"}),
+        (a_lender_never_frees_its_budget, {"accepted"}),
+    ],
+)
+def test_the_simulator_notices(mutate, promises, monkeypatch):
+    mutate(monkeypatch)
+    with pytest.raises(Violation) as noticed:
+        for seed in range(36):
+            simulate(draw_with_loans(seed))
+    assert noticed.value.promise in promises
