@@ -84,10 +84,10 @@ def one_version_too_many_is_usable(patch):
 def an_old_graph_passes_for_new(patch):
     backward = Pipeline._backward
 
-    def restamping(self, running):
+    def restamping(self, *given):
         for trip in self._ready[:1] if self.max_lag else ():
             self._stamp(trip)
-        return backward(self, running)
+        return backward(self, *given)
 
     patch.setattr(Pipeline, "_backward", restamping)
 

@@ -25,7 +25,7 @@ def start(words, then=main):
         return {x: 3 for x, it in self._placement.reports.items() if "client-0" in it.clients}
 
     Broker._overloads = overloads
-    Broker.terms = lambda self, home: replace(terms(self, home), is_slow=True)
+    Broker.terms = lambda *given: replace(terms(*given), is_slow=True)
     return lagging.start(words, then)
 
 

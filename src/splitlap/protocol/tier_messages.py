@@ -68,6 +68,7 @@ class Tally(Message, frozen=True):
     uncollected_tokens: int = 0
     folded: int = 0  # micro-batches in this generation's contributions, or retired
     folded_tokens: int = 0
+    lent: dict[str, int] = field(default_factory=dict)  # trips with a pass or graph, by lender
 
 
 class Closed(Message, frozen=True):
@@ -160,6 +161,19 @@ class Recall(Message, frozen=True):
     share: float  # of that shift's text
 
 
+class Lender(Message, frozen=True):
+    trips: int  # that it has in hand, but for this borrower's
+    seconds: float  # that it takes for each
+
+
+class Borrow(Message, frozen=True):
+    """Where a server may run passes besides its own lanes. It takes back loans to any other."""
+
+    reach: float = 1  # the work that it is to take on, over what it could do alone
+    lenders: dict[str, Lender] = field(default_factory=dict)
+    is_slow: bool = False  # so it prefers the lenders' lanes to its own
+
+
 class Slots(Message, frozen=True):
     count: int
 
@@ -176,6 +190,7 @@ class Close(Message, frozen=True):
     withdrawn: tuple[str, ...] = ()  # offices that took text back or left, whose anchors must go
     trips: int = 0  # in this version, as far as the leader has heard
     max_lag: int = 0  # of the gradients that may join the next version
+    settles: bool = False  # the servers first tell each other which lent gradients they took
 
 
 class Committed(Message, frozen=True):
@@ -204,6 +219,7 @@ ToShardMessage = (
     | Plan
     | Weigh
     | Recall
+    | Borrow
     | Slots
     | Close
     | Committed

@@ -23,15 +23,19 @@ from splitlap.protocol import messages as m
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Effect, Log, Send
 from splitlap.protocol.ledger import BlockId, place
+from splitlap.protocol.loans import Answer, Settlement
 from splitlap.protocol.shard import effects as s
 from splitlap.protocol.shard.anchors import Kept
+from splitlap.protocol.shard.borrowing import ToLender
 from splitlap.protocol.shard.conduct import OVERFLOW, WRONG_ANSWER
 from splitlap.protocol.shard.core import Shard
+from splitlap.protocol.shard.lending import GuestPass, ToHome
 from splitlap.protocol.shard.pipeline import Pass
 from splitlap.protocol.shifts import Blend
 from splitlap.protocol.status import ServerLoad
 from splitlap.server.checksums import Term, change, checksum, step_event
 from splitlap.server.lanes import Lanes
+from splitlap.server.loans import LoanLinks, exchange, read_receipt, task_of, write_receipt
 from splitlap.server.log_heads import LogHeads
 from splitlap.server.peers import Begin
 from splitlap.server.poller import Poller
@@ -43,6 +47,7 @@ from splitlap.storage.contents import Contents
 from splitlap.storage.events import EventLog
 from splitlap.wire.channel import Channel, ChannelClosed
 from splitlap.wire.codec import CodecError, first_layers
+from splitlap.wire.credentials import Credentials
 
 FROM_CLIENT: msgspec.msgpack.Decoder[m.Message] = msgspec.msgpack.Decoder(m.FromClient)
 LEDGER_BYTES = 2**20  # the ranges in a contribution
@@ -61,6 +66,8 @@ class AtCut:
 
 
 class Member:
+    loans: LoanLinks
+
     def __init__(
         self,
         begin: Begin,
@@ -113,9 +120,12 @@ class Member:
         )
         self._measured_at = (time.monotonic(), lanes.busy_seconds)
 
+    def link_to_others(self, credentials: Credentials, job: str) -> None:
+        self.loans = LoanLinks(self.shard, self.poller, credentials, job, self._answered)
+
     async def serve(self, channel: Channel, hello: m.Hello) -> s.HangUp | None:
         """Returns why, if it was this server that ended the session."""
-        link, name, costs = next(self._links), channel.peer.name, self.costs
+        link, name = next(self._links), channel.peer.name
         self._channels[link] = channel
         self._set_limit(link)
         message: m.Message = hello
@@ -139,7 +149,7 @@ class Member:
                 else:
                     self.shard.expel(link, MALFORMED)
                 # A tensor can wait for the end of a pass, which a poll would only slow down.
-                busy = len(self.shard.running) == costs.lanes
+                busy = len(self.shard.running) == self.shard.desk.workload.lanes
                 if not (busy and isinstance(message, m.Activation | m.Gradient)):
                     self.poller.soon()
                 del message  # its bytes are no longer in the budget
@@ -225,6 +235,7 @@ class Member:
         for channel in self._channels.values():
             channel.close("the servers are regrouping")
         self._channels.clear()
+        self.loans.close()
         self._tier.shutdown(wait=False, cancel_futures=True)
         self._merger.shutdown(wait=False)
 
@@ -323,18 +334,26 @@ class Member:
                 self.to_leader(message)
             case Pass():
                 self._start(effect, self._task(effect), self._weights[effect.version])
-            case s.Accumulate(tokens, count, trips, padding):
+            case ToLender(lender, loan, work):
+                self.loans.send(lender, loan, self._task(work))
+            case GuestPass(_, loan):
+                running = self.lanes.run(task_of(effect), self._weights[loan.version])
+                self.poller.watch(running, partial(self._guest_finished, effect))
+            case ToHome(home, answer):
+                self.loans.answer(home, answer)
+            case s.Accumulate():
                 done, self._done = self._done, None
                 assert done is not None
-                gradient = done.gradient
-                self._version_terms.append(Term(done.checksum, count))
-                lower, own = gradient.tensor_split([len(gradient) - len(self.replica.weights)])
-                accumulate = partial(self.replica.accumulate, padding=padding)
-                self._run(self._tier, None, accumulate, own, tokens, count)
-                if len(lower):
-                    ours = lower, trips, done.rehearsed
-                    self._run(self._merger, None, self._fold_own, self._merge, *ours)
-            case s.Step(close, ages, anchors):
+                self._version_terms.append(Term(done.checksum, effect.count))
+                if not effect.is_lent:
+                    self._run(self._tier, None, self._accumulate, done, effect)
+                if not effect.is_lent and len(done.gradient) > len(self.replica.weights):
+                    merge = self._merge, self._merge_terms
+                    self._run(self._merger, None, self._fold_own, *merge, done, effect)
+            case s.Step(close, ages, anchors, settlements):
+                if settlements:
+                    merge, settled = (self._merge, self._merge_terms), self.shard.lending.settled
+                    self._run(self._tier, settled, self._settle, settlements, *merge)
                 self._step(close, ages, anchors)
             case s.HeldOutPass(requests, of_base):
                 task = Task("held out", [self._item(x.client, payload) for x, payload in requests])
@@ -343,9 +362,8 @@ class Member:
             case s.Fold(client):
                 assert self._contribution is not None
                 folded_in = partial(self._folded, client)
-                self._run(
-                    self._merger, folded_in, self._fold, self._merge, effect, *self._contribution
-                )
+                merge = self._merge, self._merge_terms
+                self._run(self._merger, folded_in, self._fold, *merge, effect, *self._contribution)
             case s.HangUp(link, reason, last_words) if link in self._channels:
                 channel, self._hang_ups[link] = self._channels.pop(link), effect
                 if last_words is None:
@@ -353,6 +371,21 @@ class Member:
                 else:
                     channel.send(last_words)
                     self.poller.spawn(channel.finish())
+
+    def _accumulate(self, done: Done, joined: s.Accumulate) -> None:
+        own = done.gradient[len(done.gradient) - len(self.replica.weights) :]
+        self.replica.accumulate(own, joined.tokens, joined.count, padding=joined.padding)
+
+    def _settle(
+        self, ours: dict[str, Settlement], merge: PartialMerge, terms: list[Term]
+    ) -> dict[str, Settlement]:
+        """Adds the gradients that their homes took to this server's part of the closed version."""
+        theirs = exchange(self.replica._collective, ours)
+        for done, joined in self.shard.lending.gradients(theirs):
+            self._accumulate(done, joined)
+            if len(done.gradient) > len(self.replica.weights):
+                self._merger.submit(self._fold_own, merge, terms, done, joined).result()
+        return theirs
 
     def _step(self, close: t.Close, ages: int, anchors: list[s.Anchor]) -> None:
         # Passes wait for a merge that they may run on, or one so large that it would stall them.
@@ -367,7 +400,8 @@ class Member:
             self._run(self._tier, self._stepped, self._next_for_passes, before, close)
         if close.merge:
             part, self._merge = self._merge, PartialMerge.empty(self._learnt_size, self.job)
-            folded = self._merger.submit(self._take_merge_terms)  # after the folds before it
+            merged, self._merge_terms = self._merge_terms, []
+            folded = self._merger.submit(lambda: merged)  # after the folds before it
             self._run(self._tier, self._merged, self._merge_shared, part, folded, ages, close)
         if waits:
             self._run(self._tier, self._stepped, self._next_for_passes, before, close)
@@ -410,10 +444,6 @@ class Member:
             self._begin.secret, side, next(self._steps[side]), terms, replica.summed
         )
         self.log.write("step", self.generation, servers=len(self._begin.members), **fields)
-
-    def _take_merge_terms(self) -> list[Term]:
-        terms, self._merge_terms = self._merge_terms, []
-        return terms
 
     def _for_passes(self, client: Tensor, server: Tensor) -> Tensor:
         has_both = self.job.model.serves_shared_block
@@ -465,9 +495,29 @@ class Member:
             done = self._corrected(done, effect.version)
             self._screen.note_pass(done.length, ((x.session.client, x.seq) for x in effect.trips))
         self._done = done
-        self.shard.set_pace(self.lanes.seconds_per_micro_batch)
+        self._note_pace()
         self.shard.pass_finished(effect, done.outcomes, time.monotonic())
         self.poller.now()  # an Accumulate refers to this gradient
+
+    def _guest_finished(self, guest: GuestPass, done: Done) -> None:
+        self._note_pace()
+        if done.gradient is not None:
+            done = self._corrected(done, guest.loan.version)
+        if done.gradient is None:
+            self.shard.guest_finished(guest, done.outcomes, None)
+        else:
+            kept = replace(done, outcomes=[])
+            self.shard.guest_finished(guest, done.outcomes, kept, write_receipt(done))
+        self.poller.now()
+
+    def _answered(self, answer: Answer) -> None:
+        done = self._done = read_receipt(answer.receipt) if answer.receipt else None
+        if (work := self.shard.answered(answer, time.monotonic())) and done:
+            self._screen.note_pass(done.length, ((x.session.client, x.seq) for x in work.trips))
+        self.poller.now()  # an Accumulate refers to this checksum
+
+    def _note_pace(self) -> None:
+        self.shard.set_pace(self.lanes.seconds_per_micro_batch)
 
     def _corrected(self, done: Done, version: int) -> Done:
         newest, correction = self.shard.pipeline.weights_version, self.job.train.correction
@@ -482,43 +532,44 @@ class Member:
 
     def _stepped(self, weights: Tensor) -> None:
         self.shard.stepped()
-        pipeline = self.shard.pipeline
-        self._weights[pipeline.weights_version] = weights
-        stashed = 0 if pipeline.on_current_weights else pipeline.bound
+        self._weights[self.shard.pipeline.weights_version] = weights
         self.poller.now()
-        of_graphs = {trip.weights_at for trip in pipeline.forwarded}
-        for version in self._weights.keys() - of_graphs:
-            if version < pipeline.weights_version - stashed:
-                del self._weights[version]
+        for version in self._weights.keys() - self.shard.versions_in_use():
+            del self._weights[version]
 
     def _flushed(self, link: int) -> None:
         self.shard.flushed(link)
         self.poller.soon()
 
-    def _fold(self, merge: PartialMerge, fold: s.Fold, gradient: Tensor, epoch: int | None) -> bool:
+    def _fold(
+        self,
+        merge: PartialMerge,
+        terms: list[Term],
+        fold: s.Fold,
+        gradient: Tensor,
+        epoch: int | None,
+    ) -> bool:
         """Returns whether it had to be shortened."""
         seqs, cut = fold.contribution.seqs, self._cut_of(fold.client).layers
         sizes = cut * len(seqs), cut * fold.tokens
         share = self._screen.take(fold.client, gradient, epoch, *sizes, seqs)
         gradient = gradient if share == 1 else share * gradient
-        self._merge_terms.append(Term(checksum(gradient), len(seqs)))
+        terms.append(Term(checksum(gradient), len(seqs)))
         merge.add(gradient, fold.tokens, len(seqs), fold.padding)
         return share < 1
 
     def _fold_own(
-        self,
-        merge: PartialMerge,
-        gradient: Tensor,
-        trips: list[tuple[str, int]],
-        rehearsed: Tensor | None,
+        self, merge: PartialMerge, terms: list[Term], done: Done, joined: s.Accumulate
     ) -> None:
         """For the layers of the shared block that this server ran."""
-        cuts = [(self._cut_of(client).layers, tokens) for client, tokens in trips]
-        evened = self._learnt.evened(gradient)
-        self._merge_terms.append(Term(checksum(evened)))
+        cuts = [(self._cut_of(client).layers, tokens) for client, tokens in joined.trips]
+        evened = self._learnt.evened(
+            done.gradient[: len(done.gradient) - len(self.replica.weights)]
+        )
+        terms.append(Term(checksum(evened)))
         merge.add_served(evened, cuts)
-        if rehearsed is not None:
-            merge.rehearsed += self._learnt.evened(rehearsed)
+        if done.rehearsed is not None:
+            merge.rehearsed += self._learnt.evened(done.rehearsed)
 
     def _folded(self, client: str, shortened: bool) -> None:
         if shortened:

@@ -26,6 +26,7 @@ from splitlap.protocol.shard.borrowing import ToLender
 from splitlap.protocol.shard.core import Shard
 from splitlap.protocol.shard.lending import GuestPass, ToHome
 from splitlap.protocol.shard.pipeline import Outcome, Pass
+from splitlap.protocol.status import ServerLoad
 from splitlap.server.poller import TICK_SECONDS
 
 NEVER = 10**9
@@ -163,6 +164,8 @@ class Server:
         self._ends: dict[int, float] = {}  # of the passes under way
         self.lent: dict[int, Pass] = {}  # by the loan's number
         self._sending_until = 0.0  # to the other servers
+        self._lane_seconds = 0.0  # that it has yet to report
+        model.after(1, self._report, 1)
 
     def from_client(self, office: "Office", message: m.Message) -> None:
         self.shard.from_client(office.number, office.core.name, message, self.model.clock.now)
@@ -217,6 +220,14 @@ class Server:
                     model.step(self, effect)
         return self.shard.wake_at or model.next_tick
 
+    def _report(self, seconds: float) -> None:
+        lanes, gap = self.machines.costs.lanes, max(1, self.model.next_tick - self.model.clock.now)
+        busy = min(1, self._lane_seconds / lanes / seconds)
+        self._lane_seconds -= busy * lanes * seconds
+        load = ServerLoad(busy_share=busy, seconds_per_micro_batch=self.model.machines.pace)
+        self.model.after(self.delay, self.model.from_shard, self.name, self.shard.report(load))
+        self.model.after(gap, self._report, gap)
+
     def _carry(self, size: int) -> float:
         """Returns when a message of that size would reach another server."""
         seconds = 8 * size / self.model.job.local.tier_mbps / 1e6
@@ -241,6 +252,7 @@ class Server:
         else:
             seconds = machines.backward.of(count)
         self.model.lane_seconds += depth * seconds
+        self._lane_seconds += depth * seconds
         self._ends[id(task)] = self.model.clock.now + depth * seconds
         self._finish(task, [outcome] * count)
 

@@ -6,12 +6,14 @@ from functools import partial
 from multiprocessing import Pool
 
 from splitlap.lab.simulator.membership import simulate_membership
-from splitlap.lab.simulator.scenario import draw, draw_with_lag
+from splitlap.lab.simulator.scenario import draw, draw_with_lag, draw_with_loans
 from splitlap.lab.simulator.world import simulate
 
 
-def try_seed(seed: int, clients: int | None, membership: bool, lag: bool) -> Counter[str]:
-    drawn = draw_with_lag if lag else draw
+def try_seed(
+    seed: int, clients: int | None, membership: bool, lag: bool, loans: bool
+) -> Counter[str]:
+    drawn = draw_with_loans if loans else draw_with_lag if lag else draw
     try:
         result = simulate_membership(seed) if membership else simulate(drawn(seed, clients))
     except Exception as error:  # a core that raises has failed as well
@@ -29,13 +31,18 @@ def main() -> int:
         "--membership", action="store_true", help="restarts, sick servers, sites and outages"
     )
     parser.add_argument("--lag", action="store_true", help="jobs with a train.max_lag")
+    parser.add_argument("--loans", action="store_true", help="jobs whose passes are lent")
     parser.add_argument("--cores", type=int, default=1)
     options = parser.parse_args()
     seeds = range(options.first, options.stop)
     with Pool(options.cores) as pool:
         counts = pool.imap_unordered(
             partial(
-                try_seed, clients=options.clients, membership=options.membership, lag=options.lag
+                try_seed,
+                clients=options.clients,
+                membership=options.membership,
+                lag=options.lag,
+                loans=options.loans,
             ),
             seeds,
         )

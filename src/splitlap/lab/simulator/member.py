@@ -7,10 +7,12 @@ from functools import partial
 from itertools import count
 from math import inf
 from random import Random
+from typing import Any
 
 from splitlap.lab.simulator.clock import Poller, Process
 from splitlap.lab.simulator.connection import Connection
 from splitlap.lab.simulator.links import Network
+from splitlap.lab.simulator.loans import Loans
 from splitlap.lab.simulator.referee import (
     Checkpoint,
     Key,
@@ -25,10 +27,13 @@ from splitlap.protocol import messages as m
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Effect, Log, Send
 from splitlap.protocol.failover_messages import SILENCE_SECONDS
+from splitlap.protocol.loans import Settlement
 from splitlap.protocol.shard import effects as s
 from splitlap.protocol.shard.anchors import Kept
+from splitlap.protocol.shard.borrowing import ToLender
 from splitlap.protocol.shard.conduct import OVERFLOW
 from splitlap.protocol.shard.core import Shard
+from splitlap.protocol.shard.lending import GuestPass, ToHome
 from splitlap.protocol.shard.pipeline import Outcome, Pass
 from splitlap.protocol.status import ServerLoad
 from splitlap.protocol.tier_messages import Close
@@ -42,6 +47,8 @@ class Replicas:
 
     def __init__(self, servers: list[str], start: Checkpoint, referee: Referee, network: Network):
         self.servers, self.start, self.referee, self.network = servers, start, referee, network
+        self.members: dict[str, Member] = {}
+        self.settlements: dict[tuple[int, str], dict[str, Settlement]] = {}  # by step and home
         self.on_failure: dict[Process, Callable[[], None]] = {}  # for each member
         self.shared = {start.merges: Shared(start.client, start.merges)}
         self.at_cut = start.server, self.shared[start.merges]
@@ -67,13 +74,16 @@ class Replicas:
         self._arrived[version].append((process, then))
         if len(self._arrived[version]) < len(self.servers):
             return
-        if (
-            cut := self.network.seconds_cut(self.servers)
-        ) > SILENCE_SECONDS or self._done_at == inf:
+        cut = self.network.seconds_cut(self.servers)
+        is_unsettled = close.settles and not all(x.process.alive for x in self.members.values())
+        if cut > SILENCE_SECONDS or self._done_at == inf or is_unsettled:
             self._done_at = inf
             for each, fail in self.on_failure.items():
                 each.after(SILENCE_SECONDS, fail)
             return
+        sent = {home: self.settlements.pop((version, home)) for home in self.servers}
+        for name, member in self.members.items() if close.settles else ():
+            member.loans.settle({home: sent[home][name] for home in sent}, version - 1)
         keys = self._sums.pop(version - 1, [])
         self.referee.steps(len(keys), close.batch)
         self._weights.update(keys)
@@ -124,8 +134,9 @@ class Member:
         self._closes = 0  # as they are read, which may be a poll before they are carried out
         self._output_in: dict[Key, int] = {}
         self._at_office: dict[Key, int] = {}  # versions from the last Output to its Gradient
-        self._gradient: list[Term] = []
-        self._gradient_on = self._max_lag = 0
+        self.last_pass: tuple[list[Term], int] = [], 0  # its gradient, and the version it is on
+        self._max_lag = 0
+        self.loans, replicas.members[name] = Loans(self), self
         self._open_merge, self._newest_merge = start.merges + 1, start.merges
         self._accepted: set[tuple[str, int, int]] = set()
         self._unflushed: dict[int, int] = {}
@@ -187,7 +198,12 @@ class Member:
         for connection, link in self.links.items():
             connection.hang_up(connection.down, flush=False)
             shard.disconnected(link)
+        shard.borrowing.follow(t.Borrow())
+        shard.lending.settled(dict.fromkeys(shard.addresses, Settlement({}, frozenset(), 2**63)))
         for task in shard.running:
+            if isinstance(task, GuestPass):
+                shard.guest_finished(task, [], None)
+                continue
             work = task.trips if isinstance(task, Pass) else task.requests
             shard.pass_finished(task, [Outcome() for _ in work], self.clock.now)
         unfreed = shard.budget.held - shard.anchors.held_bytes
@@ -226,18 +242,26 @@ class Member:
             case Send(message):
                 self.to_leader(message)  # type: ignore[arg-type]
             case Pass():
-                self._run(effect)
+                self._compute(effect, *self._results_of(effect))
+            case ToLender(_, _, work):
+                self.loans.send(effect, *self._results_of(replace(work, spare_bytes=0)))
+            case GuestPass():
+                self.loans.run(effect)
+            case ToHome():
+                self.loans.answer(effect)
             case s.Accumulate(_, trips):
-                require(trips == len(self._gradient), "once", "a sum joined without its pass")
-                lag, train = self._open_version - self._gradient_on, self.scenario.job.train
+                (gradient, version), self.last_pass = self.last_pass, ([], 0)
+                require(trips == len(gradient), "once", "a sum joined without its pass")
+                lag, train = self._open_version - version, self.scenario.job.train
                 within = lag <= min(self._max_lag, train.lag_bound) or not train.refreshes
-                require(within, "fresh", "{} joined with a lag of {}", self._gradient, lag)
-                self.replicas.accumulate(self._gradient, self._open_version)
-                self._gradient = []
+                require(within, "fresh", "{} joined with a lag of {}", gradient, lag)
+                if not effect.is_lent:
+                    self.replicas.accumulate(gradient, self._open_version)
             case s.Step(close):
                 self._open_version, self._max_lag = self._open_version + 1, close.max_lag
                 self._open_merge += close.merge
                 stepped = partial(self._stepped, close)
+                self.replicas.settlements[self._open_version, self.name] = effect.settlements
                 self.replicas.step(self._open_version, close, self.process, stepped)
             case s.HeldOutPass(requests):
                 merges = {read(payload).shared.merges for _, payload in requests}
@@ -263,8 +287,8 @@ class Member:
             require(paired, "accepted", "{} of {} out of turn", log.event, key)
             self._accepted ^= {key}
 
-    def _run(self, task: Pass) -> None:
-        train, costs = self.scenario.job.train, self.scenario.costs
+    def _results_of(self, task: Pass) -> tuple[list[Outcome], list[Term]]:
+        train = self.scenario.job.train
         stashed = train.lag_bound if train.refreshes else train.bound
         held = task.version - self._newest_weights + stashed >= -1 and (
             task.version <= self._newest_weights
@@ -278,7 +302,7 @@ class Member:
             outcome = Outcome(Symbol.of(*given.terms), "" if given.sound else OVERFLOW)
             if task.kind == "backward":
                 require(trip.draft == task.trips[0].draft, "fresh", "a pass mixes two heads")
-                own = trip.graph in (None, ("graph", task.version))
+                own = task.lender or trip.graph in (None, ("graph", task.version))
                 require(
                     own, "fresh", "{} was taken for one of version {}", trip.graph, task.version
                 )
@@ -292,31 +316,42 @@ class Member:
                 terms += [Term(key, version)] if given.sound else []
             else:
                 self._computed_at[trip] = task.version
-                if costs.pass_size == 1 and task.spare_bytes >= 3 * costs.trip_bytes:
-                    outcome.graph, outcome.graph_bytes = (
-                        ("graph", task.version),
-                        3 * costs.trip_bytes,
-                    )
+                if size := self.graph_bytes(task.spare_bytes):
+                    outcome.graph, outcome.graph_bytes = ("graph", task.version), size
                 else:
                     outcome.draft = self.scenario.drafts
             outcomes.append(outcome)
-        self._compute(task, outcomes, terms)
+        return outcomes, terms
+
+    def graph_bytes(self, spare: int) -> int:
+        """Returns the size of a forward pass's graph, or 0 if it keeps none."""
+        costs = self.scenario.costs
+        return 3 * costs.trip_bytes if costs.pass_size == 1 and spare >= 3 * costs.trip_bytes else 0
+
+    def occupy(self, trips: int, then: Callable[..., None], *arguments: Any) -> None:
+        """Keeps a lane busy for a pass of that many trips."""
+        seconds = trips * self._pace() * self.rng.uniform(0.5, 1.5)
+        self._busy_seconds += seconds / self.scenario.costs.lanes
+        self.process.after(seconds, then, *arguments)
+
+    def note_pace(self) -> None:
+        self.shard.set_pace(2 * self._pace() / self.scenario.costs.lanes)
 
     def _compute(self, task: Task, outcomes: list[Outcome], gradient: list[Term]) -> None:
-        seconds = len(outcomes) * self._pace() * self.rng.uniform(0.5, 1.5)
-        self._busy_seconds += seconds / self.scenario.costs.lanes
-        self.process.after(seconds, self._pass_finished, task, outcomes, gradient)
+        self.occupy(len(outcomes), self._pass_finished, task, outcomes, gradient)
 
     def _pass_finished(self, task: Task, outcomes: list[Outcome], gradient: list[Term]) -> None:
-        self._gradient, self._gradient_on = gradient, task.version if isinstance(task, Pass) else 0
-        self.shard.set_pace(2 * self._pace() / self.scenario.costs.lanes)
+        self.last_pass = gradient, task.version if isinstance(task, Pass) else 0
+        self.note_pace()
         self.shard.pass_finished(task, outcomes, self.clock.now)
         self.poller.now()
 
     def _stepped(self, close: t.Close) -> None:
         self._newest_weights += 1
         self.shard.stepped()
+        self.loans.stepped()
         self.poller.now()
+        self.loans.forget_weights()
         if close.merge:
             self.process.after(self.scenario.tier_delay * self.rng.uniform(0, 10), self._merged)
         if close.cut is not None:

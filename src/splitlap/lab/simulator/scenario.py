@@ -57,6 +57,7 @@ class Scenario:
     block_bytes: int = 2**16  # of the server block, in fp32
     seed: int = 0
     sites: tuple[str, ...] = ()  # of each server, or none
+    loans_astray: float = 0  # the chance that a lent pass or its answer is late or lost
 
     @property
     def checkpoint_bytes(self) -> int:
@@ -166,4 +167,18 @@ def draw_with_lag(seed: int, clients: int | None = None) -> Scenario:
         job=with_settings(drawn.job, [f"train.max_lag={pick([1, 1, 2, 6])}"]),
         costs=replace(drawn.costs, pass_size=pick([1, 1, 4]), lanes=pick([1, 2, 4])),
         server_compute=pick([0.04, 0.2]),
+    )
+
+
+def draw_with_loans(seed: int, clients: int | None = None) -> Scenario:
+    """Draws a job as `draw_with_lag` does, with one office that is too large for one server."""
+    drawn, pick = draw_with_lag(seed, clients), Random(f"loans {seed}").choice
+    first, *others = drawn.offices
+    first = replace(first, per_epoch=60 + 2 * sum(each.per_epoch for each in drawn.offices))
+    return replace(
+        drawn,
+        job=with_settings(drawn.job, [f"train.max_lag={pick([0, 1, 3])}"]),
+        offices=(first, *others),
+        servers=max(drawn.servers, pick([2, 4])),
+        loans_astray=pick([0, 0.02, 0.2]),
     )

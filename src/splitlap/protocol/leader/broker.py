@@ -1,16 +1,17 @@
 """Decides which servers may borrow other servers' lanes, and tells them where there is room.
 
-A server borrows if it is slow, or if its offices have more than its share of the work, could send
-more than it can run, and are too large for a move to mend that. No other server ever does.
+A server borrows if it is slow, or if it is busy with offices that have more than its share of the
+work, and are too large for a move to mend that. No other server ever does.
 """
 
 from statistics import median_low
 
 from splitlap.protocol.leader.batching import Batching
-from splitlap.protocol.leader.measures import Measures, most_trips_a_second
-from splitlap.protocol.leader.placement import BUSY_SHARE, LARGE_SHARE, TOLERANCE, Placement
+from splitlap.protocol.leader.measures import Measures
+from splitlap.protocol.leader.placement import LARGE_SHARE, TOLERANCE, Placement
 from splitlap.protocol.tier_messages import Borrow, Lender
 
+LEAST_BUSY = 0.4  # a server that limits its offices may still wait half the time for versions
 LINGER_SECONDS = 30  # after its last need, so that a server's loans end before they are taken back
 
 
@@ -42,7 +43,8 @@ class Broker:
         self._is_unsettled |= bool(self.reach)
         return list(before | self.reach)
 
-    def terms(self, home: str) -> Borrow:
+    def terms(self, home: str, grants: dict[str, int]) -> Borrow:
+        """Returns what that server may borrow. `grants` are slots that no tally has yet."""
         if home not in self.reach:
             return Borrow()
         tallies, lenders = self._batching.tallies, {}
@@ -50,7 +52,7 @@ class Broker:
         for server, tally in tallies.items():
             if server not in unfit and (self.reach.get(server, 1) == 1 or home in self._slow):
                 guests = sum(tallies[x].lent.get(server, 0) for x in self.reach if x != home)
-                own = tally.scheduled + self._batching.in_transit(server) - sum(tally.lent.values())
+                own = tally.scheduled + grants.get(server, 0) - sum(tally.lent.values())
                 seconds = self._usual_seconds * self._placement.paces[server]
                 lenders[server] = Lender(max(0, own) + guests, seconds)
         return Borrow(self.reach[home] if lenders else 1, lenders, home in self._slow)
@@ -63,17 +65,13 @@ class Broker:
     def _overloads(self) -> dict[str, float]:
         placement, weigh = self._placement, self._measures.load_of
         reports = {x: report for x, report in placement.reports.items() if x not in self._slow}
-        loads = {x: {office: weigh(office) for office in it.clients} for x, it in reports.items()}
+        loads = {x: list(map(weigh, it.clients)) for x, it in reports.items()}
         speeds = {server: 1 / placement.lasting_paces[server] for server in reports}
-        work, speed = sum(sum(each.values()) for each in loads.values()), sum(speeds.values())
+        work, speed = sum(map(sum, loads.values())), sum(speeds.values())
         overloads = {}
         for server, report in reports.items():
             fair = work * speeds[server] / speed
-            large = {x: load for x, load in loads[server].items() if load > LARGE_SHARE * fair}
-            if sum(large.values()) <= (1 + TOLERANCE) * fair:
-                continue
-            offered = sum(most_trips_a_second(report.clients[office]) for office in large)
-            demand = max(report.load.busy_share, offered * report.load.seconds_per_micro_batch)
-            if demand > BUSY_SHARE:
-                overloads[server] = sum(loads[server].values()) / fair
+            large = sum(load for load in loads[server] if load > LARGE_SHARE * fair)
+            if large > (1 + TOLERANCE) * fair and report.load.busy_share > LEAST_BUSY:
+                overloads[server] = sum(loads[server]) / fair
         return overloads

@@ -27,6 +27,7 @@ from splitlap.protocol.leader.anchoring import Anchoring
 from splitlap.protocol.leader.attendance import FIRST_NOTE_SECONDS
 from splitlap.protocol.leader.balancer import Balancer
 from splitlap.protocol.leader.batching import Batching
+from splitlap.protocol.leader.broker import Broker
 from splitlap.protocol.leader.checkpointing import Cadence, OpenCheckpoint
 from splitlap.protocol.leader.directory import Directory
 from splitlap.protocol.leader.effects import Finish, KeepScores, Persist, ToShard
@@ -83,6 +84,7 @@ class Leader(Core):
         self.batching = Batching(servers)
         self.placement = Placement(servers)
         self.measures = Measures(job, record, self.batching, self.directory.accounts, now)
+        self.broker = Broker(self.placement, self.batching, self.measures)
         self.cadence = Cadence(job.checkpoint, now, record.version, now, now)
         self.evaluator = Evaluator(self, servers, self.directory, self.measures)
         self.balancer = Balancer(self.evaluator)
@@ -288,8 +290,13 @@ class Leader(Core):
                 self._broadcast(self.weights)
         if self.progress:
             self.evaluator.expect(self.seconds / self.progress)
+        self._offer_lanes(self.broker.review(self.now), {})
         if self.job.train.bound:  # with K = 0 all wait for a move, so those follow a commit
             self._move_clients()
+
+    def _offer_lanes(self, borrowers: Collection[str], grants: dict[str, int]) -> None:
+        for server in borrowers:
+            self.emit(ToShard(server, self.broker.terms(server, grants)))
 
     def _take_attendance(self, elapsed: float) -> None:
         present = {*self.directory.owners, *self._moving()}
@@ -389,7 +396,8 @@ class Leader(Core):
         elif ending and idle and can_cut and not (has_work or awaits_scores):
             self._wrap_up(ending)
         elif bound or (admitting and not overdue):
-            grants = batching.grant(self.batch, slow, self.placement.paces, overdue and may_cut)
+            grants = batching.grant(self.batch, slow, self.broker.paces, overdue and may_cut)
+            self._offer_lanes([server for server in grants if server in self.broker.reach], grants)
             for server, count in grants.items():
                 self.emit(ToShard(server, t.Slots(count)))
 
@@ -496,7 +504,8 @@ class Leader(Core):
         turn = shifts.at_work, blend, absent, withdrawn, trips
         # Servers with time to spare lose nothing by exact gradients.
         lag = self.job.train.lag_bound * self._servers_limit
-        self._broadcast(t.Close(self.batch, self.progress, merge, number, share, *turn, lag))
+        close = t.Close(self.batch, self.progress, merge, number, share, *turn, lag)
+        self._broadcast(replace(close, settles=self.broker.close_version()))
         self._withdrawn.clear()
         self.batching.close(self.batch, lag)
         if number is not None:

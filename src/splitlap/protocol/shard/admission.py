@@ -23,6 +23,11 @@ class Costs:
     anchor_bytes: int = 0  # if fewer than a trip's
     checkpoint_bytes: int = 0  # at most
 
+    @property
+    def sum_bytes(self) -> int:
+        """A pass's summed gradient, at most: a checkpoint has the weights and two moments."""
+        return self.checkpoint_bytes // 3
+
 
 class Budget:
     """`total` and `held` are for accepted work. `limit` and `peak` include the checkpoints."""
@@ -56,10 +61,15 @@ class Workload:
     """By Little's law. A longer queue adds no speed, and traps its clients if the server slows."""
 
     def __init__(self, lanes: int) -> None:
-        self.lanes = lanes
-        self.pace = 0.0  # the server's seconds for a trip; the shell measures it
+        self.lanes = lanes  # with those that it borrows
+        self.own_pace = 0.0  # the server's seconds for a trip; the shell measures it
+        self.reach = 1.0  # borrowed lanes multiply its speed by this
         self.turnaround = 1.0  # seconds from an Output to its Gradient, over all clients
         self.computing = 0.0  # a client's own seconds for a trip
+
+    @property
+    def pace(self) -> float:
+        return self.own_pace / self.reach
 
     @property
     def most_open(self) -> int:

@@ -10,7 +10,6 @@
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Callable
 from dataclasses import dataclass
 from math import ceil, inf
 from typing import NamedTuple
@@ -57,8 +56,15 @@ class Borrowing:
         """Whether lenders get the first pick. Never just after a failure, so that all trips end."""
         return self.terms.is_slow and not self._shunned_until
 
+    @property
+    def servers_worth(self) -> float:
+        """How many servers' work it takes on. A slow one borrows only to do one's."""
+        return 1 if self.terms.is_slow else self.terms.reach
+
     def follow(self, terms: Borrow) -> None:
         gone, self.terms = self.terms.lenders.keys() - terms.lenders.keys(), terms
+        workload = self.trips.desk.workload
+        workload.reach, workload.lanes = terms.reach, ceil(self.costs.lanes * self.servers_worth)
         for lender in sorted(gone):
             self._take_back_from(lender)
 
@@ -70,17 +76,25 @@ class Borrowing:
             self.lose(lender, now)
         self._shunned_until = {x: until for x, until in self._shunned_until.items() if now < until}
         while work := self.pipeline.next_backward(lambda trip: isinstance(trip.graph, LentGraph)):
-            self._send(work.trips[0].graph.lender, work, now)
+            self.send(work.trips[0].graph.lender, work, now)
 
-    def borrow(self, next_pass: Callable[[], Pass | None], now: float) -> None:
-        """Sends passes that need no graph, while it has borrowed lanes for them."""
-        lenders = {x: it for x, it in self.terms.lenders.items() if x not in self._shunned_until}
+    def next_lender(self) -> str | None:
+        """Returns where another pass would finish first, unless all borrowed lanes are in use."""
         extra = 1 if self.terms.is_slow else self.terms.reach - 1
-        most = ceil(LOANS_A_LANE * self.costs.lanes * extra) if lenders else 0
-        while len(self._open) < most and (work := next_pass()):
-            ours = self.trips_at()
-            ends = {x: (it.trips + ours[x] + 1) * it.seconds for x, it in lenders.items()}
-            self._send(min(ends, key=ends.__getitem__), work, now)
+        if len(self._open) >= LOANS_A_LANE * self.costs.lanes * extra:
+            return None
+        ours, lenders = self.trips_at(), self.terms.lenders
+        able = (name for name in lenders if name not in self._shunned_until)
+        ends = {x: (lenders[x].trips + ours.get(x, 0) + 1) * lenders[x].seconds for x in able}
+        return min(ends, key=ends.__getitem__, default=None)
+
+    def send(self, lender: str, work: Pass, now: float) -> None:
+        graph, size = work.trips[0].graph, len(work.trips) * self.costs.trip_bytes
+        number, work.lender, keeps_graph = self._next_number, lender, work.spare_bytes > 0
+        loan = Loan(number, work.kind, work.version, size, keeps_graph, graph and graph.number)
+        self._next_number += 1
+        self._open[number] = ToLender(lender, loan, work, now + self._patience(lender))
+        self.core.emit(self._open[number])
 
     def take(self, answer: Answer, now: float) -> ToLender | None:
         """Returns the loan that has finished, unless it was refused or taken back."""
@@ -110,23 +124,15 @@ class Borrowing:
         numbers.update(x.graph.number for x in self._with_graphs() if x.graph.lender == lender)
         return Settlement(self._taken.pop(lender, {}), frozenset(numbers), self._next_number)
 
-    def trips_at(self) -> Counter[str]:
+    def trips_at(self) -> dict[str, int]:
         """Counts this server's trips that have a pass or a graph at each lender."""
         places = {trip: trip.graph.lender for trip in self._with_graphs()}
         places |= {trip: each.lender for each in self._open.values() for trip in each.work.trips}
-        return Counter(places.values())
+        return dict(Counter(places.values()))
 
     def _with_graphs(self) -> list[Trip]:
         trips = self.pipeline.forwarded if self._next_number else ()
         return [trip for trip in trips if isinstance(trip.graph, LentGraph)]
-
-    def _send(self, lender: str, work: Pass, now: float) -> None:
-        graph, size = work.trips[0].graph, len(work.trips) * self.costs.trip_bytes
-        number, work.lender, keeps_graph = self._next_number, lender, work.spare_bytes > 0
-        loan = Loan(number, work.kind, work.version, size, keeps_graph, graph and graph.number)
-        self._next_number += 1
-        self._open[number] = ToLender(lender, loan, work, now + self._patience(lender))
-        self.core.emit(self._open[number])
 
     def _patience(self, lender: str) -> float:
         trip = self.terms.lenders[lender].seconds * self.costs.lanes * self.costs.pass_size

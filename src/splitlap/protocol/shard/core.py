@@ -6,6 +6,7 @@
    reaches each client before its next credit (feed.py).
 4. A cut is a Close with a merge, so a checkpoint has exactly what the ledgers show at that moment.
 5. A tensor that fails a check is declined, and an office that keeps failing is paused (conduct.py).
+6. A pass may run on another server's lane (borrowing.py, lending.py).
 
 Feed it events, then call `poll` and carry out the effects in order.
 """
@@ -20,8 +21,10 @@ from splitlap.protocol import ledger
 from splitlap.protocol import messages as m
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Core, Effect, Send
+from splitlap.protocol.loans import Answer
 from splitlap.protocol.shard.admission import Budget, Costs
 from splitlap.protocol.shard.anchors import Anchors, Kept
+from splitlap.protocol.shard.borrowing import Borrowing
 from splitlap.protocol.shard.collection import Collection
 from splitlap.protocol.shard.conduct import Conduct
 from splitlap.protocol.shard.credit import CreditDesk
@@ -32,9 +35,10 @@ from splitlap.protocol.shard.effects import (
     ToClient,
 )
 from splitlap.protocol.shard.feed import Feed
+from splitlap.protocol.shard.lending import GuestPass, Lending
 from splitlap.protocol.shard.pipeline import Outcome, Pass, Pipeline
 from splitlap.protocol.shard.scoring import Scoring
-from splitlap.protocol.shard.session import SHORT_PATIENCE_SECONDS, Session
+from splitlap.protocol.shard.session import SHORT_PATIENCE_SECONDS, Session, Trip
 from splitlap.protocol.shard.tallying import Tallying
 from splitlap.protocol.shard.trips import Trips
 from splitlap.protocol.status import ServerLoad
@@ -72,13 +76,15 @@ class Shard(Core):
         self.trips = Trips(
             self, self.pipeline, budget, costs, self.desk, self.collection, self.anchors
         )
+        self.borrowing = Borrowing(self, self.trips)
+        self.lending = Lending(self, self.pipeline, budget, self._spare_bytes)
         self.scoring = Scoring(self, budget, costs, job.train, self.feed)
         self.tallying = Tallying(self, self.trips, sessions, len(addresses))
         self.weights = t.Weigh()
         self._sketches: defaultdict[str, list[t.Sketch]] = defaultdict(list)
         self.now = 0.0
         self.wake_at: float | None = None  # poll again by then, even with no event
-        self.running: list[Pass | HeldOutPass] = []
+        self.running: list[Pass | HeldOutPass | GuestPass] = []
         self._merging: deque[tuple[int, bool]] = deque()  # each one's version, and whether a cut
         self._claims: dict[int, m.Hello] = {}
         self._free_slots = 0
@@ -178,6 +184,8 @@ class Shard(Core):
             case t.Plan():
                 self.desk.follow(message)
                 self.pipeline.is_slow = message.most_credit == 0
+            case t.Borrow():
+                self.borrowing.follow(message)
             case t.Weigh():
                 self.weights = message
             case t.Close():
@@ -248,10 +256,12 @@ class Shard(Core):
         if close.cut is not None:  # so that the audit can tell a log that has lost its end
             self.log("cut", checkpoint=close.cut)
         ages = self.collection.close_version(close.merge, close.cut is not None)
-        self.emit(Step(close, ages, self.anchors.close_version(close)))
+        self.emit(step := Step(close, ages, self.anchors.close_version(close), {}))
         self.pipeline.version += 1
         self.pipeline.max_lag = close.max_lag
         self.trips.close_version(self.now)
+        if close.settles:
+            step.settlements = {name: self.borrowing.settle(name) for name in self.addresses}
         in_cut = () if close.cut is None else self.sessions.values()
         self.tallying.closed = {session.client: session.ledger for session in in_cut}
         if close.merge:
@@ -270,10 +280,17 @@ class Shard(Core):
     # Events from compute.
 
     def set_pace(self, seconds_per_micro_batch: float) -> None:
-        self.desk.workload.pace = seconds_per_micro_batch
+        self.desk.workload.own_pace = seconds_per_micro_batch
 
     def stepped(self) -> None:
         self.pipeline.weights_version += 1
+
+    def versions_in_use(self) -> set[int]:
+        """Returns the versions whose weights a later pass may need."""
+        pipeline = self.pipeline
+        of_graphs = {trip.weights_at for trip in pipeline.forwarded if trip.weights_at is not None}
+        recent = range(pipeline.oldest_weights, pipeline.weights_version + 1)
+        return of_graphs.union(recent, self.lending.versions)
 
     def merged(self, whole: bytes, news: bytes) -> None:
         self.feed.add(whole, news, *self._merging.popleft())
@@ -294,6 +311,21 @@ class Shard(Core):
             if outcome.sketch:
                 self._sketches[trip.session.client].append(outcome.sketch)
             self._pause_if_faulty(trip.session)
+
+    def guest_finished(
+        self, guest: GuestPass, outcomes: list[Outcome], gradient: object, receipt: bytes = b""
+    ) -> None:
+        self.running = [each for each in self.running if each is not guest]
+        self.lending.finish(guest, outcomes, gradient, receipt)
+
+    def answered(self, answer: Answer, now: float) -> Pass | None:
+        """Takes a lender's answer, and returns the pass that it finishes, if any."""
+        if (sent := self.borrowing.take(answer, now)) is None:
+            return None
+        self.pass_finished(sent.work, list(answer.outcomes), now)
+        if sent.work.joined:
+            self.borrowing.note_joined(sent, sent.work.joined)
+        return sent.work
 
     # Decisions.
 
@@ -381,7 +413,9 @@ class Shard(Core):
             1 + pipeline.max_lag if pipeline.max_lag or len(self.addresses) == 1 else RESERVED_SHARE
         )
         reservable = self._slots_a_version() * share
-        graphs = self.trips.graphs.most_at_once(self._spare_bytes(), reservable)
+        graphs = self.trips.graphs.most_at_once(
+            int(self._spare_bytes() * self.borrowing.servers_worth), reservable
+        )
         if not (pipeline.max_lag or self.desk.plan.servers_limit):
             graphs = 0  # they save the server work, but each version waits for its trips
         pipeline.ration, pace = 0, self.desk.workload.pace
@@ -393,17 +427,36 @@ class Shard(Core):
         if pipeline.bound:
             pipeline.most_reserved = graphs and graphs + 1  # the next one's slot is then in hand
             slots_wanted = pipeline.slot(slots, expiring, now)
+        self.borrowing.advance(now)
+        if self.borrowing.spares_own_lanes:
+            self._borrow(bool(graphs))
         while len(self.running) < self.costs.lanes and (task := self._next_pass(bool(graphs))):
             self.running.append(task)
             self._has_just_scored = isinstance(task, HeldOutPass)
             self.emit(task)
+        self._borrow(bool(graphs))
         tally_at = self.tallying.next_at(len(expiring), bool(self.running))
         self.wake_at = tally_at if now < tally_at else None
         if self.wake_at is None:
-            self.tallying.send(slots_wanted, len(expiring), waiting, now)
+            self.tallying.send(slots_wanted, len(expiring), waiting, self.borrowing.trips_at(), now)
 
-    def _next_pass(self, relies_on_graphs: bool) -> Pass | HeldOutPass | None:
+    def _borrow(self, relies_on_graphs: bool) -> None:
+        """Sends lenders the passes that need no graph of this server's."""
+        pipeline, now, spare = self.pipeline, self.now, self.budget.total
+        while lender := self.borrowing.next_lender():
+            if relies_on_graphs:
+                work = pipeline.next_pass_with_graphs(spare, (), now, _lacks_graph)
+            else:
+                spare *= self.trips.graphs.last()
+                work = pipeline.next_pass(self._most_forwarded(), spare, (), now, _lacks_graph)
+            if work is None:
+                return
+            self.borrowing.send(lender, work, now)
+
+    def _next_pass(self, relies_on_graphs: bool) -> Pass | HeldOutPass | GuestPass | None:
         """Held-out passes and training's take turns, so that neither stops the other."""
+        if guest := self.lending.next_pass():
+            return guest
         scoring, free_lanes = self.scoring, self.costs.lanes - len(self.running)
         if self._has_just_scored:
             return self._next_training_pass(relies_on_graphs) or scoring.next_pass(free_lanes)
@@ -423,13 +476,16 @@ class Shard(Core):
     def _spare_bytes(self) -> int:
         """For more graphs."""
         for_trips = len(self.sessions) * (self._window + 1) * self.costs.trip_bytes
-        return self.budget.total - max(for_trips + self.trips.graphs.held_bytes, self.budget.held)
+        spoken_for = for_trips + self.trips.graphs.held_bytes + self.lending.held_bytes
+        return self.budget.total - max(spoken_for, self.budget.held)
 
     def _slots_a_version(self) -> float:
         """At least an even share, since the largest client may have a server to itself."""
         plan = self.desk.plan
         by_clients = self.tallying.last.active_clients / max(1, plan.active_clients)
-        return plan.batch * min(1, max(by_clients, 1 / len(self.addresses)))
+        return plan.batch * min(
+            1, max(by_clients, self.borrowing.servers_worth / len(self.addresses))
+        )
 
     def _most_forwarded(self) -> int:
         """How far this server may run ahead of its backward passes."""
@@ -470,3 +526,7 @@ class Shard(Core):
 
     def _sessions_of(self, client: str) -> list[Session]:
         return [session for session in self.sessions.values() if session.client == client]
+
+
+def _lacks_graph(trip: Trip) -> bool:
+    return trip.graph is None

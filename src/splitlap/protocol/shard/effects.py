@@ -1,12 +1,15 @@
 """What a shard asks of its server, besides the passes of its pipeline."""
 
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
 from splitlap.protocol import messages as m
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Effect
 from splitlap.protocol.shard.session import Session
+
+if TYPE_CHECKING:
+    from splitlap.protocol.loans import Settlement
 
 
 @dataclass(slots=True)
@@ -31,6 +34,7 @@ class Accumulate(Effect):
     count: int
     trips: list[tuple[str, int]]  # each one's office and tokens
     padding: float  # in micro-batches
+    is_lent: bool = False  # then note only its checksum, since the lender adds it
 
 
 class Anchor(NamedTuple):
@@ -52,6 +56,7 @@ class Step(Effect):
     close: t.Close
     ages: int  # in versions, summed over the micro-batches in this server's part of the merge
     anchors: list[Anchor]  # whose gradients join the step
+    settlements: "dict[str, Settlement]"  # for each server, if the close settles loans
 
 
 @dataclass(slots=True)

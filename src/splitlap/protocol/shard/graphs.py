@@ -26,7 +26,7 @@ class Graphs:
         if is_usable and self.budget.reserve(outcome.graph_bytes):
             trip.weights_at = version
             trip.graph, trip.graph_bytes = outcome.graph, outcome.graph_bytes
-            self.bytes_each = trip.graph_bytes
+            self.bytes_each = trip.graph_bytes or self.bytes_each  # a lender's takes none here
             self.held_bytes += trip.graph_bytes
 
     def let_go(self, trip: Trip) -> None:
@@ -36,8 +36,9 @@ class Graphs:
 
     def close_version(self, now: float) -> None:
         self._version_seconds, self._closed_at = now - self._closed_at, now
-        for trip in self.pipeline.forwarded if self.held_bytes else ():
-            if not (trip.in_pass or self.pipeline.can_use(trip.weights_at or 0)):
+        for trip in self.pipeline.forwarded:
+            is_waiting = trip.graph is not None and not trip.in_pass
+            if is_waiting and not self.pipeline.can_use(trip.weights_at or 0):
                 self.let_go(trip)
 
     def last(self) -> bool:

@@ -7,7 +7,7 @@ go on while versions close and are stepped, and a gradient joins whichever is op
 """
 
 from bisect import bisect_left, insort
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from heapq import nlargest
 from itertools import count, takewhile
@@ -19,6 +19,7 @@ from splitlap.job import Train
 from splitlap.protocol import ledger
 from splitlap.protocol.effects import Effect
 from splitlap.protocol.shard.admission import Costs
+from splitlap.protocol.shard.effects import Accumulate
 from splitlap.protocol.shard.session import Session, Trip
 
 _TURN = attrgetter("turn")
@@ -34,6 +35,8 @@ class Pass(Effect):
     version: int  # of the weights to use
     spare_bytes: int = 0
     aged: bool = False  # backward: a trip's forward pass ran on other weights
+    lender: str = ""  # the server that runs it, if that is another
+    joined: Accumulate | None = None  # once its gradient has
 
 
 @dataclass(slots=True)
@@ -106,6 +109,17 @@ class Pipeline:
         trip.computed_at, trip.output, trip.gradient, trip.scheduled = None, b"", None, False
         self.arrived.append(trip)
 
+    def put_back(self, trip: Trip) -> None:
+        """Returns a trip to the queue when its forward pass has come to nothing."""
+        del self.forwarded[trip]
+        trip.computed_at = None
+        self.arrived.append(trip)
+
+    @property
+    def oldest_weights(self) -> int:
+        """The oldest version that a pass with no graph can run on."""
+        return self.weights_version - (0 if self.on_current_weights else self.bound)
+
     def age(self, trip: Trip) -> int:
         return 0 if trip.computed_at is None else self.version - trip.computed_at
 
@@ -174,15 +188,24 @@ class Pipeline:
         return sum(trip.in_pass or not self.on_current_weights for trip in redone)
 
     def next_pass(
-        self, most_forwarded: int, spare: int, running: Sequence[object], now: float
+        self,
+        most_forwarded: int,
+        spare: int,
+        running: Sequence[object],
+        now: float,
+        may_run: Callable[[Trip], bool] | None = None,
     ) -> Pass | None:
         """Backward work first. Run ahead only with nothing else to do."""
         return self._start(
-            self._backward(running) or self._run_ahead(most_forwarded, spare, running, now)
+            self._backward(running, may_run) or self._run_ahead(most_forwarded, spare, running, now)
         )
 
     def next_pass_with_graphs(
-        self, spare: int, running: Sequence[object], now: float
+        self,
+        spare: int,
+        running: Sequence[object],
+        now: float,
+        may_run: Callable[[Trip], bool] | None = None,
     ) -> Pass | None:
         """With no lag, scheduled trips leave once there are `spare` bytes, so that we wait less.
 
@@ -190,12 +213,16 @@ class Pipeline:
         """
         due = [trip for trip in self.arrived if trip.scheduled or trip.replay]
         may_leave = due and (spare or self.max_lag) and self.can_use(self.weights_version)
-        backward = self._backward(running) if self.max_lag or not may_leave else None
+        backward = self._backward(running, may_run) if self.max_lag or not may_leave else None
         if backward or not may_leave:
             return self._start(backward)
         (trip,) = _take_most_deserving(due, 1, now)
         self.arrived.remove(trip)
         return self._start(self._forward([trip], spare))
+
+    def next_backward(self, may_run: Callable[[Trip], bool]) -> Pass | None:
+        """Returns a backward pass of such trips, for a lane that is not this server's."""
+        return self._start(self._backward((), may_run))
 
     def _start(self, task: Pass | None) -> Pass | None:
         for trip in task.trips if task else ():
@@ -227,10 +254,12 @@ class Pipeline:
         most = min(self.costs.pass_size, self.ration or self.costs.pass_size)
         return ceil(available / max(free_lanes, ceil(available / most)))
 
-    def _backward(self, running: Sequence[object]) -> Pass | None:
+    def _backward(
+        self, running: Sequence[object], may_run: Callable[[Trip], bool] | None
+    ) -> Pass | None:
         if self.version - self.weights_version > self.max_lag:
             return None
-        ready = [trip for trip in self._ready if not trip.in_pass]
+        ready = [trip for trip in filter(may_run, self._ready) if not trip.in_pass]
         if not ready:
             return None
         first = ready[0]

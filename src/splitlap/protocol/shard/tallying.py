@@ -27,7 +27,9 @@ class Tallying:
             return float("-inf")
         return self._counted_at + GAP_SECONDS * self.servers * (2 if busy else 1)
 
-    def send(self, slots_wanted: int, expiring: int, waiting: int, now: float) -> None:
+    def send(
+        self, slots_wanted: int, expiring: int, waiting: int, lent: dict[str, int], now: float
+    ) -> None:
         trips, pipeline = self.trips, self.trips.pipeline
         all_open = open_trips = active = most_work = 0
         most_left: float | None = None
@@ -70,6 +72,7 @@ class Tallying:
             result_tokens=trips.result_tokens,
             most_left=most_left,
             most_work=most_work,
+            lent=lent,
             **trips.collection.tally(now),
         )
         if self.closed is not None:
@@ -83,7 +86,7 @@ class Tallying:
     def _most_scheduled(self) -> int:
         """Enough to last until more slots come. With more, all would wait if this server slowed."""
         costs, pace = self.trips.costs, self.trips.desk.workload.pace
-        in_passes = PASSES_SCHEDULED * costs.pass_size * costs.lanes
+        in_passes = PASSES_SCHEDULED * costs.pass_size * self.trips.desk.workload.lanes
         reserved = self.trips.pipeline.most_reserved
         lasting = ceil(max(in_passes, reserved, SECONDS_SCHEDULED / pace if pace else 0))
         return min(lasting, self.trips.pipeline.ration or lasting)

@@ -123,7 +123,9 @@ class Trips:
         if trips and not task.trips[0].replay:
             each = [(trip.session.client, trip.tokens) for trip in trips]
             padding = sum(outcome.padding for outcome in trips.values())
-            self.core.emit(Accumulate(sum(x.tokens for x in trips), len(trips), each, padding))
+            tokens = sum(trip.tokens for trip in trips)
+            task.joined = Accumulate(tokens, len(trips), each, padding, bool(task.lender))
+            self.core.emit(task.joined)
             self.done += len(trips)
         for trip, outcome in trips.items():
             session = trip.session
@@ -140,6 +142,7 @@ class Trips:
                 applied_at=self.pipeline.version,
                 lag=pipeline.version - task.version,
                 tokens=trip.tokens,
+                **({"lender": task.lender} if task.lender else {}),
             )
             self.results += 1
             self.result_tokens += trip.tokens
