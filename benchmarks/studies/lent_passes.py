@@ -9,6 +9,7 @@ import sys
 from dataclasses import dataclass, replace
 from itertools import product
 from random import Random
+from statistics import fmean
 from typing import Any
 from unittest.mock import patch
 
@@ -56,7 +57,7 @@ def measure(case: Case) -> str:
     floor = max(by_office, model.done * case.pace / case.servers)
     return (
         f"{model.done / model.seconds:.1f} trips/s, {model.seconds / floor:.2f} times the "
-        f"{'office' if floor == by_office else 'tier'}'s floor, {sum(passes) / len(passes):.0%} lent"
+        f"{'office' if floor == by_office else 'tier'}'s floor, {fmean(passes):.0%} lent"
     )
 
 

@@ -16,8 +16,9 @@ from unittest.mock import patch
 
 from splitlap.job import Job, Model, with_settings
 from splitlap.lab.network.links import draw_links
-from splitlap.operator.plan import model as plan
+from splitlap.lab.plan import model as plan
 from splitlap.protocol.shard.admission import Costs
+from splitlap.protocol.shard.lending import GuestPass
 from splitlap.protocol.shard.pipeline import Outcome, Pass
 
 TENSOR_BYTES, GRAPH_BYTES, TRIPS = 2**19, 420 * 2**20, 2 * 10**6
@@ -65,9 +66,11 @@ def measure(case: Case) -> str:
             self.machines = machines(case, draws.uniform(1 - JITTER, 1 + JITTER) / speed)
             super()._start(task)
 
-        def _finish(self, task: Pass, outcome: Outcome) -> None:
+        def _finish(self, task: Pass | GuestPass, outcomes: list[Outcome]) -> None:
+            if isinstance(task, GuestPass):
+                return super()._finish(task, outcomes)
             had_graph, before = task.trips[0].graph is not None, self.shard.trips.results
-            super()._finish(task, outcome)
+            super()._finish(task, outcomes)
             if self.shard.trips.results > before and self.model.clock.now > WARM_UP_SECONDS:
                 lags[self.shard.pipeline.version - task.version] += 1
                 kept[had_graph] += 1

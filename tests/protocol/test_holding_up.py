@@ -97,7 +97,6 @@ def test_a_limit_bounds_what_an_overstated_text_costs_the_others():
     assert len(updates(world, client="client-1")) == 40
 
 
-@still_open("an office moves only when the trips that were accepted have ended")
 def test_offices_train_within_a_minute_of_their_server_slowing_to_a_twentieth():
     scenario = Scenario(job(batch=16), offices(*[9999] * 24, rtt=2), 3, server_compute=0.35)
     for at in 40, 43:  # the wait depends on how many trips it has just accepted

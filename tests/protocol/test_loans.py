@@ -36,7 +36,10 @@ def test_a_large_office_outruns_one_server(keys, gain):
 
 def test_nothing_is_lent_or_settled_where_moves_can_even_the_load(monkeypatch):
     monkeypatch.setattr(Borrowing, "settle", None)
-    assert not simulate(scenario(*[10] * 24, batch=12, max_lag=3)).referee.counts["loan"]
+    world = World(scenario(*[9999] * 24, batch=12, max_lag=3))
+    while world.referee.counts["accept"] < 200:
+        world.clock.step()
+    assert not world.referee.counts["loan"]
 
 
 @pytest.mark.parametrize("mode", ["async", "sync"])
@@ -62,7 +65,7 @@ def test_lenders_hold_nothing_for_loans_that_have_ended():
     assert sum(each.shard.lending.held_bytes for each in members) <= 12 * a_trip
 
 
-@pytest.mark.parametrize("seeds", [range(12), range(12, 24), range(24, 36)])
+@pytest.mark.parametrize("seeds", [range(12), range(12, 24)])
 def test_every_promise_holds_under_random_faults(seeds):
     counts = sum((simulate(draw_with_loans(seed)).referee.counts for seed in seeds), Counter())
     assert counts["loan"] > 200

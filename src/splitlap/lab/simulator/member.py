@@ -81,9 +81,9 @@ class Replicas:
             for each, fail in self.on_failure.items():
                 each.after(SILENCE_SECONDS, fail)
             return
-        sent = {home: self.settlements.pop((version, home)) for home in self.servers}
+        named = {home: self.settlements.pop((version, home)) for home in self.servers}
         for name, member in self.members.items() if close.settles else ():
-            member.loans.settle({home: sent[home][name] for home in sent}, version - 1)
+            member.loans.settle({home: named[home][name] for home in named}, version - 1)
         keys = self._sums.pop(version - 1, [])
         self.referee.steps(len(keys), close.batch)
         self._weights.update(keys)

@@ -174,10 +174,13 @@ def draw_with_loans(seed: int, clients: int | None = None) -> Scenario:
     """Draws a job as `draw_with_lag` does, with one office that is too large for one server."""
     drawn, pick = draw_with_lag(seed, clients), Random(f"loans {seed}").choice
     first, *others = drawn.offices
-    first = replace(first, per_epoch=60 + 2 * sum(each.per_epoch for each in drawn.offices))
+    first = replace(first, per_epoch=60 + sum(each.per_epoch for each in drawn.offices))
+    keys = {"max_lag": [0, 1, 3], "window": [4, 12], "batch": [3, 8]}
     return replace(
         drawn,
-        job=with_settings(drawn.job, [f"train.max_lag={pick([0, 1, 3])}"]),
+        job=with_settings(drawn.job, [f"train.{key}={pick(each)}" for key, each in keys.items()]),
+        costs=replace(drawn.costs, lanes=pick([1, 1, 2])),
+        server_compute=pick([0.1, 0.2]),
         offices=(first, *others),
         servers=max(drawn.servers, pick([2, 4])),
         loans_astray=pick([0, 0.02, 0.2]),

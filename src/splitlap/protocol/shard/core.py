@@ -409,9 +409,8 @@ class Shard(Core):
         slots_wanted *= not outdated
         self.tallying.merging = outdated and not pipeline.bound
         # The other servers stand idle too while a version waits for this one's reserved trips.
-        share = (
-            1 + pipeline.max_lag if pipeline.max_lag or len(self.addresses) == 1 else RESERVED_SHARE
-        )
+        sets_pace = len(self.addresses) == 1 or self.borrowing.servers_worth > 1
+        share = 1 + pipeline.max_lag if pipeline.max_lag or sets_pace else RESERVED_SHARE
         reservable = self._slots_a_version() * share
         graphs = self.trips.graphs.most_at_once(
             int(self._spare_bytes() * self.borrowing.servers_worth), reservable

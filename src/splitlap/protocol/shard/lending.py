@@ -18,7 +18,7 @@ from splitlap.protocol.shard.effects import Accumulate
 from splitlap.protocol.shard.pipeline import Outcome, Pipeline
 
 
-@dataclass(slots=True, eq=False)
+@dataclass(slots=True)
 class GuestPass(Effect):
     """Run another server's pass on a lane, and answer with `guest_finished`."""
 
@@ -44,6 +44,7 @@ class Lending:
         costs = pipeline.costs  # an office that comes later must be able to close a version
         self._kept_free = costs.trip_bytes + costs.evaluation_bytes + costs.contribution_bytes
         self._waiting: list[GuestPass] = []
+        self._running: list[GuestPass] = []
         self._finished: dict[tuple[str, int], GuestPass] = {}
         self._settlements: dict[str, Settlement] = {}  # each home's last
 
@@ -51,7 +52,7 @@ class Lending:
     def versions(self) -> set[int]:
         """Those whose weights must be kept for loans."""
         with_graphs = [each for each in self._finished.values() if each.graph is not None]
-        return {each.loan.version for each in self._waiting + with_graphs}
+        return {each.loan.version for each in self._waiting + self._running + with_graphs}
 
     def take(self, home: str, loan: Loan) -> None:
         guest, pipeline = GuestPass(home, loan), self.pipeline
@@ -72,6 +73,7 @@ class Lending:
         guest = min(able, key=lambda each: each.loan.kind == "forward", default=None)
         if guest:
             self._waiting.remove(guest)
+            self._running.append(guest)
             guest.spare_bytes = guest.loan.keeps_graph * max(0, self._room())
         return guest
 
@@ -79,6 +81,7 @@ class Lending:
         self, guest: GuestPass, outcomes: list[Outcome], gradient: Any, receipt: bytes
     ) -> None:
         self._release(guest)
+        self._running.remove(guest)
         if self._is_ended(guest):
             return
         first, *others = outcomes
