@@ -4,10 +4,12 @@ import asyncio
 import hashlib
 import itertools
 import time
+from collections import deque
 from collections.abc import Awaitable, Callable, Iterator
 from concurrent.futures import Executor, Future
 from dataclasses import dataclass
 from functools import cache, partial
+from statistics import fmean
 from typing import Any, cast
 
 import msgspec
@@ -17,12 +19,12 @@ from torch import Tensor
 
 from splitlap import parts
 from splitlap.learning.layout import Learnt
-from splitlap.learning.screening import ContributionScreen
+from splitlap.learning.screening import RECENT_TRIPS, ContributionScreen
 from splitlap.learning.threads import executor
 from splitlap.protocol import messages as m
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Effect, Log, Send
-from splitlap.protocol.ledger import BlockId, place
+from splitlap.protocol.ledger import BlockId, chat_epoch
 from splitlap.protocol.loans import Answer, Settlement
 from splitlap.protocol.shard import effects as s
 from splitlap.protocol.shard.anchors import Kept
@@ -92,6 +94,7 @@ class Member:
             begin.job, self.costs, begin.generation, start.record, block, begin.members, anchors
         )
         self.shard.set_pace(lanes.seconds_per_micro_batch)
+        self._trip_costs = deque([1.0], RECENT_TRIPS)  # in whole micro-batches, as lanes count
         self.poller = Poller(self._poll)
         self.at_cut: asyncio.Future[AtCut] | None = None
         self._saved_weights = self._scored_weights = self._for_passes(start.client, replica.weights)
@@ -143,7 +146,7 @@ class Member:
                         WRONG_ANSWER * (not right),
                     )
                     self.shard.from_client(link, name, message, time.monotonic(), refusal)
-                elif self._is_well_formed(message):
+                elif self._is_well_formed(link, message):
                     refusal = "" if self._is_finite(message) else OVERFLOW
                     self.shard.from_client(link, name, message, time.monotonic(), refusal)
                 else:
@@ -246,18 +249,19 @@ class Member:
         if link in self._channels:
             self._channels[link].limit = LEDGER_BYTES + max(costs.evaluation_bytes, owed)
 
-    def _is_well_formed(self, message: m.Message) -> bool:
+    def _is_well_formed(self, link: int, message: m.Message) -> bool:
         sizes = self.sizes
         match message:
             case m.Activation(_, payload):
-                return len(payload) == sizes.codec.size(1)
-            case m.Gradient(_, mask, payload):
-                positions = sizes.shape[0] * sizes.shape[1]
-                padding = int.from_bytes(mask) % 2 ** (-positions % 8)
-                sized = len(mask) == sizes.mask_bytes and not padding
-                return sized and len(payload) == sizes.codec.size(3)
+                return bool(sizes.codec.length_of(1, payload))
+            case m.Gradient(seq, mask, payload):
+                length, session = sizes.codec.length_of(3, payload), self.shard.sessions.get(link)
+                trip = session.trips.get(seq) if session else None
+                fits_trip = not trip or length == sizes.codec.length_of(1, trip.activation)
+                return bool(length) and fits_trip and sizes.codec.is_mask(mask, length)
             case m.Recalled(_, mask, payload) if mask or payload:
-                return (len(mask), len(payload)) == (sizes.mask_bytes, sizes.codec.size(1))
+                length = sizes.codec.length_of(1, payload)
+                return bool(length) and sizes.codec.is_mask(mask, length)
             case m.HeldOutActivation(payload):
                 return sizes.held_out_codec.check(1, payload)
         return True
@@ -272,7 +276,8 @@ class Member:
 
     def _epoch_of(self, link: int, offer: m.Contribution) -> int | None:
         per_epoch, edges = self.shard.sessions[link].account.per_epoch, offer.seqs.edges
-        epochs = {place(per_epoch, edge - at % 2)[0] for at, edge in enumerate(edges)}
+        passes = self.job.train.chat_epochs
+        epochs = {chat_epoch(per_epoch, passes, edge - at % 2) for at, edge in enumerate(edges)}
         return epochs.pop() if len(epochs) == 1 else None
 
     async def _take_contribution(self, link: int, name: str, offer: m.Contribution) -> None:
@@ -356,7 +361,8 @@ class Member:
                     self._run(self._tier, settled, self._settle, settlements, *merge)
                 self._step(close, ages, anchors)
             case s.HeldOutPass(requests, of_base):
-                task = Task("held out", [self._item(x.client, payload) for x, payload in requests])
+                items = [self._item(x.client, payload, held_out=True) for x, payload in requests]
+                task = Task("held out", items)
                 weights = self._scored_weights
                 self._start(effect, task, torch.zeros_like(weights) if of_base else weights)
             case s.Fold(client):
@@ -452,10 +458,12 @@ class Member:
     def _layers_at(self, link: int) -> int:
         return self._cut_of(self._channels[link].peer.name).layers
 
-    def _item(self, client: str, activation: bytes) -> Item:
+    def _item(self, client: str, activation: bytes, held_out: bool = False) -> Item:
         own, weights = self._cut_of(client), self.shard.weights
         weight = weights.raised.get(client, weights.others)
-        return Item(activation, cut=own.layers, cost=own.cost, weight=weight)
+        codec = self.sizes.held_out_codec if held_out else self.sizes.codec
+        cost = own.cost * self.sizes.cost_of(codec.length_of(1, activation))
+        return Item(activation, cut=own.layers, cost=cost, weight=weight)
 
     def _task(self, work: Pass) -> Task:
         trips = work.trips
@@ -495,6 +503,9 @@ class Member:
             done = self._corrected(done, effect.version)
             self._screen.note_pass(done.length, ((x.session.client, x.seq) for x in effect.trips))
         self._done = done
+        if isinstance(effect, Pass) and effect.kind == "forward":
+            lengths = (self.sizes.codec.length_of(1, trip.activation) for trip in effect.trips)
+            self._trip_costs += map(self.sizes.cost_of, lengths)
         self._note_pace()
         self.shard.pass_finished(effect, done.outcomes, time.monotonic())
         self.poller.now()  # an Accumulate refers to this gradient
@@ -517,7 +528,7 @@ class Member:
         self.poller.now()  # an Accumulate refers to this checksum
 
     def _note_pace(self) -> None:
-        self.shard.set_pace(self.lanes.seconds_per_micro_batch)
+        self.shard.set_pace(self.lanes.seconds_per_micro_batch * fmean(self._trip_costs))
 
     def _corrected(self, done: Done, version: int) -> Done:
         newest, correction = self.shard.pipeline.weights_version, self.job.train.correction
@@ -556,6 +567,7 @@ class Member:
         gradient = gradient if share == 1 else share * gradient
         terms.append(Term(checksum(gradient), len(seqs)))
         merge.add(gradient, fold.tokens, len(seqs), fold.padding)
+        merge.prose_padding += fold.prose_padding
         return share < 1
 
     def _fold_own(
