@@ -108,12 +108,12 @@ def test_a_shorter_deadline_covers_what_a_job_with_that_limit_would(
     assert half.offices_cut_short == limited.offices_cut_short == cut_short
 
 
-def test_with_busy_servers_and_one_very_large_office_a_deadline_is_a_little_hopeful():
+def test_with_busy_servers_and_one_very_large_office_a_deadline_is_still_right():
     inputs = {"machines": replace(INSTANT, backward=PassTime(0, 0.2)), "work": (500, 175, 75, 25)}
     half = expect("train.batch=8", **inputs).deadlines[0]
     limited = expect("train.batch=8", f"train.max_seconds={half.seconds}", **inputs)
-    assert 0 <= half.share - limited.share < 0.07
-    assert half.offices_cut_short >= limited.offices_cut_short == 1
+    assert half.share == pytest.approx(limited.share, abs=0.03)
+    assert half.offices_cut_short >= limited.offices_cut_short == 2
 
 
 def test_offices_that_run_more_layers_cost_the_servers_less():

@@ -29,3 +29,11 @@ def test_an_office_that_mostly_waits_is_not_blamed(trip_seconds, stage):
     loads = {"a": ClientLoad(0.05, trip_seconds=trip_seconds)}
     leader.from_shard("s", Report(ServerLoad(busy_share=0.5), loads), 1)
     assert overview(leader, 0, 0).bottleneck == stage
+
+
+def test_idle_servers_are_not_blamed_for_an_office_that_may_use_them_all():
+    leader = Leader(Job(Model("any")), 1, Record(accounts={"a": Account("", 100)}), 1, ["s"], "", 0)
+    leader.directory.owners["a"], leader.broker.reach["s"], leader.batching.max_lag = "s", 3, 2
+    loads = {"a": ClientLoad(0.05, trip_seconds=1)}
+    leader.from_shard("s", Report(ServerLoad(busy_share=0.5), loads), 1)
+    assert overview(leader, 0, 0).bottleneck == "round trips"

@@ -175,10 +175,12 @@ def draw_with_loans(seed: int, clients: int | None = None) -> Scenario:
     drawn, pick = draw_with_lag(seed, clients), Random(f"loans {seed}").choice
     first, *others = drawn.offices
     first = replace(first, per_epoch=60 + sum(each.per_epoch for each in drawn.offices))
-    keys = {"max_lag": [0, 1, 3], "window": [4, 12], "batch": [3, 8]}
+    keys = [f"train.max_lag={pick([0, 1, 3])}", f"train.max_staleness={pick([0, 3, 10, 10])}"]
+    keys += ["train.mode=async", f"train.window={pick([4, 12])}", f"train.batch={pick([3, 8])}"]
+    keys += [f"server.memory_mib={pick([1, 256, 1024])}"]
     return replace(
         drawn,
-        job=with_settings(drawn.job, [f"train.{key}={pick(each)}" for key, each in keys.items()]),
+        job=with_settings(drawn.job, keys),
         costs=replace(drawn.costs, lanes=pick([1, 1, 2])),
         server_compute=pick([0.1, 0.2]),
         offices=(first, *others),

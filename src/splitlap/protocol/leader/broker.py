@@ -63,9 +63,9 @@ class Broker:
         return settles
 
     def _overloads(self) -> dict[str, float]:
-        placement, weigh = self._placement, self._measures.load_of
+        placement, weigh, known = self._placement, self._measures.load_of, self._measures.accounts
         reports = {x: report for x, report in placement.reports.items() if x not in self._slow}
-        loads = {x: list(map(weigh, it.clients)) for x, it in reports.items()}
+        loads = {x: [weigh(c) for c in it.clients if c in known] for x, it in reports.items()}
         speeds = {server: 1 / placement.lasting_paces[server] for server in reports}
         work, speed = sum(map(sum, loads.values())), sum(speeds.values())
         overloads = {}

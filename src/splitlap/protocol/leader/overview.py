@@ -297,4 +297,7 @@ def _bottleneck(leader: Leader, loads: dict[str, ClientLoad]) -> Stage | None:
         offices = [max(stages, key=lambda c: leader.measures.share_of(c) * max(stages[c].values()))]
     seconds, stage = max((median(stages[c][x] for c in offices), x) for x in stages[offices[0]])
     is_idle = seconds < IDLE_OFFICE * median(loads[client].trip_seconds for client in offices)
+    reaches = (leader.broker.reach.get(leader.directory.owners.get(x, ""), 1) for x in offices)
+    if is_idle and leader.batching.max_lag and min(reaches) > 1:
+        return "round trips"  # every lane is open to it and none waits, so its window is too small
     return "servers" if is_idle and train.bound else stage

@@ -79,7 +79,9 @@ class Shard(Core):
         self.borrowing = Borrowing(self, self.trips)
         self.lending = Lending(self, self.pipeline, budget, self._spare_bytes)
         self.scoring = Scoring(self, budget, costs, job.train, self.feed)
-        self.tallying = Tallying(self, self.trips, sessions, len(addresses))
+        self.tallying = Tallying(
+            self, self.trips, sessions, len(addresses), self.borrowing.trips_at
+        )
         self.weights = t.Weigh()
         self._sketches: defaultdict[str, list[t.Sketch]] = defaultdict(list)
         self.now = 0.0
@@ -437,7 +439,7 @@ class Shard(Core):
         tally_at = self.tallying.next_at(len(expiring), bool(self.running))
         self.wake_at = tally_at if now < tally_at else None
         if self.wake_at is None:
-            self.tallying.send(slots_wanted, len(expiring), waiting, self.borrowing.trips_at(), now)
+            self.tallying.send(slots_wanted, len(expiring), waiting, now)
 
     def _borrow(self, relies_on_graphs: bool) -> None:
         """Sends lenders the passes that need no graph of this server's."""

@@ -1,6 +1,6 @@
 """Keeps the leader informed of a server's part in the open version, but not too often."""
 
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from math import ceil
 
 from splitlap.protocol import tier_messages as t
@@ -14,9 +14,16 @@ PASSES_SCHEDULED, SECONDS_SCHEDULED = 1.5, 0.05
 
 
 class Tallying:
-    def __init__(self, core: Core, trips: Trips, sessions: Collection[Session], servers: int):
+    def __init__(
+        self,
+        core: Core,
+        trips: Trips,
+        sessions: Collection[Session],
+        servers: int,
+        lent: Callable[[], dict[str, int]],
+    ):
         self.core, self.trips, self.sessions, self.servers = core, trips, sessions, servers
-        self.last = t.Tally()
+        self.last, self._lent = t.Tally(), lent
         self.slots_received, self.merging = 0, False
         self.closed: dict[str, Account] | None = None  # the ledgers that answer a Close
         self._counted_at = float("-inf")
@@ -27,9 +34,7 @@ class Tallying:
             return float("-inf")
         return self._counted_at + GAP_SECONDS * self.servers * (2 if busy else 1)
 
-    def send(
-        self, slots_wanted: int, expiring: int, waiting: int, lent: dict[str, int], now: float
-    ) -> None:
+    def send(self, slots_wanted: int, expiring: int, waiting: int, now: float) -> None:
         trips, pipeline = self.trips, self.trips.pipeline
         all_open = open_trips = active = most_work = 0
         most_left: float | None = None
@@ -72,7 +77,7 @@ class Tallying:
             result_tokens=trips.result_tokens,
             most_left=most_left,
             most_work=most_work,
-            lent=lent,
+            lent=self._lent(),
             **trips.collection.tally(now),
         )
         if self.closed is not None:
