@@ -1,4 +1,4 @@
-"""Starts nodes of a tier in which client-0's server has the others run its passes."""
+"""Starts nodes of a tier in which each server has the others run its passes."""
 
 import itertools
 import os
@@ -20,11 +20,7 @@ FAULTS = {5: "paused", 10: "cut", 15: "killed"}  # at a lender's nth gradient. E
 
 def start(words, then=main):
     terms = Broker.terms
-
-    def overloads(self):
-        return {x: 3 for x, it in self._placement.reports.items() if "client-0" in it.clients}
-
-    Broker._overloads = overloads
+    Broker._overloads = lambda self: dict.fromkeys(self._placement.servers, 1)
     Broker.terms = lambda *given: replace(terms(*given), is_slow=True)
     return lagging.start(words, then)
 
@@ -33,7 +29,8 @@ def start_with_failing_lenders(words):
     finished, counter = Member._guest_finished, itertools.count(1)
 
     def failing(self, guest, done):
-        fault = done.gradient is not None and FAULTS.get(next(counter))
+        leads = folder_of(words).name == next(iter(self.shard.addresses))  # a pause ends its lease
+        fault = done.gradient is not None and not leads and FAULTS.get(next(counter))
         if fault and not (mark := folder_of(words).parent.parent / fault).exists():
             mark.touch()
             if fault == "paused":

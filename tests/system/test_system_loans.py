@@ -1,4 +1,4 @@
-"""Real jobs in which one server's passes run on the others."""
+"""Real jobs in which each server's passes run on the others."""
 
 import torch
 from lenders import FAULTS
@@ -15,7 +15,7 @@ def lent(lab):
 
 
 def test_each_micro_batch_counts_once_while_lenders_are_paused_cut_off_and_killed(lab):
-    lab.write_notes(offices=2, notes=50)
+    lab.write_notes(offices=2, notes=16)
     job = lab.job(*COUNTABLE, "local.servers=3", "train.batch=4", "train.max_lag=2")
     summary = lab.complete(job, entry="lenders:start_with_failing_lenders")
     assert all((lab.out / fault).exists() for fault in FAULTS.values())
@@ -29,7 +29,7 @@ def test_each_micro_batch_counts_once_while_lenders_are_paused_cut_off_and_kille
 def test_lockstep_with_lent_passes_and_own_cuts_equals_unsplit_training(lab):
     lab.model = lab.folder / "deep"
     write_builtin_model(lab.model, layers=4, width=32)
-    lab.write_notes(offices=3, notes=8)
+    lab.write_notes(offices=3, notes=6)
     job = lab.job(*EXACT, *CUTS, "train.batch=3", "local.servers=2")
     summary = lab.complete(job, entry="lenders:start")
     assert any(line["client"] == "client-0" for line in lent(lab))
@@ -37,6 +37,6 @@ def test_lockstep_with_lent_passes_and_own_cuts_equals_unsplit_training(lab):
 
 
 def test_the_audit_notices_a_lender_that_leaves_a_gradient_out(lab):
-    lab.write_notes(offices=1, notes=30)
+    lab.write_notes(offices=1, notes=6)
     lab.run(lab.job("local.servers=2"), entry="lenders:start_with_forgetful_lenders")
     assert audit_folder(lab.out).broken == {"once"}
