@@ -1,6 +1,6 @@
 """Keeps the leader informed of a server's part in the open version, but not too often."""
 
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from math import ceil
 
 from splitlap.protocol import tier_messages as t
@@ -14,9 +14,16 @@ PASSES_SCHEDULED, SECONDS_SCHEDULED = 1.5, 0.05
 
 
 class Tallying:
-    def __init__(self, core: Core, trips: Trips, sessions: Collection[Session], servers: int):
+    def __init__(
+        self,
+        core: Core,
+        trips: Trips,
+        sessions: Collection[Session],
+        servers: int,
+        lent: Callable[[], dict[str, int]],
+    ):
         self.core, self.trips, self.sessions, self.servers = core, trips, sessions, servers
-        self.last = t.Tally()
+        self.last, self._lent = t.Tally(), lent
         self.slots_received, self.merging = 0, False
         self.closed: dict[str, Account] | None = None  # the ledgers that answer a Close
         self._counted_at = float("-inf")
@@ -71,6 +78,7 @@ class Tallying:
             result_tokens=trips.result_tokens,
             most_left=most_left,
             most_work=most_work,
+            lent=self._lent(),
             **trips.collection.tally(now),
         )
         if self.closed is not None:
@@ -84,7 +92,7 @@ class Tallying:
     def _most_scheduled(self) -> int:
         """Enough to last until more slots come. With more, all would wait if this server slowed."""
         costs, pace = self.trips.costs, self.trips.desk.workload.pace
-        in_passes = PASSES_SCHEDULED * costs.pass_size * costs.lanes
+        in_passes = PASSES_SCHEDULED * costs.pass_size * self.trips.desk.workload.lanes
         reserved = self.trips.pipeline.most_reserved
         lasting = ceil(max(in_passes, reserved, SECONDS_SCHEDULED / pace if pace else 0))
         return min(lasting, self.trips.pipeline.ration or lasting)
