@@ -12,6 +12,7 @@ import torch
 from msgspec.structs import replace
 
 from splitlap.job import Job, Model
+from splitlap.learning.sharing import CoreShares, between_layers
 from splitlap.protocol.shard.pipeline import Outcome
 from splitlap.server import lanes
 from splitlap.server.lanes import Lane
@@ -128,15 +129,12 @@ def test_a_pass_that_faults_in_new_memory_does_not_set_the_pace(one_core, monkey
         (4096, 2**20, 8, 4),
         (1024, 2**20, 8, 2),
         (8, 2**20, 8, 1),
-        (4096, 2**20, 32, 8),
-        (4096, 2**20, 6, 3),
+        (4096, 2**20, 32, 4),
         (4096, 2**20, 3, 3),
         (256, 1, 8, 8),
     ],
 )
-def test_lanes_share_the_cores_evenly_and_fit_the_memory(
-    mib, values, cores, count, monkeypatch, tmp_path
-):
+def test_lanes_fit_the_cores_and_the_memory(mib, values, cores, count, monkeypatch, tmp_path):
     with (weights := tmp_path / "weights").open("wb") as file:
         file.truncate(3 * 2**20)
     monkeypatch.setattr(lanes, "weight_files", lambda _: [weights])
@@ -145,27 +143,41 @@ def test_lanes_share_the_cores_evenly_and_fit_the_memory(
     assert lanes.count_lanes(tmp_path, values, cores) == count
 
 
-def test_lanes_without_work_leave_their_cores_to_the_others(one_core, monkeypatch, tmp_path):
+def test_passes_share_the_cores_anew_at_each_layer_and_count_what_they_held(monkeypatch):
+    clock = Mock(**{"monotonic.return_value": 0})
+    monkeypatch.setattr("splitlap.learning.sharing.time", clock)
+    monkeypatch.setattr("splitlap.learning.sharing.FairShare.count", lambda _: 8)
+    shares = CoreShares(8)
+
+    def one_pass():
+        with shares.for_pass() as share:
+            yield torch.get_num_threads()
+            between_layers(hidden := torch.ones(1, requires_grad=True) * 2)
+            yield torch.get_num_threads()
+            hidden.backward()
+            yield torch.get_num_threads()
+        yield share.seconds
+
+    with lanes.executor("a", 1) as first, lanes.executor("b", 1) as second:
+        passes = {first: one_pass(), second: one_pass()}
+
+        def steps(*threads):
+            return [thread.submit(next, passes[thread]).result() for thread in threads]
+
+        assert steps(first, second, first, second) == [8, 1, 4, 4]
+        clock.monotonic.return_value = 6
+        assert steps(first, first, second) == [4, 3, 8]
+        clock.monotonic.return_value = 7
+        assert (steps(second), shares.busy_seconds) == ([4], 7)
+
+
+def test_a_long_trip_takes_the_room_of_several_lanes(one_core, monkeypatch, tmp_path):
     monkeypatch.setattr(lanes, "count_lanes", lambda *_: 4)
-    monkeypatch.setattr(lanes.FairShare, "count", lambda _: 8)
-    one_core._cores, one_core._forked = 8, [Mock()]
+    one_core._forked, one_core._usual_bytes = [Mock()], 10
     one_core._choose(tmp_path, Mock(values=2**20))
-
-    def cores_and_pace(abreast):
-        together, task = threading.Barrier(abreast), Task("anchor", [Item(b"")])
-
-        def run(*_):
-            together.wait(30)
-            return Done([], seconds=80 / torch.get_num_threads())
-
-        monkeypatch.setattr(Lane, "run", run)
-        for _ in range(5 * lanes.PASSES_RECALLED):
-            one_core.forget_pace()
-            passes = [one_core.submit(task, torch.empty(0)) for _ in range(abreast)]
-            cores = {80 / each.result().seconds for each in passes}
-        return *cores, round(one_core.seconds_per_micro_batch, 3)
-
-    assert [cores_and_pace(n) for n in (4, 1, 2, 4)] == [(2, 10), (8, 10), (4, 10), (2, 10)]
+    monkeypatch.setattr(Lane, "run", lambda *_: Done([], length=one_core._room._value))
+    tasks = [Task("forward", [Item(bytes(size))]) for size in (2, 10, 20, 80, 10)]
+    assert [one_core._run(task, torch.empty(0)).length for task in tasks] == [3, 3, 2, 0, 3]
 
 
 def test_the_lanes_of_a_process_load_the_model_once(monkeypatch, tmp_path):

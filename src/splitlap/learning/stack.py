@@ -21,6 +21,7 @@ from splitlap.learning.kernels import narrow
 from splitlap.learning.layout import Layout
 from splitlap.learning.projection import Projection
 from splitlap.learning.rounding import rounded
+from splitlap.learning.sharing import between_layers
 
 Call = tuple[tuple[Any, ...], dict[str, Any]]
 LEAST_HALVED_BYTES = 2**20  # smaller tensors cost more time than they save memory
@@ -177,6 +178,7 @@ class Stack:
         with torch.autocast("cuda", torch.bfloat16) if mixed else plain:
             for layer, (args, kwargs) in zip(self._layers, calls, strict=True):
                 hidden = layer(hidden, *args, **kwargs)
+                between_layers(hidden)
         outputs: Tensor = self._norm(hidden)
         return outputs if self._scale == 1 else outputs * self._scale
 

@@ -15,8 +15,8 @@ import resource
 import signal
 import threading
 import time
-from collections import deque
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from multiprocessing.connection import Connection
 from pathlib import Path
 from queue import LifoQueue
@@ -32,7 +32,8 @@ from splitlap.job import Job, Model
 from splitlap.learning.blocks import ServerBlock
 from splitlap.learning.known_answer import KnownAnswer
 from splitlap.learning.model_files import Unwritten, weight_files
-from splitlap.learning.threads import FairShare, HeapTrimmer, executor, keep_freed_memory, use_cores
+from splitlap.learning.sharing import CoreShares
+from splitlap.learning.threads import HeapTrimmer, executor, keep_freed_memory, use_cores
 from splitlap.protocol.leader.placement import SLOW_FACTOR
 from splitlap.server.gpu import GpuWorker
 from splitlap.server.worker import Done, Sizes, Task, Worker
@@ -41,9 +42,7 @@ NARROW_VALUES = 2**17  # tokens times width, in one micro-batch
 
 SHARE_OF_MEMORY = 0.25  # for the passes under way, or a narrow model's copies
 PASS_BYTES = 0.7  # for a value, times the cube root of the model's bytes, which follows its depth
-# Each lane holds one more trip and its graph, so a large server has wider lanes and not more.
-FEW_LANES, CORES_A_LANE = 4, 4
-PASSES_RECALLED = 4  # of each lane, to tell how many lanes are in use
+MOST_LANES = 4  # in one process. Each holds one more trip, and the budget only a few graphs
 PACE_SECONDS = 2.0
 SUDDEN_PACE_SECONDS = 0.5  # after a very slow pass: every version waits until the leader knows
 LONGEST_LULL_SECONDS = 0.15
@@ -70,8 +69,7 @@ def count_lanes(folder: Path, values: int, cores: int) -> int:
     if values <= NARROW_VALUES:  # each process has a copy in fp32
         return cores if 2 * size * cores <= room else 1
     pass_bytes = PASS_BYTES * values * size ** (1 / 3)
-    most = min(cores, max(FEW_LANES, cores // CORES_A_LANE), int(room / pass_bytes))
-    return max(n for n in range(1, 1 + max(1, most)) if cores % n == 0)
+    return max(1, min(cores, MOST_LANES, int(room / pass_bytes)))
 
 
 class Loaded:
@@ -223,8 +221,8 @@ class Lanes:
         self._running_since: dict[Lane, float] = {}
         self._kinds: dict[Lane, tuple[str, float]] = {}  # of each lane's last pass, with its size
         self._longest: dict[str, float] = {}  # seconds for a micro-batch, by the kind of pass
-        self._abreast = deque([1])  # how many passes ran at once, as each of the last began
-        self._finished_seconds = self._recent_seconds = self._recent_trips = 0.0
+        self._entering, self._usual_bytes = threading.Lock(), math.inf  # of a tensor 1
+        self._recent_seconds = self._recent_trips = 0.0
         self.seconds_per_micro_batch = 0.0
 
     @property
@@ -233,10 +231,7 @@ class Lanes:
 
     @property
     def busy_seconds(self) -> float:
-        """With the passes under way, or a slow server would look idle between their ends."""
-        with self._counting:
-            running = sum(time.monotonic() - began for began in self._running_since.values())
-            return self._finished_seconds + running / max(self._abreast)
+        return self._shares.busy_seconds
 
     @property
     def own_memory(self) -> int:
@@ -250,6 +245,7 @@ class Lanes:
         if not self._all:
             self._base = Unwritten(folder)
             self._choose(folder, sizes)
+        self._usual_bytes = sizes.codec.size(1)
         if job != self._job:
             await asyncio.wrap_future(self._threads.submit(self._load, folder, job))
 
@@ -302,8 +298,8 @@ class Lanes:
                 self._forked.pop().line.close()
         loaded = Loaded(self._device)
         self._all = [*self._forked] or [Lane(loaded) for _ in range(count)]
-        self._share = FairShare(self._cores)
-        self._abreast = deque([self.count], PASSES_RECALLED * self.count)
+        self._shares = CoreShares(self._cores, one_each=bool(self._forked))
+        self._room = threading.Semaphore(self.count)
         self._threads = executor("compute", 1, self.count)
         for lane in self._all:
             self._free.put(lane)
@@ -334,37 +330,42 @@ class Lanes:
                     self._free.put(lane)
 
     def _run(self, task: Task, weights: Tensor) -> Done:
-        lane, peak, size = self._free.get(), _peak_kib(), sum(x.cost for x in task.items)
-        with self._counting:
-            self._running_since[lane] = time.monotonic()
-            self._kinds[lane] = task.kind, max(size, len(task.items))
-            if not self._forked:
-                self._take_cores()
-            abreast = max(self._abreast)
-        try:
-            done = lane.run(task, weights)
-        finally:
+        with self._room_for(task), self._shares.for_pass() as used:
+            lane, peak, size = self._free.get(), _peak_kib(), sum(x.cost for x in task.items)
             with self._counting:
-                ran = time.monotonic() - self._running_since.pop(lane)
-                self._finished_seconds += ran / max(self._abreast)
-                faded = LONGEST_FADE * self._longest.get(task.kind, 0)
-                self._longest[task.kind] = max(faded, ran / size)
-            self._free.put(lane)
+                self._running_since[lane] = time.monotonic()
+                self._kinds[lane] = task.kind, max(size, len(task.items))
+            try:
+                done = lane.run(task, weights)
+            finally:
+                with self._counting:
+                    ran = time.monotonic() - self._running_since.pop(lane)
+                self._free.put(lane)
+        with self._counting:
+            faded = LONGEST_FADE * self._longest.get(task.kind, 0)
+            among_others = max(ran, used.seconds * self.count)
+            self._longest[task.kind] = max(faded, among_others / size)
         if self._base:
             self._base.require()
         # New memory faults in once, and can make a healthy server's first passes four times slower.
         if _peak_kib() - peak < WARM_UP_KIB:
             has_graph = task.items[0].graph or any(each.graph for each in done.outcomes)
             share = SHARE_WITH_GRAPH if has_graph else SHARE_OF_TRIP[task.kind]
-            self._note_pace(done.seconds / abreast, sum(x.cost for x in task.items) * share)
+            self._note_pace(done.seconds * min(1, used.seconds / (ran or 1)), size * share)
         return done
 
-    def _take_cores(self) -> None:
-        """Gives this thread's pass an equal share with the lanes that have lately been in use."""
-        self._abreast.append(len(self._running_since))
-        cores = max(1, self._share.count() // max(self._abreast))
-        if cores != torch.get_num_threads():  # setting it empties oneDNN's cache
-            use_cores(cores)
+    @contextmanager
+    def _room_for(self, task: Task) -> Iterator[None]:
+        """Makes a long trip wait for the memory of as many lanes as it needs, or of all."""
+        length = 1 if task.kind == "held out" else len(task.items[0].activation) / self._usual_bytes
+        needed = min(self.count, max(1, round(length)))
+        with self._entering:
+            for _ in range(needed):
+                self._room.acquire()
+        try:
+            yield
+        finally:
+            self._room.release(needed)
 
     def _note_pace(self, seconds: float, trips: float) -> None:
         # Over two trips at least, or the pace would swing with the kind of the last pass.
