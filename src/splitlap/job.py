@@ -6,6 +6,7 @@ values for good. Code that may see a job before then reads them through the prop
 
 import tomllib
 from collections.abc import Iterable, Mapping
+from math import sqrt
 from operator import attrgetter
 from pathlib import Path
 from typing import Annotated, Any, Literal
@@ -21,8 +22,9 @@ LORA_LEARNING_RATE = 5e-4
 FULL_LEARNING_RATE = 2e-5  # the default for LoRA makes whole layers diverge
 SEQUENCE_LENGTH, FORMER_SEQUENCE_LENGTH = 512, 128
 STALENESS, WINDOW = 10, 6
-MOST_WINDOW = 1024
+MOST_WINDOW, MOST_BOOST = 1024, 32
 HIDING_TOKENS = 64  # for each unit of rank: among fewer, a merge shows which tokens were there
+HIDING_TOKENS_OF_A = 12  # for each input, times the root of the rows that show it
 HIDING_TRIPS = 4  # however long they are, so that none is most of a row
 DERIVED = (
     "model.revision",
@@ -31,11 +33,13 @@ DERIVED = (
     "model.client_layers",
     "model.cuts",
     "model.lora_rank",
+    "model.learns_a",
     "model.rehearsal",
     "train.sequence_length",
     "train.prose_length",
     "train.batch",
     "train.learning_rate",
+    "train.steady_boost",
     "train.schedule",
     "train.optimizer",
     "train.window",
@@ -80,6 +84,7 @@ class Model(Section, frozen=True):
     cuts: tuple[OwnCut, ...] | None = None
     adapter: Literal["lora", "full"] = "lora"
     lora_rank: Annotated[int, Meta(ge=1, le=1024)] | None = None
+    learns_a: bool | None = None  # at the offices, above the first layer
     lora_targets: Annotated[tuple[str, ...], Meta(min_length=1)] | None = None  # None is all
     precision: Literal["auto", "fp32", "bf16"] = "auto"
     rehearsal: Annotated[float, Meta(ge=0, le=100)] | None = None
@@ -121,6 +126,7 @@ class Train(Section, frozen=True):
     merge_every: Count | None = None
     learning_rate: Positive | None = None
     server_learning_rate: NonNegative | None = None
+    steady_boost: Annotated[int, Meta(ge=1, le=MOST_BOOST)] | None = None  # see soap.py
     schedule: Literal["constant", "cosine", "linear"] | None = None
     optimizer: str | None = None
     weight_decay: NonNegative = 0
@@ -266,6 +272,11 @@ class Job(Section, frozen=True):
         hidden = max(HIDING_TRIPS, -(-HIDING_TOKENS * self.model.rank // tokens))
         return 1 if self.train.optimizer == "sgd" else hidden
 
+    def tokens_to_hide(self, inputs: int) -> float:
+        """Returns the fewest in a step of the offices' matrices A, if the widest has `inputs`."""
+        rows = self.model.rank * (self.model.cut - 1)
+        return inputs * max(HIDING_TOKENS, HIDING_TOKENS_OF_A * sqrt(rows))
+
 
 def job_number(job: JobId) -> int:
     return int(job.partition("-")[0])
@@ -332,7 +343,7 @@ def filled(job: Job, values: Mapping[str, object]) -> Job:
 def require_resumable(saved: Job, new: Job) -> None:
     """Refuses a change to what the saved weights and the ledger's indices depend on."""
     fixed = ["seed", "model.client_layers", "model.adapter", "model.lora_rank", "model.name"]
-    fixed += ["model.lora_targets", "model.cuts"]
+    fixed += ["model.lora_targets", "model.cuts", "model.learns_a"]
     fixed += ["model.start_from", "model.start_digest", "model.start_rank"]
     fixed += ["train.sequence_length", "train.prose_length", "train.micro_batch"]
     fixed += ["train.chat_epochs", "train.optimizer", "train.correction"]

@@ -28,7 +28,14 @@ from splitlap.protocol.effects import Effect
 from splitlap.protocol.ledger import BlockId, place
 from splitlap.protocol.ranges import Ranges
 from splitlap.records.snapshot import Batch, Snapshot
-from splitlap.wire.codec import Codec, CodecError, decode_news, held_out_codec, output_kind
+from splitlap.wire.codec import (
+    Codec,
+    CodecError,
+    decode_news,
+    encode_news,
+    held_out_codec,
+    output_kind,
+)
 from splitlap.wire.quantiser import LARGEST
 
 WORST_LOSS = 1e15
@@ -78,7 +85,11 @@ class Learner:
         self.shared = torch.zeros(self.size)
         self._kept: dict[BlockId, Tensor] = {}
         self._learnt = Learnt(block.layout, job)
-        self._optimizer = OwnSteps(job, self._learnt.layout.size)
+        self._only_b = Learnt(block.layout, job, with_a=False)
+        nothing = self._only_b.take(self.shared)
+        self._bytes_of_b = len(encode_news(self.codec, nothing, nothing, job.model.cut)[0])
+        self._b_of_gradient = Learnt(self._learnt.layout, job, with_a=False).take
+        self._optimizer = OwnSteps(job, len(nothing))
         self._own_steps: dict[int, Tensor] = {}  # by contribution
         self._weights: Tensor | None = None
         self._next_update: Gradients | None = None
@@ -91,8 +102,8 @@ class Learner:
     def weights(self) -> Tensor:
         """A new tensor after each change, since trips in flight hold the old."""
         if self._weights is None:
-            own = sum(self._own_steps.values(), self._learnt.take(self.shared))
-            self._weights = self._learnt.put(self.shared, own)
+            own = sum(self._own_steps.values(), self._only_b.take(self.shared))
+            self._weights = self._only_b.put(self.shared, own)
         return self._weights
 
     def carry_out(self, work: Effect | m.Evaluate | m.HeldOutOutput) -> m.Message | None:
@@ -209,10 +220,10 @@ class Learner:
         if number in self._own_steps:
             self._contribution += gradients.total
         else:
-            self._own_steps[number] = torch.zeros_like(gradients.total)
+            self._own_steps[number] = torch.zeros(self._only_b.layout.size)
             self._contribution = gradients.total
         if steps:
-            mean = gradients.total / max(1, gradients.tokens)
+            mean = self._b_of_gradient(gradients.total).div_(max(1, gradients.tokens))
             self._own_steps[number] += self._optimizer.change(mean, progress)
             self._weights = None
 
@@ -227,10 +238,11 @@ class Learner:
         if block.whole:
             self.shared = self.codec.decode_whole(block.payload, self.block.layout)
         else:
+            told = self._only_b if len(block.payload) == self._bytes_of_b else self._learnt
             part = decode_news(
-                self.codec, self._learnt.take(self.shared), block.payload, self.job.model.cut
+                self.codec, told.take(self.shared), block.payload, self.job.model.cut
             )
-            self.shared = self._learnt.put(self.shared, part)
+            self.shared = told.put(self.shared, part)
         self._kept[block.id], self._weights = self.shared, None
         self._kept = {each: self._kept[each] for each in kept}
 

@@ -7,7 +7,8 @@ of gradients that arrive late and that no refresh can mend, so its rule differs:
 - A micro-batch has the same weight in a merge of any size.
 - Lateness makes a step overshoot only where the loss curves sharply. So age damps those
   directions, and the flat ones keep a long step.
-- Every office is sent the change, so it must not list another's words. See `levelled`.
+- Every office is sent the change, so it must not list another's words. See `levelled`, and
+  `rare_steps.py` for LoRA's A.
 """
 
 import math
@@ -23,7 +24,8 @@ from torch import Tensor
 from splitlap import parts
 from splitlap.errors import UserError
 from splitlap.job import Job, Train
-from splitlap.learning.layout import Layout
+from splitlap.learning.layout import Layout, first_layers_a, is_a
+from splitlap.learning.rare_steps import RareSteps
 from splitlap.learning.soap import EPSILON, TURN_EVERY, Soap
 from splitlap.learning.threads import executor
 
@@ -39,7 +41,7 @@ UNDECAYED_SHARE = 0.2  # with no decay, the noise of a long step stays in the mo
 # The loss's curvature over one token's variance. It is far above 1 because many tensors move the
 # model's output the same way at once.
 STIFFNESS = 150
-NOISY_TOKENS = 16384  # a larger batch's variance is mostly the gradient's drift, and not its noise
+NOISY_TOKENS = 4096  # a larger batch's variance is mostly the gradient's drift, and not its noise
 SHARED_STIFFNESS = 1.5  # for each unit of rank, and each version that a step goes unseen
 RANK_FOR_EACH_STEEP, STEEP_SHARE = 16, 0.25  # see `levelled_apart`
 WHOLE_MERGES = 8  # are levelled whole: a few merges' steepest directions show their words
@@ -56,6 +58,7 @@ class Step:
     scale: float  # of that sum
     rate: float
     damping: float = 0
+    tokens: float = 0  # in a merge
 
 
 def server_step(job: Job, progress: float, tokens: float, batches: float) -> Step:
@@ -81,7 +84,7 @@ def shared_step(
         rate *= UNDECAYED_SHARE
     damping = SHARED_STIFFNESS * rank * (2 + age) * rate * tokens / batches
     # One root keeps the gradient's noise that of a batch, and the other makes up the weight.
-    return Step(math.sqrt(batches) / tokens, rate * math.sqrt(batches), damping)
+    return Step(math.sqrt(batches) / tokens, rate * math.sqrt(batches), damping, tokens)
 
 
 def schedule(train: Train, progress: float) -> float:
@@ -193,15 +196,16 @@ def _rules(
         if len(shape) != 2:
             rules[name,] = Adam(shape, momentum, index, device)
         elif kind is Soap:
-            alike[shape, index % TURN_EVERY].append(name)
+            alike[shape, index % TURN_EVERY, is_a(name)].append(name)
         elif kind in (Adam, Muon):
             rules[name,] = kind(shape, momentum, index, device)
         else:
             rules[name,] = FromTorch(kind, shape, device)
-    for (shape, phase), names in alike.items():
+    for (shape, phase, _), names in alike.items():
         most = max(1, STACKED_WEIGHTS // math.prod(shape))
         for stack in (tuple(names[at : at + most]) for at in range(0, len(names), most)):
-            rules[stack] = Soap((len(stack), *shape), momentum, phase, device)
+            boost = train.steady_boost or 1
+            rules[stack] = Soap((len(stack), *shape), momentum, phase, device, boost)
     return rules
 
 
@@ -241,6 +245,9 @@ class BlockOptimizer:
         self._threaded = device == "cpu" and len(owned) > 1 and self.layout.size >= LARGE_BLOCK
         self._decay = job.train.weight_decay
         self._levels = shared and job.model.adapter == "lora"
+        has_a = self._levels and any(map(is_a, layout.names))
+        self._rare = RareSteps(job, layout, self.layout, device) if has_a else None
+        self._frozen = set(first_layers_a(layout) if has_a else ())
         soap = shared or job.train.optimizer == "soap"
         self.steps, self._warm_up = 0, SOAP_WARM_UP_STEPS if soap else WARM_UP_STEPS
 
@@ -259,9 +266,10 @@ class BlockOptimizer:
                 rule.weights.copy_(view)
         change = self._descent(gradient_sum, step, norm)
         if self._decay:  # decoupled, and not of norms and biases, as is usual for AdamW
-            pairs = zip(*(self.layout.views(x).values() for x in (change, weights)), strict=True)
-            for moved, view in pairs:
-                moved.sub_(view, alpha=step.rate * self._decay * (view.dim() == 2))
+            moved = self.layout.views(change)
+            for name, view in self.layout.views(weights).items():
+                if view.dim() == 2 and not (self._rare and is_a(name)):
+                    moved[name].sub_(view, alpha=step.rate * self._decay)
         return change
 
     def _descent(self, gradient_sum: Tensor, step: Step, norm: float | None) -> Tensor:
@@ -278,12 +286,21 @@ class BlockOptimizer:
         damping = step.damping * max(1, norm * step.scale / STIFFNESS_NORM)
 
         views = self.layout.views(change)
+        for name in self._frozen & views.keys():  # a contribution's rounding may have reached it
+            views[name].zero_()
+        of_a = self._rare.gather(views, step.rate, step.tokens) if self._rare else None
 
         def direct(names: tuple[str, ...], rule: Rule) -> None:
+            if self._rare and is_a(names[0]) and not of_a:
+                return
             stack = torch.stack([views[name] for name in names])
             given = stack if isinstance(rule, Soap) else stack[0]
-            stack = rule.direction(given, self.steps, damping).reshape(stack.shape)
-            if self._levels and isinstance(rule, Soap):
+            if of_a and is_a(names[0]):
+                stack = rule.direction(given, of_a.number, damping * of_a.damping)
+                stack = levelled(stack.mT).mT * of_a.rate
+            else:
+                stack = rule.direction(given, self.steps, damping).reshape(stack.shape)
+            if self._levels and isinstance(rule, Soap) and not is_a(names[0]):
                 is_young = self.steps <= WHOLE_MERGES
                 stack = levelled(stack) if is_young else levelled_apart(stack, rule.right_gram())
             for name, direction in zip(names, stack, strict=True):
@@ -298,7 +315,7 @@ class BlockOptimizer:
 
     def state(self) -> dict[str, Tensor]:
         """By tensor name. SOAP's is rounded, unless the job's codec is exact."""
-        state = {"steps": torch.tensor(self.steps)}
+        state = {"steps": torch.tensor(self.steps)} | (self._rare.state() if self._rare else {})
         for names, rule in self._rules.items():
             own = rule.packed() if isinstance(rule, Soap) and not self._exact else rule.state
             for key, tensor in own.items():
@@ -323,6 +340,8 @@ class BlockOptimizer:
         if not all(_fits(rule, saved[x]) for names, rule in self._rules.items() for x in names):
             return
         self.steps = int(state["steps"])
+        if self._rare:
+            self._rare.load(state)
         for names, rule in self._rules.items():
             own = saved[names[0]]
             if isinstance(rule, Soap):
