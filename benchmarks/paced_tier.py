@@ -24,6 +24,7 @@ from splitlap.job import Job, Model, with_settings
 from splitlap.lab.notes import write_case_notes
 from splitlap.lab.run import run_job
 from splitlap.learning.builtin import write_builtin_model
+from splitlap.learning.sharing import CoreShares
 from splitlap.operator.audit.folder import audit_folder
 from splitlap.server import lanes, worker
 from splitlap.server.member import Member
@@ -57,6 +58,7 @@ def node(arguments: list[str]) -> int:
         self._cores, self._forked = LANES, [lanes.ForkedLane([])]
         with patch.multiple(lanes, count_lanes=lambda *_: LANES, NARROW_VALUES=0):
             real_choose(self, *given)
+        self._shares = CoreShares(LANES, one_each=True)  # a sleep is no quicker on more cores
 
     real_choose = lanes.Lanes._choose
     with (
