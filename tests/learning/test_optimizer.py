@@ -316,8 +316,7 @@ def test_a_part_that_is_not_installed_is_refused_with_those_that_are(key):
 
 
 def test_no_neuron_stands_out_in_what_a_micro_batch_gives_to_a_merge():
-    widening = Layout(LORA.names, ((16, 192), (256, 16)))
-    gradient, learnt = torch.randn(LORA.size) ** 5, Learnt(widening, make_job())
+    gradient, learnt = torch.randn(LORA.size) ** 5, Learnt(LORA, make_job())
     plain, evened = (learnt.layout.views(x(gradient)) for x in (learnt.take, learnt.evened))
     for before, after in zip(plain.values(), evened.values(), strict=True):
         assert torch.isclose(after.norm(), before.norm())

@@ -70,8 +70,7 @@ class Learnt:
         kept = {name: shape for name, shape in shapes if with_a or not (is_lora and is_a(name))}
         self.layout = Layout(tuple(kept), tuple(kept.values()))
         self._blank = first_layers_a(self.layout)  # and not left out, so that layers are alike
-        evens, neurons = is_lora and job.train.optimizer != "sgd", widest_input(layout)
-        self._evened = [x for x, shape in kept.items() if evens and shape[is_a(x)] >= neurons]
+        self._evens = is_lora and job.train.optimizer != "sgd"
 
     def take(self, flat: Tensor) -> Tensor:
         views = self._whole.views(flat)
@@ -86,7 +85,7 @@ class Learnt:
         views = self.layout.views(part)
         for name in self._blank:
             views[name].zero_()
-        for name in self._evened:
+        for name in views if self._evens else ():
             lengths = views[name].square().sum(0 if is_a(name) else 1, keepdim=True).sqrt_()
             views[name].div_(lengths.clamp_min(1e-20)).mul_(lengths.norm() / lengths.numel() ** 0.5)
         return part

@@ -26,7 +26,13 @@ SHARED = (
 )
 # Where the user leaves these unset, the mode that runs first chooses for both. Each mode gets the
 # batch, window, rate and bits that suit it.
-CHOSEN_ONCE = ("model.revision", "model.client_layers", "model.lora_rank", "train.merge_every")
+CHOSEN_ONCE = (
+    "model.revision",
+    "model.client_layers",
+    "model.lora_rank",
+    "model.learns_a",
+    "train.merge_every",
+)
 
 
 def is_shared(key: str) -> bool:
