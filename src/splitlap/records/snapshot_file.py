@@ -19,15 +19,17 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from splitlap.protocol.ledger import Account, is_new
+from splitlap.protocol.ledger import Account, Parts, is_new
 from splitlap.protocol.ranges import Ranges
-from splitlap.records.contents import Contents
+from splitlap.records.contents import Contents, Listing
 from splitlap.records.packing import GOES_ON, OPENS, OWNER, Indices, Owned
 from splitlap.records.report import Report
 from splitlap.records.tokenising import NO_LOSS
 from splitlap.storage.files import read_sealed
 
 FORMAT = 1
+SNAPSHOT = Path("snapshot/tokens.bin")
+TAGS = SNAPSHOT.with_name("tags.sqlite")
 ACCEPTED = "accepted.json"
 NAMES_KEPT = "kept"
 LENGTH = struct.Struct("<Q")
@@ -93,6 +95,8 @@ class Manifest(msgspec.Struct, frozen=True):
     unlearnt: Ranges = Ranges()  # numbers of a lost one, whose text this one may hold again
     lacks_history: bool = False  # it cannot tell what the office taught the starting model
     longest_example: int = 0  # of the first segment's chats: any limit above it gives these tokens
+    parts: Parts = Parts()  # this and the next are as in `Rereads`
+    pending: int = 0
 
     @property
     def rows(self) -> int:
@@ -129,6 +133,9 @@ class Manifest(msgspec.Struct, frozen=True):
         rows = spans[:, 1] // (self.recipe.sequence_length + 1)
         found = (spans[(rows >= x.start) & (rows < x.start + x.sequences), 0] for x in parts)
         return {owner for owners in found for owner in owners.tolist()}
+
+    def read_listing(self) -> Listing:
+        return msgspec.msgpack.decode(self.contents, type=Listing)
 
     def read_contents(self) -> Contents:
         contents = msgspec.msgpack.decode(self.contents, type=Contents)
