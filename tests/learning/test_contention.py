@@ -32,6 +32,14 @@ def test_a_server_leaves_busy_cores_only_while_it_queues_and_keeps_most_of_them(
     assert counts == [8, 6, 6, 8, 8]
 
 
+@pytest.mark.parametrize(("spare", "count"), [(7.65, 8), (7.2, 7)])
+def test_a_server_keeps_a_core_of_which_others_take_under_half(spare, count, monkeypatch):
+    monkeypatch.setattr(threads, "watcher", lambda: SimpleNamespace(is_contended=True))
+    monkeypatch.setattr(threads, "SHARE_SECONDS", 0)
+    monkeypatch.setattr(threads.SpareCores, "_read", Mock(side_effect=[(0, 0), (1, spare)]))
+    assert threads.FairShare(8).count() == count
+
+
 @pytest.mark.parametrize("cause", [errno.EMFILE, errno.ENOENT])
 def test_threads_that_cannot_be_listed_count_as_not_queued(monkeypatch, cause):
     monkeypatch.setattr(contention, "os", Mock(wraps=os, O_CLOEXEC=os.O_CLOEXEC))

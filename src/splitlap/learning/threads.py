@@ -12,7 +12,7 @@ from splitlap.learning.contention import watcher
 
 M_TRIM_THRESHOLD, M_TOP_PAD, M_MMAP_THRESHOLD, M_ARENA_MAX = -1, -2, -3, -8  # glibc's malloc.h
 
-NEGLIGIBLE = 0.25  # of a core
+NEGLIGIBLE, NEGLIGIBLE_AT_A_SERVER = 0.25, 0.5  # of a core. A server's network alone takes 0.3
 SHARE_SECONDS = 1.0
 TRIM_SECONDS = 60.0
 
@@ -63,15 +63,15 @@ def share_one_heap() -> None:
 class SpareCores:
     """Threads wait for each other at every operation, so one without a core stalls them all."""
 
-    def __init__(self, most: int) -> None:
-        self._most, self._cores = most, os.sched_getaffinity(0)
+    def __init__(self, most: int, negligible: float = NEGLIGIBLE) -> None:
+        self._most, self._negligible, self._cores = most, negligible, os.sched_getaffinity(0)
         self._last = self._read()
 
     def count(self) -> int:
         """Those that other programs have left alone since the last call."""
         (then, before), (now, after) = self._last, self._read()
         self._last = (now, after)
-        return max(1, min(self._most, int((after - before) / (now - then) + NEGLIGIBLE)))
+        return max(1, min(self._most, int((after - before) / (now - then) + self._negligible)))
 
     def _read(self) -> tuple[float, float]:
         """The time, and the seconds for which the cores have run no other program."""
@@ -91,7 +91,7 @@ class FairShare:
 
     def __init__(self, most: int) -> None:
         self._most = self._count = most
-        self._spare, self._counted_at = SpareCores(most), time.monotonic()
+        self._spare, self._counted_at = SpareCores(most, NEGLIGIBLE_AT_A_SERVER), time.monotonic()
 
     def count(self) -> int:
         if self._most > 1 and time.monotonic() - self._counted_at >= SHARE_SECONDS:
