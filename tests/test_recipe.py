@@ -217,6 +217,7 @@ def test_only_a_large_models_gradients_may_lag_and_less_at_a_higher_rate():
         for x in (4e-4, 1.2e-3, 3e-3)
     ]
     assert lags == [6, 2, 0] and resolved().train.lag_bound >= 2
-    assert resolved("train.learning_rate=1e-4").train.lag_bound == resolved().train.lag_bound
+    assert resolved("train.learning_rate=6e-4").train.lag_bound == resolved().train.lag_bound
+    assert resolved("train.learning_rate=1e-4").train.lag_bound == 1
     assert not resolved(shape=PYTHIA).train.lag_bound
     assert not resolved("train.mode=sync").train.lag_bound
