@@ -104,11 +104,15 @@ def _schedule(job: Job, facts: Facts) -> str:
 
 
 def _steady_boost(job: Job, facts: Facts) -> int:
-    """Returns how many times the job's own rate falls short of the one that it would be given."""
+    """Returns how many times the job's own rate falls short of the one that it would be given.
+
+    Far below that, the job is bound by how far it can move, and needs twice as much to match Adam.
+    """
     if job.train.learning_rate is None or job.train.optimizer != "soap":
         return 1
     own = max(job.rate, job.train.server_learning_rate or 0)
-    return int(min(MOST_BOOST, max(1, _rate(job, facts) / own)))
+    shortfall = max(1, _rate(job, facts) / own)
+    return int(min(MOST_BOOST, shortfall * (2 if shortfall >= UNDECAYED_BOOST else 1)))
 
 
 def _bits(job: Job, facts: Facts) -> tuple[int, ...] | None:
