@@ -44,6 +44,8 @@ class Tally(Message, frozen=True):
     slots_received: int = 0  # in this generation
     done: int = 0  # slots whose gradient has joined the open version
     scheduled: int = 0  # slots taken by unfinished work
+    due: int = 0  # trips whose slot, pass or graph would be lost if the version closed now
+    stepping: bool = False  # the last version's step is not over
     slots_wanted: int = 0
     merging: bool = False  # so it cannot ask for slots yet
     expiring: int = 0  # accepted micro-batches that closing this version would make stale
@@ -172,6 +174,7 @@ class Close(Message, frozen=True):
     absent: float | None = None  # the other shift's text over that at work. None: keep no anchors
     withdrawn: tuple[str, ...] = ()  # offices that took text back or left, whose anchors must go
     trips: int = 0  # in this version, as far as the leader has heard
+    max_lag: int = 0  # of the gradients that may join the next version
 
 
 class Committed(Message, frozen=True):

@@ -361,31 +361,39 @@ class Member:
             replace(self._item(x.office, x.activation), mask=x.mask, weight=x.weight)
             for x in anchors
         ]
-        then = None if waits else self._stepped
-        self._run(self._tier, then, self._step_server, terms, items, close)
+        before = self._tier.submit(self._step_server, terms, items, close)
+        if not waits:
+            self._run(self._tier, self._stepped, self._next_for_passes, before, close)
         if close.merge:
             part, self._merge = self._merge, PartialMerge.empty(self._learnt_size, self.job)
             folded = self._merger.submit(self._take_merge_terms)  # after the folds before it
             self._run(self._tier, self._merged, self._merge_shared, part, folded, ages, close)
         if waits:
-            self._run(self._tier, self._stepped, self._newest_for_passes)
+            self._run(self._tier, self._stepped, self._next_for_passes, before, close)
         if close.cut is not None:
             self.at_cut = self._run(self._tier, None, self._copy_state)
             self.poller.spawn(self._report_copied(self.at_cut))
 
     def _step_server(self, terms: list[Term], anchors: list[Item], close: t.Close) -> Tensor:
-        self.replica.weights = self._turns.before_step(close, self.replica.weights)
+        """Steps the server block, and returns the weights that it stepped from."""
+        before = self.replica.weights = self._turns.before_step(close, self.replica.weights)
         if anchors:
             for gradient in self._pull_back(anchors):
                 self.replica.accumulate(gradient, 0, 0)
                 terms.append(Term(checksum(gradient)))
-        weights = self.replica.step(close.batch, close.progress, close.share)
+        self.replica.step(close.batch, close.progress, close.share)
         self._log_step("server", terms, self.replica)
-        return weights
+        return before
+
+    def _next_for_passes(self, stepped_from: Future[Tensor], close: t.Close) -> Tensor:
+        """Returns the new weights, and adds the last step once more if their gradients may lag."""
+        before, weights = stepped_from.result(), self.replica.weights
+        predicted = before.lerp(weights, 2) if close.max_lag else weights
+        return self._for_passes(self._shared.result().held, predicted)
 
     def _pull_back(self, anchors: list[Item]) -> Iterator[Tensor]:
         """Yields the server block's gradients for these anchors."""
-        weights = self._newest_for_passes()
+        weights = self._for_passes(self._shared.result().held, self.replica.weights)
         began = self._for_passes(self._shared.result().held, self._turns.state[BEGAN].to(weights))
         size = min(self.costs.pass_size, -(-len(anchors) // self.lanes.count))
         passes = [
@@ -409,9 +417,6 @@ class Member:
     def _for_passes(self, client: Tensor, server: Tensor) -> Tensor:
         has_both = self.job.model.serves_shared_block
         return torch.cat([client.to(server.device), server]) if has_both else server
-
-    def _newest_for_passes(self) -> Tensor:
-        return self._for_passes(self._shared.result().held, self.replica.weights)
 
     def _layers_at(self, link: int) -> int:
         return self._cut_of(self._channels[link].peer.name).layers
@@ -480,7 +485,10 @@ class Member:
         self._weights[pipeline.weights_version] = weights
         stashed = 0 if pipeline.on_current_weights else pipeline.bound
         self.poller.now()
-        self._weights.pop(pipeline.weights_version - stashed - 1, None)
+        of_graphs = {trip.weights_at for trip in pipeline.forwarded}
+        for version in self._weights.keys() - of_graphs:
+            if version < pipeline.weights_version - stashed:
+                del self._weights[version]
 
     def _flushed(self, link: int) -> None:
         self.shard.flushed(link)

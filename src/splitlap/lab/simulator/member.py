@@ -123,6 +123,7 @@ class Member:
         self._output_in: dict[Key, int] = {}
         self._at_office: dict[Key, int] = {}  # versions from the last Output to its Gradient
         self._gradient: list[Term] = []
+        self._gradient_on = self._max_lag = 0
         self._open_merge, self._newest_merge = start.merges + 1, start.merges
         self._accepted: set[tuple[str, int, int]] = set()
         self._unflushed: dict[int, int] = {}
@@ -226,10 +227,13 @@ class Member:
                 self._run(effect)
             case s.Accumulate(_, trips):
                 require(trips == len(self._gradient), "once", "a sum joined without its pass")
+                lag, train = self._open_version - self._gradient_on, self.scenario.job.train
+                within = lag <= min(self._max_lag, train.lag_bound) or not train.refreshes
+                require(within, "fresh", "{} joined with a lag of {}", self._gradient, lag)
                 self.replicas.accumulate(self._gradient, self._open_version)
                 self._gradient = []
             case s.Step(close):
-                self._open_version += 1
+                self._open_version, self._max_lag = self._open_version + 1, close.max_lag
                 self._open_merge += close.merge
                 stepped = partial(self._stepped, close)
                 self.replicas.step(self._open_version, close, self.process, stepped)
@@ -259,17 +263,21 @@ class Member:
 
     def _run(self, task: Pass) -> None:
         train, costs = self.scenario.job.train, self.scenario.costs
-        stashed = 0 if train.refreshes else train.bound
+        stashed = train.lag_bound if train.refreshes else train.bound
         held = task.version - self._newest_weights + stashed >= -1 and (
             task.version <= self._newest_weights
         )
         require(held, "fresh", "a pass wants weights {} that the server lacks", task.version)
+        beside_step = self._newest_weights < self._open_version
+        require(train.bound or not beside_step, "fresh", "with K = 0, a pass ran beside a step")
         outcomes, terms = [], []
         for trip in task.trips:
             given = read(trip.gradient if task.kind == "backward" else trip.activation)
             outcome = Outcome(Symbol.of(*given.terms), "" if given.sound else OVERFLOW)
             if task.kind == "backward":
                 require(trip.draft == task.trips[0].draft, "fresh", "a pass mixes two heads")
+                own = trip.graph in (None, ("graph", task.version))
+                require(own, "fresh", "{} was taken for one of version {}", trip.graph, task.version)
                 if train.has_limit:  # the first office's text is of its own kind
                     outcome.sketch = (10 * (trip.session.client == "client-0") + trip.seq % 2,)
                 # A refresh is a forward pass too. It may count only if the office was in time.
@@ -281,7 +289,7 @@ class Member:
             else:
                 self._computed_at[trip] = task.version
                 if costs.pass_size == 1 and task.spare_bytes >= 3 * costs.trip_bytes:
-                    outcome.graph, outcome.graph_bytes = "graph", 3 * costs.trip_bytes
+                    outcome.graph, outcome.graph_bytes = ("graph", task.version), 3 * costs.trip_bytes
                 else:
                     outcome.draft = self.scenario.drafts
             outcomes.append(outcome)
@@ -293,7 +301,7 @@ class Member:
         self.process.after(seconds, self._pass_finished, task, outcomes, gradient)
 
     def _pass_finished(self, task: Task, outcomes: list[Outcome], gradient: list[Term]) -> None:
-        self._gradient = gradient
+        self._gradient, self._gradient_on = gradient, task.version if isinstance(task, Pass) else 0
         self.shard.set_pace(2 * self._pace() / self.scenario.costs.lanes)
         self.shard.pass_finished(task, outcomes, self.clock.now)
         self.poller.now()

@@ -1,10 +1,10 @@
 """Everything about one simulated job that follows from its seed."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from random import Random
 from typing import Literal
 
-from splitlap.job import Checkpoint, Clients, Job, Model, Server, Train
+from splitlap.job import Checkpoint, Clients, Job, Model, Server, Train, with_settings
 from splitlap.protocol.shard.admission import Costs
 
 TOKENS = 8  # in each micro-batch
@@ -155,4 +155,15 @@ def draw(seed: int, clients: int | None = None) -> Scenario:
         tier_delay=pick([0.001, 0.001, 0.03]),
         block_bytes=under.choice([2**16] * 4 + [2**23, 2**26]),
         seed=seed,
+    )
+
+
+def draw_with_lag(seed: int, clients: int | None = None) -> Scenario:
+    """Draws a job as `draw` does, with gradients that may lag and servers slow enough for that."""
+    drawn, pick = draw(seed, clients), Random(f"lag {seed}").choice
+    return replace(
+        drawn,
+        job=with_settings(drawn.job, [f"train.max_lag={pick([1, 1, 2, 6])}"]),
+        costs=replace(drawn.costs, pass_size=pick([1, 1, 4]), lanes=pick([1, 2, 4])),
+        server_compute=pick([0.04, 0.2]),
     )

@@ -11,16 +11,19 @@ which it fills while the others work. Those that it had before it slowed are not
 from collections import Counter
 from collections.abc import Collection, Mapping
 from heapq import heappop, heappush
+from math import ceil
 
 from splitlap.protocol.tier_messages import Tally
 
 FEWEST_CONTRIBUTORS = 4
+LARGEST_BATCH = 1.5  # of the job's: no loss of learning was seen with batches that vary by half
 
 
 class Batching:
     def __init__(self, servers: list[str]) -> None:
         self.tallies = {server: Tally() for server in servers}
         self.closing: set[str] = set()  # servers that have not yet answered the last Close
+        self.max_lag = 0  # of the open version
         self._granted = dict.fromkeys(servers, 0)
         self._rationed: set[str] = set()  # servers that were slow when they last got slots
 
@@ -34,7 +37,11 @@ class Batching:
 
         In a `hurry` to close the version, a slow server gets none.
         """
-        free = batch - self.total("done") - self._unfinished(slow)
+        done = self.total("done")
+        free = batch - done - self._unfinished(slow)
+        if self.max_lag:  # the others will join later versions
+            has_room = done + self._due(slow) < LARGEST_BATCH * batch
+            free = has_room * (free - batch + ceil(LARGEST_BATCH * batch * (1 + self.max_lag)))
         if self.total("merging"):  # or the first server to finish a merge would take every slot
             free = 0
         queue: list[tuple[float, int, str, int]] = []
@@ -66,7 +73,8 @@ class Batching:
     def is_full(self, batch: int, slow: Collection[str]) -> bool:
         holding = any(tally.expiring for s, tally in self.tallies.items() if s not in slow)
         holding = holding or self.total("insisting") > 0
-        return self.total("done") >= batch and not holding and not self._unfinished(slow)
+        awaited = self._due(slow) + self.total("stepping") if self.max_lag else self._unfinished(slow)
+        return self.total("done") >= batch and not (holding or awaited)
 
     def is_idle(self, admitting: bool) -> bool:
         """No more work can reach the open version."""
@@ -89,9 +97,16 @@ class Batching:
     def _in_transit(self, server: str) -> int:
         return self._granted[server] - self.tallies[server].slots_received
 
+    def _due(self, slow: Collection[str]) -> int:
+        awaited = (x for server, x in self.tallies.items() if self._awaits(server, slow))
+        return sum(tally.due for tally in awaited)
+
+    def _awaits(self, server: str, slow: Collection[str]) -> bool:
+        return server not in slow or server in self._rationed
+
     def _unfinished(self, slow: Collection[str]) -> int:
         return sum(
             tally.scheduled + self._in_transit(server)
             for server, tally in self.tallies.items()
-            if server not in slow or server in self._rationed
+            if self._awaits(server, slow)
         )

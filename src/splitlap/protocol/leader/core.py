@@ -494,7 +494,9 @@ class Leader(Core):
         absent = self.measures.attendance.anchored if self.anchoring.is_used else None
         withdrawn, trips = tuple(sorted(self._withdrawn)), self.batching.total("done")
         turn = shifts.at_work, blend, absent, withdrawn, trips
-        self._broadcast(t.Close(self.batch, self.progress, merge, number, share, *turn))
+        # Servers with time to spare lose nothing by exact gradients.
+        lag = self.batching.max_lag = self.job.train.lag_bound * self._servers_limit
+        self._broadcast(t.Close(self.batch, self.progress, merge, number, share, *turn, lag))
         self._withdrawn.clear()
         self.batching.closing = set(self.servers)
         if number is not None:

@@ -250,6 +250,7 @@ class Shard(Core):
         ages = self.collection.close_version(close.merge, close.cut is not None)
         self.emit(Step(close, ages, self.anchors.close_version(close)))
         self.pipeline.version += 1
+        self.pipeline.max_lag = close.max_lag
         self.trips.close_version(self.now)
         in_cut = () if close.cut is None else self.sessions.values()
         self.tallying.closed = {session.client: session.ledger for session in in_cut}
@@ -273,8 +274,6 @@ class Shard(Core):
 
     def stepped(self) -> None:
         self.pipeline.weights_version += 1
-        if self.pipeline.on_current_weights:
-            self.trips.graphs.let_all_go()
 
     def merged(self, whole: bytes, news: bytes) -> None:
         self.feed.add(whole, news, *self._merging.popleft())
@@ -380,13 +379,13 @@ class Shard(Core):
         # The other servers stand idle too while a version waits for this one's reserved trips.
         reservable = self._slots_a_version() * (1 if len(self.addresses) == 1 else RESERVED_SHARE)
         graphs = self.trips.graphs.most_at_once(self._spare_bytes(), reservable)
-        if not self.desk.plan.servers_limit:
+        if pipeline.max_lag or not self.desk.plan.servers_limit:
             graphs = 0  # they save the server work, but each version waits for its trips
         pipeline.ration, pace = 0, self.desk.workload.pace
         if pipeline.is_slow:
             graphs = 0  # or a version would wait for a whole trip of its
             pipeline.ration = max(1, int(RATION_SECONDS / pace)) if pace else 1
-        if graphs:
+        if graphs or pipeline.max_lag:
             self.trips.graphs.give_up_late(now)
         if pipeline.bound:
             pipeline.most_reserved = graphs and graphs + 1  # the next one's slot is then in hand
@@ -409,13 +408,17 @@ class Shard(Core):
 
     def _next_training_pass(self, relies_on_graphs: bool) -> Pass | None:
         pipeline, graphs, running = self.pipeline, self.trips.graphs, self.running
+        building = sum(
+            isinstance(each, Pass) and each.kind == "forward" and each.spare_bytes > 0
+            for each in running
+        )
+        spare = self._spare_bytes() - building * graphs.bytes_each
+        spare *= spare > graphs.bytes_each
         if relies_on_graphs:
-            building = sum(isinstance(each, Pass) and each.kind == "forward" for each in running)
-            spare = self._spare_bytes() - building * graphs.bytes_each
-            return pipeline.next_pass_with_graphs(
-                spare if spare > graphs.bytes_each else 0, running, self.now
-            )
-        spare = self._spare_bytes() // self.costs.lanes if graphs.last() else 0
+            return pipeline.next_pass_with_graphs(spare, running, self.now)
+        if not (pipeline.max_lag and graphs.bytes_each):
+            spare = self._spare_bytes() // self.costs.lanes
+        spare *= graphs.last(self._slots_a_version())
         return pipeline.next_pass(self._most_forwarded(), spare, running, self.now)
 
     def _spare_bytes(self) -> int:

@@ -1,7 +1,8 @@
 """The graphs that a server keeps from forward passes, so as not to run those again.
 
-A graph ends with its version. So a server that relies on them reserves a trip's slot before its
-forward pass, and the version waits for that trip's gradient.
+A graph serves its own version and `max_lag` more. The last of those waits for its gradient, unless
+that is late. With no lag, a server that relies on graphs reserves a trip's slot before its forward
+pass.
 """
 
 from math import ceil
@@ -20,8 +21,10 @@ class Graphs:
         self._closed_at = float("-inf")
         self._version_seconds = float("inf")
 
-    def keep(self, trip: Trip, outcome: Outcome) -> None:
-        if outcome.graph is not None and self.budget.reserve(outcome.graph_bytes):
+    def keep(self, trip: Trip, outcome: Outcome, version: int) -> None:
+        is_usable = outcome.graph is not None and self.pipeline.can_use(version)
+        if is_usable and self.budget.reserve(outcome.graph_bytes):
+            trip.weights_at = version
             trip.graph, trip.graph_bytes = outcome.graph, outcome.graph_bytes
             self.bytes_each = trip.graph_bytes
             self.held_bytes += trip.graph_bytes
@@ -29,19 +32,19 @@ class Graphs:
     def let_go(self, trip: Trip) -> None:
         self.budget.release(trip.graph_bytes)
         self.held_bytes -= trip.graph_bytes
-        trip.graph, trip.graph_bytes = None, 0
-
-    def let_all_go(self) -> None:
-        for trip in self.pipeline.forwarded if self.held_bytes else ():
-            if not trip.in_pass:
-                self.let_go(trip)
+        trip.graph, trip.graph_bytes, trip.weights_at = None, 0, None
 
     def close_version(self, now: float) -> None:
         self._version_seconds, self._closed_at = now - self._closed_at, now
+        for trip in self.pipeline.forwarded if self.held_bytes else ():
+            if not (trip.in_pass or self.pipeline.can_use(trip.weights_at or 0)):
+                self.let_go(trip)
 
-    def last(self) -> bool:
+    def last(self, slots: float) -> bool:
         """Whether a gradient is likely to return before its version's end takes its graph."""
         pipeline, workload = self.pipeline, self.workload
+        if pipeline.max_lag:
+            return workload.turnaround < 1.5 * pipeline.max_lag * max(1, slots) * workload.pace
         ages = pipeline.bound and pipeline.on_current_weights
         return not ages or workload.turnaround < max(self._version_seconds, workload.pace)
 
@@ -62,6 +65,7 @@ class Graphs:
         since = now - TURNAROUNDS_AWAITED * self.workload.turnaround - self.workload.pace
         for trip in self.pipeline.forwarded:
             is_ready = trip.gradient is not None and (trip.scheduled or trip.replay)
-            if trip.output and trip.output_at < since and not is_ready:
+            is_awaited = not self.pipeline.max_lag or (self.pipeline.is_due(trip) and not trip.gradient)
+            if trip.output and trip.output_at < since and is_awaited and not is_ready:
                 self.pipeline.unreserve(trip)
                 self.let_go(trip)

@@ -1,4 +1,10 @@
-"""A server's accepted micro-batches: which pass runs next, and which gradients join a version."""
+"""A server's accepted micro-batches: which pass runs next, and which gradients join a version.
+
+A trip's *age* counts versions from its first forward pass, and K bounds it. Its *lag* counts from
+the weights that its gradient is computed on: those of its kept graph, or of its refresh. With a
+`max_lag` of 0 every gradient is exact, and no backward pass runs beside a step. With more, passes
+go on while versions close and are stepped, and a gradient joins whichever is open when it is done.
+"""
 
 from bisect import bisect_left, insort
 from collections.abc import Iterable, Sequence
@@ -50,6 +56,7 @@ class Pipeline:
         self.ends_with_data = not train.has_limit
         self.version = version  # the open one, which gradients join
         self.weights_version = version  # behind it while the tier steps
+        self.max_lag = 0  # each Close gives the next version's
         self.arrived: list[Trip] = []
         self.forwarded: dict[Trip, None] = {}  # oldest first
         # Those of them whose gradient is back, oldest first: without a slot, and ready to run.
@@ -105,6 +112,17 @@ class Pipeline:
     def is_fresh(self, trip: Trip) -> bool:
         return ledger.is_fresh(self.version - self.age(trip), self.version, self.bound)
 
+    def can_use(self, version: int) -> bool:
+        """Whether a gradient on these weights is within `max_lag`. Only K binds with no refresh."""
+        return self.version - version <= self.max_lag or not self.on_current_weights
+
+    def is_due(self, trip: Trip) -> bool:
+        """Whether the open version is the last that its graph or its pass can serve."""
+        return trip.weights_at == self.version - self.max_lag and not trip.replay
+
+    def due(self) -> int:
+        return sum(map(self.is_due, self.forwarded))
+
     def stale(self) -> list[Trip]:
         """Trips whose gradient is back, but too old to run."""
         return [t for t in self._expired() if t.gradient is not None and not t.in_pass]
@@ -117,10 +135,14 @@ class Pipeline:
             expiring = [t for t in expiring if t.redone and not self.on_current_weights]
         slots += sum(t.gradient is not None and not (t.scheduled or t.replay) for t in expiring)
         standing = self._standing
+        due = [t for t in standing if self.is_due(t)] if self.max_lag and not self.is_slow else []
+        for trip in due:  # the version waits for these too
+            standing.remove(trip)
+        slots = max(0, slots - len(due))
         aging = list(takewhile(lambda t: 2 * self.age(t) >= self.bound, standing[:slots]))
         del standing[: len(aging)]
         taken = aging + _take_most_deserving(standing, slots - len(aging), now)
-        for trip in taken:
+        for trip in due + taken:
             trip.scheduled = True
             insort(self._ready, trip, key=_TURN)
         return len(standing) + self._reserve(slots - len(taken), now)
@@ -205,7 +227,7 @@ class Pipeline:
         return ceil(available / max(free_lanes, ceil(available / most)))
 
     def _backward(self, running: Sequence[object]) -> Pass | None:
-        if self.weights_version != self.version:
+        if self.version - self.weights_version > self.max_lag:
             return None
         ready = [trip for trip in self._ready if not trip.in_pass]
         if not ready:
@@ -216,9 +238,9 @@ class Pipeline:
         else:
             kind = (first.replay, first.draft)  # a pass has one head
             trips = [t for t in ready if (t.replay, t.draft) == kind and t.graph is None]
-        version = self.version
-        if not self.on_current_weights:
-            version -= self.age(first)
+        version = self.weights_version
+        if first.graph is not None or not self.on_current_weights:
+            version = self.version - self.age(first)
             trips = [trip for trip in trips if trip.computed_at == version]
         # The version waits for its longest backward pass, so those also count on lanes that a
         # shorter kind is about to leave.
@@ -226,8 +248,8 @@ class Pipeline:
         trips = trips[: self._share(len(ready), self.costs.lanes - long)]
         aged = any(trip.redone or trip.computed_at != version for trip in trips)
         for trip in trips:
-            trip.examine = trip.session.conduct.examines_next()
-            if self.on_current_weights and (trip.redone or self.is_slow):
+            trip.examine, trip.weights_at = trip.session.conduct.examines_next(), version
+            if self.on_current_weights and trip.graph is None and (trip.redone or self.is_slow):
                 self.redo(trip)  # so that the pass has K versions in which to end
         return Pass("backward", trips, version, aged=aged)
 
@@ -241,11 +263,11 @@ class Pipeline:
         live = len(self.forwarded) - len(self._expired()) - self._parked
         room = min(most_forwarded - live, len(self.arrived)) if self.bound else len(self.arrived)
         trips = _take_most_deserving(self.arrived, self._share(max(0, room), free_lanes), now)
-        return self._forward(trips, 0 if lag else spare) if trips else None
+        return self._forward(trips, 0 if lag > self.max_lag else spare) if trips else None
 
     def _forward(self, trips: list[Trip], spare: int) -> Pass:
         for trip in trips:
-            trip.turn = next(self._turns)
+            trip.turn, trip.weights_at = next(self._turns), self.weights_version if spare else None
             self._stamp(trip)
         return Pass("forward", trips, self.weights_version, spare)
 

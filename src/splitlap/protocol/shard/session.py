@@ -225,6 +225,7 @@ class Trip:
     scheduled: bool
     waiting_since: float  # for its forward pass, and later for a slot
     computed_at: int | None = None
+    weights_at: int | None = None  # the version that its graph or its backward pass is on
     turn: int = 0  # its place in the order of forward passes
     output: bytes = b""
     draft: bool = False

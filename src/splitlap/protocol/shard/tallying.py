@@ -55,6 +55,8 @@ class Tallying:
             slots_received=self.slots_received,
             done=trips.done,
             scheduled=scheduled,
+            due=pipeline.due() if pipeline.max_lag else scheduled,
+            stepping=bool(pipeline.max_lag) and pipeline.weights_version < pipeline.version,
             slots_wanted=slots_wanted,
             merging=self.merging,
             expiring=expiring,

@@ -85,21 +85,19 @@ class Trips:
 
     def leave_pass(self, task: Pass) -> None:
         for trip in task.trips:
-            trip.in_pass = False
+            trip.in_pass, trip.weights_at = False, None
             if not trip.alive:
                 self.budget.release(self.costs.trip_bytes)
 
     def finish_forward(self, task: Pass, outcomes: list[Outcome], now: float) -> None:
         pipeline = self.pipeline
-        outdated = pipeline.on_current_weights and task.version != pipeline.weights_version
         for trip, outcome in zip(task.trips, outcomes, strict=True):
             if outcome.refusal:
                 self.decline(trip, outcome.refusal)
             if not trip.alive:
                 continue
             trip.output_in = pipeline.version
-            if not outdated:
-                self.graphs.keep(trip, outcome)
+            self.graphs.keep(trip, outcome, task.version)
             trip.output, trip.draft, trip.output_at = outcome.payload, outcome.draft, now
             trip.held_until = now + trip.session.hold_seconds
             trip.session.expect(now)
@@ -115,7 +113,7 @@ class Trips:
                 trips[trip] = outcome
         # The pass has one summed gradient, so all of it joins or none. The rest run again.
         pipeline = self.pipeline
-        outdated = pipeline.on_current_weights and task.version != pipeline.version
+        outdated = not pipeline.can_use(task.version)
         if not all(t.alive and pipeline.is_fresh(t) and (t.replay or not outdated) for t in trips):
             for trip in trips:
                 self.graphs.let_go(trip)
@@ -140,6 +138,7 @@ class Trips:
                 side="server",
                 computed_at=trip.computed_at,
                 applied_at=self.pipeline.version,
+                lag=pipeline.version - task.version,
                 tokens=trip.tokens,
             )
             self.results += 1
