@@ -120,3 +120,29 @@ While a shift was absent, merges were stepped at a rate of 0, which threw away g
 ## A ruin in a job of two shifts
 
 No rise could end such a job early, even if one shift was an office that came once. A rise is now excused only while the other shift can explain it: if that has trained since the best checkpoint, and those who see it have not done a tenth of their work since they first did.
+
+## The wait alone did not save the answer
+
+The tests of that wait passed, and the system test's easy task gave right answers even without it. The lone office's task did not. These are real nodes with 800 rows an office, one server, the day first, and nothing held out, so no balance.
+The servers lost their anchors before each of the first two nights, unless a row says otherwise. The other three offices always ended at 100%.
+
+| | the lone office's right answers at the end, by run |
+|---|---|
+| No recall, and nothing lost (two with the night first) | 100, 100, 100, 100 |
+| No recall | 0 |
+| The recall and the wait | 0 |
+| The wait also covers a shift's first turn | 59 |
+| Offices stay in their shift after a turn of one checkpoint | 0, 0, 5 |
+| The same, with the offices' layers wholly frozen | 0 |
+| The same, but lost only before the second night | 100, 100 |
+| A shift keeps its number at a generation's start | 100, 79, 68 |
+| New trips replace recalled anchors | 100, 100 |
+| **The first turn ends with a recall** | 100; and with nothing lost 100, 100, 100 |
+
+We suspected the 64th of the rate, and then the recalled tensors. Both were sound: the model had forgotten the anchors themselves, giving them the day's answer 6% of the time.
+At a generation's start, offices that had never come were not counted, so the lone office seemed a majority and became shift 0. The night took over shift 1, no change of turn was seen, and the teacher was the untrained model.
+
+Runs of one seed differ a good deal, so two cannot show what replacing recalled anchors gains.
+
+**A job that ends after the second turn** has only the first turn's anchors. With the newest 64 trips, the lone office had 0, 80 and 21% there. So a first turn that can go no further now ends with a recall, while its links are idle: 100 and 100%.
+With the night first, one office had 82% at that point, up from 31% at the end of its own turn. A first turn that its hours cut short still has only the 64.
