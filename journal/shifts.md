@@ -131,7 +131,7 @@ The servers lost their anchors before each of the first two nights, unless a row
 | No recall, and nothing lost (two with the night first) | 100, 100, 100, 100 |
 | No recall | 0 |
 | The recall and the wait | 0 |
-| The wait also covers a shift's first turn | 59 |
+| The wait also covers a shift's first turn | 59; and 78 with turns too short for a recall |
 | Offices stay in their shift after a turn of one checkpoint | 0, 0, 5 |
 | The same, with the offices' layers wholly frozen | 0 |
 | The same, but lost only before the second night | 100, 100 |
