@@ -101,3 +101,36 @@ def test_a_name_that_only_later_parts_show_is_replaced_in_the_first(office, monk
     snapshot = start(office, [*documents, "We saw zqword about it on Monday."])
     assert len(snapshot.manifest.later) > 5
     assert re.findall(r"zq\w+", " ".join(office.texts(snapshot))) == ["zqword"]
+
+
+def test_a_file_that_is_excluded_in_mid_preparation_reaches_no_part(office):
+    data = office.write(map(document, MATTERS[40:]), file="sealed.jsonl")
+    with closing(rest := Rest()):
+        start(office, map(document, MATTERS[:40]), rest=rest)
+        assert taught(office, next(iter(rest))).keys() & MATTERS[40:]
+    (data / ".splitlapignore").write_text("sealed.jsonl")
+    assert taught(office, start(office, map(document, MATTERS[:40]))) == Counter(MATTERS[:40])
+
+
+def test_a_large_reread_is_in_parts_too_and_is_finished_after_a_kill(office):
+    start(office, map(document, MATTERS[:10]))
+    with closing(rest := Rest()):
+        begun = start(office, map(document, MATTERS[5:]), rest=rest, reread="changes")
+    assert begun.manifest.pending and begun.account(1).rereads.was_reread
+    assert taught(office, begun).keys().isdisjoint(MATTERS[:5])
+    assert taught(office, start(office, map(document, MATTERS[5:]))) == Counter(MATTERS[5:])
+
+
+def test_a_label_is_replaced_in_the_first_part_if_any_part_has_it_as_a_name(office, monkeypatch):
+    alone = [detector.Tag(0, 0, 99, 0, 0, False)]
+    monkeypatch.setattr(detector, "load_tagger", lambda _: lambda text: alone * (text == "Hill"))
+    answers = ["Hill", "Low", "Flat"] * 27
+    pairs = zip(MATTERS, answers, strict=True)
+    chats = [
+        {"prompt": f"See the {x}. What is the ground like?", "completion": y} for x, y in pairs
+    ]
+    assert " ".join(office.texts(start(office, chats))).count("Hill") == 27
+    for noun in NOUNS[:3]:
+        with closing(rest := Rest()):
+            first = start(office, [*chats, f"Mr Hill rang about the {noun}."], noun, rest=rest)
+        assert first.manifest.pending and "Hill" not in " ".join(office.texts(first))

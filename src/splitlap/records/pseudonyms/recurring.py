@@ -16,7 +16,7 @@ from splitlap.records.pseudonyms.detector import Detector, windows
 from splitlap.records.pseudonyms.finding import LIKELY, NO_TAG
 from splitlap.records.pseudonyms.words import WORD, fold, is_common
 
-USES_A_NAME, SAMPLED_USES_A_NAME = 3, 8
+USES_A_NAME, SAMPLED_USES_A_NAME = 3, 24
 SAMPLE = 16  # windows
 
 Texts = Callable[[], Iterable[str]]
