@@ -37,6 +37,15 @@ Limited to AVX2, torch took 201 ms and the kernels 123. AVX2 needs two multiplic
 The kernel adds 16 of them in int16 first, wherever the lengths of the two vectors prove that the sum fits. That fails in 8% of the tiles after attention, and under 0.1% of the others.
 Its products take 84 ms against a floor of 56, so 3x is out of reach there without fewer bits. AVX-VNNI, which newer desktops have, was not built.
 
+On the frozen corpora all 3,211 windows got the tags that they had, and so every count of errors is the same.
+
+| `preview` of 101,084 tokens on one core, start-up included, one run each | tokens a second before | after |
+|---|---|---|
+| VNNI | 1,157 | 2,397 |
+| AVX2 | 628 | 1,178 |
+
+`plan` had 450 tokens a second for a core, from a slower run with AVX2. It is scaled by the last row's ratio, to 850.
+
 ## The rest of preparation
 
 With a pattern in place of the detector, in processor seconds. Before and after ran side by side on two busy cores, once, and made the same snapshot.

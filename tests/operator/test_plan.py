@@ -142,7 +142,7 @@ def test_the_command_plans_from_a_size_alone(tmp_path, capsys, monkeypatch):
     lockstep, overlapped = plan["forecasts"]
     assert lockstep["chosen"]["train.window"] == 1 < overlapped["chosen"]["train.window"]
     largest = max(office["tokens"] for office in lockstep["offices"])
-    assert plan["pseudonym_seconds"] == pytest.approx(largest / 450, rel=0.02)
+    assert plan["pseudonym_seconds"] == pytest.approx(largest / 850, rel=0.02)
     assert lockstep["tokens"] == pytest.approx(1e9, rel=0.01)
     assert len(overlapped["offices"]) == 20
     assert lockstep["calendar_seconds"] == pytest.approx(7 * lockstep["seconds"], abs=7 * 86400)
@@ -151,7 +151,7 @@ def test_the_command_plans_from_a_size_alone(tmp_path, capsys, monkeypatch):
     chats = {"client-0": Holding(micro_batches=100, tokens=500, held_out=1)}
     monkeypatch.setattr(forecasts, "_dealt", lambda *_: chats)
     assert main([*words, "--tokens=1", "--set=train.sequence_length=64", "--json"]) == 0
-    assert json.loads(capsys.readouterr().out)["pseudonym_seconds"] >= 100 * 64 / 450
+    assert json.loads(capsys.readouterr().out)["pseudonym_seconds"] >= 100 * 64 / 850
 
 
 def test_a_small_jobs_traffic_has_what_an_office_sends_to_time_its_link():

@@ -56,7 +56,7 @@ def run(arguments: argparse.Namespace) -> int:
     if plan.pseudonym_seconds:
         console.print(
             f"The largest office needs about {duration(plan.pseudonym_seconds)} for its "
-            "pseudonyms. It can spend them ahead of the job, with `splitlap prepare`."
+            "pseudonyms. It trains meanwhile, or can do that ahead with `splitlap prepare`."
         )
     console.print(
         f"Measured on this machine, with cores for a server: {plan.server_cores} "

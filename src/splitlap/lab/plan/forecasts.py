@@ -49,7 +49,7 @@ COMMIT_SECONDS = 0.05  # the syncs and the registry
 DEADLINES = (1 / 2, 1 / 4, 1 / 10)  # of the whole job's time
 NEARLY_ALL = 0.9  # of its text: a limit paces the small offices, which then just miss their end
 BISECTIONS = 30
-NAMES_TOKENS_A_CORE_SECOND = 450  # the slowest run of benchmarks/pseudonyms/speed.py
+NAMES_TOKENS_A_CORE_SECOND = 850  # with AVX2 on shared cores; see journal/detector-kernels.md
 
 
 @dataclass(frozen=True)
