@@ -1,6 +1,6 @@
 # Under `max_seconds`, a job of few chats learns less since they are packed loosely
 
-**Found by** the independent retest of the model. **Open.** With four offices of 120 pairs and 25 s on one core, pythia-14m gave 7 of 80 answers, where it had given 77. With three of 60 pairs and 15 s it gave 27 of 60, and had given all. Each is one run.
+**Found by** the independent retest of the model. **The padding is [no longer sent](trip-lengths.md),** though the cases below were not run again. With four offices of 120 pairs and 25 s on one core, pythia-14m gave 7 of 80 answers, where it had given 77. With three of 60 pairs and 15 s it gave 27 of 60, and had given all. Each is one run.
 
 **Cause.** A trip of [loosely packed chats](bug-small-office-reaches-few-steps.md) has one to three of them, not about 20, and takes as long. A job that ends by its epochs or `max_tokens` is as good as before, or better.
 
@@ -26,4 +26,4 @@ the smallest office had 4 trips and not 50, and its answer fell from **50 of 50 
 
 A shorter `train.sequence_length` has less padding. The cure is to send none, which changes every tensor's shape.
 
-**Test.** `test_a_job_that_is_short_of_time_spends_little_of_it_on_padding` is expected to fail.
+**Test.** `test_a_job_that_is_short_of_time_spends_little_of_it_on_padding` counts the tokens that an office sends.
