@@ -59,6 +59,10 @@ Length = Annotated[int, Meta(ge=2, le=131_072)]
 Positive = Annotated[float, Meta(gt=0, le=1e12)]
 NonNegative = Annotated[float, Meta(ge=0, le=1e12)]
 Percent = Annotated[float, Meta(ge=0, lt=100)]
+Patterns = Annotated[
+    tuple[Annotated[str, Meta(min_length=1, max_length=256)], ...],
+    Meta(min_length=1, max_length=2000),
+]
 Bits = Annotated[int, Meta(ge=1, le=8)]
 # Not tuple[X, X]: msgspec crashes on a fixed-length tuple in a union with a bounded number.
 RANGE = Meta(min_length=2, max_length=2)
@@ -199,6 +203,7 @@ class Clients(Section, frozen=True):
     grace_seconds: Positive = 7 * 24 * 3600
     fetch: Literal["ended", "approved"] = "ended"
     memory_mib: Positive = 4096
+    only: Patterns | msgspec.UnsetType = msgspec.UNSET  # see selection.py
 
 
 class Checkpoint(Section, frozen=True):
@@ -254,11 +259,12 @@ class Job(Section, frozen=True):
 
     def for_client(self, client: str) -> "Job":
         """As that office sees it, with nothing of the others."""
+        job = replace(self, clients=replace(self.clients, only=msgspec.UNSET))
         if not self.model.cuts:
-            return self
+            return job
         own = self.cut_of(client)
         model = replace(self.model, client_layers=own.layers, cuts=None)
-        return replace(self, model=model, train=replace(self.train, window=own.window))
+        return replace(job, model=model, train=replace(self.train, window=own.window))
 
     @property
     def rate(self) -> float:

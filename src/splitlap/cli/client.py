@@ -3,15 +3,19 @@
 import argparse
 import logging
 import os
+from pathlib import Path
+from tempfile import TemporaryFile
 from typing import NoReturn
 
 from splitlap.cli.accept import add_policy_argument
-from splitlap.cli.node import add_office_arguments, office_options, run_node
+from splitlap.cli.node import add_office_arguments, node_folder, office_options, run_node
 from splitlap.cli.text_options import add_text_arguments, text_options
+from splitlap.client.fetcher import Fetcher
 from splitlap.client.hours import Hours
 from splitlap.client.node import run_client
 from splitlap.client.policy import load_policy
 from splitlap.client.preparation import require_data
+from splitlap.errors import UserError
 
 HOW_IT_ENDED = {
     "complete": "it has learnt the text of the offices that took part",
@@ -31,6 +35,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--stay", action="store_true", help="join each later job too, instead of exiting"
     )
+    parser.add_argument(
+        "--fetch-to", type=Path, metavar="FOLDER", help="with --stay, fetch each finished model"
+    )
     for flag, kind, meaning in (
         ("--reread", "changes", "take the folder as it is now for the rest of this job"),
         ("--reread-all", "all", "the same, and add all of it if what was learnt is not known"),
@@ -46,6 +53,7 @@ def run(arguments: argparse.Namespace) -> int:
         hours=hours,
         policy=load_policy(arguments.policy),
         stay=arguments.stay,
+        fetcher=_fetcher(arguments) if arguments.fetch_to else None,
         reread=arguments.reread or "",
     )
     require_data(options)
@@ -54,6 +62,25 @@ def run(arguments: argparse.Namespace) -> int:
         _stop_at_once()
     print(f"The job has ended: {HOW_IT_ENDED[ending]}. `splitlap fetch` downloads the model.")
     return 0
+
+
+def _fetcher(arguments: argparse.Namespace) -> Fetcher:
+    """Checks the folder now, since the first model may be weeks away."""
+    to: Path = arguments.fetch_to
+    if not arguments.stay:
+        raise UserError("--fetch-to goes with --stay. Add that, or use `splitlap fetch`.")
+    if Path(os.path.realpath(to)).is_relative_to(os.path.realpath(arguments.data)):
+        raise UserError(f"--fetch-to {to} is within --data, and would be learnt. Choose another.")
+    try:
+        to.mkdir(parents=True, exist_ok=True)
+        TemporaryFile(dir=to).close()
+    except OSError as error:
+        raise UserError(
+            f"cannot write to --fetch-to {to}: {error.strerror}. Choose another folder."
+        ) from error
+    given = {x: getattr(arguments, x) for x in ("dir", "model", "cores", "proxy", "max_mbps")}
+    words = [f"--{key.replace('_', '-')}={value}" for key, value in given.items() if value]
+    return Fetcher(to, node_folder(arguments), [*words, "--", str(arguments.invite)])
 
 
 def _stop_at_once() -> NoReturn:

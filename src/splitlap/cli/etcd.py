@@ -1,6 +1,7 @@
 """The options that name an etcd, and a certificate for it."""
 
 import argparse
+import re
 from pathlib import Path
 
 from splitlap.errors import UserError
@@ -36,6 +37,13 @@ def etcd_settings(arguments: argparse.Namespace) -> RegistrySettings | None:
         certificate=certificate,
         key=key,
     )
+
+
+def member_host(text: str) -> str:
+    """Checks a member's host, which names a folder and goes into a certificate."""
+    if not re.fullmatch(r"[0-9a-z][0-9a-z.-]{0,252}|([0-9a-f]{0,4}:){2,7}[0-9a-f]{0,4}", text):
+        raise UserError(f"{text!r} is no host for etcd. Give one such as 10.0.0.1, with no port.")
+    return text
 
 
 def read_pem(path: Path) -> str:

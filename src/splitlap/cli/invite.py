@@ -6,12 +6,15 @@ import shlex
 from pathlib import Path
 
 from splitlap.cli.common import add_cluster_argument
-from splitlap.cli.etcd import read_pem
+from splitlap.cli.etcd import member_host, read_pem
 from splitlap.errors import UserError
 from splitlap.operator.cluster import Cluster, reaching_registry
 from splitlap.operator.control import require_current, supply_servers
+from splitlap.operator.etcd_authority import EtcdAuthority
 from splitlap.operator.holdings import announce, before_replacing
+from splitlap.selection import included, unmatched
 from splitlap.storage.commit import read_job
+from splitlap.text import counted
 from splitlap.wire.credentials import INVITE_LIFETIME
 from splitlap.wire.invite import check_name
 
@@ -40,6 +43,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--etcd-cert", type=Path, metavar="FILE", help="this server's own certificate for etcd"
     )
     parser.add_argument("--etcd-key", type=Path, metavar="FILE", help="that certificate's key")
+    parser.add_argument(
+        "--etcd-member",
+        metavar="HOST",
+        help="after `init --new-etcd`: the member of etcd on this server's machine, or none",
+    )
 
 
 def run(arguments: argparse.Namespace) -> int:
@@ -58,6 +66,11 @@ def run(arguments: argparse.Namespace) -> int:
             raise UserError("--etcd-cert and --etcd-key go together, and with --server.")
         pair = read_pem(arguments.etcd_cert), read_pem(arguments.etcd_key)
     cluster = Cluster.open(arguments.cluster)
+    authority = EtcdAuthority.of(cluster) if arguments.server and not pair else None
+    if arguments.etcd_member is not None and not authority:
+        raise UserError(
+            "--etcd-member goes with --server and no --etcd-cert, after `init --new-etcd`."
+        )
     files = {name: arguments.out or Path(f"{name}.invite") for name in arguments.names}
     for name, out in files.items():
         check_name(name)
@@ -80,6 +93,7 @@ def run(arguments: argparse.Namespace) -> int:
     quoted = shlex.quote(str(files[arguments.names[0]])) if len(files) == 1 else "NAME.invite"
     if arguments.server is not None:
         (name,) = arguments.names
+        pair = _issued(authority, arguments.etcd_member) if authority else pair
         stranded = before_replacing(cluster, name)
         cluster.invite_server(name, arguments.server, files[name], pair, arguments.site)
         if stranded:
@@ -93,9 +107,36 @@ def run(arguments: argparse.Namespace) -> int:
             f"Wrote {written}. An invite works once, within {INVITE_LIFETIME.days} days. "
             f"At the office: splitlap client {quoted} --data FOLDER"
         )
+        _tell_of_selection(cluster, arguments.names)
     if earlier:
         announce(cluster, earlier)
         print(
             f"The earlier invites of {', '.join(map(repr, earlier))} have ended. Send the new ones."
         )
     return 0
+
+
+def _issued(authority: EtcdAuthority, member: str | None) -> tuple[str, str]:
+    """A machine has one certificate, so that revoking its server shuts out its member too."""
+    if member is None:
+        raise UserError(
+            "say which member of etcd runs on this server's machine, so that `revoke` can shut out "
+            "both: --etcd-member HOST, or --etcd-member none."
+        )
+    if member == "none":
+        return authority.client_pair("server")
+    folder = authority.member_folder(host := member_host(member.lower()))
+    whose = "its member" if folder.exists() else "a new member, which `init` was not given,"
+    pair = authority.member_pair(host)
+    print(f"The files for {whose} are in {folder}.")
+    return pair
+
+
+def _tell_of_selection(cluster: Cluster, names: list[str]) -> None:
+    """`init` knows no offices, so this is the first chance to show a slip in `clients.only`."""
+    with reaching_registry():
+        job, offices = read_job(cluster.registry), cluster.roster.read().clients
+    if others := {*names} - included(job, names):
+        print(f"clients.only leaves {counted(len(others), 'office')} of these out of this job.")
+    if problem := unmatched(job, offices):
+        print(f"So far, {problem}")

@@ -5,6 +5,8 @@ import argparse
 from splitlap.cli.common import add_cluster_argument
 from splitlap.errors import UserError
 from splitlap.operator.cluster import Cluster
+from splitlap.operator.etcd_authority import EtcdAuthority
+from splitlap.operator.etcd_keys import same_key
 from splitlap.operator.holdings import revoke
 
 
@@ -26,6 +28,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(arguments: argparse.Namespace) -> int:
     cluster = Cluster.open(arguments.cluster)
     revoke(cluster, arguments.name, arguments.now)
+    own = [x for x in cluster.ways_into_etcd(arguments.name) if not same_key(x, cluster.settings)]
+    if own and (authority := EtcdAuthority.of(cluster)):
+        authority.revoke(each.certificate for each in own if each.certificate)
+        print(f"{authority.revoked_file} now lists its certificates. Install it on etcd's members.")
     if not arguments.erased and cluster.can_reach_etcd(arguments.name):
         raise UserError(
             f"{arguments.name!r} is off the roster, but etcd still accepts the certificate in its "

@@ -60,12 +60,12 @@ def run(arguments: argparse.Namespace) -> int:
             return _serve(read, complete, arguments.serve, curves)
         if not arguments.json:
             _print_jobs(arguments.dir)
+        whole = complete(status)
         if status is None:
-            why = complete(None) if arguments.json else None  # otherwise it is printed below
-            print(printable(why.notice) if why else NO_STATUS, file=sys.stderr)
+            print(printable(whole.notice) if whole else NO_STATUS, file=sys.stderr)
         elif curves:
             curves.add(status)
-    if (status or not arguments.json) and (whole := complete(status)):
+    if (status or not arguments.json) and whole:
         _print(whole, arguments)
     return 0 if status else 1
 

@@ -77,7 +77,11 @@ def examine(options: OfficeOptions) -> Iterator[Finding]:
     if reached:
         address, settings = next(iter(reached.items()))
         yield asyncio.run(_link(dialler, address))
-        if objection := objection_to(settings, options.policy, options.folder):
+        if not settings.is_included:
+            yield Finding("note", "job", "The current job does not include this office.")
+            if not (options.model or settings.job.model.name):
+                return  # the rest needs the base model, which only the servers have
+        elif objection := objection_to(settings, options.policy, options.folder):
             why = f"As things are, {JobDeclined(settings, objection)}"
             yield Finding("note" if objection == "consent" else "FAILED", "policy", why)
         yield from _box_and_files(options, settings)

@@ -22,6 +22,7 @@ from splitlap.client.enrol import (
     renew_if_due,
     upgrade_advice,
 )
+from splitlap.client.fetcher import Fetcher
 from splitlap.client.hours import Hours
 from splitlap.client.policy import Policy
 from splitlap.errors import UserError
@@ -81,6 +82,7 @@ class OfficeOptions:
     columns: tuple[str, ...] = ()  # of its tables, that hold the text
     policy: Policy = Policy()  # noqa: RUF009 (it is immutable)
     stay: bool = False
+    fetcher: Fetcher | None = None
     reread: Literal["", "changes", "all"] = ""
     job: str = FIRST_JOB  # the one that a server has named
     early: EarlyReading | None = None  # the folder as it was at the start

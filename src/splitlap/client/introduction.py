@@ -9,6 +9,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from splitlap.client.arrival import telling_progress
 from splitlap.client.dialler import FROM_SERVER, Dialler, OfficeOptions
 from splitlap.client.memory import free_bytes
 from splitlap.client.preparation import base_model, office_snapshot
@@ -35,14 +36,15 @@ async def introduce(
     """Returns the resolved settings, or None if the connection was lost first."""
     options, job, loop = dialler.options, settings.job, asyncio.get_running_loop()
     _log.info("Getting the base model, and measuring this box, its link and your text.")
-    folder = await loop.run_in_executor(compute, base_model, options, settings)
-    base = await loop.run_in_executor(compute, Base, folder, job)
-    trip_bytes = job.train.micro_batch * job.train.length * base.width  # sent, roughly
-    timing = loop.run_in_executor(compute, _speed, base, job)
-    size = asyncio.create_task(_size(options, folder, job, compute))
-    speed, (per_epoch, tokens, long_chats), rate = await asyncio.gather(
-        timing, size, _upload_rate(channel, trip_bytes, size)
-    )
+    with telling_progress(channel, options.hours):
+        folder = await loop.run_in_executor(compute, base_model, options, settings)
+        base = await loop.run_in_executor(compute, Base, folder, job)
+        trip_bytes = job.train.micro_batch * job.train.length * base.width  # sent, roughly
+        timing = loop.run_in_executor(compute, _speed, base, job)
+        size = asyncio.create_task(_size(options, folder, job, compute))
+        speed, (per_epoch, tokens, long_chats), rate = await asyncio.gather(
+            timing, size, _upload_rate(channel, trip_bytes, size)
+        )
     with suppress(ChannelClosed):
         own = OfficeProfile(
             per_epoch, speed, rate, channel.rtt, tokens=tokens, long_chats=long_chats

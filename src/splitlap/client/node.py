@@ -13,6 +13,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from splitlap.client.arrival import arrive, telling_progress
 from splitlap.client.commentary import tell_score
 from splitlap.client.dialler import (
     FROM_SERVER,
@@ -44,10 +45,11 @@ from splitlap.protocol import messages as m
 from splitlap.protocol.effects import Effect, Log, Send
 from splitlap.protocol.leader.directory import SUPERSEDED
 from splitlap.protocol.ledger import Account, place
-from splitlap.protocol.status import ClientLoad, Ending
+from splitlap.protocol.status import LAST_ENDINGS, ClientLoad, Ending
 from splitlap.protocol.terms import Objection
 from splitlap.records.excluded_later import ExclusionWatch
 from splitlap.records.snapshot import SNAPSHOT
+from splitlap.selection import NOT_INCLUDED
 from splitlap.storage.events import LOG_NAME, EventLog, read_events
 from splitlap.storage.folder import occupy
 from splitlap.text import counted, printable
@@ -59,7 +61,6 @@ WAIT_SECONDS = 15.0  # while the job is stopped, or has ended
 IDLE_NEWS_SECONDS = 24 * 3600.0
 RETRY_SECONDS = 600.0
 DECLINING_CALLS = 5  # before an office exits though no server has recorded why
-LAST_ENDINGS = ("complete", "incomplete", "limit")
 BAD_PAYLOAD_SECONDS = 5.0
 STUCK_SECONDS = 60.0
 RECONNECT_NEWS_SECONDS = 10.0
@@ -73,6 +74,8 @@ TOOK_NO_PART = (
     "The job ended before this box had taught it anything. Unless this office trained from another "
     "box, its text is not in the model. To add it, ask the operator for `splitlap resume`."
 )
+LEFT_OUT = "Job {} does not include this office. Waiting for one that does."
+SERVERS_NOT_READY = "Waiting for the servers, which are loading the model or regrouping."
 OVERTAKEN = (
     "another copy of this office went on training after this one replaced its lost snapshot, so "
     "some text would be learnt twice. Stop that copy, and give --reread."
@@ -95,6 +98,7 @@ async def run_client(options: OfficeOptions) -> Ending:
         first_job = None  # a reread that was asked for waits for it, as it was read at the start
         while True:
             channel, settings = await _connect(dialler)
+            await _fetch_finished(dialler, settings)
             if settings.id != (first_job := first_job or settings.id):
                 end_early_reading(options)
             if options.stay and (settings.ending in LAST_ENDINGS or settings.id == just_ended):
@@ -134,18 +138,28 @@ def _end_unless_rereading(options: OfficeOptions) -> None:
 
 
 async def _connect(dialler: Dialler, to_train: bool = True) -> tuple[Channel, m.Settings]:
-    """Connects, and `to_train` only for a job that the office's policy allows.
+    """Connects, and `to_train` only for a job that includes the office and meets its policy.
 
     Outside its hours it calls only to say so, or it would look broken.
     """
     hours, calls = dialler.options.hours, 0
     while True:
         channel, settings = await dialler.connect()
-        if not settings.is_current and (settings.ending or settings.id != dialler.joined):
+        is_news = settings.ending or settings.id != dialler.joined or not settings.is_included
+        if is_news and not settings.is_current:
             why = f"{dialler.address} cannot tell which job is current. Trying another server."
             dialler.commentary.say(why)
             channel.close()
             dialler.avoid()
+            continue
+        if to_train and not settings.is_included:
+            if not dialler.options.stay:
+                raise Refusal(NOT_INCLUDED)
+            _end_unless_rereading(dialler.options)
+            await _fetch_finished(dialler, settings)
+            await _stand_by(dialler, channel, LEFT_OUT.format(job_number(settings.id)))
+            if not hours.are_now():
+                await _wait_for_hours(dialler.options)
             continue
         if to_train and (objection := _objection(dialler.options, settings)):
             declined, calls = JobDeclined(settings, objection), calls + 1
@@ -155,14 +169,20 @@ async def _connect(dialler: Dialler, to_train: bool = True) -> tuple[Channel, m.
             dialler.commentary.say(f"For now, {declined}", gap=IDLE_NEWS_SECONDS)
             if is_recorded:
                 dialler.worked()
+                await _fetch_finished(dialler, settings)
                 await _wait_for_consent(dialler.options, settings)
             continue
         if to_train:
-            channel.send(m.Arrive(hours.minutes, time.localtime().tm_gmtoff))
+            arrive(channel, hours)
         if hours.are_now():
             return channel, settings
         await channel.finish()
         await _wait_for_hours(dialler.options)
+
+
+async def _fetch_finished(dialler: Dialler, settings: m.Settings) -> None:
+    if (fetcher := dialler.options.fetcher) and dialler.options.hours.are_now():
+        await fetcher.catch_up(settings, partial(dialler.greet, dialler.address))
 
 
 def _objection(options: OfficeOptions, settings: m.Settings) -> Objection | None:
@@ -231,7 +251,8 @@ async def _train(dialler: Dialler, compute: Executor, log: EventLog) -> Ending:
             if office is None or office.is_astray or office.settings != _lasting(settings):
                 office = None  # its memory is needed for the new one
                 gc.collect()  # an error that ended its session refers to it
-                office = await _set_up(dialler, settings, compute, log)
+                with telling_progress(channel, options.hours):
+                    office = await _set_up(dialler, settings, compute, log)
                 on_trial = on_trial or office.learner.snapshot.is_fresh  # after a damaged one
             office.take_new_parts()
         except OutOfHours:
@@ -437,6 +458,9 @@ class Office:
         try:
             return await self._listen(channel)
         except ChannelClosed as closed:
+            if m.NOT_READY in closed.reason:
+                self.dialler.commentary.say(SERVERS_NOT_READY)
+                return None
             is_meant = self._failure or self.parts.has_news(self.learner.snapshot)
             if not is_meant and self.dialler.options.hours.are_now():
                 self._say(f"Lost {self.dialler.address} ({closed.reason}). Connecting again.")

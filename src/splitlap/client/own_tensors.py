@@ -16,6 +16,7 @@ from pathlib import Path
 from threading import Event
 from typing import BinaryIO
 
+from splitlap.activity import advance
 from splitlap.client.dialler import OfficeOptions
 from splitlap.client.requests import ask_for_files
 from splitlap.errors import RunError, UserError
@@ -86,7 +87,7 @@ class _Download:
             with self._open(name) as file:
                 start = self._next_byte(name)
                 for data in hub.read_range(model, revision, extract.source, start, extract.stop):
-                    file.write(data)
+                    self._count(file.write(data))
                     if ended.is_set():
                         raise RunError("the download was broken off")
             self._finish(name)
@@ -108,7 +109,7 @@ class _Download:
         channel.send(t.Rests({name: self._next_byte(name) for name in self.missing}))
         for name, extract in list(self.missing.items()):
             with self._open(name) as file:
-                await t.receive_bytes(channel, file, extract.size, patience)
+                await t.receive_bytes(channel, file, extract.size, patience, self._count)
             await asyncio.to_thread(self._finish, name)
         channel.send(t.Enough())
 
@@ -131,8 +132,13 @@ class _Download:
             if digests.get(folder / name) != extract.sha256
         }
         self._catalogue, self._least_left = catalogue, self._bytes_left()
+        self._needed, self._received = self._least_left, 0
         if self._least_left > shutil.disk_usage(folder).free:
             raise OSError(errno.ENOSPC, f"it needs {self._least_left / 2**20:,.0f} MiB")
+
+    def _count(self, size: int) -> None:
+        self._received += size
+        advance("model", self._received, self._needed)
 
     def _bytes_left(self) -> int:
         return sum(extract.stop - self._next_byte(name) for name, extract in self.missing.items())

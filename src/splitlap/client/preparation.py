@@ -12,6 +12,7 @@ from pathlib import Path
 from huggingface_hub.errors import HFValidationError
 from huggingface_hub.utils import validate_repo_id  # type: ignore[attr-defined]
 
+from splitlap.activity import doing
 from splitlap.client.dialler import OfficeOptions
 from splitlap.client.learner import Learner
 from splitlap.client.own_tensors import has_own_tensors, own_tensors
@@ -104,6 +105,7 @@ def require_detector(options: OfficeOptions) -> None:
 
 
 @blaming("model")
+@doing("model")
 def base_model(options: OfficeOptions, settings: Settings, whole: bool = False) -> Path:
     """The office's own folder, the hub's, or the servers'. Never a path that a server has named.
 
@@ -160,6 +162,7 @@ def _from_hub(settings: Settings, download: bool) -> Path | None:
 
 
 @blaming("files")
+@doing("text")
 def office_snapshot(
     options: OfficeOptions,
     model: Path,
@@ -225,7 +228,8 @@ def prepare(options: OfficeOptions, settings: Settings, other: Account | None = 
         load_tagger.cache_clear()
 
     finish(snapshot)
-    block = ClientBlock(folder, job)
+    with doing("layers"):
+        block = ClientBlock(folder, job)
     learner = Learner(job, block, snapshot)
     with blaming("model"):
         if not has_own_tensors(folder, job.model.cut):

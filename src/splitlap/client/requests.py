@@ -18,6 +18,7 @@ from splitlap.errors import RunError, UserError
 from splitlap.job import FIRST_JOB, job_number
 from splitlap.protocol import messages as m
 from splitlap.protocol.ledger import Account
+from splitlap.selection import NOT_INCLUDED
 from splitlap.storage.jobs import job_path
 from splitlap.wire.channel import DEFAULT_LIMIT, PIECE_BYTES, Channel, ChannelClosed
 from splitlap.wire.transfer import FILES_PATH, STALL_SECONDS, Stalled, Wanted, receive_folder
@@ -46,6 +47,8 @@ async def ask_settings(options: OfficeOptions, number: int | None = None) -> m.S
     assert isinstance(answer, m.Settings)
     if number not in (None, current := job_number(answer.id)):
         raise UserError(f"there is no job {number}. The current one is job {current}.")
+    if not answer.is_included:
+        raise UserError(NOT_INCLUDED)
     return answer
 
 

@@ -5,8 +5,6 @@ the folder can be resumed or copied although a run's addresses change.
 """
 
 import contextlib
-import datetime
-import ipaddress
 import os
 import shutil
 import subprocess
@@ -17,12 +15,10 @@ from pathlib import Path
 from typing import Self
 
 import psutil
-from cryptography import x509
-from cryptography.hazmat.primitives import hashes, serialization
-from cryptography.hazmat.primitives.asymmetric import ec
 
 from splitlap.errors import UserError
 from splitlap.lab.network.namespaces import inside
+from splitlap.operator.etcd_keys import self_signed
 from splitlap.storage.files import write_file
 from splitlap.storage.registry import RegistrySettings, RegistryUnavailable, open_registry
 
@@ -50,14 +46,14 @@ class LocalEtcd:
         self._program = program
         self._members = range(len(hosts))
         self._namespaces = namespaces or [None] * len(hosts)
-        certificate, key = _self_signed(hosts)
-        write_file(self.folder / "certificate.pem", certificate)
-        write_file(self.folder / "key.pem", key)
+        certificate, key = self_signed(hosts)
+        write_file(self.folder / "certificate.pem", certificate.encode())
+        write_file(self.folder / "key.pem", key.encode())
         self.settings = RegistrySettings(
             endpoints=tuple(f"https://{host}:{FIRST_PORT + i}" for i, host in enumerate(hosts)),
-            ca=certificate.decode(),
-            certificate=certificate.decode(),
-            key=key.decode(),
+            ca=certificate,
+            certificate=certificate,
+            key=key,
         )
 
     def __enter__(self) -> Self:
@@ -152,26 +148,3 @@ class LocalEtcd:
             orphan = psutil.Process(int(pid_file.read_text()))
             if orphan.name() == "etcd" and Path(orphan.cwd()) == self.folder:
                 orphan.kill()
-
-
-def _self_signed(hosts: Sequence[str]) -> tuple[bytes, bytes]:
-    """One certificate and key, in PEM, for etcd and the operator. It signs each server's own."""
-    key = ec.generate_private_key(ec.SECP256R1())
-    name = x509.Name.from_rfc4514_string("O=splitlap local etcd")
-    addresses = [x509.IPAddress(ipaddress.ip_address(host)) for host in sorted(set(hosts))]
-    certificate = (
-        x509.CertificateBuilder()
-        .subject_name(name)
-        .issuer_name(name)
-        .public_key(key.public_key())
-        .serial_number(x509.random_serial_number())
-        .not_valid_before(datetime.datetime(2000, 1, 1))
-        .not_valid_after(datetime.datetime(9999, 1, 1))
-        .add_extension(x509.SubjectAlternativeName(addresses), critical=False)
-        .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
-        .sign(key, hashes.SHA256())
-    )
-    pem = serialization.Encoding.PEM
-    return certificate.public_bytes(pem), key.private_bytes(
-        pem, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
-    )

@@ -18,6 +18,7 @@ from splitlap.lab.network import draw_links, open_network
 from splitlap.lab.nodes import LOG, Node, Role, Supervisor
 from splitlap.operator.cluster import CLUSTER_FILE, Cluster, init_cluster
 from splitlap.records.pseudonyms.options import local_privacy
+from splitlap.selection import among
 from splitlap.storage.registry import RegistrySettings, RegistryUnavailable
 from splitlap.wire.invite import check_name
 from splitlap.wire.sockets import split_address
@@ -61,13 +62,14 @@ class LocalCluster:
         cores: CorePlan,
         launcher: Launcher,
     ) -> None:
+        # Each office has the link that it would have in a job of all.
+        links, offices = among(job, draw_links(job, list(offices))), among(job, offices)
         self._out, self._offices, self._cores = out, offices, cores
         self._device, self._privacy = job.local.device, local_privacy(job)
         roles = name_nodes(job, offices)
         self._servers = [name for name in roles if roles[name] == "server"]
         self._sites = local_sites(self._servers, job.local.sites or 0)
         members = [name for name in roles if roles[name] == "etcd"]
-        links = draw_links(job, list(offices))
         self.network = cleanup.enter_context(
             open_network(job, self._servers, links, members, cores.others)
         )

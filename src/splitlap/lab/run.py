@@ -35,6 +35,7 @@ from splitlap.operator import control
 from splitlap.operator.monitoring.progress import Progress
 from splitlap.operator.serials import last_serial
 from splitlap.protocol.status import Status
+from splitlap.selection import among
 from splitlap.storage.registry import RegistryUnavailable
 
 HEAVY_MODULES = ["splitlap.learning.model", "splitlap.wire.codec"]
@@ -97,13 +98,13 @@ def _run(
     checked_model = start_step(cleanup, launcher, check, at_revision(job, folder.revision(job)))
     launcher.preload(NODE_MODULES)
 
-    offices = prepare_offices(job, out, folder.make)
-    names = name_nodes(job, offices)
+    every_office = prepare_offices(job, out, folder.make)
+    names, offices = name_nodes(job, every_office), among(job, every_office)
     folder.require_same_nodes(names)
     if job.local.registry == "etcd":
         folder.make("etcd")
     folder.make("cluster")
-    cluster = LocalCluster(cleanup, job, out, offices, cores, launcher)
+    cluster = LocalCluster(cleanup, job, out, every_office, cores, launcher)
     supervisor = cluster.supervisor
     injector = Injector(faults, supervisor.nodes, cluster.network, out / FAULTS)
     if not (resuming := folder.record is not None):

@@ -40,6 +40,7 @@ from splitlap.protocol.lifecycle.commands import (
 from splitlap.protocol.messages import Message
 from splitlap.protocol.status import ClientLoad, ClientStatus, Status
 from splitlap.recipe import trip_tokens
+from splitlap.selection import included, require_matched
 from splitlap.server import peers
 from splitlap.server.model_check import check_job, mark_checked
 from splitlap.storage import changes, profiles
@@ -104,7 +105,7 @@ def _with_figures(
         notice = "Its figures are in its checkpoint, which is out of reach."
         return replace(final, notice=f"{notice} {awaited_notice([commit])}".strip())
     leader = Leader(read_job(cluster.registry), commit.generation, record, 0, [""], "", 0)
-    leader.set_roster(frozenset(record.accounts))
+    leader.set_roster(included(leader.job, record.accounts))
     figures = replace(overview(leader, 0, 0), leader="", servers=[], notice="")
     return replace(figures, ending=final.ending, began_at=commit.began_at, time=final.time)
 
@@ -120,7 +121,7 @@ def _gathering_status(cluster: Cluster) -> Status:
     job, ready = read_job(cluster.registry), profiles.read_offices(cluster.registry)
     offices = [
         ClientStatus(name, "invited", None, 0, 0, ClientLoad())
-        for name in sorted(cluster.roster.read().clients)
+        for name in sorted(included(job, cluster.roster.read().clients))
     ]
     for office in (here := [office for office in offices if office.name in ready]):
         office.state = "ready"
@@ -219,6 +220,7 @@ def submit(folder: Path, job: Job, base: Path, given: bool = False) -> int:
     """Returns its number. `base` has passed `check_job`, and is not the hub's if it was `given`."""
     model = fingerprint(base)
     with open_cluster(folder) as cluster:
+        require_matched(job, cluster.roster.read().clients)
         keep_start(cluster.folder, job)
         if given:
             note_given(cluster.folder, model, base)
@@ -263,6 +265,8 @@ def resume(
         require_current(cluster)
         cluster.refresh()  # the registry may have been restored from before a revocation
         registry = cluster.registry
+        if callable(job):  # a run checks its own offices, which it may have yet to invite
+            require_matched(job(saved := read_job(registry)), cluster.roster.read().clients, saved)
         last = None if registry.current else _ended(cluster)
         before = _change_job(registry, job, cluster.folder)
         keeps_stop = since is not None and last_serial(cluster.folder) > since

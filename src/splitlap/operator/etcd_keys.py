@@ -1,6 +1,9 @@
 """Each server's own certificate and key for etcd, so that etcd can shut out one server alone."""
 
+from collections.abc import Sequence
 from contextlib import suppress
+from datetime import datetime
+from ipaddress import ip_address
 from typing import cast
 
 from cryptography import x509
@@ -13,7 +16,23 @@ from splitlap.storage.registry import RegistrySettings
 from splitlap.wire.credentials import key_to_text, new_key
 
 
-def issue(operator: RegistrySettings, serial: str) -> tuple[str, str]:
+def self_signed(hosts: Sequence[str] = ()) -> tuple[str, str]:
+    """Returns a new authority's certificate and key. With `hosts`, it serves their members too."""
+    key, name = new_key(), x509.Name.from_rfc4514_string("O=splitlap etcd")
+    certificate = (
+        _builder(hosts)
+        .subject_name(name)
+        .issuer_name(name)
+        .public_key(key.public_key())
+        .not_valid_before(datetime(2000, 1, 1))
+        .not_valid_after(datetime(9999, 1, 1))
+        .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
+        .sign(key, hashes.SHA256())
+    )
+    return certificate.public_bytes(serialization.Encoding.PEM).decode(), key_to_text(key)
+
+
+def issue(operator: RegistrySettings, holder: str, hosts: Sequence[str] = ()) -> tuple[str, str]:
     """Returns a new certificate and key. The operator's certificate must be able to sign."""
     chain = x509.load_pem_x509_certificates(_pem(operator))
     signer, key = chain[0], new_key()
@@ -26,11 +45,10 @@ def issue(operator: RegistrySettings, serial: str) -> tuple[str, str]:
         )
     signing_key = serialization.load_pem_private_key(_pem(operator), None)
     certificate = (
-        x509.CertificateBuilder()
-        .subject_name(x509.Name.from_rfc4514_string(f"O=splitlap server {serial}"))
+        _builder(hosts)
+        .subject_name(x509.Name.from_rfc4514_string(f"O=splitlap {holder}"))
         .issuer_name(signer.subject)
         .public_key(key.public_key())
-        .serial_number(x509.random_serial_number())
         .not_valid_before(signer.not_valid_before_utc)
         .not_valid_after(signer.not_valid_after_utc)
         .sign(
@@ -65,6 +83,19 @@ def is_authority(one: RegistrySettings, other: RegistrySettings) -> bool:
 
 def has_key(settings: RegistrySettings) -> bool:
     return bool(settings.endpoints and (settings.certificate or settings.key))
+
+
+def _builder(hosts: Sequence[str]) -> x509.CertificateBuilder:
+    def named(host: str) -> x509.GeneralName:
+        with suppress(ValueError):
+            return x509.IPAddress(ip_address(host))
+        return x509.DNSName(host)
+
+    builder = x509.CertificateBuilder().serial_number(x509.random_serial_number())
+    if not hosts:
+        return builder
+    names = x509.SubjectAlternativeName(map(named, sorted({*hosts})))
+    return builder.add_extension(names, critical=False)
 
 
 def _pem(settings: RegistrySettings) -> bytes:

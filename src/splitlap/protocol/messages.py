@@ -14,7 +14,7 @@ from splitlap.job import FIRST_JOB, Job, JobId
 from splitlap.profiles import OfficeProfile
 from splitlap.protocol.ledger import Account, BlockId, Rereads
 from splitlap.protocol.ranges import Ranges
-from splitlap.protocol.status import ClientLoad, Ending, Seconds, TooLong
+from splitlap.protocol.status import Activity, ClientLoad, Ending, Seconds, TooLong
 from splitlap.protocol.terms import Objection
 
 Number = Annotated[int, Meta(ge=0, le=2**56)]
@@ -22,6 +22,7 @@ Digest = Annotated[str, Meta(max_length=128)]
 Loss = Annotated[float, Meta(ge=0, le=1e15)]
 Answer = Annotated[bytes, Meta(max_length=2**14)]  # see learning/known_answer.py
 TroubleKind = Literal["files", "model", "detector", "disk", "memory", "other"]
+NOT_READY = "this server is not ready to train"  # why it hangs up on a Hello
 PROBE_BYTES = 16 * 1024
 BLOCKS_KEPT = 2  # by a client: the committed checkpoint's, and that of one being written
 
@@ -34,10 +35,14 @@ class Message(Struct, tag=True, frozen=True, array_like=True):
 
 
 class Arrive(Message, frozen=True):
-    """Answers Settings first, if the office has come to train, now or when its hours begin."""
+    """Answers Settings first, if the office has come to train, now or when its hours begin.
+
+    It is sent again, with an `activity`, while the office gets ready.
+    """
 
     hours: Ranges  # minutes from Monday 00:00
     utc_offset: Annotated[int, Meta(ge=-86400, le=86400)]
+    activity: Activity | None = None
 
     def __post_init__(self) -> None:
         if not (self.hours.edges and self.hours.edges[-1] <= 7 * 24 * 60):
@@ -162,6 +167,7 @@ class Settings(Message, frozen=True):
     id: JobId = FIRST_JOB  # all that follows on this connection belongs to that job
     ending: Ending | None = None
     is_current: bool = True  # not from a server that is cut off, and may have missed a new job
+    is_included: bool = True  # or else `clients.only` leaves this office out
 
 
 class TellAccount(Message, frozen=True):

@@ -10,6 +10,8 @@ from splitlap.protocol.ranges import Ranges
 
 Seconds = Annotated[float, Meta(ge=0, le=1e12)]  # JSON has no NaN, and an office may send one
 Ending = Literal["complete", "incomplete", "limit", "stopped", "diverged", "failed"]
+Step = Literal["model", "check", "text", "layers"]  # of getting ready to train
+LAST_ENDINGS = ("complete", "incomplete", "limit")  # after the others, offices await a resume
 # "data plan" is only in the status files of release 0.1.0.
 Stage = Literal["client compute", "upload", "download", "round trips", "servers", "data plan"]
 
@@ -48,6 +50,14 @@ class TooLong(Struct, frozen=True):
     needed: Whole = 0  # the `train.sequence_length` that would hold them all
 
 
+class Activity(Struct, frozen=True):
+    """One word of a fixed few and two round numbers, which cannot hold an office's text."""
+
+    step: Step
+    percent: Annotated[int, Meta(ge=0, le=100)] | None = None
+    seconds_left: Annotated[int, Meta(ge=0, le=2**40)] | None = None
+
+
 class Sighting(Struct, frozen=True):
     """What a server last saw of an office or a server. Times are Unix seconds."""
 
@@ -65,12 +75,14 @@ class Sighting(Struct, frozen=True):
     utc_offset: int = 0
     too_long: TooLong = TooLong()
     job: str = ""  # in which it skipped those
+    activity: Activity | None = None  # while it gets ready to train
 
 
 # The leader knows the first nine. The rest are from the roster and the sightings.
 OfficeState = Literal[
     "invited", "training", "waiting", "absent", "done", "departed", "paused", "removed", "ready",
     "preparing", "sleeping", "refused", "failed", "expired", "revoked", "left", "declined",
+    "excluded",
 ]  # fmt: skip
 
 

@@ -23,6 +23,7 @@ from typing import IO, NamedTuple, Never
 import msgspec
 from tqdm import tqdm
 
+from splitlap import activity
 from splitlap.records.contents import Contents
 from splitlap.records.documents import Chat, Document, Text, Unusable, strings, with_strings
 from splitlap.records.edited_chats import Answer, EditedChats, answers
@@ -185,6 +186,7 @@ class Segment:
         def advance(characters: int) -> None:
             bar.set_postfix_str("" if characters else "looking up rare words", refresh=False)
             bar.update(characters)
+            activity.advance("text", bar.n, size)
             self._on_progress()
 
         tagger, every = load_tagger(privacy.detector), partial(self._texts, self._searched)

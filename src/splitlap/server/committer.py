@@ -134,7 +134,7 @@ class Committer:
             watch.own_commit.gathers,
             watch.own_commit.gathered_seconds,
         )
-        self.leader.set_roster(watch.roster.clients, watch.not_awaited)
+        self.leader.set_roster(watch.offices, watch.not_awaited)
         self.poller = Poller(self._poll)
         self.finished = asyncio.Event()
         self._swapping = asyncio.Lock()

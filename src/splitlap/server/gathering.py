@@ -105,9 +105,9 @@ class Gathering:
         known = [
             each.scaled_to(trip_tokens(job))
             for name, each in offices.items()
-            if name in roster.clients
+            if name in self.watch.offices
         ]
-        awaited = roster.clients - offices.keys() - self.watch.not_awaited
+        awaited = self.watch.offices - offices.keys() - self.watch.not_awaited
         if len(known) != self._introduced:
             self._introduced, self._newcomer_at = len(known), now
         waited = now - self._newcomer_at >= job.clients.gather_seconds

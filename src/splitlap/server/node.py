@@ -14,6 +14,7 @@ from typing import NoReturn
 import psutil
 from msgspec.structs import asdict, replace
 
+from splitlap import activity
 from splitlap.errors import UserError
 from splitlap.job import Job, Local, job_number
 from splitlap.learning.model_files import require_unchanged
@@ -24,6 +25,7 @@ from splitlap.protocol.ledger import unsent
 from splitlap.protocol.status import ServerLoad
 from splitlap.protocol.terms import Decline
 from splitlap.recipe import trip_tokens
+from splitlap.selection import NOT_INCLUDED, includes
 from splitlap.server import peers
 from splitlap.server.absentees import keep_telling, keep_word, overhear
 from splitlap.server.collective import EXCHANGE_PATH
@@ -143,16 +145,19 @@ async def _serve_job(options: ServerOptions, watch: Watch, log: BackgroundLog) -
     async def train() -> None:
         if options.device != "cpu":  # before the job is resolved for a GPU's speed
             await asyncio.to_thread(require_gpu)
-        folder = await supplies.base()
-        if not watch.commit.start:
-            await supplies.start()
-        await asyncio.to_thread(require_checked, watch.registry, folder, node.model, watch.job)
+        with activity.doing("model"):
+            folder = await supplies.base()
+            if not watch.commit.start:
+                await supplies.start()
+        with activity.doing("check"):
+            await asyncio.to_thread(require_checked, watch.registry, folder, node.model, watch.job)
         await node.gathering.run(folder, options.cores, options.device)
-        engine = await asyncio.to_thread(
-            Engine, folder, node.model, watch.job, options.device, options.lanes, supplies.start
-        )
-        await engine.load(watch.job)
-        await asyncio.to_thread(require_unchanged, node.model, folder)
+        with activity.doing("layers"):
+            engine = await asyncio.to_thread(
+                Engine, folder, node.model, watch.job, options.device, options.lanes, supplies.start
+            )
+            await engine.load(watch.job)
+            await asyncio.to_thread(require_unchanged, node.model, folder)
         gc.freeze()  # a collection would otherwise stop the loop to walk all of torch
         await node.tier.run(engine)
 
@@ -288,6 +293,7 @@ class Node:
         told = replace(own, model=replace(own.model, name=name, start_from=None), local=Local())
         model, ending = commit.model or self.model, commit.final.ending if commit.final else None
         settings = m.Settings(told, model, servers, commit.resumed_at, resolved, commit.job, ending)
+        settings = replace(settings, is_included=includes(job, channel.peer.name))
         if not self._is_in_touch:
             settings = replace(settings, servers=[], is_current=self.tier.member is not None)
         channel.send(settings)
@@ -316,6 +322,8 @@ class Node:
         if channel in self._arrived:
             self._arrived[channel] = ""
         match request:
+            case m.Introduce() | m.Hello() if not includes(job, channel.peer.name):
+                channel.send(m.Refused(NOT_INCLUDED))
             case m.Introduce(profile) if not resolved:
                 with suppress(RegistryUnavailable):
                     profile = replace(profile, trip_tokens=trip_tokens(job))
@@ -326,7 +334,8 @@ class Node:
                 await self._take_on(channel, hello, job, commit.resumed_at)
             case m.Fetch(commit.job):
                 with suppress(RegistryUnavailable):
-                    await self._send_weights(channel, job, await self.watch.confirmed_commit())
+                    commit = await self.watch.confirmed_commit()
+                    await self._send_weights(channel, self.watch.job, commit)
             case m.AskAccount():
                 with suppress(RegistryUnavailable):
                     await self._send_account(channel)
@@ -375,6 +384,8 @@ class Node:
             if self.watch.commit.final is not None:
                 with suppress(RegistryUnavailable):
                     await self._tell_ending(channel, hello, job)
+            else:
+                channel.close(m.NOT_READY)
         elif self.watch.commit.resumed_at != resumed_at:
             return  # after a recovery, the ids of the blocks that it has may name others
         elif hello.generation > member.generation:
@@ -422,8 +433,10 @@ class Node:
 
     async def keep_noting(self) -> NoReturn:
         name = self.watch.server.name
-        self._sightings.note(name, event="came")
+        self._sightings.note(name, event="came", activity=(noted := activity.current()))
         while True:
+            if (doing := activity.current()) != noted:
+                self._sightings.note(name, activity=(noted := doing))
             for channel in self._arrived:
                 self._sightings.note(channel.peer.name)
             self._sightings.note(name)
@@ -441,6 +454,9 @@ class Node:
             channel.send(m.TellAccount(record.accounts.get(channel.peer.name)))
 
     async def _send_weights(self, channel: Channel, job: Job, commit: Commit) -> None:
+        if not includes(job, channel.peer.name):
+            channel.send(m.Refused(NOT_INCLUDED))
+            return
         if commit.final is None or not commit.checkpoints:
             channel.send(
                 m.Refused("the job has no finished model yet. Try again when it has ended.")

@@ -1,7 +1,7 @@
 """What a job needs besides text: its base model, the adapter that it starts from, the detector.
 
 A server gets the first two from its own disk, the hub, another server or the operator, and passes
-them on. An office may have the base model and the detector, but not the adapter.
+them on. An office may have the detector and its own jobs' base models, but not the adapter.
 """
 
 import asyncio
@@ -26,6 +26,7 @@ from splitlap.learning.model_files import (
 )
 from splitlap.learning.precision import int8_spares_office
 from splitlap.records.pseudonyms.detector import find_detector
+from splitlap.selection import includes
 from splitlap.server import peers
 from splitlap.server.watch import Watch
 from splitlap.storage.commit import WANTS_LEASES
@@ -34,6 +35,7 @@ from splitlap.storage.registry import RegistryUnavailable
 from splitlap.wire import transfer as t
 from splitlap.wire.channel import Channel, ChannelClosed
 from splitlap.wire.connect import dial
+from splitlap.wire.credentials import Identity
 
 WANT_SECONDS = 10.0
 ASK_GAP_SECONDS = 1.0
@@ -83,20 +85,29 @@ class Supplies:
 
     async def serve(self, channel: Channel) -> None:
         """One that has nothing to give hangs up."""
-        role, earlier = channel.peer.role, [each.commit.model for each in self._watch.other_jobs]
+        role = channel.peer.role
         match await channel.receive(t.OPENING):
             case t.Offered(key, path) if role == "operator":
                 if await self._find(key, Path(path)):
                     await t.decline(channel)
                 else:
                     await self._receive(channel, key)
-            case t.Wanted(key) if role != "client" or key in (self.model, t.DETECTOR, *earlier):
+            case t.Wanted(key) | t.WantedTensors(key) if not self._may_have(channel.peer, key):
+                pass
+            case t.Wanted(key):
                 with suppress(UserError, OSError):
                     if listing := await self._listing(key):
                         await t.send_folder(channel, self._found[key], listing)
             case t.WantedTensors(key, layers) if key == self.model and key in self._found:
                 with suppress(UserError, RunError, OSError):
                     await t.send_extracts(channel, self._found[key], await self._catalogue(layers))
+
+    def _may_have(self, peer: Identity, key: str) -> bool:
+        """A base model may be a merged export of a job that this office was not in."""
+        jobs = [each.job for each in self._watch.other_jobs if each.commit.model == key]
+        jobs += [self._watch.job] * (key == self.model)
+        is_own = any(includes(job, peer.name) for job in jobs)
+        return peer.role != "client" or key == t.DETECTOR or is_own
 
     async def _catalogue(self, layers: int) -> Catalogue:
         if layers not in self._catalogues:  # one that is ready does not wait for another

@@ -152,7 +152,7 @@ class Tier:
         watch, commit, roster = self.watch, self.watch.commit, self.watch.roster
         return f.View(
             servers=roster.servers,
-            clients=roster.clients,
+            clients=watch.offices,
             dismissed=watch.not_awaited,
             alive=watch.alive,
             generation=commit.generation,

@@ -20,6 +20,7 @@ from splitlap.protocol.generation import LEASE_SECONDS
 from splitlap.protocol.lifecycle.commands import Lead, Step, Superseded
 from splitlap.protocol.lifecycle.witness import have_changed, must_restart, word
 from splitlap.protocol.status import Sighting, Status
+from splitlap.selection import included
 from splitlap.server.enrol import ServerIdentity
 from splitlap.server.peers import TellKnown
 from splitlap.storage import commit as keys
@@ -448,6 +449,7 @@ class Watch:
             if place != self._place:
                 raise NameTaken(f"{name!r} also runs in {printable(place)}. Stop one of the two.")
             self.job, self.roster = self._witness.read_job(), self.server.roster.read()
+            self.offices = included(self.job, self.roster.clients)
             self._settings_serial, self.dismissed = commit.orders.settings, commit.orders.dismissed
             self.declines = read_declines(self.registry, self.job)
             self.not_awaited = self.dismissed.union(self._expired(), self.declines)

@@ -13,6 +13,7 @@ from splitlap.protocol.lifecycle.commands import (
     ended,
 )
 from splitlap.protocol.lifecycle.state import Commit
+from splitlap.selection import included
 from splitlap.storage import commit as keys
 from splitlap.storage.commit import read_commit, read_job, swap_commit
 from splitlap.storage.jobs import JobRegistry, keep_ended
@@ -24,7 +25,7 @@ def read_state(registry: JobRegistry, roster: Callable[[], RosterView]) -> tuple
     """Returns it with the commit's revision, which is read first and so guards all the rest."""
     commit, revision = read_commit(registry)
     job, view = read_job(registry), roster()
-    return State(commit, job, view.servers, view.clients, registry.current), revision
+    return State(commit, job, view.servers, included(job, view.clients), registry.current), revision
 
 
 def newest_serial(shared: Registry) -> int:

@@ -18,6 +18,7 @@ from typing import Annotated, BinaryIO, TypeVar
 import msgspec
 from msgspec import Meta
 
+from splitlap.activity import advance
 from splitlap.errors import UserError
 from splitlap.learning.catalogue import Catalogue, Name
 from splitlap.protocol.messages import Message, Number
@@ -76,6 +77,8 @@ class Enough(Message, frozen=True):
     pass
 
 
+Count = Callable[[int], None]  # is told the size of each piece that has come
+
 OPENING = msgspec.msgpack.Decoder(Wanted | WantedTensors | Offered)
 _LISTING, _BYTES = msgspec.msgpack.Decoder(Listing), msgspec.msgpack.Decoder(Bytes)
 _ANSWER = msgspec.msgpack.Decoder(Rest | Enough)
@@ -115,8 +118,13 @@ async def receive_folder(
         needed = sum(size for size, _ in files.values())
         if needed > had + shutil.disk_usage(partial).free:
             raise OSError(errno.ENOSPC, f"it needs {needed / 2**20:,.0f} MiB")
+
+        def count(size: int) -> None:
+            nonlocal had
+            advance("model", had := had + size, needed)
+
         for name, (size, _) in files.items():
-            await _receive_file(channel, partial, name, size, patience)
+            await _receive_file(channel, partial, name, size, patience, count)
         if not await asyncio.to_thread(
             lambda: list_files(partial, _files_in(partial)).files == files and is_right(partial)
         ):
@@ -156,22 +164,22 @@ async def decline(channel: Channel) -> None:
 
 
 async def _receive_file(
-    channel: Channel, folder: Path, name: str, size: int, patience: float | None
+    channel: Channel, folder: Path, name: str, size: int, patience: float | None, count: Count
 ) -> None:
     path = folder / name
     path.parent.mkdir(exist_ok=True)
     with path.open("ab") as file:
         if file.tell() < size:
             channel.send(Rest(name, file.tell()))
-        await receive_bytes(channel, file, size, patience)
+        await receive_bytes(channel, file, size, patience, count)
 
 
 async def receive_bytes(
-    channel: Channel, file: BinaryIO, size: int, patience: float | None
+    channel: Channel, file: BinaryIO, size: int, patience: float | None, count: Count
 ) -> None:
     """Appends to the file until it has `size` bytes, and syncs it."""
     while file.tell() < size:
-        await asyncio.to_thread(file.write, (await _next(channel, _BYTES, patience)).data)
+        count(await asyncio.to_thread(file.write, (await _next(channel, _BYTES, patience)).data))
     file.flush()
     await asyncio.to_thread(os.fsync, file.fileno())
 

@@ -37,6 +37,7 @@ from splitlap.protocol.status import Stage
 from splitlap.recipe import resolve
 from splitlap.records.pseudonyms.options import KEEP_NAMES
 from splitlap.records.snapshot import open_snapshot
+from splitlap.selection import among
 from splitlap.server.gathering import gathered_facts
 from splitlap.server.gpu import require_gpu
 from splitlap.server.model_check import check_job
@@ -122,7 +123,7 @@ def plan_job(
     check_job(model, job)
     base = Base(model, job)
     holdings = _counted(job, model) if tokens is None else _dealt(job, tokens)
-    links = draw_links(job, list(holdings))
+    links, holdings = among(job, draw_links(job, list(holdings))), among(job, holdings)
     if job.local.shaper == "none":
         links = dict.fromkeys(links, LinkSettings(10_000, 0.1, 0))
     office_cores = office_cores or cores.client_threads(len(holdings))

@@ -11,6 +11,7 @@ from splitlap.client.hours import Hours
 from splitlap.operator.cluster import Cluster
 from splitlap.operator.control import is_run, open_cluster
 from splitlap.operator.holdings import shortage
+from splitlap.operator.monitoring.readiness import in_words, with_readiness
 from splitlap.operator.monitoring.words import NO_STATUS, date, is_running
 from splitlap.protocol.status import (
     ClientLoad,
@@ -21,6 +22,7 @@ from splitlap.protocol.status import (
     Status,
 )
 from splitlap.protocol.terms import OBJECTIONS, Objection
+from splitlap.selection import included, unmatched
 from splitlap.server import peers
 from splitlap.storage.commit import ALIVE_LEASES, UNWRITABLE, read_job
 from splitlap.storage.declines import read_declines
@@ -31,7 +33,7 @@ from splitlap.text import counted
 
 LONGEST_START_SECONDS = 3600  # a server holds no lease while it downloads the base model
 AWAY = ("invited", "absent", "departed")
-OWING_NOTHING = ("done", "revoked", "left", "removed")
+OWING_NOTHING = ("done", "revoked", "left", "removed", "excluded")
 ALL_DECLINED = (
     "Every office has declined this job, so it cannot begin until one agrees. To offer another, "
     "use `splitlap stop` and then `splitlap submit`."
@@ -47,7 +49,7 @@ def with_fleet(folder: Path, job: int | None, status: Status | None) -> Status |
             status = Status(mode=read_job(cluster.registry).train.mode, notice=_why_none(cluster))
         if not is_run(folder):
             status = replace(status, data="")  # the job file's is for trials
-        declines = read_declines(cluster.registry, read_job(cluster.registry))
+        declines = read_declines(cluster.registry, settings := read_job(cluster.registry))
         roster, seen = cluster.roster.read(), read_sightings(cluster.shared)
         leases = cluster.shared.holders(ALIVE_LEASES)
         alive = {key.removeprefix(ALIVE_LEASES) for key in leases}
@@ -60,7 +62,10 @@ def with_fleet(folder: Path, job: int | None, status: Status | None) -> Status |
             status = replace(status, notice=f"{status.notice} {notice}".strip())
         if not cluster.registry.current:
             return _with_declines(status, declines)
-        status = joined(status, roster.members, seen, alive, time.time())
+        others = roster.clients - included(settings, roster.clients)
+        status = with_readiness(joined(status, roster.members, seen, alive, time.time(), others))
+        if problem := unmatched(settings, [each.name for each in status.clients]):
+            status = replace(status, notice=f"{status.notice} {problem}".strip())
         return _with_declines(_with_skipped(status, cluster.registry.job), declines)
 
 
@@ -116,6 +121,7 @@ def joined(
     seen: dict[str, Sighting],
     alive: set[str],
     now: float,
+    excluded: frozenset[str] = frozenset(),
 ) -> Status:
     processes = {seen[name].process for name in alive & seen.keys() if not status.ending}
     # What a leader said of its connections went with it.
@@ -134,6 +140,8 @@ def joined(
                 if office.state in ("training", "waiting"):
                     office.state = "absent"
             _explain_office(office, member, processes, now)
+            if name in excluded:
+                office = replace(office, state="excluded", why="", returns_at=None)
             offices.append(office)
         else:
             server = known_servers.get(name) or ServerStatus(name, 0, False, ServerLoad())
@@ -177,7 +185,10 @@ def _explain_office(office: ClientStatus, member: Member, processes: set[str], n
         state, office.returns_at = "sleeping", awake_at
         office.why = f"Outside its --hours until {date(awake_at)}."
     elif is_here:
-        state, office.why = "preparing", "It is preparing its text, or waiting for the servers."
+        doing = (
+            in_words(seen.activity) if seen.activity else "preparing, or waiting for the servers"
+        )
+        state, office.why = "preparing", f"It is {doing}."
     elif member.key:
         state = "absent" if state == "invited" else state
         office.why = {
@@ -192,6 +203,8 @@ def _explain_server(server: ServerStatus, member: Member, is_alive: bool, now: f
     seen = server.seen or Sighting()
     if member.state != "active":
         server.state = "revoked"
+    elif is_alive and seen.event == "came" and seen.activity:
+        server.state, server.why = "starting", f"It is {in_words(seen.activity)}."
     elif is_alive:
         why = {"refused": f"Refused: {seen.reason}", "failed": f"It {seen.reason}"}
         server.state, server.why = "idle", why.get(seen.event, "")

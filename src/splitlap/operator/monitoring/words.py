@@ -29,6 +29,7 @@ ADVICE: dict[Stage, str] = {
 _STATES = (
     "refused", "failed", "expired", "paused", "declined", "absent", "departed", "invited",
     "revoked", "left", "removed", "sleeping", "preparing", "waiting", "ready", "training", "done",
+    "excluded",
 )  # fmt: skip
 
 ORDERS: dict[str, Callable[[ClientStatus], Any]] = {
@@ -61,7 +62,7 @@ def date(unix_seconds: float) -> str:
 def about(status: Status) -> str:
     parts = [
         status.model,
-        text.counted(len(status.clients), "office"),
+        text.counted(sum(each.state != "excluded" for each in status.clients), "office"),
         status.micro_batches and f"{status.micro_batches:,} micro-batches",
         status.data and f"from {status.data}",
         status.began_at and f"began {date(status.began_at)}",
@@ -108,6 +109,8 @@ def is_running(status: Status) -> bool:
 def state(status: Status) -> str:
     if status.ending:
         return "reached its limit" if status.ending == "limit" else status.ending
+    if not is_known(status) and any(each.state == "starting" for each in status.servers):
+        return "starting"
     return "running" if is_running(status) else "not reporting"
 
 

@@ -1,0 +1,81 @@
+"""`init`, `invite` and `revoke` make the certificates for an etcd that deploy/etcd.env sets up."""
+
+import os
+import shutil
+import subprocess
+import sys
+from contextlib import ExitStack
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+from ports import reserved_address
+from test_deployment import launcher, site  # noqa: F401
+
+from splitlap.cli import init
+from splitlap.cli.main import main
+from splitlap.errors import UserError
+from splitlap.lab.network.base import loopback_hosts
+from splitlap.wire.invite import read_invite
+
+# ruff: noqa: F811 (the fixtures are imported)
+ENVIRONMENT = Path(__file__).parents[2] / "deploy/etcd.env"
+ETCD = shutil.which("etcd") or shutil.which("etcd", path=Path(sys.executable).parent)
+
+
+def start_member(cleanup, hosts, at):
+    own, shared = ENVIRONMENT.read_text().split("\n\n", 1)
+    text = own.replace("etcd1", f"etcd{at + 1}").replace("10.0.0.1", hosts[at]) + "\n" + shared
+    for number, host in enumerate(hosts, 1):
+        text = text.replace(f"//10.0.0.{number}:", f"//{host}:")
+    text = text.replace("/etc/etcd", f"cluster/etcd/members/{hosts[at]}").replace(":23", ":223")
+    settings = dict(line.split("=", 1) for line in text.splitlines() if line.startswith("ETCD"))
+    # On loopback every member calls from 127.0.0.1, and not from the address that it listens on.
+    settings["ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION"] = "true"
+    log = cleanup.enter_context(Path(f"etcd-{at}.log").open("w"))  # noqa: SIM115
+    member = subprocess.Popen([ETCD], env=os.environ | settings, stdout=log, stderr=log)
+    cleanup.callback(cleanup.enter_context(member).kill)
+
+
+def give_up(_):
+    raise UserError("cut short")
+
+
+def test_a_cluster_is_made_and_a_machine_shut_out_with_no_openssl(site, monkeypatch, capsys):
+    hosts = list(loopback_hosts("abc").values())
+    command = "init job.toml --out cluster --new-etcd --etcd "
+    command += " ".join(f"https://{host}:22379" for host in hosts)
+    with monkeypatch.context() as patch:
+        patch.setattr(init, "time", SimpleNamespace(monotonic=lambda: 0, sleep=give_up))
+        assert main(command.split()) == 2 and "cut short" in capsys.readouterr().err
+
+    def invite(name, *more):
+        return main(["invite", "cluster", name, "--server", reserved_address(), *more])
+
+    with ExitStack() as cleanup:
+        for at in range(3):
+            start_member(cleanup, hosts, at)
+        site.run(command)
+        assert invite("s0") == invite("s0", "--etcd-member=../x") == 2
+        assert invite("s0", "--etcd-member=none") == invite("s1", "--etcd-member", hosts[1]) == 0
+        assert invite("s2", "--etcd-member", hosts[1]) == 2  # that machine has a server
+        key_file = site.cluster / "etcd/members" / hosts[1] / "member-key.pem"
+        assert read_invite(Path("s1.invite")).registry["key"] == (old := key_file.read_text())
+        site.run("revoke cluster s1")  # which tries that key, on members that read the new list
+        assert invite("s2", "--etcd-member", hosts[1]) == 0 and key_file.read_text() != old
+        site.run("revoke cluster s2")
+        site.run("revoke cluster s1")
+        site.invite([], ["a", "gone"])
+        site.run("revoke cluster gone")
+        site.start("s0")
+        site.start("a", more=["--keep-names"])
+        assert site.status_once(lambda status: status.ending).ending == "complete"
+
+
+@pytest.mark.parametrize("words", ["", "--etcd http://127.0.0.1:1", "--etcd nowhere"])
+def test_new_certificates_need_members_with_tls(site, words):
+    assert main(f"init job.toml --out cluster --new-etcd {words}".split()) == 2
+    site.run("init job.toml --out cluster")
+    assert (
+        main(["invite", "cluster", "s0", "--server", "127.0.0.1:1", "--etcd-member", "none"]) == 2
+    )
