@@ -15,6 +15,7 @@ from transformers.pytorch_utils import Conv1D
 
 from splitlap.learning import attention
 from splitlap.learning.apart import apart
+from splitlap.activity import advance
 from splitlap.learning.base import Base, projections
 from splitlap.learning.fusion import fused, fusing
 from splitlap.learning.kernels import narrow
@@ -128,7 +129,10 @@ class Stack:
         if self._config._attn_implementation == "sdpa":
             name = attention.ROUNDED_NAME if dtype == torch.int8 else attention.NAME
             self._config._attn_implementation = name
-        self._layers = [self._load(base, base.layers[index]) for index in span]
+        self._layers: list[nn.Module] = []
+        for index in span:
+            advance("layers", len(self._layers), len(span))
+            self._layers.append(self._load(base, base.layers[index]))
         self._norm = self._load(base, base.norm) if final_norm else nn.Identity()
         self._slots = {key: self._slots[key] for key in layout.names}
         # Scaled here, h gives the model's logits with a plain head, and the refresh stays exact.
