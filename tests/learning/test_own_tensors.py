@@ -28,7 +28,7 @@ from splitlap.wire.channel import ChannelClosed
 class End:
     """One end of a connection, which breaks once the server has sent `most_sent` bytes."""
 
-    peer, bytes_received, last_progress = SimpleNamespace(role="client"), 0, 0
+    peer, bytes_received, last_progress = SimpleNamespace(role="client", name="office"), 0, 0
 
     def __init__(self, inbox, outbox, server):
         self.inbox, self.outbox, self.server = inbox, outbox, server

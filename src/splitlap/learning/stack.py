@@ -13,9 +13,9 @@ from torch.utils.weak import WeakTensorKeyDictionary
 from transformers.activations import FastGELUActivation, NewGELUActivation
 from transformers.pytorch_utils import Conv1D
 
+from splitlap.activity import advance
 from splitlap.learning import attention
 from splitlap.learning.apart import apart
-from splitlap.activity import advance
 from splitlap.learning.base import Base, projections
 from splitlap.learning.fusion import fused, fusing
 from splitlap.learning.kernels import narrow
