@@ -20,7 +20,7 @@ from splitlap.operator.monitoring.curves import Curves
 from splitlap.operator.monitoring.fleet import with_fleet
 from splitlap.operator.monitoring.live_page import Complete, parse_address, serve
 from splitlap.operator.monitoring.terminal import render
-from splitlap.operator.monitoring.words import NO_STATUS
+from splitlap.operator.monitoring.words import NO_STATUS, state
 from splitlap.protocol.status import Status
 from splitlap.text import printable
 
@@ -62,7 +62,10 @@ def run(arguments: argparse.Namespace) -> int:
             _print_jobs(arguments.dir)
         whole = complete(status)
         if status is None:
-            print(printable(whole.notice) if whole else NO_STATUS, file=sys.stderr)
+            if whole and arguments.json:  # otherwise it is printed below
+                print(printable(whole.notice), file=sys.stderr)
+            elif not whole or state(whole) != "starting":
+                print(NO_STATUS, file=sys.stderr)
         elif curves:
             curves.add(status)
     if (status or not arguments.json) and whole:
