@@ -62,6 +62,7 @@ It costs 100 MiB. We did not leave the sweep to the offices, which would need a 
 | pythia-14m, one core, a pass of four, 14 turns | 75 | 77 |
 
 A server's rows have half of an 8-core server's lanes: one before, and two now. pythia-160m has four. While the host was busy, phi-1_5 stood at 2.2 to 2.5 before, and 1.6 to 1.9 at c48e3cb.
+The office's gain showed only with the processes taking turns at each trip. Run one after the other, 0.2.0 took 432 to 435 ms and the new code 420 to 470.
 SmolLM2 misses the aim of 1.6: its layers are narrow, so rounding and fp32 attention weigh more.
 
 | gain in nats, 200 coded and refreshed trips of 128 tokens with Adam, by seed | 0.2.0 | now |
