@@ -55,13 +55,14 @@ It costs 100 MiB. We did not leave the sweep to the offices, which would need a 
 | ms a trip, and times the old floor | 0.2.0 | now |
 |---|---|---|
 | phi-1_5, 4 cores, median of six in two alternating runs | 1,506: 1.8 | 1,223: 1.4 |
+| The same on 6 cores, with one lane and now four, median of four | 1,270: 2.2 | 993: 1.6 |
 | The same held to AVX2, 2 cores, two trips | 11,358: 1.55 | 10,619: 1.45 |
 | SmolLM2-360M in int16, 4 cores, median of five | 1,038: 2.9 | 728: 2.1 |
 | pythia-160m in fp32, which gains only lanes | 558: 2.5 | 434: 1.8 |
 | An office with 7 layers of phi-1_5, 4 cores, 14 turns | 525: 2.2 | 375: 1.54 |
 | pythia-14m, one core, a pass of four, 14 turns | 75 | 77 |
 
-A server's rows have half of an 8-core server's lanes: one before, and two now. pythia-160m has four. While the host was busy, phi-1_5 stood at 2.2 to 2.5 before, and 1.6 to 1.9 at c48e3cb.
+A server's rows for 4 cores have half of an 8-core server's lanes: one before, and two now. pythia-160m has four. While the host was busy, phi-1_5 stood at 2.2 to 2.5 before, and 1.6 to 1.9 at c48e3cb.
 The office's gain showed only with the processes taking turns at each trip. Run one after the other, 0.2.0 took 432 to 435 ms and the new code 420 to 470.
 SmolLM2 misses the aim of 1.6: its layers are narrow, so rounding and fp32 attention weigh more.
 

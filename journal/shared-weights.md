@@ -45,7 +45,7 @@ We kept four lanes even for 32 cores, by arithmetic alone: the default budget ho
 A trip of 4,096 tokens has eight times the graph, so it takes the room of as many lanes as it needs.
 
 Nine nodes of SmolLM2-135M on three cores ([shared-cores.md](shared-cores.md)) made 1.26 and 1.42 trips/s before, and 1.48 and 1.62 at c0c989e. With `--cores 1` they made 1.14 and 1.92.
-That spread is too wide to say that the gap has closed.
+That spread is too wide to judge by. On a quieter host the final code made 3.78 and 3.48, against 3.96 and 3.82 with `--cores 1`: a gap of 7%. The offices kept their names, and we did not run the old code there.
 
 ## The heap
 
