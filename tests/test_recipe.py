@@ -37,6 +37,11 @@ def test_a_wide_model_on_quick_servers_gets_only_scored_values_and_a_window_that
     assert job.train.most_in_flight == job.train.window >= 15
 
 
+def test_the_window_covers_a_trips_time_on_one_of_a_servers_lanes():
+    four_lanes = msgspec.structs.replace(BUSY, lanes=4)
+    assert resolved(server=four_lanes).train.window >= 2 * resolved(server=BUSY).train.window
+
+
 def test_bits_stay_where_links_are_not_the_limit_or_the_model_is_narrow():
     assert resolved(server=BUSY).wire.bits is None
     assert resolved(shape=PYTHIA, mbps=0.5).wire.bits == (5, 2, 4, 2)

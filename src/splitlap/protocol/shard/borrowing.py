@@ -80,8 +80,8 @@ class Borrowing:
 
     def next_lender(self) -> str | None:
         """Returns where another pass would finish first, unless all borrowed lanes are in use."""
-        extra = 1 if self.terms.is_slow else self.terms.reach - 1
-        if len(self._open) >= LOANS_A_LANE * self.costs.lanes * extra:
+        most = LOANS_A_LANE * self.costs.lanes * (self.terms.reach - 1)
+        if len(self._open) >= most and not self.spares_own_lanes:
             return None
         ours, lenders = self.trips_at(), self.terms.lenders
         able = (name for name in lenders if name not in self._shunned_until)
