@@ -81,3 +81,29 @@ The ledger, credit and merges all rest on an office having one session. The smal
 Reserving slots for kept graphs saves a server a forward pass, and makes each version wait for its trips. In `wide` the release's largest office waited 2.5 s for
 tensor 2 on a path of 0.5 s, to save work on servers with time to spare. How busy a server is cannot decide this, since one that reserves stands idle while it waits.
 So the leader compares what the offices could send, from their own stage times, with what the servers could take.
+
+## At the real size, with lent passes
+
+`benchmarks/studies/cut_pace.py` runs `plan`'s model for 150 s, after 100 to warm up: 400 offices, 16 servers of four lanes, and a batch of 128. It **assumes** 0.05 s a layer at a server and 0.09 at an office.
+It leaves out the servers' work on contributions, and A's half of their bytes. Days are by the tier, and by the last of the five largest offices, which a slice understates while the small ones spend their lead.
+
+| skew 0.7 | layers | trips/s | days |
+|---|---|---|---|
+| Lanes wait for each version, and no pass is lent | 1 | 10.2 | 2.21, 2.44 |
+| The same, `"auto"` | 7 | 12.3 | 1.83, 2.08 |
+| Passes beside the step, and lent | 1 | 13.1 | 1.72, 1.84 |
+| **The same, `"auto"`** | 4 to 17, mean 14.4 | 27.8 | 0.81, 0.82 |
+| With `clients.memory_mib = 6144` | 3 to 19, mean 16.8 | 32.7 | 0.69, 0.62 |
+
+Neither cuts nor lending is worth much without the other. Memory bounds the cut at both ends: the small offices' layers, and the largest one's window.
+The estimate counts layers in int16, since only a later probe allows int8. In int8, an office with 17 layers of phi-1_5 and A held 2,782 MiB in mid-run.
+
+| skew 1.0, where the largest office's uplink binds | layers | trips/s | days |
+|---|---|---|---|
+| A link counts for 60% of its rate, so `"auto"` saw nothing to gain | 1 | 12.9 | 1.76, 2.16 |
+| One layer, with a window that allows for a lane's longer pass | 1 | 12.5 | 1.81, 1.95 |
+| **Over an epoch it counts for 80%** | up to 11, mean 8.8 | 19.4 | 1.17, 1.65 |
+
+The rule had taken each office to own a box with `clients.memory_mib` free. Under `run` they all share one, so nodes now report their box, its cores and its free memory.
+It also charges a short job for its trips in flight, and gives own cuts under a limit too. Five trips' lengths, and the shares of time that nodes are counted on, are guesses.
+The charge for depth stays: on phi-1_5, 20 layers [cost 3 to 7 points](deep-cuts-learn.md#phi-1_5) of the gain, or 16 to 40% more tokens.

@@ -1,6 +1,7 @@
 """Which cuts `client_layers = "auto"` comes to, for machines like Quillmark's and phi-1_5."""
 
 from random import Random
+from statistics import fmean
 
 import msgspec
 import pytest
@@ -107,11 +108,14 @@ def test_many_offices_do_not_get_a_block_that_the_servers_links_cannot_carry():
     assert job.model.cut <= 6
 
 
-def test_the_largest_office_leaves_its_one_server_no_more_to_do_than_it_has_itself():
-    """With 16 servers it was given two layers, and its server could not keep up with it."""
-    layers = chosen().cut_of("office-0").layers
-    own = OFFICE.fixed_seconds + layers * OFFICE.layer_seconds
-    assert PROCESSORS.fixed_seconds + (24 - layers) * PROCESSORS.layer_seconds < 1.2 * own
+def test_the_largest_office_keeps_up_with_the_tier_whose_servers_lend_it_passes():
+    job, sizes = chosen(), [(number + 1) ** -0.7 for number in range(400)]
+    cuts = [job.cut_of(f"office-{number}").layers for number in range(400)]
+    trips_a_second = 16 / (
+        PROCESSORS.fixed_seconds + (24 - fmean(cuts, sizes)) * PROCESSORS.layer_seconds
+    )
+    own = OFFICE.fixed_seconds + cuts[0] * OFFICE.layer_seconds
+    assert 20 < trips_a_second < sum(sizes) / own
 
 
 @pytest.mark.parametrize("seed", range(30))

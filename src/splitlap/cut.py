@@ -202,9 +202,9 @@ class Pace:
         return CHANGE_BYTES * (cut - 1) * self.facts.learnt_a_rank * self.job.model.rank
 
     def _job_rate(self, office: Office, cut: int) -> float:
-        its_server = len(self.facts.servers) * self._paces[cut]  # it has only one
         computing, uploading = self._stages(office, cut)
-        longest = max(computing / OFFICE_DUTY, uploading / EFFICIENCY, its_server)
+        link_duty = EFFICIENCY if self.job.train.has_limit else OFFICE_DUTY  # an epoch's is steady
+        longest = max(computing / OFFICE_DUTY, uploading / link_duty)
         by_window = self._most_in_flight(office, cut) / self._trip_seconds(office, cut)
         return min(1 / longest, by_window) / office.share
 

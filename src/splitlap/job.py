@@ -25,6 +25,7 @@ STALENESS, WINDOW = 10, 6
 MOST_WINDOW, MOST_BOOST = 1024, 32
 HIDING_TOKENS = 64  # for each unit of rank: among fewer, a merge shows which tokens were there
 HIDING_TOKENS_OF_A = 12  # for each input, times the root of the rows that show it
+UNEVENED_FACTOR = 3  # as much text, where `Learnt.evened` leaves most matrices alone
 HIDING_TRIPS = 4  # however long they are, so that none is most of a row
 DERIVED = (
     "model.revision",
@@ -270,6 +271,7 @@ class Job(Section, frozen=True):
         """Micro-batches in a step of the shared client block. SGD stays a plain sum."""
         tokens = self.train.micro_batch * self.train.length
         hidden = max(HIDING_TRIPS, -(-HIDING_TOKENS * self.model.rank // tokens))
+        hidden *= UNEVENED_FACTOR if self.model.learns_a else 1
         return 1 if self.train.optimizer == "sgd" else hidden
 
     def tokens_to_hide(self, inputs: int) -> float:

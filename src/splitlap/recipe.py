@@ -337,7 +337,7 @@ def _pace(job: Job, facts: Facts, office: OfficeProfile) -> float:
 def _trip_seconds(job: Job, facts: Facts, office: OfficeProfile) -> float:
     uploading = _upload_seconds(job, facts, office)
     travelling = 2 * uploading + (2 + 4 * _resent(job, facts, office)) * _rtt(office)
-    serving = WAITING_SECONDS + len(facts.servers) / _tier_rate(job, facts)
+    serving = WAITING_SECONDS + sum(x.lanes for x in facts.servers) / _tier_rate(job, facts)
     return travelling + serving + _computing_seconds(job, office)
 
 

@@ -56,3 +56,12 @@ def test_gradients_that_wait_survive_a_checkpoint_onto_other_servers():
 def test_an_office_never_sends_the_first_layers_a():
     sent = LAYOUT.views(Learnt(LAYOUT, JOB).evened(torch.randn(LAYOUT.size)))
     assert [name for name in NAMES if not sent[name].any()] == [FIRST_A]
+
+
+@pytest.mark.parametrize("learns_a", [False, True])
+def test_a_matrix_goes_unevened_only_into_merges_of_more_text(learns_a):
+    job = Job(Model("unused", client_layers=2, learns_a=learns_a))
+    learnt = Learnt(LAYOUT, job)
+    rows = learnt.layout.views(learnt.evened(torch.randn(LAYOUT.size)))[NAMES[1]].norm(dim=1)
+    is_even = bool(torch.isclose(*rows.aminmax()))
+    assert (is_even, job.fewest_merged) == ((False, 12) if learns_a else (True, 4))

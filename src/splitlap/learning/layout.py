@@ -70,7 +70,10 @@ class Learnt:
         kept = {name: shape for name, shape in shapes if with_a or not (is_lora and is_a(name))}
         self.layout = Layout(tuple(kept), tuple(kept.values()))
         self._blank = first_layers_a(self.layout)  # and not left out, so that layers are alike
-        self._evens = is_lora and job.train.optimizer != "sgd"
+        # Evening costs gain, so a long job evens only the MLP's neurons, and merges more text.
+        evens = is_lora and job.train.optimizer != "sgd"
+        fewest = widest_input(layout) if job.model.learns_a else 0
+        self._evened = [x for x, shape in kept.items() if evens and shape[is_a(x)] >= fewest]
 
     def take(self, flat: Tensor) -> Tensor:
         views = self._whole.views(flat)
@@ -85,7 +88,7 @@ class Learnt:
         views = self.layout.views(part)
         for name in self._blank:
             views[name].zero_()
-        for name in views if self._evens else ():
+        for name in self._evened:
             lengths = views[name].square().sum(0 if is_a(name) else 1, keepdim=True).sqrt_()
             views[name].div_(lengths.clamp_min(1e-20)).mul_(lengths.norm() / lengths.numel() ** 0.5)
         return part
