@@ -107,3 +107,15 @@ The estimate counts layers in int16, since only a later probe allows int8. In in
 The rule had taken each office to own a box with `clients.memory_mib` free. Under `run` they all share one, so nodes now report their box, its cores and its free memory.
 It also charges a short job for its trips in flight, and gives own cuts under a limit too. Five trips' lengths, and the shares of time that nodes are counted on, are guesses.
 The charge for depth stays: on phi-1_5, 20 layers [cost 3 to 7 points](deep-cuts-learn.md#phi-1_5) of the gain, or 16 to 40% more tokens.
+
+## Time to quality on phi-1_5
+
+`splitlap run` on the real weights for 180 s: one server of one core, four offices on two, and shaped links. One run each, scored by the job itself.
+
+| | batch | tokens | gain |
+|---|---|---|---|
+| One layer | 4 | 19,968 | 0.200 |
+| `"auto"`, which took 13 layers | 1 | 32,256 | 0.253 |
+
+The batches differ, since only `"auto"` times the machines, so a part of that gain is the recipe's. The pace alone is 1.6x, against at most 1.4x the tokens in the study.
+For the real size we have only a product of two models: 2.1x the pace, and about 1.2x the tokens.
