@@ -1,4 +1,4 @@
-"""Chooses `model.client_layers = "auto"`: the cuts that reach a good model soonest.
+"""Chooses `model.client_layers`, unless it is a number: the cuts that reach a good model soonest.
 
 Each layer at an office is one fewer for the servers. It costs that office time and memory, and it
 learns less from a token, since its gradients come late. So quick servers get a cut of one, and busy
@@ -51,7 +51,7 @@ class Choice(NamedTuple):
 
 def has_choice(job: Job, width: int, layers: int) -> bool:
     """Whole layers are too large to merge often."""
-    is_open = job.model.client_layers == "auto" and job.model.adapter == "lora"
+    is_open = job.model.client_layers in (None, "auto") and job.model.adapter == "lora"
     return is_open and width >= NARROWEST and layers > 2
 
 
@@ -91,6 +91,8 @@ def _offices(job: Job, facts: Facts) -> list[Office]:
     for profile, size in zip(facts.offices, sizes, strict=True):
         slowness, free = boxes[profile.speed.box.name] if profile.speed.box else (1, inf)
         allowed = job.clients.memory_mib * 2**20 - profile.speed.fixed_bytes
+        if not profile.speed.layer_bytes:  # it reported before the job left a choice
+            allowed = 0
         offices.append(Office(profile, size / total, slowness, min(free, allowed)))
     return offices
 
@@ -202,9 +204,9 @@ class Pace:
         return CHANGE_BYTES * (cut - 1) * self.facts.learnt_a_rank * self.job.model.rank
 
     def _job_rate(self, office: Office, cut: int) -> float:
-        its_server = len(self.facts.servers) * self._paces[cut]  # it has only one
         computing, uploading = self._stages(office, cut)
-        longest = max(computing / OFFICE_DUTY, uploading / EFFICIENCY, its_server)
+        link_duty = EFFICIENCY if self.job.train.has_limit else OFFICE_DUTY  # an epoch's is steady
+        longest = max(computing / OFFICE_DUTY, uploading / link_duty)
         by_window = self._most_in_flight(office, cut) / self._trip_seconds(office, cut)
         return min(1 / longest, by_window) / office.share
 
