@@ -56,14 +56,9 @@ def test_a_learns_at_the_offices_only_in_a_long_job():
     assert not chosen("train.max_tokens=2000000", offices=7, servers=1).model.learns_a
 
 
-def test_auto_is_the_default():
+def test_a_job_that_does_not_ask_for_auto_gets_one_layer_however_busy_its_servers():
     job = chosen(job=Job(Model("any")))
-    assert job == chosen() and job.model.cut > 1
-
-
-def test_offices_that_were_not_measured_keep_one_layer():
-    facts = Facts(2048, 24, 18432, (OfficeProfile(1000),) * 7, (PROCESSORS,))
-    assert choose_cut(AUTO, facts).model.cut == 1
+    assert (job.model.client_layers, job.model.cuts) == (1, None)
 
 
 def test_a_cut_that_the_job_sets_stays():

@@ -1,4 +1,4 @@
-"""Chooses `model.client_layers`, unless it is a number: the cuts that reach a good model soonest.
+"""Chooses `model.client_layers = "auto"`: the cuts that reach a good model soonest.
 
 Each layer at an office is one fewer for the servers. It costs that office time and memory, and it
 learns less from a token, since its gradients come late. So quick servers get a cut of one, and busy
@@ -51,7 +51,7 @@ class Choice(NamedTuple):
 
 def has_choice(job: Job, width: int, layers: int) -> bool:
     """Whole layers are too large to merge often."""
-    is_open = job.model.client_layers in (None, "auto") and job.model.adapter == "lora"
+    is_open = job.model.client_layers == "auto" and job.model.adapter == "lora"
     return is_open and width >= NARROWEST and layers > 2
 
 
@@ -91,8 +91,6 @@ def _offices(job: Job, facts: Facts) -> list[Office]:
     for profile, size in zip(facts.offices, sizes, strict=True):
         slowness, free = boxes[profile.speed.box.name] if profile.speed.box else (1, inf)
         allowed = job.clients.memory_mib * 2**20 - profile.speed.fixed_bytes
-        if not profile.speed.layer_bytes:  # it reported before the job left a choice
-            allowed = 0
         offices.append(Office(profile, size / total, slowness, min(free, allowed)))
     return offices
 
