@@ -1,7 +1,7 @@
 """What the derived recipe learns in a long job: one pass over 30M tokens of public English.
 
 The text is the corpus and Debian's manuals, and each office holds a stretch of it. Arms run as in
-studies/learning_rule.py, with no codec, for about 80 minutes of one core each. All but the first
+studies/learning_rule.py, with no codec, for over an hour of one core each. All but the first
 run only if named. `--set ARM:KEY=VALUE` tries a key, and the others are derived around it.
 """
 

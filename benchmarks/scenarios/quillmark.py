@@ -42,6 +42,7 @@ def measure(bench: Bench) -> Iterator[Measure]:
         if run:
             yield from slice_measures(name, run)
             yield Measure(f"{name}: stop", run["stop_seconds"], "s")
+        if run and name != "death":  # no job loses a server in every slice
             for by, pace in ("tier", run["trips_a_second"]), ("last office", _last_pace(run)):
                 days = ratio(days_at_one_a_second, pace)
                 yield Measure(f"{name}: a billion tokens, by the {by}", days, "days")
