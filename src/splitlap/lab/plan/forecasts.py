@@ -37,6 +37,7 @@ from splitlap.protocol.status import Stage
 from splitlap.recipe import resolve
 from splitlap.records.pseudonyms.options import KEEP_NAMES
 from splitlap.records.snapshot import open_snapshot
+from splitlap.selection import among
 from splitlap.server.gathering import gathered_facts
 from splitlap.server.gpu import require_gpu
 from splitlap.server.model_check import check_job
@@ -49,7 +50,7 @@ COMMIT_SECONDS = 0.05  # the syncs and the registry
 DEADLINES = (1 / 2, 1 / 4, 1 / 10)  # of the whole job's time
 NEARLY_ALL = 0.9  # of its text: a limit paces the small offices, which then just miss their end
 BISECTIONS = 30
-NAMES_TOKENS_A_CORE_SECOND = 450  # the slowest run of benchmarks/pseudonyms/speed.py
+NAMES_TOKENS_A_CORE_SECOND = 850  # with AVX2 on shared cores; see journal/detector-kernels.md
 
 
 @dataclass(frozen=True)
@@ -122,7 +123,7 @@ def plan_job(
     check_job(model, job)
     base = Base(model, job)
     holdings = _counted(job, model) if tokens is None else _dealt(job, tokens)
-    links = draw_links(job, list(holdings))
+    links, holdings = among(job, draw_links(job, list(holdings))), among(job, holdings)
     if job.local.shaper == "none":
         links = dict.fromkeys(links, LinkSettings(10_000, 0.1, 0))
     office_cores = office_cores or cores.client_threads(len(holdings))
