@@ -267,7 +267,8 @@ def test_a_kept_graph_of_integer_layers_is_smaller_and_as_good(tmp_path, family,
     server, weights = ServerBlock(tmp_path, job), moved_weights(tmp_path, job)[1]
     inputs, gradient = torch.randn(2, 1, 37, 64, generator=torch.Generator().manual_seed(0))
     whole, kept = (server.trace(weights, inputs, kept=each) for each in (False, True))
-    assert torch.equal(kept.outputs, whole.outputs) and kept.nbytes < min(whole.nbytes, 280_000)
+    most = 210_000 if family in ("gpt_neox", "gpt2", "phi") else 280_000  # a gated MLP keeps more
+    assert torch.equal(kept.outputs, whole.outputs) and kept.nbytes < min(0.92 * whole.nbytes, most)
     for exact, lean in zip(*(x.backward(gradient, True) for x in (whole, kept)), strict=True):
         assert 0 < (lean - exact).norm() < 0.01 * exact.norm()
 
