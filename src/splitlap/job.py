@@ -25,6 +25,7 @@ STALENESS, WINDOW = 10, 6
 MOST_WINDOW, MOST_BOOST = 1024, 32
 HIDING_TOKENS = 64  # for each unit of rank: among fewer, a merge shows which tokens were there
 HIDING_TOKENS_OF_A = 12  # for each input, times the root of the rows that show it
+UNEVENED_FACTOR = 3  # as much text, where `Learnt.evened` leaves most matrices alone
 HIDING_TRIPS = 4  # however long they are, so that none is most of a row
 DERIVED = (
     "model.revision",
@@ -59,6 +60,10 @@ Length = Annotated[int, Meta(ge=2, le=131_072)]
 Positive = Annotated[float, Meta(gt=0, le=1e12)]
 NonNegative = Annotated[float, Meta(ge=0, le=1e12)]
 Percent = Annotated[float, Meta(ge=0, lt=100)]
+Patterns = Annotated[
+    tuple[Annotated[str, Meta(min_length=1, max_length=256)], ...],
+    Meta(min_length=1, max_length=2000),
+]
 Bits = Annotated[int, Meta(ge=1, le=8)]
 # Not tuple[X, X]: msgspec crashes on a fixed-length tuple in a union with a bounded number.
 RANGE = Meta(min_length=2, max_length=2)
@@ -199,6 +204,7 @@ class Clients(Section, frozen=True):
     grace_seconds: Positive = 7 * 24 * 3600
     fetch: Literal["ended", "approved"] = "ended"
     memory_mib: Positive = 4096
+    only: Patterns | msgspec.UnsetType = msgspec.UNSET  # see selection.py
 
 
 class Checkpoint(Section, frozen=True):
@@ -254,11 +260,12 @@ class Job(Section, frozen=True):
 
     def for_client(self, client: str) -> "Job":
         """As that office sees it, with nothing of the others."""
+        job = replace(self, clients=replace(self.clients, only=msgspec.UNSET))
         if not self.model.cuts:
-            return self
+            return job
         own = self.cut_of(client)
         model = replace(self.model, client_layers=own.layers, cuts=None)
-        return replace(self, model=model, train=replace(self.train, window=own.window))
+        return replace(job, model=model, train=replace(self.train, window=own.window))
 
     @property
     def rate(self) -> float:
@@ -270,6 +277,7 @@ class Job(Section, frozen=True):
         """Micro-batches in a step of the shared client block. SGD stays a plain sum."""
         tokens = self.train.micro_batch * self.train.length
         hidden = max(HIDING_TRIPS, -(-HIDING_TOKENS * self.model.rank // tokens))
+        hidden *= UNEVENED_FACTOR if self.model.learns_a else 1
         return 1 if self.train.optimizer == "sgd" else hidden
 
     def tokens_to_hide(self, inputs: int) -> float:

@@ -20,7 +20,7 @@ from splitlap.operator.monitoring.curves import Curves
 from splitlap.operator.monitoring.fleet import with_fleet
 from splitlap.operator.monitoring.live_page import Complete, parse_address, serve
 from splitlap.operator.monitoring.terminal import render
-from splitlap.operator.monitoring.words import NO_STATUS
+from splitlap.operator.monitoring.words import NO_STATUS, state
 from splitlap.protocol.status import Status
 from splitlap.text import printable
 
@@ -60,12 +60,15 @@ def run(arguments: argparse.Namespace) -> int:
             return _serve(read, complete, arguments.serve, curves)
         if not arguments.json:
             _print_jobs(arguments.dir)
+        whole = complete(status)
         if status is None:
-            why = complete(None) if arguments.json else None  # otherwise it is printed below
-            print(printable(why.notice) if why else NO_STATUS, file=sys.stderr)
+            if whole and arguments.json:  # otherwise it is printed below
+                print(printable(whole.notice), file=sys.stderr)
+            elif not whole or state(whole) != "starting":
+                print(NO_STATUS, file=sys.stderr)
         elif curves:
             curves.add(status)
-    if (status or not arguments.json) and (whole := complete(status)):
+    if (status or not arguments.json) and whole:
         _print(whole, arguments)
     return 0 if status else 1
 
