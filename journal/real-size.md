@@ -9,3 +9,45 @@ reached 97% of their capacity once passes ran beside the step. That leaves open 
 - What binds next with 400 offices: the tier, the leader, or the largest office?
 
 The smallest cluster that answers it is the job's own: 16 servers of 8 cores, and 14 such machines for the offices' memory.
+
+## The slices
+
+`quillmark` on 30 virtual Zen 5 machines, with each server capped at 1 Gbit/s. Traffic went through tunnels that use the machines' own cores, and like machines differed in speed by up to 2x.
+Each row is one slice of 360 s after the first scoring, with one layer at each office. The four largest offices had 4 cores of their own. Every audit was clean. They ran in the order 2, 1, 3, on the same machines.
+
+| | batch | trips/s | days by the tier; by the last office | lanes busy | mean age | a server's MiB | first update; `stop` |
+|---|---|---|---|---|---|---|---|
+| 1. Release 0.2 | 32 | 5.89 | 3.84; 3.72 | 55% | 0 | 9,630 | 101 s; 45 s |
+| 2. 28df87b: a lag of 2, four lanes, fused layers | 128 | 11.40 | 1.98; 2.24 | 98% | 0.82 | 8,940 | 101 s; 47 s |
+| 3. 7f6672a: cores shared at each layer, and lent passes | 128 | 13.00 | 1.74; 1.76 | 99% | 0.84 | 9,131 | 102 s; 40 s |
+
+That is 2.2x, against a target of 2.5x. These runs do not separate the batch, the lag and the passes: their own entries do. In row 3, 70 of 5,183 passes were lent, and the largest office made 6.0% of the trips with 5.7% of the text.
+
+## Busy lanes were not busy cores
+
+We expected 98% busy lanes to mean a full machine. In row 2 every server's cores were 12 to 36% idle, though a profile showed all four lanes inside a pass. The tunnels took part of a core, so a server
+counted seven as its own, and gave each of four lanes 7 // 4 = 1. Sleeping passes could not show that, and neither could a pass timed on idle cores.
+
+In row 3 the cores were still 8 to 22% idle, most of them about 17%, and a trip took 1.0 to 1.3 s against a floor of 0.67. **This is now the largest gap.** These causes are guesses:
+
+- A lane's second thread waits in the serial parts, and OpenMP's spinning may be off for good once a lane has been wide.
+- A server gives up a whole core when others take half of one, and its busy share then still reads 100%.
+
+A lane for each core has no such waits, but needs room for twice the graphs.
+
+## A cut for each office
+
+A second question: does `client_layers = "auto"` give the 2.1x of `plan`'s model? Offices need their cores for that, so this is a quarter of the job on the same machines: 4 servers and 100 offices at skew 1.1.
+The 12 largest had 4 cores, and the others about 1.3 each. Days are for four times that pace.
+
+| | layers | trips/s | days by the tier; by the last office | passes lent |
+|---|---|---|---|---|
+| 7f6672a | 1 | 3.42 | 1.65; 2.11 | 4 of 1,397 |
+| 2eb058a | 1 to 15 | 5.19 | 1.09; 1.69 | 236 of 2,099 |
+
+The first also asked for `"auto"`, which chose one layer. It still took an office to be bound by one server, so it serves as the baseline.
+
+So it gave 1.5x. The servers were still the limit, and no machine of offices was over 23% busy, so deeper cuts have room. The largest office made 28.7% of the trips with 23.3% of the text, and the second 7.1% with 10.9%.
+That may be the lead that the data plan allows, which a slice this short cannot tell. The weights are random, so what these cuts lose in learning is not counted.
+
+Commit 6416470 made `"auto"` the default, and 2eb058a took that back. Its one run on real weights compared unequal batches, and had no contributions as late as these.
