@@ -1,0 +1,43 @@
+# phi-1_5's real weights on one server, against the release
+
+## The problem
+
+`corner` had been timed only with random weights, so nobody knew whether lanes and lags learn as much in the same time.
+And on a Zen 3, with only AVX2, 81419f9 made about 0.1 trips a second, where the release had made 0.39 on another machine.
+
+## Method
+
+`splitlap run` on `benchmarks/jobs/corner.toml`, with one server of 8 cores and six offices on 5 more, of a busy AMD EPYC virtual machine. "Now" is 2eb058a, and the release is 85adabe.
+The text is court opinions, less every twentieth. The export's gain is on the same 16 rows of 512 tokens from those, in stock transformers and peft in bf16, where the base scores 3.266.
+The job's own gain is the fall in the held-out loss that it reports, on six rows. The pace is that of `benchmarks/slices.py`. Tokens include the trips that ended after the limit.
+
+To hold a run to AVX2 we set `ATEN_CPU_CAPABILITY`, `ONEDNN_MAX_CPU_ISA` and `MKL_ENABLE_INSTRUCTIONS`, and made torch's tests for bf16 and VNNI say no in every process.
+
+Each row is **one run**, and each passed its audit. A scorer used three of the offices' cores for part of every run but the first: mostly during start-up, but also while the two rows with a `max_lag` of 1 trained.
+
+| job | code | rate | batch | `max_lag` | trips/s | tokens | export's gain | job's own gain |
+|---|---|---|---|---|---|---|---|---|
+| Defaults, 120 s | Release | 2.7e-3 | 7 | | 0.99 | 64,512 | 0.218 | 0.307 |
+| | Now | 2.6e-3 | 6 | 0 | 1.09 | 73,699 | 0.231 | 0.325 |
+| A set rate, and `steady_boost` 1 | Now | 1.2e-3 | 6 | 2 | 1.08 | 72,675 | 0.188 | 0.261 |
+| Batch 2, AVX2, 90 s | Release | 2.1e-3 | 2 | | 0.267 | 15,360 | 0.150 | 0.208 |
+| | Now | 2.0e-3 | 2 | 1, derived | 0.265 | 17,379 | **0.124** | 0.178 |
+| Batch 2, 45 s | Now | 2.6e-3 | 2 | 0, derived | 0.70 | 22,499 | 0.171 | 0.236 |
+| | Now | 2.9e-3 | 2 | 1, set | 0.68 | 21,987 | 0.094 | 0.136 |
+
+## What it shows
+
+- **At defaults it learns as much.** The pace is 10% higher and the gain 6%, which single runs cannot tell from noise.
+- **The slowdown under AVX2 did not appear.** Both slices had 23 trips. The first scoring ended 11 s after the first trip came in, and the release's 15 s.
+  But the whole command took 232 s against 202: the first update came at 85 s against 72, and four more trips had to end after the limit.
+- **A derived lag of 1 learnt 18% less than the release, from 13% more tokens.** The last two rows point to the lag as the cause. They also differ in the derived rate and window (4 and 3), and that lag is above what the recipe allows.
+  [version-waits.md](version-waits.md) means short jobs to stay exact, but the rule looks only at the rate, and this job of 16 versions got one low enough for a lag.
+- **On one server a lag bought no speed** in any of the three comparisons. The row with a lag of 2 does not separate the cost of its lag from that of its rate.
+
+Nothing was changed. Two cures are untried: no derived lag on one server, and none in a job of few versions. The first would leave a job exact after servers were added.
+
+## Wrong guesses, and what was not run
+
+- We expected a low `learning_rate` alone to give a lag of 2. By the recipe's arithmetic, 1.2e-3 gets a `steady_boost` of 2 here, and so a lag of 1.
+- We expected a batch of 2 always to get a lag. The derived rate moved between 2.0e-3 and 2.9e-3, across the rule's threshold, and differed even between the two jobs of 45 s.
+- Not run: a real Zen 3, 81419f9 itself, 24 offices, two servers, and the release at a batch of 2 with AVX-512. So this does not show that e93fc32 cured the Zen 3's slowness.
