@@ -34,7 +34,8 @@ Each row is **one run**, and each passed its audit. A scorer used three of the o
   [version-waits.md](version-waits.md) means short jobs to stay exact, but the rule looks only at the rate, and this job of 16 versions got one low enough for a lag.
 - **On one server a lag bought no speed** in any of the three comparisons. The row with a lag of 2 does not separate the cost of its lag from that of its rate.
 
-Nothing was changed. Two cures are untried: no derived lag on one server, and none in a job of few versions. The first would leave a job exact after servers were added.
+So no lag is now derived for one server, and at most one for every 64 versions. That is a judgement: a lag of 2 [cost 5% over 128 versions](long-jobs.md#ages), which a large tier repays. These jobs were not run again.
+A job that starts on one server stays exact when more are added, until `train.max_lag` is set.
 
 ## Wrong guesses, and what was not run
 

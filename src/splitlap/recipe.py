@@ -53,6 +53,7 @@ UNCORRECTED_AGE = (
     2  # versions: gradients any older diverge at the whole rate, if nothing mends them
 )
 LAGGED_RATE = 2.5e-3  # the rate times the lag. journal/version-waits.md has what that costs
+LAGGED_VERSIONS = 64  # in the job, for each of lag, since the first steps suffer most
 GRAPH_VALUES = 2**17  # in a micro-batch: with more, a server on processors keeps its graphs
 MERGE_SHARE, DEEP_MERGE_SHARE = 0.1, 0.6  # of a link; the second if offices do half of the learning
 FEWEST_MERGES = 16
@@ -206,10 +207,12 @@ def _max_lag(job: Job, facts: Facts) -> int:
     """Returns the lag that gains more time than it costs in learning.
 
     A small model fills its waits with forward passes, and only SOAP has been scored with a lag.
+    A lone server waits for no other.
     """
     pays = trip_tokens(job) * facts.width > GRAPH_VALUES and job.train.optimizer == "soap"
     rate = (job.train.server_learning_rate or job.rate) * (job.train.steady_boost or 1)
-    return min(STALENESS, int(LAGGED_RATE / rate)) if pays and job.model.adapter == "lora" else 0
+    lag = int(min(STALENESS, LAGGED_RATE / rate, _versions(job, facts) / LAGGED_VERSIONS))
+    return lag if pays and job.model.adapter == "lora" and len(facts.servers) > 1 else 0
 
 
 def share_of_rate(tokens: float, fullest: float) -> float:
