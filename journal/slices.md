@@ -35,3 +35,12 @@ Three more runs on the second were ended after 400 s: both commits at a batch of
 
 We had expected 1.09 of the release, as on Zen 5. The second machine was a Zen 3 with only AVX2. We did not record the first one's processor, or run the release on the second, so **the two machines' rows cannot be compared,**
 and a slowdown under AVX2 is not ruled out. At such a pace a slice has only 16 to 36 trips. The busy share comes from one second in five, which is why it varies so much at one pace.
+
+A third machine, also a Zen 3, then ran the release and 2eb058a alternately, three times each for 120 s. Every audit was clean.
+
+| | trips a second | trips saved | mean age | first update | a server's MiB |
+|---|---|---|---|---|---|
+| Release 0.2 | 0.395 (0.346 to 0.401) | 51 to 56 | 0.05 | 90 s | 9,444 |
+| 2eb058a | 0.424 (0.424 to 0.427) | 63 to 68 | 1.0 | 105 s | 8,474 |
+
+So the pace under AVX2 is no worse, but the 7% is within the release's range, and the first update comes 15 s later. A job this short [no longer gets a lag](corner.md), and was not timed again.

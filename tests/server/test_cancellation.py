@@ -5,6 +5,7 @@ import math
 from types import SimpleNamespace
 
 from splitlap.server.node import Node
+from splitlap.server.tier import Tier
 
 
 def test_a_server_that_holds_an_office_does_not_miss_a_cancellation_as_the_wait_ends():
@@ -20,3 +21,13 @@ def test_a_server_that_holds_an_office_does_not_miss_a_cancellation_as_the_wait_
         return task.cancelled()
 
     assert asyncio.run(is_cancelled())
+
+
+def test_a_loop_that_closes_during_a_generations_task_logs_no_error(caplog):
+    async def leave_one_running():
+        Tier._spawn(tier, asyncio.Event().wait())
+        await asyncio.sleep(0)
+
+    tier = SimpleNamespace(_tasks=set())
+    asyncio.run(leave_one_running())
+    assert not [record for record in caplog.records if "_spawn" in record.getMessage()]

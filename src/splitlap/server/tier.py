@@ -218,7 +218,7 @@ class Tier:
 
     def _spawn(self, work: Coroutine[Any, Any, None]) -> None:
         def finished(task: asyncio.Task[None]) -> None:
-            if task not in self._tasks:
+            if task not in self._tasks or task.cancelled():  # a loop that closes cancels them all
                 if not task.cancelled():
                     task.exception()  # of a generation that is over, so asyncio need not print it
                 return
