@@ -63,15 +63,7 @@ def _learn(job: Job, folder: Path) -> dict[str, Any]:
     settings = [f"{key}={attrgetter(key)(job)}" for key in STUDIED]
     if boost := getattr(job.train, "steady_boost", None):  # which release 0.2 lacks
         settings.append(f"train.steady_boost={boost}")
-    options = Namespace(
-        corpus=Path(job.local.data),
-        settings=settings,
-        trips=trips,
-        offices=job.local.clients,
-        late=LATE,
-        pooled=False,
-        stop=(),
-        held_out=HELD_OUT_TOKENS,
-    )
+    options = Namespace(trips=trips, offices=job.local.clients, late=LATE, held_out=HELD_OUT_TOKENS)
+    learning_rule.make_parser().parse_args([job.local.data, *settings], options)
     with patch.object(learning_rule, "ROWS", HEAD_ROWS):
         return {"gain": learning_rule.Study(options).run()[1], "notes": [" ".join(settings)]}

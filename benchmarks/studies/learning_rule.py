@@ -4,16 +4,24 @@ It runs the product's layers, codec and optimizers with no network. Offices hold
 the corpus, and each is late by its own number of versions: half before a trip, as the age of its
 copy of the shared block, and half after. Their provisional steps are left out. For speed the head
 has only the corpus's 8,192 commonest tokens, so compare these gains only with each other.
+With no codec, each version's training loss goes to stderr.
 """
 
 import argparse
 import gzip
 import json
+import sys
 import tempfile
 import time
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Iterator
+from contextlib import ExitStack
+from itertools import chain, cycle, repeat
+from operator import itemgetter
 from pathlib import Path
+from statistics import fmean
+from typing import NamedTuple
+from unittest.mock import patch
 
 import torch
 from torch import Tensor
@@ -42,6 +50,9 @@ def make_parser() -> argparse.ArgumentParser:
     add("--trips", type=int, default=4096)
     add("--offices", type=int, default=32)
     add("--late", type=int, nargs=2, default=(0, 0), help="the least and the most versions")
+    add("--lags", type=int, nargs="+", default=(0,), help="of the servers' passes, taken in turn")
+    add("--cuts", type=int, nargs="*", default=(), help="of the largest offices, if they are lower")
+    add("--a-every", type=int, help="versions between steps of the offices' A, in a scale model")
     add("--pooled", action="store_true", help="the servers' rule for every tensor")
     add("--stop", type=float, nargs="*", default=(), help="also score at these shares of the job")
     add("--held-out", type=int, default=32768, help="tokens")
@@ -62,6 +73,30 @@ def read_tokens(corpus: Path, folder: Path) -> list[Tensor]:
         )
     parts: list[Tensor] = torch.load(cache)
     return parts
+
+
+class Trip(NamedTuple):
+    rows: Tensor
+    late: int
+    cut: int
+
+
+class Merge:
+    """The gradients for one step of the shared block. With own cuts, each layer has other trips."""
+
+    def __init__(self, size: int, layers: int) -> None:
+        self._gradient, self._trips = torch.zeros(size), torch.zeros(layers)
+        self.ages: list[int] = []  # of the offices' contributions
+
+    def add(self, gradient: Tensor, first_layer: int, stop: int) -> None:
+        part = slice(*(len(gradient) * each // len(self._trips) for each in (first_layer, stop)))
+        self._gradient[part] += gradient[part]
+        self._trips[first_layer:stop] += 1
+
+    def sum(self) -> Tensor:
+        """Returns each layer's mean gradient, times the number of contributions."""
+        pairs = zip(self._gradient.tensor_split(len(self._trips)), self._trips, strict=True)
+        return torch.cat([layer * (len(self.ages) / trips.clamp_min(1)) for layer, trips in pairs])
 
 
 class Study:
@@ -88,25 +123,27 @@ class Study:
         self.upper = Stack(base, self.stem, range(cut, depth), self.layouts[1], dtype, CPU, True)
         self.start, self.codec = initial_weights(folder, job), Codec(job, base.width, job.seed)
         self.learnt, self.batch = Learnt(self.layouts[0], job), job.train.batch or 1
+        self.losses: list[float] = []  # of the passes in this version
         self.versions, self.per_pass = options.trips // self.batch, max(1, PASS_TOKENS // length)
 
-    def batches(self) -> Iterator[dict[int, Tensor]]:
-        """Each version's rows, by their lateness. An office's trips are spread over the job."""
+    def batches(self) -> Iterator[list[Trip]]:
+        """Yields each version's trips. An office's are spread over the job."""
         torch.manual_seed(self.job.seed)
         shares = torch.arange(1, self.options.offices + 1) ** -0.7
         shares /= shares.sum()
         text = self.text.roll(int(torch.randint(len(self.text), ())), 0)
         (least, most), plan = self.options.late, []
+        cuts = chain(self.options.cuts, repeat(self.job.model.cut))
         for office, own in enumerate(text.tensor_split((shares.cumsum(0)[:-1] * len(text)).long())):
             rows = own[torch.randperm(len(own))][: int(self.options.trips * shares[office]) + 1]
             late, phase = least + (5 * office + 4) % (most - least + 1), float(torch.rand(()))
-            plan += [((index + phase) / len(rows), late, row) for index, row in enumerate(rows)]
-        plan.sort(key=lambda trip: trip[0])
+            cut = next(cuts)
+            plan += [
+                ((at + phase) / len(rows), Trip(x[None], late, cut)) for at, x in enumerate(rows)
+            ]
+        trips = [trip for _, trip in sorted(plan, key=itemgetter(0))]
         for version in range(self.versions):
-            groups = defaultdict(list)
-            for _, late, row in plan[version * self.batch :][: self.batch]:
-                groups[late].append(row)
-            yield {late: torch.stack(rows) for late, rows in groups.items()}
+            yield trips[version * self.batch : (version + 1) * self.batch]
 
     def coded(self, kind: int, tensor: Tensor) -> Tensor:
         if not self.job.wire.bits:
@@ -124,7 +161,8 @@ class Study:
             answer = self.coded(3, self.draft.gradient(sent, labels.clamp_min(0)))
             answer += self.head.expected(output)[0] - self.draft.expected(sent)[0]
         else:
-            answer = self.head.gradient(output, labels.clamp_min(0))
+            losses, answer = self.head.loss(output, labels.clamp_min(0))
+            self.losses.append(float(losses[labels >= 0].mean()))
         upper, back = graph.backward((answer * (labels >= 0)[:, None]).view_as(tape.outputs), True)
         assert upper is not None and back is not None
         lower = tape.backward(self.coded(4, back), True)[0]
@@ -146,8 +184,8 @@ class Study:
         whole = Layout(lower.names + upper.names, lower.shapes + upper.shapes)
         optimizer = BlockOptimizer(whole if learning == 2 else lower, job)
         job = with_settings(job, [f"train.server_learning_rate={job.rate}"])
-        for version, groups in enumerate(self.batches()):
-            parts = torch.cat(list(groups.values())).split(self.per_pass)
+        for version, trips in enumerate(self.batches()):
+            parts = torch.cat([trip.rows for trip in trips]).split(self.per_pass)
             total = sum(torch.cat(self.gradients(client, server, x)[:learning]) for x in parts)
             assert isinstance(total, Tensor)
             change = optimizer.change(total, server_step(job, version / self.versions, tokens, 1))
@@ -156,34 +194,44 @@ class Study:
             yield client, server
 
     def split(self) -> Iterator[tuple[Tensor, Tensor]]:
-        (client, server), job, learnt = self.start, self.job, self.learnt
-        length, every = trip_length(job), job.train.merge_every or 1
-        upper, lower = (
-            BlockOptimizer(self.layouts[1], job),
-            BlockOptimizer(learnt.layout, job, True),
-        )
-        copies, inbox = {0: client}, defaultdict(list)
-        for version, groups in enumerate(self.batches()):
+        (client, server), job, learnt, options = self.start, self.job, self.learnt, self.options
+        length, every, layers = trip_length(job), job.train.merge_every or 1, job.model.cut
+        upper, lower = BlockOptimizer(self.layouts[1], job), self.shared_optimizer()
+        copies, lags = {0: client}, cycle(options.lags)
+        passes = deque([self.start], max(options.lags) + 1)  # the servers' weights, newest first
+        inbox: dict[int, Merge] = defaultdict(lambda: Merge(learnt.layout.size, layers))
+        for version, trips in enumerate(self.batches()):
             total, progress = torch.zeros_like(server), version / self.versions
-            for late, group in groups.items():
+            for rows, late, cut in trips:
                 held = max(0, version - late // 2) // every * every
-                due = min(self.versions, (version + (late + 1) // 2) // every * every + every) - 1
-                for rows in group.split(1):
-                    own, theirs = self.gradients(copies[held], server, rows)
-                    total += theirs
-                    inbox[due].append((learnt.evened(own), 1, due - held))
-            server = server + upper.change(
-                total, server_step(job, progress, self.batch * length, 1)
-            )
-            if version in inbox:
-                summed, count, ages = map(sum, zip(*inbox.pop(version), strict=True))
-                merge = count * length, count / self.batch, ages / count
-                step = shared_step(job, progress, *merge, self.base.width)
-                change = lower.change(torch.as_tensor(summed), step)
-                client = learnt.put(client, learnt.take(client) + change)
-            copies[version + 1] = client
-            copies.pop(version - every - self.options.late[1], None)
+                next_merge, due = (
+                    min(self.versions, (version + wait) // every * every + every) - 1
+                    for wait in (0, (late + 1) // 2)
+                )
+                served, weights = passes[min(next(lags), version)]
+                block, at = copies[held], len(client) * cut // layers
+                block = torch.cat([block[:at], served[at:]]) if cut < layers else block
+                own, theirs = self.gradients(block, weights, rows)
+                total, own = total.add_(theirs), learnt.evened(own)
+                inbox[due].add(own, 0, cut)
+                inbox[due].ages.append(due - held)
+                inbox[next_merge].add(own, cut, layers)
+            change = upper.change(total, server_step(job, progress, self.batch * length, 1))
+            if (merge := inbox.pop(version, None)) and (count := len(merge.ages)):
+                sizes = count * length, count / self.batch, fmean(merge.ages)
+                step = shared_step(job, progress, *sizes, self.base.width)
+                client = learnt.put(client, learnt.take(client) + lower.change(merge.sum(), step))
+            server, copies[version + 1] = server + change, client
+            passes.appendleft((client, server + change if any(options.lags) else server))
+            copies.pop(version - every - options.late[1] // 2, None)
             yield client, server
+
+    def shared_optimizer(self) -> BlockOptimizer:
+        with ExitStack() as scaled:
+            if versions := self.options.a_every:
+                tokens = versions * self.batch * trip_length(self.job)
+                scaled.enter_context(patch.object(Job, "tokens_to_hide", return_value=tokens))
+            return BlockOptimizer(self.learnt.layout, self.job, True)
 
     def run(self) -> dict[float, float]:
         before, gains = self.loss(*self.start), {}
@@ -191,6 +239,9 @@ class Study:
         for version, weights in enumerate(
             self.pooled() if self.options.pooled else self.split(), 1
         ):
+            if self.losses:
+                print(f"version {version}: loss {fmean(self.losses):.4f}", file=sys.stderr)
+                self.losses.clear()
             if version in stops:
                 gains[stops[version]] = round(before - self.loss(*weights), 4)
         return gains

@@ -99,7 +99,7 @@ def measure(study: Study, first: int) -> None:
     rare = ((counts > 0) & (counts <= RARE * counts.sum())).nonzero().flatten()
     tokens, found = study.batch * job.train.length, defaultdict[bool, Changes](Changes)
     first_inputs = rare_inputs(study, study.start[0], rare)
-    batches = (torch.cat(list(groups.values())) for groups in study.batches())
+    batches = (torch.cat([trip.rows for trip in trips]) for trips in study.batches())
     for number, (rows, spare) in enumerate(zip(batches, batches, strict=False)):
         if not (number % first if first else number):
             client, optimizer = study.start[0], BlockOptimizer(learnt.layout, job, shared=True)
