@@ -7,7 +7,7 @@ import pytest
 import torch
 from tiny_models import relative_error
 
-from splitlap.learning.kernels import causal, wide
+from splitlap.learning.kernels import builds, causal, wide
 from splitlap.learning.kernels.fused_head import instruction_sets
 from splitlap.learning.kernels.loader import compiled
 
@@ -173,32 +173,37 @@ def test_attention_and_its_gradients_are_torchs(sizes, may_round, tolerance):
     assert max(map(relative_error, got, true)) < tolerance
 
 
+@pytest.fixture
+def word(tmp_path, monkeypatch):
+    (tmp_path / "word.c").write_text('int letter(int i) { return "whole"[i]; }')
+    monkeypatch.setattr(builds, "SOURCES", tmp_path)
+    monkeypatch.setitem(builds.KERNELS, "word", builds.Kernel((), []))
+    return "word"
+
+
 @pytest.mark.skipif(not shutil.which("cc"), reason="needs a C compiler")
 @pytest.mark.parametrize(
     "damage",
     [lambda _: b"", lambda data: data[:5000], lambda data: data.replace(b"whole", b"wrong")],
     ids=["empty", "truncated", "altered"],
 )
-def test_a_damaged_library_in_the_cache_is_built_again(damage, tmp_path, monkeypatch):
-    source = tmp_path / "word.c"
-    source.write_text('int letter(int i) { return "whole"[i]; }')
+def test_a_damaged_library_in_the_cache_is_built_again(damage, word, tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "first"))
-    compiled.__wrapped__(source)
+    compiled.__wrapped__(word)
     [built] = (tmp_path / "first" / "splitlap").iterdir()
     # Elsewhere, since a process never reads a path that it has loaded before.
     damaged = tmp_path / "second" / "splitlap" / built.name
     damaged.parent.mkdir(parents=True)
     damaged.write_bytes(damage(built.read_bytes()))
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "second"))
-    assert compiled.__wrapped__(source).letter(1) == ord("h")
+    assert compiled.__wrapped__(word).letter(1) == ord("h")
     healed = damaged.stat().st_ino
-    compiled.__wrapped__(source)
+    compiled.__wrapped__(word)
     assert damaged.stat().st_ino == healed
 
 
-def test_a_user_with_no_home_trains_without_the_kernels(tmp_path, monkeypatch):
-    (tmp_path / "word.c").write_text("int one(void) { return 1; }")
+def test_a_user_with_no_home_trains_without_the_kernels(word, monkeypatch):
     for name in ("HOME", "XDG_CACHE_HOME"):
         monkeypatch.delenv(name, raising=False)
     monkeypatch.setattr("pwd.getpwuid", {}.__getitem__)
-    assert compiled.__wrapped__(tmp_path / "word.c") is None
+    assert compiled.__wrapped__(word) is None

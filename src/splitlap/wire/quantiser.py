@@ -14,14 +14,13 @@ import math
 import random
 import struct
 from functools import cache
-from pathlib import Path
 
 import numpy as np
 import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
-from splitlap.learning.kernels import loader
+from splitlap.learning.kernels.builds import PORTABLE
 from splitlap.learning.kernels.loader import compiled
 
 LARGEST = 1e12  # far above any activation, and its square still fits in fp32
@@ -31,12 +30,6 @@ _TINY = 1e-30
 _SCALE_RANGE = 2.0**-20  # a row this much smaller than the largest is coded at that size
 _CELLS, _REACH = 8192, 6.0  # a table over ±6 deviations finds a level faster than a search
 
-_SOURCE = Path(loader.__file__).with_name("quantiser.c")
-_FLAGS = ("-fopenmp-simd", "-fno-math-errno", "-lm")
-_INSTRUCTIONS = {
-    "AVX512": ("-march=skylake-avx512", "-mprefer-vector-width=512"),
-    "AVX2": ("-march=haswell",),
-}
 _CPU = torch.device("cpu")
 
 
@@ -241,8 +234,8 @@ class _Plan(ctypes.Structure):
 
 
 def fastest_quantiser(rows: int, width: int, bits: int, *, centred: bool) -> Quantiser:
-    instructions = _INSTRUCTIONS.get(torch.backends.cpu.get_cpu_capability(), ())
-    if kernel := compiled(_SOURCE, *_FLAGS, *instructions):
+    instructions = PORTABLE.get(torch.backends.cpu.get_cpu_capability(), ())
+    if kernel := compiled("quantiser", *instructions):
         return FusedQuantiser(kernel, rows, width, bits, centred)
     return Quantiser(rows, width, bits, centred=centred)
 

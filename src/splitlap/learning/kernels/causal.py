@@ -4,16 +4,15 @@ import ctypes
 from collections.abc import Callable, Sequence
 from ctypes import c_float, c_long, c_void_p
 from functools import cache
-from pathlib import Path
 from typing import Any
 
 import torch
 from torch import Tensor
 
-from splitlap.learning.kernels.fused_head import AVX512, instruction_sets
+from splitlap.learning.kernels.builds import AVX512, HALVED
+from splitlap.learning.kernels.fused_head import instruction_sets
 from splitlap.learning.kernels.loader import addresses, compiled
 
-SOURCE = Path(__file__).with_name("causal.c")
 LANES, BLOCK = 16, 32  # as in causal.c
 
 
@@ -32,7 +31,7 @@ class _Attention(ctypes.Structure):
 
 
 def built(flags: tuple[str, ...]) -> ctypes.CDLL | None:
-    return compiled(SOURCE, "-fopenmp", *flags)
+    return compiled("causal", *flags)
 
 
 @cache
@@ -46,7 +45,7 @@ def library() -> Any:
 def halved_library() -> Any:
     """The kernel whose products are of bf16, or None where it cannot run."""
     has_bf16 = AVX512 in instruction_sets() and torch.cpu._is_avx512_bf16_supported()
-    return built((*AVX512, "-mavx512bf16", "-DHALVED")) if has_bf16 else None
+    return built(HALVED) if has_bf16 else None
 
 
 def suits(q: Tensor, k: Tensor, v: Tensor) -> bool:

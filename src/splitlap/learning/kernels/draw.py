@@ -2,7 +2,6 @@
 
 import ctypes
 from functools import cache
-from pathlib import Path
 from typing import Any
 
 import torch
@@ -12,7 +11,6 @@ from splitlap.learning.kernels import wide
 from splitlap.learning.kernels.fused_head import CHUNK, Counting, instruction_sets
 from splitlap.learning.kernels.loader import addresses, compiled
 
-SOURCE = Path(__file__).with_name("draw.c")
 DRAWS = 512  # rows for each token, at most
 LOGITS_AT_ONCE = 2**23 - 2**16  # so that the heap holds them, and no fresh pages
 
@@ -22,7 +20,7 @@ class _Draw(ctypes.Structure):
 
 
 def built(flags: tuple[str, ...]) -> ctypes.CDLL | None:
-    return compiled(SOURCE, "-fopenmp", "-fno-math-errno", *flags, "-lm")
+    return compiled("draw", *flags)
 
 
 @cache

@@ -9,16 +9,15 @@ encoder.c gives the same as torch does. It is optional: it needs a C compiler an
 import ctypes
 import warnings
 from ctypes import c_double, c_long, c_void_p
-from pathlib import Path
 from typing import Any
 
 import torch
 from torch import Tensor, nn
 
-from splitlap.learning.kernels.fused_head import WINOGRAD, instruction_sets
+from splitlap.learning.kernels.builds import WINOGRAD
+from splitlap.learning.kernels.fused_head import instruction_sets
 from splitlap.learning.kernels.loader import compiled
 
-SOURCE = Path(__file__).with_name("encoder.c")
 ROWS, DEEP, STRIP_BYTES, HEAD, KEYS = 6, 64, 448, 64, 32  # as in encoder.c
 
 
@@ -35,7 +34,7 @@ def quantise(bert: Any, flags: tuple[str, ...] | None) -> None:
             module.double().register_forward_pre_hook(lambda _, given: given[0].double())
     suits = config.hidden_size == HEAD * config.num_attention_heads
     suits &= config.intermediate_size % DEEP == 0 and config.hidden_act == "gelu"
-    if flags and suits and (kernels := compiled(SOURCE, "-ffp-contract=off", *flags, "-lm")):
+    if flags and suits and (kernels := compiled("encoder", *flags)):
         _use_kernels(bert, kernels)
     else:
         _use_torch(bert)

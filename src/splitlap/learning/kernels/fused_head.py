@@ -3,21 +3,15 @@
 import ctypes
 import math
 from functools import cache
-from pathlib import Path
 
 import torch
 from torch import Tensor
 
+from splitlap.learning.kernels.builds import AVX2, AVX512, VNNI, WINOGRAD
 from splitlap.learning.kernels.loader import compiled
 
-SOURCE = Path(__file__).with_name("head.c")
 LANES, GROUP, CHUNK, LONGEST, LARGEST, BYTE = 16, 128, 128, 46000, 16383, 127  # as in head.c
 FEWEST_CHUNKS_A_SLICE = 8
-# Never -march=native: the flags name the cached library, and unlike machines may share the cache.
-AVX2 = ("-mavx2", "-mfma")
-AVX512 = (*AVX2, "-mavx512f", "-mavx512bw")
-VNNI = (*AVX512, "-mavx512vnni")
-WINOGRAD = (*VNNI, "-DWINOGRAD")  # only wide.c heeds it
 
 
 def instruction_sets() -> list[tuple[str, ...]]:
@@ -39,7 +33,7 @@ class _Sweep(ctypes.Structure):
 @cache
 def library(rounded: bool, instructions: tuple[str, ...]) -> ctypes.CDLL | None:
     products = "-DROUNDED" if rounded else "-UROUNDED"
-    return compiled(SOURCE, "-fopenmp", "-fno-math-errno", products, *instructions, "-lm")
+    return compiled("head", products, *instructions)
 
 
 def fastest(width: int, rounded: bool) -> ctypes.CDLL | None:

@@ -3,7 +3,6 @@
 from collections.abc import Callable
 from ctypes import Structure, c_long, c_void_p
 from functools import cache
-from pathlib import Path
 from typing import Any
 
 import torch
@@ -11,7 +10,6 @@ from torch import Tensor
 
 from splitlap.learning.kernels.loader import addresses, compiled
 
-SOURCE = Path(__file__).with_name("narrow.c")
 LANES = 16  # as in narrow.c
 WIDEST = 256  # the kernel does not block for the cache, so wider layers go to oneDNN
 MERGING_COST = 3  # times its products, which are too few to keep the kernel busy
@@ -26,7 +24,7 @@ class _Matrix(Structure):
 @cache
 def library() -> Any:
     """The kernels, or None where they cannot run."""
-    if torch.backends.cpu.get_cpu_capability() != "AVX512" or not (kernels := compiled(SOURCE)):
+    if torch.backends.cpu.get_cpu_capability() != "AVX512" or not (kernels := compiled("narrow")):
         return None
     kernels.multiply.argtypes = [_Matrix] * 4 + [c_long] * 3
     kernels.project.argtypes = [c_void_p] * 7 + [c_long] * 4

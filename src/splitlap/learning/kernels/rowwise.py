@@ -4,7 +4,6 @@ import ctypes
 from collections.abc import Callable
 from ctypes import c_float, c_long, c_void_p
 from functools import cache
-from pathlib import Path
 from typing import Any
 
 import torch
@@ -14,11 +13,9 @@ from splitlap.learning.kernels.causal import by_position
 from splitlap.learning.kernels.fused_head import instruction_sets
 from splitlap.learning.kernels.loader import addresses, compiled
 
-SOURCE = Path(__file__).with_name("rowwise.c")
-
 
 def built(flags: tuple[str, ...]) -> ctypes.CDLL | None:
-    if kernels := compiled(SOURCE, "-fopenmp", "-fno-math-errno", *flags):
+    if kernels := compiled("rowwise", *flags):
         kernels.rotate.argtypes = [c_void_p] * 4 + [c_long] * 10
         kernels.normalise.argtypes = [*[c_void_p] * 4, *[c_long] * 3, c_float]
     return kernels

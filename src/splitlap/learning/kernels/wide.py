@@ -5,16 +5,15 @@ import math
 from collections.abc import Callable, Iterable, Sequence
 from ctypes import c_long, c_void_p
 from functools import cache
-from pathlib import Path
 from typing import Any, NamedTuple
 
 import torch
 from torch import Tensor
 
-from splitlap.learning.kernels.fused_head import VNNI, instruction_sets
+from splitlap.learning.kernels.builds import VNNI
+from splitlap.learning.kernels.fused_head import instruction_sets
 from splitlap.learning.kernels.loader import addresses, compiled
 
-SOURCE = Path(__file__).with_name("wide.c")
 # These are as in wide.c.
 LANES, SIDE, BAND, DEEPEST, LONGEST = 16, 32, 8, 32, 46000
 DEEP, LARGEST = {torch.int16: 32, torch.int8: 64}, {torch.int16: 16383, torch.int8: 127}
@@ -30,7 +29,7 @@ def built(flags: tuple[str, ...], dtype: torch.dtype) -> ctypes.CDLL | None:
     if dtype == torch.int8 and not set(VNNI) <= set(flags):
         return None
     products = "-DBYTES" if dtype == torch.int8 else "-UBYTES"
-    kernels = compiled(SOURCE, "-fopenmp", "-mf16c", products, *flags)
+    kernels = compiled("wide", products, *flags)
     if kernels and dtype == torch.int8:
         kernels.lay_out.argtypes = [c_void_p] * 5 + [c_long] * 4
     return kernels
