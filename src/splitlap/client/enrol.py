@@ -10,6 +10,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
+from splitlap.client.release import note_release, upgrade_advice
 from splitlap.errors import UserError
 from splitlap.storage.files import encode_sealed, read_sealed, write_file
 from splitlap.wire.channel import ChannelClosed
@@ -25,7 +26,6 @@ from splitlap.wire.invite import (
 from splitlap.wire.revocation import Revocation
 
 CREDENTIALS_FILE = "credentials.json"
-RELEASE_FILE = "needed-release"
 _PATIENCE_SECONDS = 20.0
 _LONGEST_PAUSE_SECONDS = 30.0
 _REPLY = msgspec.msgpack.Decoder(CertificateReply)
@@ -100,25 +100,6 @@ def remember_servers(
     )
     if new.servers and new != kept:
         _save(node_dir / CREDENTIALS_FILE, new)
-
-
-def note_release(node_dir: Path, release: str) -> bool:
-    """For the upgrade timer. Empty once a server has let the office in. Says whether it is news."""
-    path, line = node_dir / RELEASE_FILE, f"{release}\n".encode()
-    with suppress(OSError):
-        if not release:
-            path.unlink(missing_ok=True)
-        elif not path.exists() or path.read_bytes() != line:
-            write_file(path, line)
-            return True
-    return False
-
-
-def upgrade_advice(release: str) -> str:
-    return (
-        f"The servers run release {release} of splitlap, and this box {RELEASE}. It needs theirs: "
-        "see Upgrading in docs/office.md. Nothing saved is lost. Waiting, and trying again."
-    )
 
 
 def judged(closed: ChannelClosed, credentials: Credentials, address: str) -> ChannelClosed:

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from splitlap.errors import UserError
 from splitlap.server import peers
+from splitlap.server.waves import Waves
 from splitlap.storage.commit import has_cluster, read_ahead, read_commit
 from splitlap.storage.registry import Registry, RegistrySettings, RegistryUnavailable, open_registry
 from splitlap.storage.roster import Roster
@@ -46,6 +47,7 @@ class ServerIdentity:
     registry: Registry
     roster: Roster
     sightings: Sightings
+    waves: Waves
     first_peers: tuple[str, ...] = ()  # the addresses in its invite
     overheard: dict[str, peers.TellKnown] = field(default_factory=dict)  # by the caller's serial
     _logged: dict[str, float] = field(default_factory=dict)
@@ -89,11 +91,14 @@ class ServerIdentity:
         self.sightings.note(self.name, event="starting", process=self.sightings.process)
 
     def note_caller(self, caller: Caller, refusal: str) -> None:
+        peer, box = caller.peer, {"release": caller.release, "timer": caller.timer}
         if caller.path == SERVERS_PATH:  # which an ended invite may ask for too
+            is_office = peer and peer.role == "client" and self.roster.vouches_for(peer)
+            if peer and is_office and self.waves.is_open:
+                self.sightings.note(peer.name, **box)
             return
-        peer = caller.peer
         if peer and (peer.role in ("client", "invite") or (refusal and peer.role == "server")):
-            self.sightings.note(peer.name, release=caller.release, address=caller.address)
+            self.sightings.note(peer.name, address=caller.address, **box)
         if refusal:
             self.note_refusal(peer, caller.address, refusal)
         elif peer and peer.role == "client":
@@ -122,9 +127,10 @@ def open_server(invite_path: Path) -> ServerIdentity:
         # Any other objection may come from an outdated registry, so `Watch` judges those.
         if objection := roster.ending(identity):
             raise UserError(objection)
-    sightings = Sightings(registry, invite.name)
+    sightings, waves = Sightings(registry, invite.name), Waves(registry, roster)
+    first_peers = tuple(invite.servers)
     return ServerIdentity(
-        invite.name, invite.address, credentials, registry, roster, sightings, (*invite.servers,)
+        invite.name, invite.address, credentials, registry, roster, sightings, waves, first_peers
     )
 
 
@@ -146,8 +152,8 @@ async def serve(
 
     async def dispatch(channel: Channel) -> None:
         if channel.path == SERVERS_PATH:
-            roster = server.roster.last_read()
-            channel.send(Servers(list(roster.servers.values()), roster.revocations))
+            roster, release = server.roster.last_read(), server.waves.release_for(channel.peer.name)
+            channel.send(Servers(list(roster.servers.values()), roster.revocations, release))
         elif channel.path == peers.KNOCK_PATH and channel.peer.role == "server":
             await peers.answer_knock(channel)
         elif channel.path == peers.KNOWN_PATH and channel.peer.role in ("server", "operator"):

@@ -62,6 +62,7 @@ from splitlap.storage.registry_copy import (
     read_copy,
     write_copy,
 )
+from splitlap.storage.rollout import require_level
 from splitlap.storage.roster import RosterView
 from splitlap.storage.sightings import expiry, read_sightings
 from splitlap.text import printable
@@ -425,6 +426,7 @@ class Watch:
                     self._published[name] = files[name]
 
     def _first_look(self) -> None:
+        require_level(self.server.registry)
         self._witness = witness = Witness(self.server, self.folder, self._disk)
         # From here on, the keys and the folder are those of the job that is current now.
         self.registry, self.other_jobs = witness.registry, witness.other_jobs

@@ -19,6 +19,7 @@ from websockets.server import ServerProtocol
 from websockets.uri import WebSocketURI
 
 from splitlap.errors import RunError, UserError
+from splitlap.service.upgrader import REPORT, last_report
 from splitlap.wire.channel import FRAGMENT_BYTES, Channel, ChannelClosed, Terms
 from splitlap.wire.credentials import Credentials, Identity
 from splitlap.wire.pipe import Pipe
@@ -33,7 +34,7 @@ MAX_HANDSHAKE_BYTES = 32 * 1024  # then reading waits until there is a channel
 MAX_HANDSHAKES = 2048  # beyond this many at once, the oldest gives way
 
 _VERSION, _SILENCE, _RATE = "Splitlap-Version", "Splitlap-Silence", "Splitlap-Rate"
-_RELEASE = "Splitlap-Release"
+_RELEASE, _TIMER = "Splitlap-Release", "Splitlap-Timer"
 _OTHER_PROTOCOL = "the server speaks protocol"  # every release begins that refusal so
 _SIZES = (None, FRAGMENT_BYTES)  # the channel limits whole messages itself
 
@@ -48,6 +49,7 @@ class Caller(NamedTuple):
     release: str = ""
     expires_at: float = 0
     path: str = "/"
+    timer: str = ""  # what its upgrade timer last reported
 
 
 Note = Callable[[Caller, str], None]  # with the reason, if it is refused
@@ -107,7 +109,7 @@ async def _call(
             raise ChannelClosed(f"the server at {address} has been revoked")
         request = websocket.connect()
         request.headers.update({_VERSION: _version(credentials.identity), _SILENCE: str(silence)})
-        request.headers.update({_RATE: str(rate), _RELEASE: RELEASE})
+        request.headers.update({_RATE: str(rate), _RELEASE: RELEASE, _TIMER: last_report()})
         websocket.send_request(request)
         opening.write()
         response = await opening.head(silence)
@@ -227,7 +229,8 @@ class Listener:
         request = await opening.head(HANDSHAKE_SECONDS)
         assert isinstance(request, Request)
         release = _release(request.headers)
-        caller = Caller(stream.address, peer, release, stream.peer_expires_at, request.path)
+        timer = next(filter(REPORT.fullmatch, request.headers.get_all(_TIMER)), "")
+        caller = Caller(stream.address, peer, release, stream.peer_expires_at, request.path, timer)
         try:
             _require_our_version(request.headers, peer)
             if self._admit:

@@ -38,6 +38,7 @@ class Servers(msgspec.Struct, frozen=True):
 
     addresses: list[str]
     revocations: list[Revocation]
+    release: str = ""  # that this office is to install now, in a rolling upgrade
 
 
 def _statement(serial: str, address: str) -> bytes:

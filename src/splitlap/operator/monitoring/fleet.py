@@ -27,6 +27,7 @@ from splitlap.server import peers
 from splitlap.storage.commit import ALIVE_LEASES, UNWRITABLE, read_job
 from splitlap.storage.declines import read_declines
 from splitlap.storage.registry import RegistryUnavailable
+from splitlap.storage.rollout import read_progress
 from splitlap.storage.roster import Member
 from splitlap.storage.sightings import expiry, read_sightings
 from splitlap.text import counted
@@ -60,6 +61,8 @@ def with_fleet(folder: Path, job: int | None, status: Status | None) -> Status |
         if not is_run(folder):
             notice = shortage(cluster, roster.servers, {*alive, *up}, status.notice)
             status = replace(status, notice=f"{status.notice} {notice}".strip())
+        if upgrade := read_progress(cluster.shared, roster):
+            status = replace(status, notice=f"{status.notice} {upgrade}".strip())
         if not cluster.registry.current:
             return _with_declines(status, declines)
         others = roster.clients - included(settings, roster.clients)

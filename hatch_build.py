@@ -1,0 +1,31 @@
+"""Puts every build of the C kernels into a wheel, so that a machine needs no compiler."""
+
+import platform
+import runpy
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from tempfile import TemporaryDirectory
+from typing import Any
+
+from hatchling.builders.hooks.plugin.interface import BuildHookInterface
+
+PACKAGE = "splitlap/learning/kernels"
+
+
+class Kernels(BuildHookInterface):
+    def initialize(self, version: str, build_data: dict[str, Any]) -> None:
+        if version == "editable" or platform.machine() != "x86_64" or not shutil.which("cc"):
+            return
+        builds = runpy.run_path(f"{self.root}/src/{PACKAGE}/builds.py")
+        self._folder = TemporaryDirectory()
+        folder = Path(self._folder.name)
+        wanted = [
+            (name, variant, folder / builds["file_name"](name, variant))
+            for name, kernel in builds["KERNELS"].items()
+            for variant in kernel.variants
+        ]
+        with ThreadPoolExecutor() as threads:
+            list(threads.map(lambda each: builds["build"](*each), wanted))
+        build_data["force_include"][str(folder)] = f"{PACKAGE}/built"
+        build_data.update(tag="py3-none-linux_x86_64", pure_python=False)

@@ -1,0 +1,108 @@
+"""`splitlap install`: sets a server or an office up as a service of systemd."""
+
+import argparse
+import os
+import pwd
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+from splitlap.cli import client, server
+from splitlap.cli.node import node_folder
+from splitlap.cli.text_options import text_options
+from splitlap.client.hours import Hours
+from splitlap.client.policy import load_policy
+from splitlap.errors import UserError
+from splitlap.service import installer
+from splitlap.wire.invite import Invite, read_invite
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("invite", type=Path, metavar="INVITE", help="the file from the operator")
+    parser.add_argument(
+        "options",
+        nargs=argparse.REMAINDER,
+        metavar="OPTION",
+        help="those of `server` or `client`. An office may add --upgrade-from SOURCE, a folder or "
+        "web page of wheels from which to install the releases that the servers name",
+    )
+
+
+def run(arguments: argparse.Namespace) -> int:
+    invite = read_invite(arguments.invite)
+    parser = argparse.ArgumentParser(prog="splitlap install")
+    (server if invite.role == "server" else client).add_arguments(parser)
+    passed_on = list(parser._actions)
+    if invite.role == "client":
+        parser.add_argument("--upgrade-from", metavar="SOURCE", help="a folder or page of wheels")
+    given = parser.parse_args([str(arguments.invite.absolute()), *arguments.options])
+    options = list(_words(passed_on, given))
+    installer.require_systemd()
+    is_server = invite.role == "server"
+    unit = _install_server(invite, given, options) if is_server else _install_office(given, options)
+    if not installer.use_bbr():
+        print("BBR could not be turned on now. Without it, a link that loses packets is slow.")
+    print(f"{unit} is started, and starts with the machine. To watch it:")
+    print(f"  sudo journalctl -u {unit} -f")
+    return 0
+
+
+def _words(actions: list[argparse.Action], given: argparse.Namespace) -> Iterator[str]:
+    """Gives the options again with whole paths, since a service starts in another folder."""
+    for action in actions:
+        value = getattr(given, action.dest, action.default)
+        if not action.option_strings or value == action.default:
+            continue
+        if action.nargs == 0:
+            yield action.option_strings[-1]
+            continue
+        for each in value if isinstance(value, list) else [value]:
+            whole = each.absolute() if isinstance(each, Path) else each
+            yield f"{action.option_strings[-1]}={whole}"
+
+
+def _install_server(invite: Invite, given: argparse.Namespace, options: list[str]) -> str:
+    folder, kept = installer.SERVER_FOLDER, installer.server_invite()
+    if given.dir or (node_folder(given).exists() and not folder.exists()):
+        raise UserError(
+            f"the service keeps its folder in {folder}. If this server has run, stop it, move "
+            f"{node_folder(given)} there, and install it with no --dir."
+        )
+    if invite.registry.get("path"):
+        raise UserError(
+            "this cluster's registry is a file of the operator's, which the service may not write. "
+            "Run `splitlap server` as the operator, or make a cluster with etcd."
+        )
+    if given.model and not given.model.is_dir():
+        raise UserError(f"--model {given.model} is not a folder. Give the base model's.")
+    if given.model and given.model.resolve().parts[1:2] in (("home",), ("root",), ("tmp",)):
+        raise UserError(f"the service cannot see --model {given.model}. Move it under /srv.")
+    if kept.exists() and ((old := read_invite(kept)).root, old.name) != (invite.root, invite.name):
+        raise UserError(
+            f"another server, {old.name!r}, is installed here, and {folder} may hold saved work. "
+            f"To replace it, stop it, and move that folder and {kept} away."
+        )
+    return installer.install_server(given.invite, options)
+
+
+def _install_office(given: argparse.Namespace, options: list[str]) -> str:
+    """Refuses now what the client would refuse where nobody watches."""
+    if given.reread:
+        raise UserError("a service would reread at each start. Give --reread to `splitlap client`.")
+    user = pwd.getpwnam(os.environ.get("SUDO_USER") or pwd.getpwuid(os.geteuid()).pw_name)
+    state, source = node_folder(given).absolute(), given.upgrade_from
+    nearest = next(each for each in (state, *state.parents) if each.exists())
+    for test, path in ("-r", given.invite), ("-r", given.data), ("-w", nearest):
+        if subprocess.call(["runuser", "-u", user.pw_name, "--", "test", test, path]):
+            raise UserError(
+                f"the office runs as {user.pw_name}, who cannot "
+                f"{'read' if test == '-r' else 'write to'} {path}. Check that path and its owner."
+            )
+    if given.hours:
+        Hours.parse(given.hours)
+    load_policy(given.policy)
+    text_options(given)
+    if source and "://" not in source:
+        if not os.path.isdir(source := os.path.abspath(source)):
+            raise UserError(f"--upgrade-from {source} is neither a folder nor a web address.")
+    return installer.install_office(user.pw_name, [str(given.invite), *options], state, source)

@@ -1,0 +1,42 @@
+"""Starts and finishes a rolling upgrade."""
+
+from pathlib import Path
+
+from packaging.version import InvalidVersion, Version
+
+from splitlap.errors import UserError
+from splitlap.operator.control import open_cluster
+from splitlap.protocol.rollout import Rollout
+from splitlap.storage.rollout import read_progress, read_rollout, write_rollout
+from splitlap.wire.connect import RELEASE
+
+LONGEST_VERSION = 40
+
+
+def start(folder: Path, to: str) -> str:
+    """Returns the upgrade's progress, in words."""
+    try:
+        release = Version(to if len(to) <= LONGEST_VERSION else "")
+    except InvalidVersion:
+        raise UserError(f"{to[:80]!r} is no release. Give a number such as {RELEASE}.") from None
+    with open_cluster(folder) as cluster:
+        roster, level = cluster.refresh(), read_rollout(cluster.shared).level
+        if level and release < Version(level):
+            raise UserError(f"the cluster uses the formats of {level}. Name that or a later one.")
+        write_rollout(cluster.shared, Rollout(str(release), level))
+        return str(read_progress(cluster.shared, roster) or "No upgrade is under way now.")
+
+
+def finish(folder: Path) -> str:
+    """Lets the cluster use the new release's formats, and says which offices lack it."""
+    with open_cluster(folder) as cluster:
+        if (progress := read_progress(cluster.shared, cluster.refresh())) is None:
+            raise UserError("no upgrade is under way. Start one with --to VERSION.")
+        if progress.old_servers:
+            raise UserError(f"not all servers have the release. {progress} Revoke any that is gone.")
+        if Version(RELEASE) < Version(to := progress.to):
+            raise UserError(f"this machine has release {RELEASE}. Install {to} here first.")
+        write_rollout(cluster.shared, Rollout(to, to))
+    left = len(progress.failed + progress.ready + progress.others)
+    rest = f" Offices without it: {left}. They wait for it if its protocol differs." * bool(left)
+    return f"The cluster may now use the formats of {to}, and its servers cannot go back.{rest}"

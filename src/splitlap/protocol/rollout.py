@@ -1,0 +1,93 @@
+"""The rules of a rolling upgrade: which offices are told of a release, and when it may finish.
+
+The operator upgrades the servers. Then they name the release to the offices in waves, each as large
+as three times the offices that have kept it. A release that fails at many offices goes no further.
+"""
+
+import hashlib
+from collections.abc import Mapping
+from typing import Self
+
+from msgspec import Struct
+
+from splitlap.protocol.status import Sighting
+from splitlap.text import counted
+
+GROWTH = 3
+LARGEST_WAVE = 1 / 4  # of the offices
+PRESENT_SECONDS = 300  # an office that was seen within this time can take a place in a wave
+MOST_NAMES = 5  # in one list of a notice
+
+
+class Rollout(Struct, frozen=True):
+    to: str = ""
+    level: str = ""  # the newest release whose formats the cluster may use
+
+    @property
+    def is_open(self) -> bool:
+        return self.to != self.level
+
+
+class Progress(Struct, frozen=True):
+    to: str
+    old_servers: list[str]
+    kept: list[str]  # the rest are offices
+    on_trial: list[str]
+    failed: list[str]
+    ready: list[str]  # present and with a timer, in the order of their turns
+    others: list[str]
+
+    @classmethod
+    def of(
+        cls, to: str, servers: Mapping[str, Sighting], offices: Mapping[str, Sighting], now: float
+    ) -> Self:
+        old_servers = sorted(name for name, seen in servers.items() if seen.release != to)
+        progress = cls(to, old_servers, [], [], [], [], [])
+        # Another office goes first in each upgrade.
+        for name in sorted(offices, key=lambda x: hashlib.sha256(f"{to} {x}".encode()).digest()):
+            seen = offices[name]
+            if seen.release == to:
+                (progress.on_trial if seen.timer == "trial" else progress.kept).append(name)
+            elif seen.timer in (f"rejected {to}", f"missing {to}"):
+                progress.failed.append(name)
+            elif seen.timer and now < seen.at + PRESENT_SECONDS:
+                progress.ready.append(name)
+            else:
+                progress.others.append(name)
+        return progress
+
+    @property
+    def is_halted(self) -> bool:
+        return len(self.failed) > max(1, len(self.kept) // 4)
+
+    @property
+    def wave(self) -> list[str]:
+        """Lists the offices that are to upgrade now."""
+        if self.old_servers or self.is_halted:
+            return []
+        size = max(1, min(GROWTH * len(self.kept), int(LARGEST_WAVE * self._offices)))
+        return self.ready[: max(0, size - len(self.on_trial))]
+
+    @property
+    def _offices(self) -> int:
+        return sum(map(len, (self.kept, self.on_trial, self.failed, self.ready, self.others)))
+
+    def __str__(self) -> str:
+        done = len(self.kept) + len(self.on_trial)
+        said = [f"Upgrading to {self.to}: it runs at {done} of {counted(self._offices, 'office')}."]
+        if self.old_servers:
+            said.append(f"First upgrade these servers, one at a time: {_listed(self.old_servers)}.")
+        if self.failed:
+            said.append(f"It could not be installed, or did not train, at {_listed(self.failed)}.")
+        if self.is_halted:
+            said.append("So no more offices are told of it.")
+        elif not (self.old_servers or self.ready or self.on_trial):
+            if self.others:
+                said.append(f"These are away, or have no timer: {_listed(self.others)}.")
+            said.append("`splitlap upgrade --finish` ends the upgrade.")
+        return " ".join(said)
+
+
+def _listed(names: list[str]) -> str:
+    more = f" and {len(names) - MOST_NAMES} more" if len(names) > MOST_NAMES else ""
+    return ", ".join(map(repr, sorted(names)[:MOST_NAMES])) + more

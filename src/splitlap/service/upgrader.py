@@ -1,0 +1,165 @@
+#!/usr/bin/env python3
+"""Installs the release that an office's servers name, and goes back if it cannot train.
+
+A timer runs a copy of this file, as root, from the environment's `bin`. It imports nothing of
+splitlap, so that a broken release cannot break it. The cluster gives only a number: code comes from
+SOURCE alone, and never an older release. See docs/office.md.
+
+Each release gets an environment under `releases`, which shares the unchanged packages of the first.
+`bin/splitlap` links to the one in use, and `bin/splitlap.previous` exists until that has trained.
+"""
+
+import os
+import re
+import shutil
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+# In the office's folder, written by its client.
+NEEDED_FILE, TRIAL_FILE = "needed-release", "release-trial"
+# In a release's environment, for its client to tell the servers.
+REPORT_FILE = "upgrade-report"
+RELEASE = re.compile(r"[0-9][0-9A-Za-z.+!-]{0,39}")
+REPORT = re.compile(rf"ready|trial|(missing|rejected) {RELEASE.pattern}")
+
+TRIAL_SECONDS = 20 * 60  # from being given work until some is saved
+REJECTED_SECONDS = 24 * 3600  # before that release is tried again
+MOST_CRASHES = 1
+RESTART, SKIP, FAILURE = 0, 1, 255  # systemd takes any status from 1 to 254 for a skip
+
+
+def last_report() -> str:
+    """Returns what the timer last said to this release, unless it has since been turned off."""
+    words, age = _read(Path(sys.prefix, REPORT_FILE))
+    said = " ".join(words)
+    return said if REPORT.fullmatch(said) and age < REJECTED_SECONDS else ""
+
+
+class Installation:
+    def __init__(self, root: Path) -> None:
+        self.root, self.releases = root, root / "releases"
+        self.command, self.previous = root / "bin/splitlap", root / "bin/splitlap.previous"
+
+    @property
+    def in_use(self) -> Path:
+        return self.command.resolve().parents[1]
+
+    def report(self, text: str) -> None:
+        (self.in_use / REPORT_FILE).write_text(text)
+
+    def rejected(self) -> str:
+        """The release that has lately failed here, if any."""
+        match _read(self.in_use / REPORT_FILE):
+            case ["rejected", release], age if age < REJECTED_SECONDS:
+                return release
+        return ""
+
+    def add(self, release: str, source: str) -> Path:
+        """Installs a release beside the one in use, and returns its command."""
+        home, python = self.releases / release, self.root / "bin/python"
+        wanted = f"splitlap=={release},>={_output(self.command, '--version')}"
+        _output(python, "-m", "venv", "--clear", "--without-pip", home)
+        shared = f"import site; site.addsitedir({str(_packages(self.root))!a})\n"
+        (_packages(home) / "shared.pth").write_text(shared)
+        pip = ("--isolated", "install", "--no-index", "--only-binary", ":all:", "--find-links")
+        _output(home / "bin/python", "-m", "pip", *pip, source, wanted)
+        return home / "bin/splitlap"
+
+    def switch(self, command: Path) -> None:
+        (command.parents[1] / REPORT_FILE).write_text("trial")
+        if not self.is_on_trial:  # or the way back stays the last one that trained
+            self.previous.unlink(missing_ok=True)
+            shutil.copy2(self.command, self.previous, follow_symlinks=False)
+        (link := command.with_name("splitlap.link")).symlink_to(command)
+        _output("sync", "--file-system", self.root)  # so that a power cut leaves no half release
+        link.replace(self.command)
+
+    @property
+    def is_on_trial(self) -> bool:
+        return self.command.is_symlink() and self.previous.exists()
+
+    def keep(self) -> None:
+        self.previous.unlink()
+        for home in set(self.releases.iterdir()) - {self.in_use}:
+            shutil.rmtree(home)
+
+    def go_back(self) -> None:
+        release = self.in_use.name
+        self.previous.replace(self.command)
+        self.report(f"rejected {release}")
+
+
+def step(box: Installation, state: Path, source: str, unit: str) -> int:
+    is_trying = False
+    if box.is_on_trial:
+        release, (words, age) = box.in_use.name, _read(state / TRIAL_FILE)
+        # An earlier trial of the same release has left its word.
+        is_fresh = time.time() - age >= box.command.lstat().st_mtime
+        stage = words[-1] if words[:1] == [release] and is_fresh else ""
+        is_trying = stage == "trying"
+        if stage == "trained":
+            box.keep()
+        elif stage == "failed" or (is_trying and age > TRIAL_SECONDS) or _has_crashed(unit):
+            box.go_back()
+            print(f"Release {release} could not train here, so the one before it is back.")
+            return RESTART
+    needed = " ".join(_read(state / NEEDED_FILE)[0])
+    is_release = RELEASE.fullmatch(needed)
+    if not is_release or needed in (box.rejected(), _output(box.command, "--version")):
+        if not box.rejected():
+            box.report("trial" if is_trying else "ready")
+        return SKIP
+    failure = "missing"
+    try:
+        command = box.add(needed, source)
+        failure = "rejected"
+        _output(command, "client", "--help")  # which imports all that an office runs
+    except subprocess.CalledProcessError:
+        box.report(f"{failure} {needed}")
+        raise
+    box.switch(command)
+    print(f"Release {needed} is installed, and on trial until it has trained.")
+    return RESTART
+
+
+def _has_crashed(unit: str) -> bool:
+    if not unit:  # under another supervisor
+        return False
+    shown = _output("systemctl", "show", "--property=ActiveState,NRestarts", unit)
+    said = dict(line.split("=") for line in shown.split())
+    return said["ActiveState"] == "failed" or int(said["NRestarts"]) > MOST_CRASHES
+
+
+def _read(path: Path) -> tuple[list[str], float]:
+    """Returns the words at the start of a file, and its age in seconds."""
+    if not path.is_file():
+        return [], 0
+    with path.open(errors="replace") as file:
+        return file.read(64).split(), time.time() - path.stat().st_mtime
+
+
+def _packages(home: Path) -> Path:
+    code = "import sysconfig; print(sysconfig.get_path('purelib'))"
+    return Path(_output(home / "bin/python", "-c", code))
+
+
+def _output(*command: str | Path) -> str:
+    return subprocess.check_output(command, text=True, cwd="/").strip()
+
+
+def main() -> int:
+    box = Installation(Path(sys.argv[0]).absolute().parent.resolve().parent)
+    if not (os.environ.get("SOURCE") and os.environ.get("STATE")):
+        print("Set SOURCE and STATE in /etc/splitlap/upgrade.env.", file=sys.stderr)
+        return FAILURE
+    try:
+        return step(box, Path(os.environ["STATE"]), os.environ["SOURCE"], os.getenv("UNIT", ""))
+    except (OSError, subprocess.CalledProcessError) as error:
+        print(f"The release in use stays: {error}", file=sys.stderr)
+        return FAILURE
+
+
+if __name__ == "__main__":
+    sys.exit(main())
