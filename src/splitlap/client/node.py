@@ -34,9 +34,9 @@ from splitlap.client.preparation import (
     prepare,
     reading_at_once,
 )
-from splitlap.client.requests import LEDGER_BYTES, LEFT_FILE
+from splitlap.client.requests import CALL_SECONDS, LEDGER_BYTES, LEFT_FILE, report
 from splitlap.client.tracing import STAGES, Tracer
-from splitlap.client.trouble import CALL_SECONDS, blaming, report
+from splitlap.client.trouble import blaming
 from splitlap.errors import RunError, UserError
 from splitlap.job import job_number
 from splitlap.learning.threads import SpareCores, executor, use_cores

@@ -12,12 +12,15 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from splitlap.client.dialler import FROM_SERVER, SILENCE_SECONDS, Dialler, OfficeOptions
+from splitlap.client.dialler import FROM_SERVER, SILENCE_SECONDS, Dialler, OfficeOptions, Refusal
 from splitlap.client.enrol import enrol
+from splitlap.client.policy import JobDeclined
+from splitlap.client.trouble import kind_of
 from splitlap.errors import RunError, UserError
 from splitlap.job import FIRST_JOB, job_number
 from splitlap.protocol import messages as m
 from splitlap.protocol.ledger import Account
+from splitlap.records.report import NoUsableText, Report
 from splitlap.selection import NOT_INCLUDED
 from splitlap.storage.jobs import job_path
 from splitlap.wire.channel import DEFAULT_LIMIT, PIECE_BYTES, Channel, ChannelClosed
@@ -25,6 +28,7 @@ from splitlap.wire.transfer import FILES_PATH, STALL_SECONDS, Stalled, Wanted, r
 
 RETRY_SECONDS = 5.0
 LEDGER_BYTES = 2**24
+CALL_SECONDS = 10.0
 LEFT_FILE = "left"  # for a client that no server can tell, since it waits for its hours
 REACH_CURE = (
     "Let this box out through the firewall to the servers' ports, or give your proxy with "
@@ -170,3 +174,15 @@ async def _whole_answer(channel: Channel) -> m.Message:
         if len(answer.payload) != PIECE_BYTES:
             return replace(answer, payload=payload.getvalue())
     return answer
+
+
+async def report(dialler: Dialler, error: Exception) -> None:
+    """Tells a server the error's kind, in one try on a new connection: the old may have ended."""
+    if isinstance(error, Refusal | JobDeclined):  # the servers know
+        return
+    skipped = error.report if isinstance(error, NoUsableText) else Report()
+    with suppress(ChannelClosed, UserError, TimeoutError):
+        async with asyncio.timeout(CALL_SECONDS):
+            channel, _ = await dialler.greet(dialler.address)
+            channel.send(m.Trouble(kind_of(error), too_long=skipped.too_long))
+            await channel.finish()

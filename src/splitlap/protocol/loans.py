@@ -7,8 +7,7 @@ Settlements travel with the step's exchange, so a version is stepped with all of
 from typing import Literal
 
 from splitlap.protocol.messages import Message
-from splitlap.protocol.shard.effects import Accumulate
-from splitlap.protocol.shard.pipeline import Outcome
+from splitlap.protocol.outcomes import Accumulate, Outcome
 
 
 class Loan(Message, frozen=True):

@@ -1,32 +1,69 @@
 """One generation: its members' meeting, the real leader, and the steps of its commits."""
 
 from collections.abc import Callable
-from typing import TYPE_CHECKING, Any
+from random import Random
+from typing import Any, Protocol
 
 from msgspec.structs import replace
 
-from splitlap.lab.simulator.clock import Poller, Process
-from splitlap.lab.simulator.links import Commit, Reference
+from splitlap.lab.simulator.clock import Clock, Poller, Process
+from splitlap.lab.simulator.links import Commit, Machine, Network, Reference
 from splitlap.lab.simulator.member import Member, Replicas
-from splitlap.lab.simulator.referee import Checkpoint, require
+from splitlap.lab.simulator.referee import Checkpoint, Referee, require
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Log
+from splitlap.protocol.generation import Failover
 from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.leader.effects import Finish, KeepScores, Persist, ToShard
 from splitlap.protocol.replication import COPIES
-
-if TYPE_CHECKING:
-    from splitlap.lab.simulator.server import Server
+from splitlap.protocol.shard.anchors import Kept
 
 MODEL = "model"
 COMMIT_STEPS = ("cut", "collected", "stored", "swapped", "announced")
+
+
+class Surroundings(Protocol):
+    """What a generation needs of the whole tier."""
+
+    referee: Referee
+    network: Network
+    machines: dict[str, Machine]
+    rollbacks: int
+
+    def reached(self, generation: "Generation", step: str) -> None: ...
+
+    def finished(self, leader: Leader, finish: Finish) -> None: ...
+
+    def check_sites(self, generation: "Generation", holders: tuple[str, ...]) -> None: ...
+
+
+class Host(Protocol):
+    """What a generation needs of a server's process."""
+
+    name: str
+    rng: Random
+    clock: Clock
+    term: Process
+    machine: Machine
+    rules: Failover
+    anchors: Kept
+    commit: Commit
+
+    @property
+    def tier(self) -> Surroundings: ...
+
+    def send(self, server: str, message: object) -> None: ...
+
+    def swap(self, then: Callable[[], None], **changes: Any) -> None: ...
+
+    def tell_rules(self, event: Callable[..., object], *arguments: object) -> None: ...
 
 
 class Generation:
     leader: Leader  # once all have met
     reference: Reference  # of the open checkpoint
 
-    def __init__(self, host: "Server", servers: list[str], before: Commit) -> None:
+    def __init__(self, host: Host, servers: list[str], before: Commit) -> None:
         """`before` is the commit record that its leader, `host`, has just replaced."""
         self.host, self.tier, self.name, self.servers = host, host.tier, host.name, servers
         self.referee, self.rng, self.clock = host.tier.referee, host.rng, host.clock
@@ -61,7 +98,7 @@ class Generation:
                 process, then = self._waiting.pop(name)
                 process.after(3 * self.tier.network.delay(), then)
 
-    def join(self, server: "Server", to_leader: Callable[[t.ToLeaderMessage], None]) -> Member:
+    def join(self, server: Host, to_leader: Callable[[t.ToLeaderMessage], None]) -> Member:
         name, record = server.name, self._base.record
         member = Member(
             name, self.number, self.replicas, self.referee, self.rng, to_leader, server.anchors

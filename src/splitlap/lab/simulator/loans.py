@@ -1,22 +1,60 @@
 """One server's part in lent passes, with symbols for tensors and a link that may fail."""
 
+from collections.abc import Callable, Mapping
 from dataclasses import replace
-from typing import TYPE_CHECKING
+from random import Random
+from typing import Any, Protocol
 
-from splitlap.lab.simulator.referee import Term, read, require
+from splitlap.lab.simulator.clock import Clock, Poller, Process
+from splitlap.lab.simulator.links import Network
+from splitlap.lab.simulator.referee import Referee, Term, read, require
+from splitlap.lab.simulator.scenario import Scenario
 from splitlap.protocol.loans import Answer, Loan, Settlement
 from splitlap.protocol.shard.borrowing import ToLender
+from splitlap.protocol.shard.core import Shard
 from splitlap.protocol.shard.lending import GuestPass, ToHome
 from splitlap.protocol.shard.pipeline import Outcome
-
-if TYPE_CHECKING:
-    from splitlap.lab.simulator.member import Member
 
 DELAYS = (0.5, 3, 30, 1e9)  # seconds, of a message that goes astray
 
 
+class Parties(Protocol):
+    """What loans need of a generation's replicas."""
+
+    network: Network
+
+    @property
+    def members(self) -> Mapping[str, "Party"]: ...
+
+    def accumulate(self, gradient: list[Term], version: int) -> None: ...
+
+
+class Party(Protocol):
+    """What loans need of a member."""
+
+    name: str
+    shard: Shard
+    referee: Referee
+    scenario: Scenario
+    rng: Random
+    clock: Clock
+    process: Process
+    poller: Poller
+    loans: "Loans"
+    last_pass: tuple[list[Term], int]
+
+    @property
+    def replicas(self) -> Parties: ...
+
+    def graph_bytes(self, spare: int) -> int: ...
+
+    def occupy(self, trips: int, then: Callable[..., None], *arguments: Any) -> None: ...
+
+    def note_pace(self) -> None: ...
+
+
 class Loans:
-    def __init__(self, member: "Member") -> None:
+    def __init__(self, member: Party) -> None:
         self.member, self.shard, self.others = member, member.shard, member.replicas.members
         self._sent: dict[int, tuple[int, list[Outcome], list[Term]]] = {}  # with each one's version
         self._weights = {self.shard.pipeline.version}  # those that a real server would hold

@@ -3,20 +3,19 @@
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 from functools import partial
-from typing import TYPE_CHECKING, Any
+from random import Random
+from typing import Any, Protocol
 
-from splitlap.lab.simulator.clock import Poller, Process
-from splitlap.lab.simulator.generation import MODEL, Generation
-from splitlap.lab.simulator.links import Commit, End, Reference
+from splitlap.lab.simulator.clock import Clock, Poller, Process
+from splitlap.lab.simulator.generation import MODEL, Generation, Surroundings
+from splitlap.lab.simulator.links import Commit, End, Reference, Registry
 from splitlap.lab.simulator.member import Member
+from splitlap.lab.simulator.scenario import Scenario
 from splitlap.protocol import failover_messages as f
 from splitlap.protocol.effects import Effect, Log
 from splitlap.protocol.generation import Failover
 from splitlap.protocol.outage import MEMBERS_LEASE_SECONDS
 from splitlap.protocol.shard.anchors import Kept
-
-if TYPE_CHECKING:
-    from splitlap.lab.simulator.tier import Tier
 
 DIAL_SECONDS = 2.0
 KNOCK_SECONDS = 1.5
@@ -35,8 +34,23 @@ class Knock:
     newest: Reference | None
 
 
+class Cluster(Surroundings, Protocol):
+    """What a server needs of the whole tier."""
+
+    scenario: Scenario
+    clock: Clock
+    rng: Random
+    registry: Registry
+    processes: dict[str, "Server"]
+    generation: Generation | None
+
+    def view(self) -> f.View: ...
+
+    def left(self, server: str) -> None: ...
+
+
 class Server:
-    def __init__(self, name: str, tier: "Tier") -> None:
+    def __init__(self, name: str, tier: Cluster) -> None:
         self.name, self.tier, self.clock, self.rng = name, tier, tier.clock, tier.rng
         self.machine, self.registry, self.network = tier.machines[name], tier.registry, tier.network
         self.process = self.machine.process

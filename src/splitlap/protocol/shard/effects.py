@@ -1,15 +1,14 @@
 """What a shard asks of its server, besides the passes of its pipeline."""
 
 from dataclasses import dataclass
-from typing import TYPE_CHECKING, NamedTuple
+from typing import NamedTuple
 
 from splitlap.protocol import messages as m
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Effect
+from splitlap.protocol.loans import Settlement
+from splitlap.protocol.outcomes import Accumulate as Accumulate
 from splitlap.protocol.shard.session import Session
-
-if TYPE_CHECKING:
-    from splitlap.protocol.loans import Settlement
 
 
 @dataclass(slots=True)
@@ -24,17 +23,6 @@ class HangUp(Effect):
     link: int
     reason: str
     last_words: m.Message | None = None
-
-
-@dataclass(slots=True)
-class Accumulate(Effect):
-    """Add the gradient of the pass that has just finished to the open version."""
-
-    tokens: int
-    count: int
-    trips: list[tuple[str, int]]  # each one's office and tokens
-    padding: float  # in micro-batches
-    is_lent: bool = False  # then note only its checksum, since the lender adds it
 
 
 class Anchor(NamedTuple):
@@ -56,7 +44,7 @@ class Step(Effect):
     close: t.Close
     ages: int  # in versions, summed over the micro-batches in this server's part of the merge
     anchors: list[Anchor]  # whose gradients join the step
-    settlements: "dict[str, Settlement]"  # for each server, if the close settles loans
+    settlements: dict[str, Settlement]  # for each server, if the close settles loans
 
 
 @dataclass(slots=True)

@@ -13,13 +13,14 @@ from heapq import nlargest
 from itertools import count, takewhile
 from math import ceil
 from operator import attrgetter
-from typing import Any, Literal
+from typing import Literal
 
 from splitlap.job import Train
 from splitlap.protocol import ledger
 from splitlap.protocol.effects import Effect
+from splitlap.protocol.outcomes import Accumulate
+from splitlap.protocol.outcomes import Outcome as Outcome
 from splitlap.protocol.shard.admission import Costs
-from splitlap.protocol.shard.effects import Accumulate
 from splitlap.protocol.shard.session import Session, Trip
 
 _TURN = attrgetter("turn")
@@ -37,20 +38,6 @@ class Pass(Effect):
     aged: bool = False  # backward: a trip's forward pass ran on other weights
     lender: str = ""  # the server that runs it, if that is another
     joined: Accumulate | None = None  # once its gradient has
-
-
-@dataclass(slots=True)
-class Outcome:
-    """What a pass gives for one micro-batch. The summed gradient leaves out a refused one."""
-
-    payload: bytes = b""
-    refusal: str = ""
-    draft: bool = False
-    graph: Any = None
-    graph_bytes: int = 0
-    sketch: tuple[float, ...] = ()
-    padding: float = 0  # the share of a whole micro-batch that it leaves empty
-    is_prose: bool = False  # so it is short only by chance, which does not shorten the step
 
 
 class Pipeline:
