@@ -120,16 +120,6 @@ def test_soaps_packed_state_is_about_as_small_as_adams_and_continues_closely():
     assert (second.change(latest, STEP) - expected).norm() < 0.1 * expected.norm()
 
 
-def test_the_flat_moments_of_format_1_load_by_name():
-    moments = {"momentum": torch.randn(LAYOUT.size), "variance": torch.rand(LAYOUT.size)}
-    ours = optimizer(optimizer="adam")
-    ours.load(moments | {"steps": torch.tensor(40)})
-    state = ours.state()
-    assert state["steps"] == 40
-    for key, flat in moments.items():
-        assert torch.equal(torch.cat([state[f"{n}/{key}"].flatten() for n in LAYOUT.names]), flat)
-
-
 @pytest.mark.parametrize("name", ["soap", "adam"])
 @pytest.mark.parametrize("modes", [("sync", "async"), ("async", "sync")])
 def test_a_preconditioned_job_can_change_its_mode(name, modes):

@@ -49,7 +49,7 @@ def test_format_1_stays_readable():
     )
     verify(with_manifest(manifest)[0], {"empty": b"", MANIFEST: manifest})
     reference, files = seal(7, 2, {"empty": b""})
-    assert files[MANIFEST] == manifest.replace(b'"format":1', b'"format":2')
+    assert files[MANIFEST] == manifest.replace(b'"format":1', b'"format":3')
     assert CheckpointStore(Path()).path(reference).name == f"00000007-2-{reference.digest[:16]}"
 
 
@@ -92,8 +92,8 @@ def test_wrong_files_are_never_written(store, tmp_path, checkpoint):
 
 
 def test_a_newer_format_asks_for_an_upgrade():
-    with pytest.raises(UserError, match=r"format 3.*Upgrade"):
-        verify(*with_fields(format=3, files="anything"))
+    with pytest.raises(UserError, match=r"format 4.*Upgrade"):
+        verify(*with_fields(format=4, files="anything"))
 
 
 json_values = st.recursive(
@@ -121,7 +121,7 @@ def test_a_spliced_manifest_is_refused_or_means_the_same(start, length, patch):
     manifest = FILES[MANIFEST][:start] + patch + FILES[MANIFEST][start + length :]
     with contextlib.suppress(BadCopy, UserError):
         verify(*with_manifest(manifest))
-        assert json.loads(manifest) | {"format": 2} == json.loads(FILES[MANIFEST])
+        assert json.loads(manifest) | {"format": 3} == json.loads(FILES[MANIFEST])
 
 
 def test_a_full_disk_leaves_nothing_and_harms_nothing(store, tmp_path, disk_full_at):

@@ -11,6 +11,7 @@ from splitlap.errors import UserError
 from splitlap.learning.builtin import write_builtin_model
 from splitlap.learning.export import export
 from splitlap.learning.model import describe
+from splitlap.learning.optimizer import BlockOptimizer
 from splitlap.storage.checkpoints import CheckpointStore, Reference
 from splitlap.storage.contents import Contents
 
@@ -21,7 +22,6 @@ def test_a_checkpoint_of_format_1_opens_and_exports_as_it_did(tmp_path):
     reference = msgspec.json.decode((STORED / "reference.json").read_bytes(), type=Reference)
     saved = Contents.from_files(CheckpointStore(STORED).read(reference))
     assert (saved.record.saved, saved.record.tokens_saved) == (323, 20636)
-    assert saved.optimizer["momentum"].shape == saved.server.shape
 
     write_builtin_model(tmp_path / "model", layers=2, width=32)
     shape = describe(tmp_path / "model", saved.job)
@@ -34,3 +34,17 @@ def test_a_checkpoint_of_format_1_opens_and_exports_as_it_did(tmp_path):
     torch.testing.assert_close(
         load_file(tmp_path / "out/adapter_model.safetensors"), then, rtol=0, atol=0
     )
+
+
+def test_its_optimizer_goes_on_from_its_flat_moments():
+    [reference] = (store := CheckpointStore(STORED)).references()
+    flat = load_file(store.path(reference) / "optimizer.safetensors")
+    saved = Contents.from_files(store.read(reference))
+    optimizer = BlockOptimizer(layout := saved.layouts[1], saved.job)
+    optimizer.load(saved.optimizer)
+    state = optimizer.state()
+    assert state["steps"] == flat["steps"] > 0
+    for key in ("momentum", "variance"):
+        assert torch.equal(
+            torch.cat([state[f"{x}/{key}"].flatten() for x in layout.names]), flat[key]
+        )

@@ -18,7 +18,7 @@ from splitlap.operator.audit.folder import audit_folder
 from splitlap.operator.control import read_status
 from splitlap.storage.events import read_events
 
-RELEASE = "23ec46a"
+RELEASES = {"0.1.0": "23ec46a", "0.2.0": "85adabe"}
 SERVERS, OFFICES = ["s0", "s1"], ["client-0", "client-1"]
 HALF = "--set=train.max_tokens=3000"
 JOB = """
@@ -31,11 +31,13 @@ local.shaper = "none"
 """
 
 
-@pytest.fixture(scope="module")
-def released(tmp_path_factory):
+@pytest.fixture(scope="module", params=RELEASES)
+def released(request, tmp_path_factory):
     """The environment in which `python -m splitlap` is the release."""
     folder, root = tmp_path_factory.mktemp("release"), Path(__file__).parents[2]
-    source = subprocess.run(["git", "-C", root, "archive", RELEASE, "src"], capture_output=True)
+    source = subprocess.run(
+        ["git", "-C", root, "archive", RELEASES[request.param], "src"], capture_output=True
+    )
     if source.returncode:
         pytest.skip("needs the repository's history")
     subprocess.run(["tar", "-xC", folder], input=source.stdout, check=True)
@@ -79,6 +81,7 @@ def assert_whole(folder, before, status, exported, base):
     assert tuned < untuned - 0.3
 
 
+@pytest.mark.parametrize("released", ["0.1.0"], indirect=True)
 def test_a_run_that_the_release_began(released, builtin_model):
     run(f"run job.toml --out run {HALF}", released)
     half, before = json.loads(Path("run/summary.json").read_text()), applied(Path("run"))
@@ -125,3 +128,6 @@ def test_a_cluster_that_the_release_began(released, builtin_model):
         assert {step: applied(cluster)[step] for step in before} == before
         figures = {key: getattr(status, key) for key in ("ending", "saved", "micro_batches")}
         assert_whole(cluster, before, figures, "model", builtin_model)
+    words = [sys.executable, "-m", "splitlap", "export", "cluster/nodes/s0", "--out=again"]
+    refused = subprocess.run(words, env=released, capture_output=True, text=True)
+    assert (refused.returncode, "Upgrade splitlap" in refused.stderr) == (2, True), refused.stderr

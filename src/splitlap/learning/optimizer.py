@@ -239,7 +239,7 @@ class BlockOptimizer:
     ) -> None:
         owned = range(len(layout.names)) if owned is None else owned
         part = slice(owned.start, owned.stop)
-        self._whole, self.layout = layout, Layout(layout.names[part], layout.shapes[part])
+        self.layout = Layout(layout.names[part], layout.shapes[part])
         self._plain, self._exact = job.train.optimizer == "sgd", job.wire.codec == "fp32"
         self._rules = {} if self._plain else _rules(layout, owned, job.train, shared, device)
         self._threaded = device == "cpu" and len(owned) > 1 and self.layout.size >= LARGE_BLOCK
@@ -334,9 +334,6 @@ class BlockOptimizer:
             name, _, key = label.rpartition("/")
             if name:
                 saved[name][key] = tensor
-            elif key in ("momentum", "variance"):  # flat, in format 1
-                for name, view in self._whole.views(tensor).items():
-                    saved[name][key] = view
         if not all(_fits(rule, saved[x]) for names, rule in self._rules.items() for x in names):
             return
         self.steps = int(state["steps"])

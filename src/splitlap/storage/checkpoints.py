@@ -27,7 +27,7 @@ from splitlap.protocol.lifecycle.state import Reference as Reference
 from splitlap.protocol.lifecycle.state import copy_name as copy_name
 from splitlap.storage.files import make_folder, sync_folder, write_file
 
-FORMAT = 2  # the one that is written; every earlier one is read
+FORMAT = 3  # the one that is written; every earlier one is read
 MANIFEST = "manifest.json"
 RECORD_FILE = "record.json"  # the audit reads it without torch
 MANIFEST_LIMIT = 1 << 20

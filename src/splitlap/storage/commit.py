@@ -20,6 +20,7 @@ from splitlap.storage.interface import Entry, Registry, RegistryUnavailable
 OWNER_KEY = "cluster"  # its id
 HEAD_KEY = "head"
 JOB_KEY = "job"
+CLUSTER_KEYS = OWNER_KEY, JOB_KEY  # only `init` and `recover` make them, and 0.1.0 only the second
 JOBS = "jobs"  # in the registry, and in a node's folder
 ENDED_KEYS = "ended/"  # the last commit of each job that the cluster has moved on from
 LEADER_LEASE = "leader"
@@ -86,7 +87,7 @@ class JobRegistry:
 def has_cluster(registry: Registry) -> bool:
     """False if it is out of reach, or empty: a wiped machine may answer at etcd's old address."""
     try:
-        return bool(registry.get(OWNER_KEY) or registry.get(JOB_KEY))  # 0.1.0 named no owner
+        return any(map(registry.get, CLUSTER_KEYS))
     except RegistryUnavailable:
         return False
 

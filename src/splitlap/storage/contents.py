@@ -19,7 +19,7 @@ from splitlap.job import Job
 from splitlap.learning.layout import Layout
 from splitlap.protocol.ledger import Record
 from splitlap.storage.checkpoints import JOB_FILE, RECORD_FILE
-from splitlap.storage.migration import read_record
+from splitlap.storage.migration import from_moments, read_record
 
 WEIGHTS_FILE = "weights.safetensors"
 OPTIMIZER_FILE = "optimizer.safetensors"
@@ -63,13 +63,14 @@ class Contents:
     def from_files(cls, files: dict[str, bytes]) -> "Contents":
         """`files` have passed their checksums."""
         weights = read_sealed(files[WEIGHTS_FILE])
+        layouts = msgspec.json.decode(files[LAYOUTS_FILE], type=tuple[Layout, Layout])
         return cls(
             read_record(files[RECORD_FILE]),
             msgspec.json.decode(files[JOB_FILE], type=Job),
             weights["client"],
             weights["server"],
-            read_sealed(files[OPTIMIZER_FILE]),
-            msgspec.json.decode(files[LAYOUTS_FILE], type=tuple[Layout, Layout]),
+            from_moments(read_sealed(files[OPTIMIZER_FILE]), layouts[1].views),
+            layouts,
             read_sealed(files.get(CLIENT_OPTIMIZER_FILE) or to_file({})),
         )
 

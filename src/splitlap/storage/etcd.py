@@ -16,9 +16,10 @@ from typing import Any
 
 from msgspec import Struct
 
-from splitlap.storage.commit import JOB_KEY, OWNER_KEY
+from splitlap.storage.commit import CLUSTER_KEYS
 from splitlap.storage.etcd_gateway import MEMBER_LIST, Gateway
 from splitlap.storage.interface import Entry, RegistrySettings, RegistryUnavailable
+from splitlap.storage.migration import PACKED, from_etcd
 
 Op = dict[str, Any]  # of a transaction
 
@@ -27,7 +28,6 @@ LEASE_TRIES = 5
 LARGEST_PLAIN_BYTES, PAGE_KEYS = 8 << 10, 400
 PART_BYTES, PAGE_PARTS = 256 << 10, 8
 IN_PARTS = b"\0parts:"
-PACKED = b"\0zlib:"  # how release 0.2.0 stored a large value
 
 
 class Pair(Struct):
@@ -71,8 +71,7 @@ class MemberList(Struct):
 class EtcdRegistry:
     def __init__(self, settings: RegistrySettings, needs_tls: bool = True) -> None:
         self._entries = f"{settings.prefix}entries/".encode()
-        # Only `init` and `recover` make these. Release 0.1.0 named no owner.
-        marks = [self._entries + key.encode() for key in (OWNER_KEY, JOB_KEY)]
+        marks = [self._entries + key.encode() for key in CLUSTER_KEYS]
         self._gateway = Gateway(settings, marks, needs_tls)
         self._leases = f"{settings.prefix}leases/".encode()
         self._receipts = f"{settings.prefix}receipts/".encode()
@@ -185,8 +184,8 @@ class EtcdRegistry:
                     raise RegistryUnavailable(f"{pair.key.decode()} lacks a part") from error
                 self._joined[pair.key] = pair.value, whole
             pair.value = whole
-        elif pair.value.startswith(PACKED):
-            pair.value = zlib.decompress(pair.value.removeprefix(PACKED))
+        else:
+            pair.value = from_etcd(pair.value)
         return pair
 
     def _parts_of(self, name: bytes) -> bytes:

@@ -1,20 +1,23 @@
-"""Reads commits and checkpoints' records, also as releases 0.1.0 and 0.2.0 stored them.
+"""Turns what releases 0.1.0 and 0.2.0 stored into today's form, as it is read. It writes nothing.
 
-Those had no table of scores, but a copy of a checkpoint's scores for each part that it played.
+Both had no table of scores, but a copy of a checkpoint's scores for each part that it played.
 
-They kept a stop, an approval and each dismissal in a key of its own, and dated a `resume` by the
-clock. That date becomes its serial number, and whatever still stood comes just after it. Reading
-writes nothing. Once a commit has been written with its orders, the old keys count no more.
+Both kept a stop, an approval and each dismissal in a key of its own, and dated a `resume` by the
+clock. That date becomes its serial number, and whatever still stood comes just after it. Once a
+commit has been written with its orders, the old keys count no more.
+
+Release 0.1.0 had one optimizer, with flat moments, and merged only at checkpoints.
 """
 
-from collections.abc import Callable, Iterable
-from typing import Any
+import zlib
+from collections.abc import Callable, Iterable, Mapping
+from typing import Any, TypeVar
 
 import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from splitlap.protocol.ledger import Record
+from splitlap.protocol.ledger import BlockId, Record
 from splitlap.protocol.lifecycle.orders import Orders
 from splitlap.protocol.lifecycle.state import Commit, Reference
 from splitlap.protocol.scores import Candidate, Scores
@@ -22,6 +25,10 @@ from splitlap.protocol.status import LossPoint
 from splitlap.storage.interface import Registry
 
 _STOP, _APPROVED, _DISMISSED = "stop", "approved", "dismissed/"
+PACKED = b"\0zlib:"  # begins a large value of release 0.2.0 in etcd
+AT_CHECKPOINT = -1  # in the place of a block's generation, if its checkpoint's number names it
+
+T = TypeVar("T")
 
 
 class _OldHistory(Struct):
@@ -86,6 +93,25 @@ def from_copy(fields: dict[str, Any]) -> dict[str, Any]:
     if old.orders is None:
         commit = _with_orders(commit, old, copy.dismissed)
     return fields | {"commit": commit, "other_jobs": [*map(from_copy, copy.other_jobs)]}
+
+
+def from_etcd(value: bytes) -> bytes:
+    return zlib.decompress(value.removeprefix(PACKED)) if value.startswith(PACKED) else value
+
+
+def from_moments(state: Mapping[str, T], split: Callable[[T], dict[str, T]]) -> dict[str, T]:
+    """Reads an optimizer's state, giving each tensor of the block its part of a flat moment."""
+    named = dict(state)
+    for key in named.keys() & {"momentum", "variance"}:
+        named |= {f"{name}/{key}": part for name, part in split(named.pop(key)).items()}
+    return named
+
+
+def from_block_event(event: Mapping[str, Any]) -> tuple[BlockId, int]:
+    """Reads the id of the shared block that a log's line names, and the generation that made it."""
+    if "checkpoint" in event:
+        return (AT_CHECKPOINT, event["checkpoint"]), event["generation"]
+    return (event["made_in"], event["merges"]), event["made_in"]
 
 
 def _with_table(fields: Any) -> Any:

@@ -14,11 +14,11 @@ from splitlap.operator.audit.sums import StepReader
 from splitlap.protocol.ledger import number
 from splitlap.protocol.ranges import Ranges
 from splitlap.storage.commit import Restore, restore_mark
+from splitlap.storage.migration import AT_CHECKPOINT, from_block_event
 
 Event = dict[str, Any]
 
 BEGINNING = -1  # of a generation, in the place of a checkpoint's number
-AT_CHECKPOINT = -1  # in the place of a block's generation, since release 0.1.0 merged there
 UNKNOWN_PER_EPOCH = 2**36  # more than any client has, so that numbers stay distinct
 LEDGER_FIELDS = ("seqs", "merged", "members", "trace", "sets", "terms")
 TRIP_FIELDS = {"time", "event", "generation", "client", "epoch", "index", "side", "tokens"}
@@ -309,7 +309,7 @@ class LogReader:
         block, digest = _block(event), str(event["digest"])
         self.evidence.spool.add("block", *block, digest, len(self.evidence.lives))  # this life's
         self._life.last_block = block, digest
-        self._life.last_made_in = event["made_in" if "made_in" in event else "generation"]
+        self._life.last_made_in = from_block_event(event)[1]
         self.report.counts["adopt"] += 1
         if not event["whole"] and event["merges"] - 1 != self._merges:
             self._lacks("saved", f"added merge {event['merges']}'s change to another block")
@@ -363,9 +363,7 @@ def _could_hold_text(name: str, value: object) -> bool:
 
 
 def _block(event: Event) -> Block:
-    if "checkpoint" in event:  # release 0.1.0
-        return Block(AT_CHECKPOINT, event["checkpoint"], bool(event["whole"]), int(event["size"]))
-    return Block(event["made_in"], event["merges"], bool(event["whole"]), int(event["size"]))
+    return Block(*from_block_event(event)[0], bool(event["whole"]), int(event["size"]))
 
 
 def _edges(edges: Iterable[int]) -> tuple[int, ...]:
