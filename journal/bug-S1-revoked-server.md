@@ -22,6 +22,18 @@ A signed list of the good servers was rejected: an old copy of the operator's fo
 cluster has one server, so it still fails. Nothing that reaches the office differs from a cluster with no revocation, so the only cure is a signature of the root's that expires. That needs the operator's
 key online, and stops all training when it is not. Two revoked servers that answer first can also delay the news, a minute at a time.
 
+**A lease that the other servers sign was considered, and not built.** Take an office that reaches only server A, of A and B. In one world B is dead and A is its honest survivor. In the other, A has been revoked and
+B is out of the office's reach. A holds the same keys in both, and nobody else is heard, so the office gets the same bytes. Any rule gives both the same answer:
+
+| the office | a revoked A gets tensors | a lone survivor trains |
+|---|---|---|
+| Asks for no lease, as now | Until the office reaches another server | Yes |
+| Requires a lease of L seconds | For L | For L, and never for an office that starts later |
+| Bears L seconds without one | For L, each time that the office starts | Likewise |
+
+A lone survivor must serve, so the first stays. A lease also needs an office's clock, which may be 30 days off, or else a challenge relayed to a second server. Only a signer that outlives every server but A could
+tell the two worlds apart, and that is the root key online.
+
 **The cases.** With a second, good server added to the first, the revoked one got 2,718 micro-batches before the fix and none after. The case of the list holds. `cluster.json` now has a checksum, which must be removed before the file is edited.
 
 **Cost.** Two handshakes an office a minute. A start waits about 3 s more if every other server is silent, and `check` and `fetch` up to 10 s. A server that 0.1.0 replaced has no revocation,

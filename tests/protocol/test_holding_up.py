@@ -20,10 +20,6 @@ from splitlap.protocol.shard.admission import Budget, Costs
 LARGE_BLOCK = Costs(TRIP_BYTES, TRIP_BYTES, TRIP_BYTES // 4, 2 * TRIP_BYTES, 4)
 
 
-def still_open(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
 def job(budget_trips=2**14, **keys):
     return make_job(Train(sequence_length=TOKENS, **keys), budget_trips, every_seconds=5)
 
@@ -85,10 +81,17 @@ def test_one_slow_checkpoint_does_not_put_off_the_next():
     assert not cadence.is_due(1, True, 599, False)
 
 
-@still_open("the data plan paces all by the largest claim")
 def test_an_office_that_overstates_its_text_does_not_hold_the_others_back():
     world = run(World(Scenario(job(batch=4, window=2), offices(2**30, 200, 200))), 30)
     assert len(updates(world, client="client-1")) > len(updates(world, client="client-0")) / 10
+
+
+@pytest.mark.parametrize("large", [300, 1000])
+def test_a_small_office_lasts_as_long_as_one_that_really_is_large(large):
+    world = World(Scenario(job(batch=4, window=2), offices(large, 50, rtt=0.05)))
+    assert world.run().status.ending == "complete"
+    times, last = updates(world), updates(world, client="client-1")[-1]
+    assert last > times[int(0.9 * len(times))]
 
 
 def test_a_limit_bounds_what_an_overstated_text_costs_the_others():

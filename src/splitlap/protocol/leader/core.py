@@ -443,7 +443,7 @@ class Leader(Core):
         away = self._moving() + self.directory.between_parts(now)
         if any(measures.work_left(x) >= LARGE_SHARE * self.plan.most_work for x in away):
             lefts = []
-        left = min(self.plan.left, max(lefts, default=1))
+        left = min(self.plan.left, max(lefts, default=1), measures.believed_left)
         if measures.limit_left_at_start:
             left = min(left, measures.limit_left(measures.tokens) / measures.limit_left_at_start)
         active = self.batching.total("active_clients")

@@ -2,10 +2,12 @@
 
 from collections.abc import Collection, Container
 from functools import cache
+from statistics import median_low
 
 from splitlap.job import Job
 from splitlap.protocol.leader.attendance import Attendance
 from splitlap.protocol.leader.batching import Batching
+from splitlap.protocol.leader.claims import believed_left
 from splitlap.protocol.ledger import Account, Record, Rereads, count_unsent
 from splitlap.protocol.status import Ending
 from splitlap.protocol.tier_messages import Report
@@ -49,10 +51,19 @@ class Measures:
         return tokens / results if tokens else train.micro_batch * train.length
 
     @property
-    def epochs_trained(self) -> float:
+    def _trained(self) -> int:
         total = self.batching.total
-        trained = self._saved_before + total("folded") + total("uncollected_trips")
-        return self.job.train.epochs * trained / self._expected if self._expected else 0
+        return self._saved_before + total("folded") + total("uncollected_trips")
+
+    @property
+    def epochs_trained(self) -> float:
+        return self.job.train.epochs * self._trained / self._expected if self._expected else 0
+
+    @property
+    def believed_left(self) -> float:
+        """The most that the data plan's clock may show. It begins each generation at 1."""
+        at_start = believed_left(*self._claims, self._saved_before)
+        return believed_left(*self._claims, self._trained) / at_start if at_start else 1
 
     @property
     def progress(self) -> float:
@@ -128,6 +139,9 @@ class Measures:
             for client, account in self.accounts.items()
         )
         work = {client: self._work_of(client) for client in self.roster}
+        sizes = [each[1] for each in work.values() if each] or [0]
+        unseen = (len(work) - len(sizes)) * median_low(sizes)
+        self._claims = sum(sizes) + unseen, max(sizes)
         self.attendance.weigh(work, self.limit_left(self.tokens))
         given_up = (each[0] for c, each in work.items() if each and self.attendance.has_departed(c))
         self._expected = self.micro_batches - sum(given_up)
