@@ -8,6 +8,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from splitlap.cli import client, server
+from splitlap.cli.common import use_proxy
 from splitlap.cli.node import node_folder
 from splitlap.cli.text_options import text_options
 from splitlap.client.hours import Hours
@@ -36,7 +37,7 @@ def run(arguments: argparse.Namespace) -> int:
     if invite.role == "client":
         parser.add_argument("--upgrade-from", metavar="SOURCE", help="a folder or page of wheels")
     given = parser.parse_args([str(arguments.invite.absolute()), *arguments.options])
-    options = list(_words(passed_on, given))
+    given.cleanup, options = arguments.cleanup, list(_words(passed_on, given))
     installer.require_systemd()
     is_server = invite.role == "server"
     unit = _install_server(invite, given, options) if is_server else _install_office(given, options)
@@ -101,8 +102,10 @@ def _install_office(given: argparse.Namespace, options: list[str]) -> str:
     if given.hours:
         Hours.parse(given.hours)
     load_policy(given.policy)
+    use_proxy(given)
     text_options(given)
-    if source and "://" not in source:
-        if not os.path.isdir(source := os.path.abspath(source)):
-            raise UserError(f"--upgrade-from {source} is neither a folder nor a web address.")
-    return installer.install_office(user.pw_name, [str(given.invite), *options], state, source)
+    if source and "://" not in source and not os.path.isdir(source := os.path.abspath(source)):
+        raise UserError(f"--upgrade-from {source} is neither a folder nor a web address.")
+    proxy = given.proxy if "://" in (given.proxy or "") else ""
+    words = [str(given.invite), *options]
+    return installer.install_office(user.pw_name, words, state, source, proxy)

@@ -17,14 +17,13 @@ from splitlap.client.commentary import Commentary
 from splitlap.client.enrol import (
     enrol,
     judged,
-    note_release,
     remember_servers,
     renew_if_due,
-    upgrade_advice,
 )
 from splitlap.client.fetcher import Fetcher
 from splitlap.client.hours import Hours
 from splitlap.client.policy import Policy
+from splitlap.client.release import note_release, note_trial, upgrade_advice
 from splitlap.errors import UserError
 from splitlap.job import FIRST_JOB
 from splitlap.protocol import messages as m
@@ -111,6 +110,7 @@ class Dialler:
         self._replacement: tuple[Channel, m.Settings] | None = None
         self._revocations: set[Revocation] = set()
         self._asked_at = -math.inf
+        self._named_release = ""  # in a rolling upgrade
         self._asker: asyncio.Task[None] | None = None
 
     @classmethod
@@ -191,7 +191,10 @@ class Dialler:
         gone = {each.address for each in news if each.serial not in self.credentials.revoked}
         self._revocations |= news
         self.credentials.revoked.update(each.serial for each in news)
-        honest = (answers[serial] for serial in answers.keys() - self.credentials.revoked)
+        honest = [answers[serial] for serial in answers.keys() - self.credentials.revoked]
+        if honest:
+            self._named_release = max(each.release for each in honest)
+            note_release(self.options.folder, self._named_release)
         self._note_servers([address for each in honest for address in each.addresses], gone)
 
     async def _keep_asking(self, channel: Channel) -> None:
@@ -217,7 +220,7 @@ class Dialler:
             attempts += 1
             try:
                 greeted = await self._try_next()
-                note_release(self.options.folder, "")
+                note_release(self.options.folder, self._named_release)
                 return greeted
             except TurnedAway:
                 known = len(self.credentials.revoked)
@@ -226,6 +229,7 @@ class Dialler:
                     raise
             except OtherRelease as other:
                 note_release(self.options.folder, other.release)
+                note_trial(self.options.folder, "trying")
                 self.commentary.say(upgrade_advice(other.release), gap=UPGRADE_NEWS_SECONDS)
                 if not self._untried:  # servers upgrade one by one
                     await asyncio.sleep(UPGRADE_SECONDS * random.random())

@@ -4,7 +4,6 @@ import asyncio
 import logging
 import random
 from collections.abc import Collection
-from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -14,7 +13,7 @@ from splitlap.client.release import note_release, upgrade_advice
 from splitlap.errors import UserError
 from splitlap.storage.files import encode_sealed, read_sealed, write_file
 from splitlap.wire.channel import ChannelClosed
-from splitlap.wire.connect import RELEASE, dial
+from splitlap.wire.connect import dial
 from splitlap.wire.credentials import Credentials, key_from_text, key_to_text, new_key, public_bytes
 from splitlap.wire.invite import (
     ENROL_PATH,

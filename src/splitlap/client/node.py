@@ -34,6 +34,7 @@ from splitlap.client.preparation import (
     prepare,
     reading_at_once,
 )
+from splitlap.client.release import note_trial
 from splitlap.client.requests import CALL_SECONDS, LEDGER_BYTES, LEFT_FILE, report
 from splitlap.client.tracing import STAGES, Tracer
 from splitlap.client.trouble import blaming
@@ -123,6 +124,7 @@ async def run_client(options: OfficeOptions) -> Ending:
                 just_ended = settings.id if ending in LAST_ENDINGS else None
             except Exception as error:
                 dialler.hang_up()
+                note_trial(options.folder, "failed")
                 await report(dialler, error)
                 may_pass = isinstance(error, UserError | RunError)
                 if not (options.stay and may_pass) or isinstance(error, TurnedAway):
@@ -491,6 +493,8 @@ class Office:
                     self._job_progress = progress
                 case m.Saved(account=account):
                     self._loop.run_in_executor(None, self.log.sync)  # for the audit
+                    if self._results:
+                        note_trial(self.dialler.options.folder, "trained")
                     self.dialler.worked()
                     total = account.total(self.core.train.epochs)
                     self.dialler.commentary.progress(
@@ -564,6 +568,8 @@ class Office:
                     channel.send(message)
                 case _:
                     work.append(effect)
+                    if isinstance(effect, c.Forward):
+                        note_trial(self.dialler.options.folder, "trying")
         self.log.flush()
         if work:
             self.compute.submit(self._compute, work, channel)

@@ -33,7 +33,7 @@ def finish(folder: Path) -> str:
         if (progress := read_progress(cluster.shared, cluster.refresh())) is None:
             raise UserError("no upgrade is under way. Start one with --to VERSION.")
         if progress.old_servers:
-            raise UserError(f"not all servers have the release. {progress} Revoke any that is gone.")
+            raise UserError(f"not all servers have the release. {progress} Or revoke them.")
         if Version(RELEASE) < Version(to := progress.to):
             raise UserError(f"this machine has release {RELEASE}. Install {to} here first.")
         write_rollout(cluster.shared, Rollout(to, to))

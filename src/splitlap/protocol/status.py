@@ -76,6 +76,7 @@ class Sighting(Struct, frozen=True):
     too_long: TooLong = TooLong()
     job: str = ""  # in which it skipped those
     activity: Activity | None = None  # while it gets ready to train
+    timer: str = ""  # what an office's upgrade timer last reported
 
 
 # The leader knows the first nine. The rest are from the roster and the sightings.

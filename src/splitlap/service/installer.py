@@ -14,7 +14,7 @@ from splitlap.errors import UserError
 FILES = Path(__file__).parent
 USUAL_PREFIX = "/opt/splitlap"  # as in the units
 SERVER_USER, SERVER_FOLDER = "splitlap", Path("/var/lib/splitlap/server")  # as in its unit
-ETC = Path("/etc")
+ETC, PREFIX = Path("/etc"), Path(sys.prefix)
 
 
 def server_invite() -> Path:
@@ -41,19 +41,21 @@ def install_server(invite: Path, options: Sequence[str]) -> str:
     return _start("splitlap-server.service")
 
 
-def install_office(user: str, options: Sequence[str], state: Path, source: str | None) -> str:
+def install_office(
+    user: str, options: Sequence[str], state: Path, source: str | None, proxy: str
+) -> str:
     """Returns the unit's name. With a `source` of wheels, a timer installs later releases."""
-    prefix, timer = Path(sys.prefix), f"splitlap-upgrade@{user}.timer"
+    timer = f"splitlap-upgrade@{user}.timer"
     upgrades = ETC / f"splitlap/upgrade-{user}.env"
-    if source and prefix.stat().st_uid != os.geteuid():
+    if source and PREFIX.stat().st_uid != os.geteuid():
         raise UserError(
-            f"root would run the upgrades from {prefix}, which another user can change. Install "
+            f"root would run the upgrades from {PREFIX}, which another user can change. Install "
             f"splitlap in {USUAL_PREFIX} with sudo, or leave out --upgrade-from."
         )
     _write_variables(f"client-{user}.env", OPTIONS=_joined(options))
     if source:
-        _write(prefix / "bin/splitlap-upgrade", (FILES / "upgrader.py").read_bytes(), mode=0o755)
-        _write_variables(upgrades.name, SOURCE=source, STATE=str(state))
+        _write(PREFIX / "bin/splitlap-upgrade", (FILES / "upgrader.py").read_bytes(), mode=0o755)
+        _write_variables(upgrades.name, SOURCE=source, STATE=str(state), https_proxy=proxy)
         _copy_unit("splitlap-upgrade@.service")
         _start(timer)
     elif upgrades.exists():
@@ -78,7 +80,7 @@ def _start(unit: str) -> str:
 
 
 def _copy_unit(name: str) -> None:
-    text = (FILES / name).read_text().replace(USUAL_PREFIX, sys.prefix)
+    text = (FILES / name).read_text().replace(USUAL_PREFIX, str(PREFIX))
     _write(ETC / "systemd/system" / name, text.encode())
 
 

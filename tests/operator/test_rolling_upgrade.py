@@ -1,0 +1,225 @@
+"""A job trains through an upgrade between built wheels, one of which is broken."""
+
+import os
+import platform
+import random
+import shutil
+import subprocess
+import sys
+import sysconfig
+import time
+
+import pytest
+from msgspec.structs import replace
+from test_deployment import launcher, site, whole_status_once  # noqa: F401
+from wheels import ROOT, build_wheel
+
+from splitlap.cli.main import main
+from splitlap.operator import control
+from splitlap.protocol.rollout import Progress
+from splitlap.protocol.status import Sighting
+from splitlap.service.upgrader import FAILURE, RESTART, SKIP
+
+# ruff: noqa: F811 (the fixtures are imported)
+EAGER = (
+    ("client/dialler.py", "\nASK_SECONDS = 60.0", "\nASK_SECONDS = 0.5"),
+    ("server/waves.py", "POLL_SECONDS = 5.0", "POLL_SECONDS = 0.2"),
+)
+CANNOT_TRAIN = ("client/node.py", "self.learner.carry_out(each)", "self.learner.carry_out()")
+
+
+def until(condition):
+    while not condition():
+        time.sleep(0.1)
+
+
+class Box:
+    """An environment with the upgrade timer's program, which shares the tests' packages."""
+
+    def __init__(self, root, wheel, state):
+        self.root, self.source, self.state = root, wheel.parent, state
+        self.command = root / "bin/splitlap"
+        subprocess.check_call([sys.executable, "-m", "venv", "--without-pip", root])
+        shared = f"import site; site.addsitedir({sysconfig.get_path('purelib')!r})"
+        (next(root.glob("lib/*/site-packages")) / "tests.pth").write_text(shared)
+        self.install(wheel)
+        shutil.copy(ROOT / "deploy/splitlap-upgrade", root / "bin")
+
+    def install(self, wheel):
+        pip = [self.root / "bin/python", "-m", "pip"]
+        subprocess.check_call([*pip, "install", "--no-index", "--no-deps", "--no-compile", wheel])
+
+    def tick(self, **more):
+        settings = {"SOURCE": str(self.source), "STATE": str(self.state), **more}
+        program = [sys.executable, self.root / "bin/splitlap-upgrade"]
+        return subprocess.call(program, env=os.environ | settings)
+
+    def says(self, name):
+        return (self.state / name).read_text().strip() if (self.state / name).exists() else ""
+
+    def is_told(self, release):
+        (self.state / "needed-release").write_text(release)
+        return self.tick()
+
+    @property
+    def release(self):
+        return subprocess.check_output([self.command, "--version"], text=True).strip()
+
+
+@pytest.fixture
+def restart(site):
+    """Starts a node with some release's command, once it has ended in good order."""
+    running = {}
+
+    def restart(name, *command, **environment):
+        if name in running:
+            running[name].terminate()
+            running[name].wait()
+        office = ["client", f"--data={site.data.get(name)}", "--proxy=none", "--keep-names"]
+        words = [*office, "--model=model"] if name in site.data else ["server"]
+        words += [f"{name}.invite", f"--dir=cluster/nodes/{name}", "--cores=1"]
+        running[name] = subprocess.Popen([*command, *words], env=os.environ | environment)
+        return running[name]
+
+    yield restart
+    for process in running.values():
+        process.kill()
+        process.wait()
+
+
+@pytest.mark.timeout(900)
+def test_a_job_trains_through_a_broken_release_to_a_sound_one(site, restart, capsys):
+    def serve(release):
+        for name in "s0", "s1":
+            restart(name, sys.executable, "-m", "splitlap", PYTHONPATH=f"{site.folder}/{release}")
+            whole_status_once(site, lambda status, name=name: serves(status, name, release))
+
+    def serves(status, name, release):
+        [server] = (each for each in status.servers if each.name == name)
+        return server.seen and server.seen.release == release and server.state == "serving"
+
+    def trains():
+        before = site.status_once(bool).saved
+        site.status_once(lambda status: status.saved > before)
+
+    changes = {"9.0": (), "9.1": [CANNOT_TRAIN], "9.2": ()}
+    wheels = {x: build_wheel(site.folder, x, *EAGER, *more) for x, more in changes.items()}
+    for release, wheel in wheels.items():
+        shutil.unpack_archive(wheel, site.folder / release, "zip")
+    box = Box(site.folder / "box", wheels["9.0"], site.cluster / "nodes/a")
+    site.run("init job.toml --out cluster --set train.epochs=9999")
+    site.invite(["s0", "s1"], ["a"])
+    restart("a", box.command)
+    serve("9.0")
+    trains()
+
+    assert box.tick() == SKIP
+    site.run("upgrade cluster --to 9.1")
+    assert main(["upgrade", "cluster", "--finish"]) == 2
+    assert "one at a time: 's0', 's1'" in capsys.readouterr().err
+    serve("9.1")
+    until(lambda: box.says("needed-release") == "9.1")
+    assert (box.tick(), box.release) == (RESTART, "9.1")
+    assert restart("a", box.command).wait()
+    assert (box.tick(), box.release) == (RESTART, "9.0")
+    restart("a", box.command)
+    whole_status_once(site, lambda status: "did not train, at 'a'" in status.notice)
+    trains()
+    assert box.tick() == SKIP
+
+    site.run("upgrade cluster --to 9.2")
+    serve("9.2")
+    until(lambda: box.says("needed-release") == "9.2")
+    assert box.tick() == RESTART
+    restart("a", box.command)
+    until(lambda: box.says("release-trial") == "9.2 trained")
+    assert (box.tick(), box.release) == (SKIP, "9.2")
+    assert os.listdir(box.root / "releases") == ["9.2"]
+    site.run("stop cluster")
+    site.run("audit cluster")
+    applied = sum(len(site.events(name, "apply")) for name in ("s0", "s1"))
+    assert applied == control.read_status(site.cluster).saved  # so nothing was undone
+
+    assert main(["upgrade", "cluster", "--finish"]) == 2
+    assert "Install 9.2 here first" in capsys.readouterr().err
+    subprocess.check_call([box.command, "upgrade", "cluster", "--finish"])
+    assert main(["resume", "cluster"]) == 2
+    assert "the formats of release 9.2" in capsys.readouterr().err
+    assert restart("s0", sys.executable, "-m", "splitlap").wait() == 2
+
+
+def test_a_box_keeps_the_last_release_that_trained(tmp_path):
+    """Its releases skip the slow imports, since no client runs here."""
+    quick = ("cli/main.py", "if words[:1] == [name]:", "if False:")
+    unusable = ("cli/main.py", 'f"splitlap.cli.{name}"', '"missing"')
+    first = build_wheel(tmp_path, "9.0", quick)
+    for release, change in ("8.0", quick), ("9.1", unusable), ("9.2", quick), ("9.3", quick):
+        last = build_wheel(tmp_path, release, change)
+    box = Box(tmp_path / "box", first, tmp_path)
+    report = box.root / "upgrade-report"
+
+    assert box.is_told("--index-url=elsewhere") == SKIP
+    for release, why in ("8.0", "missing"), ("9.9", "missing"), ("9.1", "rejected"):
+        assert (box.is_told(release), box.release) == (FAILURE, "9.0")
+        assert report.read_text() == f"{why} {release}"
+    assert box.tick() == SKIP
+
+    assert box.is_told("9.2") == box.is_told("9.3") == RESTART
+    (tmp_path / "release-trial").write_text("9.3 trying")
+    assert (box.tick(), box.release) == (SKIP, "9.3")
+    for age, path in enumerate((box.command, tmp_path / "release-trial")):
+        os.utime(path, (age, age), follow_symlinks=False)
+    assert (box.tick(), box.release) == (RESTART, "9.0")
+
+    os.utime(report, (0, 0))  # a day has passed
+    assert (box.tick(), box.tick(), box.release) == (RESTART, SKIP, "9.3")
+    (tmp_path / "systemctl").write_text("#!/bin/sh\necho ActiveState=active; echo NRestarts=9")
+    (tmp_path / "systemctl").chmod(0o755)
+    assert (box.tick(UNIT="crashing", PATH=str(tmp_path)), box.release) == (RESTART, "9.0")
+
+    assert box.is_told("9.2") == RESTART
+    box.install(last)  # by hand
+    assert box.release == "9.3"
+
+
+@pytest.mark.parametrize("seed", range(20))
+@pytest.mark.parametrize("is_broken", [False, True])
+def test_waves_reach_every_office_that_can_follow_unless_the_release_is_broken(seed, is_broken):
+    draw, now = random.Random(seed), 1e6
+    kinds = [Sighting(now, "1", timer="ready")] * 6 + [Sighting(now), Sighting(timer="ready")]
+    offices = {str(n): draw.choice(kinds) for n in range(draw.randint(1, 80))}
+    able = {name for name, seen in offices.items() if seen == kinds[0]}
+    assert not Progress.of("2", {"s": Sighting(release="1")}, offices, now).wave
+    tried = set()
+    while True:
+        progress = Progress.of("2", {"s": Sighting(release="2")}, offices, now)
+        if not (moving := progress.wave + progress.on_trial):
+            break
+        assert len(moving) <= max(1, len(offices) / 4)
+        tried.add(name := draw.choice(moving))
+        after = ("1", "rejected 2") if is_broken else ("2", "ready")
+        release, timer = ("2", "trial") if name in progress.wave else after
+        offices[name] = replace(offices[name], release=release, timer=timer)
+    assert tried <= able and len(tried) == (min(2, len(able)) if is_broken else len(able))
+
+
+@pytest.mark.skipif(platform.machine() != "x86_64" or not shutil.which("cc"), reason="needs cc")
+def test_a_wheel_needs_no_compiler(tmp_path):
+    shutil.unpack_archive(build_wheel(tmp_path, "9.0", kernels=True), tmp_path / "wheel", "zip")
+    code = """if True:
+        import torch
+        from splitlap.learning.kernels import builds, causal, draw, encoder, fused_head, loader
+        from splitlap.learning.kernels import narrow, rowwise, wide
+        from splitlap.wire.quantiser import fastest_quantiser
+
+        causal.library(), causal.halved_library(), draw.library(), narrow.library()
+        rowwise.library(), wide.library(torch.int8), wide.library(torch.int16)
+        fused_head.fastest(64, True), fused_head.fastest(64, False)
+        fastest_quantiser(8, 64, 4, centred=True)
+        assert all(loader.compiled("encoder", *flags) for flags in encoder.builds())
+        assert all(loader.compiled(name, *x.variants[0]) for name, x in builds.KERNELS.items())
+    """
+    bare = {"PYTHONPATH": f"{tmp_path}/wheel", "XDG_CACHE_HOME": f"{tmp_path}/cache", "PATH": ""}
+    for processor in {}, {"ATEN_CPU_CAPABILITY": "avx2"}:
+        subprocess.check_call([sys.executable, "-c", code], env=bare | processor)
+    assert not (tmp_path / "cache/splitlap").exists()  # as it would after any try to compile
