@@ -100,6 +100,37 @@ The manifest grew from 1.36 to 1.49 MB. A snapshot of 0.2.0 has no record, so it
 **Chats.** A short answer was left out if any earlier version of its chat had taught it. Now the version at the last reading must have had it. A source lists only the answers that it taught, so `Contents.chats` keeps all those of a chat that was taught in part.
 Taking an answer as replaced when a later source answers the same question was rejected by reasoning: other clients' chats ask it too.
 
+## The first reread of a snapshot of 0.2.0
+
+**The problem.** It taught some text twice, for three reasons with one cause: today's identity of a line uses facts that 0.2.0 did not record. They are its breaks, its leading tabs, and whether a short line belongs to the passage that it opens.
+The section above took these to be lost. That was wrong. The manifest has every line's key in order, the tokens have its indent, and the folder has its words.
+
+**The rule** (`old_lines.py`). The first reread works out the record that today's code would have made, and all else goes on as usual. From the start of each new passage, it hashes word after word until that gives an old line's key.
+It then follows the lines that stood below it, until one ends where a new passage does. A key ignores punctuation, and a break beside a dash may or may not have been a space, so the search can go back, and keeps eight spellings.
+The test is that any edits teach the same words in a snapshot of either release.
+
+100 opinions, stored by 0.2.0 itself with pythia's tokenizer. One run each, on busy cores. Before, each row also lost one sentence of 7 words. Now none does.
+
+| first reread | tokens added, before / now | CPU seconds, before / now |
+|---|---|---|
+| rewrapped from 70 columns to 50 (272,277 tokens) | 7,986 / 0 | 3.8 / 3.9 |
+| from 70 to none | 7,910 / 0 | 4.0 / 4.5 |
+| from none to 70 | 1,325 / 0 | 3.9 / 3.6 |
+| a line added to each, 485 tokens in all | 485 / 485 | 3.7 / 8.3 |
+| both, from 70 to 50 | 8,542 / 485 | 4.1 / 5.4 |
+
+Also 100 random folders of forms with repeated lines were stored by 0.2.0, edited four times and reread. Each added and kept the same lines as a snapshot of today.
+Of 60 more that 0.2.0 had also reread itself, 5 differed and none lost a line. Two were looked at, and both follow from that earlier reread.
+It had taught a short line once for two copies of a form, so it is now taught under the second's lines too. Or it had taught one again without erasing the first, which stays while its passage does.
+
+| also tried or weighed | why not |
+|---|---|
+| Reading the old text back from the tokens | They hold pseudonyms, and lack the repeats. Only indents are taken from them. |
+| Knowing all text by its words, with no record of breaks | 0.2.0 has digests of lines and passages only, so it would need this same search. Not built. |
+| Restoring any run of old lines that spans several new passages | It joined two unchanged lines into one that another opinion had, and erased them as a repeat: 7 words. Lines that stood in a row before are now left alone. |
+
+The test also showed that a tabbed line's key counted the blank lines after it, so a cross had another key as a document's last line. It no longer does.
+
 ## Who else reads the loss mask
 
 - `evaluate` ended in a traceback on a sequence of nothing but repeated lines. It now leaves those out.

@@ -102,6 +102,8 @@ class Contents(msgspec.Struct):
     doubts: dict[str, set[bytes]] = field(default_factory=dict)
     wrappings: dict[bytes, bytes] = field(default_factory=dict)  # see `wrapping_of`; by document
     returned: set[int] = field(default_factory=set)  # sentences that were withdrawn and came back
+    # By document of release 0.2.0 that has no wrapping yet: each line's key, and if it is short.
+    unrecorded: dict[bytes, list[tuple[bytes, bool]]] = field(default_factory=dict)
 
     @property
     def present(self) -> set[bytes]:
@@ -115,6 +117,7 @@ class Contents(msgspec.Struct):
         keys = {each.digest: [key for key, _ in each.lines] for each in self.versions}
         for each in (x for x in self.versions if x.digest in present):
             own, shorts = keys[each.digest], [serial in present for serial in each.serials]
+            self.unrecorded[each.digest] = list(zip(own, shorts, strict=True))
             names = [x if x in present else key for x, key in zip(each.serials, own, strict=True)]
             for at, (digest, near, _) in enumerate(settings(own, shorts)):
                 if shorts[at]:

@@ -138,7 +138,7 @@ def words_of(text: str) -> tuple[bytes, bool]:
     plain = " ".join(WORD_OR_SIGN.findall(QUOTED.sub("", HYPHENATED.sub("\n", text)).casefold()))
     is_short = len(" ".join(WORD.findall(plain))) < FEWEST_CHARACTERS
     # Tabs before a short line or a row are empty cells. Before a paragraph they are an indent.
-    empty = [len(each[0]) for each in EMPTY_CELLS.finditer(text)] if "\t" in text else []
+    empty = [*map(len, EMPTY_CELLS.findall(text.rstrip("\n> ")))] if "\t" in text else []
     return f"{empty if any(empty) else ''}\n{plain}".encode(), is_short
 
 

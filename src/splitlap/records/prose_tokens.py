@@ -5,7 +5,8 @@ neighbours in the folder are parted by a gap: an end-of-text token with no loss.
 more break of the line above it.
 """
 
-from collections.abc import Container, Sequence
+import re
+from collections.abc import Container, Iterator, Sequence
 from functools import cache
 from itertools import accumulate, pairwise
 
@@ -30,7 +31,7 @@ class ProseTokens:
                 return 0
             return 1 if token == self._gap else tokeniser.decode([token % int(LEAD)]).count("\n")
 
-        self._breaks = breaks
+        self._breaks, self._decode = breaks, tokeniser.decode
 
     def mark(self, tokens: Tokens, stretches: Sequence[Stretch]) -> tuple[Tokens, list[Piece]]:
         """Takes the loss off the lines that are only read, and puts gaps between the stretches."""
@@ -65,6 +66,16 @@ class ProseTokens:
                 now[end - is_next], of[end - is_next] = self._gap, above
         lines = np.bincount(of, self._count(now), len(pieces))
         return now, [piece._replace(lines=int(lines[at])) for at, piece in left.items()]
+
+    def indents(self, tokens: Tokens, pieces: list[Piece]) -> Iterator[tuple[bytes, str]]:
+        """Yields each piece's digest and indent, unless the tokenizer has lost line breaks."""
+        read = tokens[((tokens < NO_LOSS) | (tokens & LEAD > 0)) & ~np.isin(tokens, self._ends)]
+        runs = np.split(read, np.flatnonzero(read == self._gap))
+        texts = (self._decode((run[run != self._gap] % LEAD).tolist()) for run in runs)
+        found = re.findall(r"^[> \t]*", "\n".join(texts), re.M)
+        *firsts, last = accumulate((piece.lines for piece in pieces), initial=0)
+        if last + 1 == len(found):
+            yield from ((x.digest, found[at]) for x, at in zip(pieces, firsts, strict=True))
 
     def _count(self, tokens: Tokens) -> Indices:
         return np.fromiter(map(self._breaks, tokens.tolist()), np.int64, len(tokens))

@@ -120,8 +120,9 @@ class Reading:
         with TemporaryFile(dir=tags.parent) as texts, TemporaryFile(dir=tags.parent) as tokens:
             # Before pseudonyms, which would take the word inside a control token for a name.
             screen = self.tokeniser.without_controls
+            indents = earlier.indents(self.tokeniser) if earlier and contents.unrecorded else {}
             segment = Segment(
-                texts, found, report, contents, self.privacy, screen, self.on_progress
+                texts, found, report, contents, self.privacy, screen, self.on_progress, indents
             )
             contents.take_reading(files, segment.held, segment.unread, self.columns, report)
             entries, is_slow, self.replaced = (

@@ -14,7 +14,7 @@ been learnt, even one that is not in the folder today, so it adds nothing for th
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Collection, Container, Iterable, Iterator
+from collections.abc import Callable, Collection, Container, Iterable, Iterator
 from dataclasses import dataclass
 from itertools import chain
 
@@ -25,7 +25,7 @@ from splitlap.errors import UserError
 from splitlap.protocol.ledger import MOST_REREADS, Account, all_numbers, place
 from splitlap.protocol.ranges import Ranges
 from splitlap.records.contents import Contents, Source
-from splitlap.records.packing import GOES_ON, LEAD, OPENS, OWNER, Owned
+from splitlap.records.packing import GOES_ON, LEAD, OPENS, OWNER, Indices, Owned
 from splitlap.records.prose_tokens import ERASED, ProseTokens
 from splitlap.records.report import Report
 from splitlap.records.snapshot_file import NAMES_KEPT, Manifest, Part, Recipe, Writer
@@ -52,15 +52,11 @@ class Earlier:
         spans, prose = old.owners(), ProseTokens(tokeniser)
         changed: dict[int, dict[int, int]] = defaultdict(dict)  # tokens, by row and column
         present = set() if self.is_current else self.contents.present
-        by_owner = spans[np.argsort(spans[:, 0], kind="stable")]
-        for owner, source in enumerate(self.contents.sources, 1):
-            if not (self.is_current or source.digest in present):
-                own = by_owner[slice(*np.searchsorted(by_owner[:, 0], [owner, owner + 1]))]
-                places = np.concatenate([np.arange(*span[1:]) for span in [*own, (0, 0, 0)]])
-                now = self._withdraw(source, flat[places], present, prose)
-                for at in np.flatnonzero(now != flat[places]).tolist():
-                    row, column = divmod(int(places[at]), width)
-                    changed[row][column] = int(now[at])
+        for source, places in self._places(lambda x: not (self.is_current or x.digest in present)):
+            now = self._withdraw(source, flat[places], present, prose)
+            for at in np.flatnonzero(now != flat[places]).tolist():
+                row, column = divmod(int(places[at]), width)
+                changed[row][column] = int(now[at])
 
         def rows(part: Part) -> Iterator[Owned]:
             for row in range(part.start, part.start + part.sequences):
@@ -124,6 +120,23 @@ class Earlier:
             old, digest=writer.digest(old.recipe, nothing), training=nothing, report=report
         )
         writer.finish(self.joined(copied, new), self.contents)
+
+    def indents(self, tokeniser: Tokeniser) -> dict[bytes, str]:
+        """Reads from the tokens how each line of prose is indented, by its digest."""
+        if self.sequences is None:
+            return {}
+        flat, prose = self.sequences.reshape(-1), ProseTokens(tokeniser)
+        found = self._places(lambda source: not source.is_chat)
+        return dict(x for source, at in found for x in prose.indents(flat[at], source.pieces))
+
+    def _places(self, is_wanted: Callable[[Source], bool]) -> Iterator[tuple[Source, Indices]]:
+        """Yields those documents, each with the places of its tokens."""
+        spans = self.manifest.owners()
+        by_owner = spans[np.argsort(spans[:, 0], kind="stable")]
+        for owner, source in enumerate(self.contents.sources, 1):
+            if is_wanted(source):
+                own = by_owner[slice(*np.searchsorted(by_owner[:, 0], [owner, owner + 1]))]
+                yield source, np.concatenate([np.arange(*span[1:]) for span in [*own, (0, 0, 0)]])
 
     def _withdraw(
         self, source: Source, tokens: Tokens, present: Container[bytes], prose: ProseTokens

@@ -9,8 +9,7 @@ always a run of whole sentences, and is looked for among those.
 import re
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
-from collections.abc import Collection, Iterator
-from functools import cached_property
+from collections.abc import Iterator
 from itertools import accumulate, pairwise
 from typing import NamedTuple
 from zlib import crc32
@@ -18,12 +17,11 @@ from zlib import crc32
 import msgspec
 
 from splitlap.records.contents import Contents
-from splitlap.records.lines import KEY_BYTES, Line, digest, words_of
+from splitlap.records.lines import KEY_BYTES, Line, digest
 
 # A line may also break beside a dash or a slash, so each of those is a word.
 WORD_AND_GAP = re.compile(r"([^- \n/\u2013\u2014]+|[^ \n])( *(?:\n[> \t]*)*)")
 STOPS = tuple(stop + close for stop in ".?!:" for close in ("", '"', "'", "\u201d", ")"))
-MOST_SENTENCES = 64  # in a passage of release 0.2.0 that is looked for
 
 Gaps = dict[int, str]  # those that are not one space, by the words before them in their passage
 
@@ -35,7 +33,7 @@ class Passage(NamedTuple):
     ending: str = "\n"  # the gap after it, with the next line's indent
 
 
-class _Sentences:
+class Sentences:
     """A text as words and the gaps after them. Its methods take a run of sentences."""
 
     def __init__(self, text: str) -> None:
@@ -57,11 +55,6 @@ class _Sentences:
     @property
     def texts(self) -> list[str]:
         return [self.written(n, self.gaps[a:b]) for n, (a, b) in enumerate(pairwise(self.starts))]
-
-    @cached_property
-    def plain(self) -> list[bytes]:
-        """The `words_of` each sentence, after a space."""
-        return [words_of(text)[0].replace(b"\n", b" ").rstrip() for text in self.texts]
 
     def said(self, first: int, end: int) -> bytes:
         return " ".join(self.words[self.starts[first] : self.starts[end]]).encode()
@@ -94,7 +87,7 @@ def _is_rewrap(was: str, now: str) -> bool:
 
 def wrapping_of(text: str) -> bytes:
     """Records where a document's lines break, with none of its words."""
-    own = _Sentences(text)
+    own = Sentences(text)
     passages = [
         Passage(own.key(*x), own.marks[slice(*x)], own.odd_gaps(*x), own.gaps[own.starts[x[1]] - 1])
         for x in own.passages
@@ -103,17 +96,14 @@ def wrapping_of(text: str) -> bytes:
 
 
 class Wrappings:
-    def __init__(self, earlier: Contents, taught: Collection[bytes]) -> None:
-        """Indexes the passages of the last reading, and drops older records from `earlier`.
-
-        Release 0.2.0 kept no record. Its `taught` passages get only their bounds back, and one that
-        still has those is left as it is.
-        """
+    def __init__(self, earlier: Contents) -> None:
+        """Indexes the passages of the last reading, and drops older records from `earlier`."""
+        present, old = earlier.present, earlier.unrecorded
+        earlier.unrecorded = {x: old[x] for x in old if x in present and x not in earlier.wrappings}
         earlier.wrappings = {
-            x: earlier.wrappings[x] for x in sorted(earlier.present & earlier.wrappings.keys())
+            x: earlier.wrappings[x] for x in sorted(present & earlier.wrappings.keys())
         }
         self._earlier, self._marks = earlier, set[int]()
-        self._unrecorded = () if earlier.wrappings else taught
         self._lengths: dict[int, set[int]] = defaultdict(set)
         self._gaps: dict[bytes, list[Gaps]] = defaultdict(list)
         self._endings: dict[bytes, str] = {}
@@ -130,7 +120,7 @@ class Wrappings:
 
     def undo(self, text: str) -> str:
         """Moves breaks back wherever passages that stood in a row make up new ones exactly."""
-        own = _Sentences(text)
+        own = Sentences(text)
         gaps, ends = own.gaps.copy(), own.ends
         counts = accumulate(own.key(*each) not in self._gaps for each in own.passages)
         new_before = {0: 0} | {end: n for (_, end), n in zip(own.passages, counts, strict=True)}
@@ -151,7 +141,7 @@ class Wrappings:
 
     def mark_stayed(self, text: str, lines: list[Line]) -> None:
         """Marks the withdrawn lines whose sentences never left. Notes those that have come back."""
-        own = _Sentences(text)
+        own = Sentences(text)
         ends = list(accumulate(map(len, own.texts), initial=len(own.indent)))[1:]
         spans = pairwise(accumulate((line.size for line in lines), initial=0))
         withdrawn, returned = self._earlier.withdrawn, self._earlier.returned
@@ -161,15 +151,9 @@ class Wrappings:
                 returned |= marks - self._marks
                 lines[at] = lines[at]._replace(has_stayed=returned.isdisjoint(marks))
 
-    def _passages_at(self, own: _Sentences, at: int) -> Iterator[tuple[int, bytes, Gaps]]:
+    def _passages_at(self, own: Sentences, at: int) -> Iterator[tuple[int, bytes, Gaps]]:
         """Yields the end, key and gaps of each old passage that starts at this sentence."""
         for end in sorted(at + n for n in self._lengths.get(own.marks[at], ())):
             if end <= own.count and (known := self._gaps.get(key := own.key(at, end))):
                 now = own.odd_gaps(at, end)
                 yield end, key, now if now in known else known[0]
-        if self._unrecorded:
-            for end, run in enumerate(accumulate(own.plain[at : at + MOST_SENTENCES]), at + 1):
-                if digest(b"\n" + run[1:]) in self._unrecorded:
-                    words = own.words[own.starts[at] : own.starts[end]]
-                    joined = {n: "" for n, word in enumerate(words) if word == "-"}
-                    yield end, b"", own.odd_gaps(at, end) if own.ends.get(at) == end else joined

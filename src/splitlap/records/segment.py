@@ -30,6 +30,7 @@ from splitlap.records.edited_chats import Answer, EditedChats, answers
 from splitlap.records.families import Families, digest_of
 from splitlap.records.folder import Placed
 from splitlap.records.lines import Line, digests_of, lines_of, split_lines
+from splitlap.records.old_lines import OldLines
 from splitlap.records.packing import FEWEST_MICRO_BATCHES
 from splitlap.records.pseudonyms.options import Privacy, listed_names
 from splitlap.records.repeats import Repeats, Stretch
@@ -83,10 +84,12 @@ class Segment:
         privacy: Privacy,
         screen: Callable[[Document], Document] = lambda document: document,
         on_progress: Callable[[], object] = lambda: None,
+        indents: dict[bytes, str] | None = None,
     ) -> None:
         """Keeps what `screen` makes of each document, and skips those for which it raises.
 
         Brings the `chats` and `wrappings` of `earlier` up to date, and `documents` its `doubts`.
+        `indents` is for `OldLines`.
         """
         self._scratch, self._report, self._privacy = scratch, report, privacy
         self._on_progress = on_progress
@@ -95,20 +98,25 @@ class Segment:
         digests, usable = set(), []
         present = earlier.present
         known = present & {*(source.digest for source in earlier.sources), *earlier.chats}
-        seen = {x for source in earlier.sources for piece in source.pieces for x in piece.digests}
+        has_taught = any(source.pieces for source in earlier.sources)
         earlier.chats = {name: own for name, own in earlier.chats.items() if name in present}
         self._partly_taught = earlier.chats
         lines: dict[bytes, list[Line]] = {}  # of the documents that are not known
-        wrappings = Wrappings(earlier, seen)
-        self.families, skipped = Families(), SkippedRows(earlier, wrappings)
+        wrappings = Wrappings(earlier)
+        old = OldLines(earlier, indents or {})
+
+        def unwrap(text: str) -> str:
+            return wrappings.undo(old.undo(text))
+
+        self.families, skipped = Families(), SkippedRows(earlier, unwrap)
         for file, place, document in found:
             on_progress()
             if isinstance(document, Unusable):
                 skipped.add(file, document)
                 continue
             digest, in_file = digest_of(document), self.held.setdefault(file, set())
-            if isinstance(document, Text) and seen and digest not in present:
-                digest = digest_of(document := Text(wrappings.undo(document.text)))
+            if isinstance(document, Text) and has_taught and digest not in present:
+                digest = digest_of(document := Text(unwrap(document.text)))
             entry = Entry(digest, file, place, isinstance(document, Chat))
             try:
                 document = screen(document)
@@ -123,12 +131,15 @@ class Segment:
                 in_file.update(answer.piece for _, answer in answers(document))
             elif not (digest in known and digest in earlier.wrappings):
                 earlier.wrappings[digest] = wrapping_of(document.text)
+                old.note(document.text, own)
                 if earlier.withdrawn:
                     wrappings.mark_stayed(document.text, own)
             if digest not in digests:
                 self.families.enter(digest, document, own, digest in known)
                 lines[digest] = [] if digest in known else own
             digests.add(digest)
+        old.rename()
+        seen = {x for source in earlier.sources for piece in source.pieces for x in piece.digests}
         self.unread = skipped.still_held()  # like `held`
         self._whole = hashlib.sha256(b"".join(sorted(digests))).digest()
         left = {x for file, held in self.held.items() for x in earlier.held.get(file, set()) - held}

@@ -4,7 +4,7 @@ A reread erases text only on proof that it is gone, or is marked not to be learn
 """
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from typing import Any
 
@@ -14,19 +14,18 @@ from splitlap.records.contents import Contents
 from splitlap.records.documents import Message, Unusable, tidy
 from splitlap.records.layouts import BAD_ANSWER, NO_ANSWER
 from splitlap.records.lines import digest, digests_of, lines_of, sentences
-from splitlap.records.rewrapping import Wrappings
 
 
 class SkippedRows:
-    def __init__(self, earlier: Contents, wrappings: Wrappings) -> None:
-        self._earlier, self._wrappings = earlier, wrappings
+    def __init__(self, earlier: Contents, unwrap: Callable[[str], str]) -> None:
+        self._earlier, self._unwrap = earlier, unwrap
         self._found: dict[str, set[bytes]] = defaultdict(set)
 
     def add(self, file: str, row: Unusable) -> None:
         if file in self._earlier.held and not str(row).startswith((BAD_ANSWER, NO_ANSWER)):
             for text in map(tidy, _strings(row.cells)):
                 said = digest(msgspec.json.encode(Message("assistant", text)))
-                lines = lines_of(self._wrappings.undo(text))
+                lines = lines_of(self._unwrap(text))
                 self._found[file].update(digests_of(lines), sentences(text), [said])
 
     def still_held(self) -> dict[str, set[bytes]]:

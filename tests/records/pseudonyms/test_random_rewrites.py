@@ -91,15 +91,6 @@ def test_the_same_words_are_not_always_a_rewrap(office, old, new):
     Rereads(office).check([old], [new])
 
 
-def test_a_rewrap_adds_nothing_to_a_snapshot_with_no_record_of_its_breaks(office, monkeypatch):
-    draw, numbers, rereads = random.Random(0), count(10_000), Rereads(office)
-    paragraphs = [[sentence(draw, numbers, 7) for _ in range(9)] for _ in range(4)]
-    first = learnt_words(rereads, paragraphs, 70)
-    monkeypatch.setattr(Contents, "upgrade", lambda contents: contents.wrappings.clear())
-    assert learnt_words(rereads, paragraphs, 50) == first
-    assert not rereads.snapshot.manifest.later
-
-
 @pytest.mark.parametrize("seed", range(20))
 def test_new_text_keeps_its_breaks_in_a_snapshot_with_no_record_of_them(office, monkeypatch, seed):
     monkeypatch.setattr(Contents, "upgrade", lambda contents: contents.wrappings.clear())
