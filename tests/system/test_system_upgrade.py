@@ -8,6 +8,7 @@ from collections import Counter
 from contextlib import ExitStack
 from pathlib import Path
 
+import msgspec
 import pytest
 from ports import reserved_address
 from transformers import AutoModelForCausalLM, AutoTokenizer
@@ -16,6 +17,9 @@ from splitlap.cli.main import main
 from splitlap.lab.notes import write_case_notes
 from splitlap.operator.audit.folder import audit_folder
 from splitlap.operator.control import read_status
+from splitlap.protocol.evaluation import History
+from splitlap.protocol.ledger import Record
+from splitlap.storage.checkpoints import RECORD_FILE, CheckpointStore, seal
 from splitlap.storage.events import read_events
 
 RELEASES = {"0.1.0": "23ec46a", "0.2.0": "85adabe"}
@@ -128,6 +132,13 @@ def test_a_cluster_that_the_release_began(released, builtin_model):
         assert {step: applied(cluster)[step] for step in before} == before
         figures = {key: getattr(status, key) for key in ("ending", "saved", "micro_batches")}
         assert_whole(cluster, before, figures, "model", builtin_model)
-    words = [sys.executable, "-m", "splitlap", "export", "cluster/nodes/s0", "--out=again"]
+
+
+@pytest.mark.parametrize("released", ["0.2.0"], indirect=True)
+def test_the_release_is_told_to_upgrade_for_a_new_checkpoint(released):
+    record = Record(number=1, history=History(held=(1,)))
+    files = {RECORD_FILE: msgspec.json.encode(record)}
+    CheckpointStore(Path("server/checkpoints")).write(*seal(1, 1, files))
+    words = [sys.executable, "-m", "splitlap", "export", "server", "--checkpoint=1", "--out=model"]
     refused = subprocess.run(words, env=released, capture_output=True, text=True)
-    assert (refused.returncode, "Upgrade splitlap" in refused.stderr) == (2, True), refused.stderr
+    assert refused.returncode == 2 and "Upgrade splitlap" in refused.stderr, refused.stderr
