@@ -76,8 +76,10 @@ Each of 27 mutations of the rules is caught: 20 within the first 200 seeds, and 
 - The timeline is only added to checkpoints. `lineage`, `marks`, `restores`, `gone_back_to`, `recovered_at` and `resumed_at` remain, since offices and the audit read them. So the code has grown by about 950 lines, beside the simulator's 800, where the plan was to lose 1,100 lines.
 - A second look did not build the timeline either. The six fields are not one thing. `lineage` follows from checkpoints' digests, so it covers an unlisted copy of 0.2.0, which has no generation's id. `marks` has the last 16 generations whether or not they saved, and `restores` is never trimmed.
   `recovered_at` orders jobs as well as histories, and `resumed_at` is on the wire. One list would keep all those rules, and add a migration to the code that decides what is deleted.
-- Most branches for 0.1.0 stand for something that it never stored, such as digests or an owner, which no migration can supply. `storage/migration.py` has the orders and the scores.
-- The simulator's `Tier`, `Server` and `Generation` name each other in annotations.
+- Most branches for 0.1.0 stand for something that it never stored, such as digests, dates or an owner, which no migration can supply. `storage/migration.py` has every stored value that has a new form: orders, scores, flat moments, packed values and the logs' block ids.
+  Snapshots and exports keep their own readers, since those packages lie above and below `storage/`.
+- Format 3 makes 0.2.0 ask for an upgrade when it opens a checkpoint, but not when it reads the registry. We renamed the two stored keys of the scores on which it failed first, and it then failed on the job's new keys. So the names went back.
+  That failure has a use: a 0.2.0 that could decode the commit record would write it back without its orders.
 
 ## The last five rules
 
