@@ -222,7 +222,7 @@ def test_a_slow_disk_is_given_as_long_as_its_last_read_took(there, monkeypatch):
         gc.collect()
         loop = asyncio.get_running_loop()
 
-        def late(reference, _):
+        def late(reference, *_):
             asyncio.run_coroutine_threadsafe(asyncio.sleep(0.001), loop).result()
             return read(reference)
 
@@ -237,7 +237,7 @@ def test_a_disk_that_has_just_turned_slow_serves_its_first_request(there, monkey
     """The whole limit passes for each piece that the disk gives."""
     read, wait, allowed, given = there.store.read, asyncio.wait, threading.Semaphore(0), Queue()
 
-    def slowly(reference, on_piece):
+    def slowly(reference, on_piece, _keep):
         def piece():
             allowed.acquire(), on_piece(), given.put(True)
 

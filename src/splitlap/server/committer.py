@@ -36,6 +36,7 @@ from splitlap.storage.checkpoints import Reference, seal
 from splitlap.storage.commit import Commit, Kept, restore_mark
 from splitlap.storage.contents import Contents
 from splitlap.storage.ownership import awaited_notice
+from splitlap.storage.room import Room
 
 RATE_SECONDS = 20
 LOSS_GAP_SECONDS = 10
@@ -213,7 +214,8 @@ class Committer:
         if len(effect.digests) != 1:
             raise GenerationOver("the servers' copies of the weights differ")
         saved = self._engine.at_cut(self.member, effect.record)
-        reference, files = await asyncio.to_thread(_seal, saved, self.watch.own_commit.timeline)
+        timeline = self.watch.own_commit.timeline
+        reference, files = await asyncio.to_thread(_seal, saved, timeline, self.copies.room)
         files = self.copies.share(reference, files)
         for server in self.leader.servers:
             self._send(server, Sealed(reference, without_tensors(files)))
@@ -280,6 +282,6 @@ def _losses(commit: Commit) -> str:
     )
 
 
-def _seal(saved: Contents, timeline: Timeline) -> tuple[Reference, dict[str, bytes]]:
-    files = saved.to_files() | {TIMELINE_FILE: msgspec.json.encode(timeline)}
+def _seal(saved: Contents, timeline: Timeline, room: Room) -> tuple[Reference, dict[str, bytes]]:
+    files = saved.to_files(room.allocate) | {TIMELINE_FILE: msgspec.json.encode(timeline)}
     return seal(saved.record.number, saved.record.generation, files)

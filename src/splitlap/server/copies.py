@@ -6,6 +6,7 @@
 - A search for a checkpoint belongs to the server and not to a generation, and gives up no source.
   When one is quiet, another is tried beside it, and so again is any that could not be reached.
 - The disk has threads of its own, so a disk that hangs holds up nothing but its own copy.
+- All the tensor files are in one `Room`, and a copy that is only checked is read piece by piece.
 """
 
 import asyncio
@@ -28,6 +29,7 @@ from splitlap.protocol.lifecycle.retention import Holding
 from splitlap.server import peers
 from splitlap.storage.checkpoints import (
     MANIFEST,
+    TENSORS,
     BadCopy,
     CheckpointStore,
     Manifest,
@@ -38,6 +40,7 @@ from splitlap.storage.checkpoints import (
 from splitlap.storage.commit import Commit, Kept
 from splitlap.storage.contents import Contents
 from splitlap.storage.registry_copy import RegistryCopy
+from splitlap.storage.room import Room
 from splitlap.wire.channel import Channel, ChannelClosed
 from splitlap.wire.credentials import Credentials
 
@@ -63,7 +66,7 @@ class Search:
 
 
 def without_tensors(files: Mapping[str, bytes]) -> dict[str, bytes]:
-    return {name: data for name, data in files.items() if not name.endswith(".safetensors")}
+    return {name: data for name, data in files.items() if not name.endswith(TENSORS)}
 
 
 class Copies:
@@ -71,6 +74,8 @@ class Copies:
         self, credentials: Credentials, store: CheckpointStore, log: Callable[..., None]
     ) -> None:
         self.name, self.store = credentials.identity.name, store
+        self.room = Room(store.folder.parent)
+        store.allocate = self.room.allocate
         self._credentials, self._log = credentials, log
         self._remembered: dict[Reference, Callable[[], Mapping[str, bytes]]] = {}
         self._in_use: WeakValueDictionary[Reference, Files] = WeakValueDictionary()
@@ -87,7 +92,7 @@ class Copies:
 
     def of_earlier_job(self, store: CheckpointStore) -> "Copies":
         copies = Copies(self._credentials, store, lambda *_, **__: None)  # its log is closed
-        copies._most_remembered = 0
+        copies._most_remembered, copies.room, store.allocate = 0, self.room, self.room.allocate
         return copies
 
     def is_damaged(self, reference: Reference) -> bool:
@@ -98,7 +103,7 @@ class Copies:
 
     def remember(self, reference: Reference, tensors: Contents, rest: dict[str, bytes]) -> None:
         """`rest` are its files `without_tensors`. Any newer checkpoint is one that was undone."""
-        self._remember(reference, lambda: tensors.to_files() | rest)
+        self._remember(reference, lambda: tensors.to_files(self.room.allocate) | rest)
 
     def share(self, reference: Reference, files: Mapping[str, bytes]) -> Files:
         """For as long as the result is held, all who need the files use it."""
@@ -161,7 +166,7 @@ class Copies:
     async def check(self, reference: Reference) -> int:
         """Reads the copy on the disk, and returns its size if it is good."""
         with suppress(UserError):  # of a newer format
-            return sum(map(len, (await self._read(reference) or {}).values()))
+            return await self._checked_size(reference)
         return 0
 
     async def surely_lacks(self, kept: Kept) -> bool:
@@ -169,7 +174,7 @@ class Copies:
 
         def read() -> bool:
             try:
-                self.store.read(kept.reference)
+                self.store.read(kept.reference, None, False)
             except BadCopy as error:
                 if isinstance(error.__cause__, FileNotFoundError):
                     return self.store.folder.is_dir() or self.name not in kept.holders
@@ -184,7 +189,7 @@ class Copies:
 
     async def secure(self, reference: Reference, sources: Mapping[str, str]) -> bool:
         """Whether a good copy is on the disk now. It gets one if need be."""
-        if await self._read(reference):
+        if await self._checked_size(reference):
             return True
         if files := (await self._recall(reference)).files:
             return not await asyncio.wrap_future(self._repair(reference, files, self.name))
@@ -250,21 +255,30 @@ class Copies:
         threads: Executor | None = None,
         on_piece: Callable[[], object] | None = None,
     ) -> Files | None:
-        def read() -> dict[str, bytes] | None:
-            name, began = copy_name(reference), time.monotonic()
-            is_there = name in self.store.names()
-            try:
-                files = self.store.read(reference, on_piece)
-            except BadCopy:
-                if is_there:
-                    self._damaged.add(name)
-                return None
-            self._damaged.discard(name)
-            self._read_seconds = time.monotonic() - began
-            return files
-
-        files = await asyncio.wrap_future((threads or self._readers).submit(read))
+        reading = (threads or self._readers).submit(self._from_disk, reference, on_piece, True)
+        files = await asyncio.wrap_future(reading)
         return self.share(reference, files) if files else None
+
+    async def _checked_size(self, reference: Reference) -> int:
+        def check() -> int:
+            return self.store.size(reference) if self._from_disk(reference, None, False) else 0
+
+        return await asyncio.wrap_future(self._readers.submit(check))
+
+    def _from_disk(
+        self, reference: Reference, on_piece: Callable[[], object] | None, keep: bool
+    ) -> dict[str, bytes] | None:
+        name, began = copy_name(reference), time.monotonic()
+        is_there = name in self.store.names()
+        try:
+            files = self.store.read(reference, on_piece, keep)
+        except BadCopy:
+            if is_there:
+                self._damaged.add(name)
+            return None
+        self._damaged.discard(name)
+        self._read_seconds = time.monotonic() - began
+        return files
 
     async def _search(self, reference: Reference, sources: Mapping[str, str]) -> Search:
         search = await self._recall(reference)
@@ -306,7 +320,7 @@ class Copies:
         try:
             but, began = tuple(search.had), time.monotonic()
             answer = await peers.download(
-                address, self._credentials, reference, but, on_piece, source
+                address, self._credentials, reference, but, on_piece, source, self.room.allocate
             )
             await asyncio.to_thread(verify, reference, whole := search.had | answer.files)
         except ChannelClosed:

@@ -11,9 +11,11 @@ import torch
 
 from splitlap.errors import UserError
 from splitlap.job import Job, require_resumable
+from splitlap.learning.layout import Learnt
 from splitlap.learning.model import describe, initial_weights
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.messages import Message
+from splitlap.protocol.shard.admission import Budget
 from splitlap.protocol.shard.anchors import Kept
 from splitlap.server.collective import Collective
 from splitlap.server.lanes import SHARE_OF_TRIP, Lanes
@@ -24,6 +26,7 @@ from splitlap.server.worker import Item, Sizes, Task
 from splitlap.storage.commit import Commit
 from splitlap.storage.contents import Contents
 from splitlap.storage.events import EventLog
+from splitlap.storage.room import Room
 from splitlap.text import counted
 
 TIMING_SECONDS = 1.0
@@ -57,6 +60,13 @@ class Engine:
                 "Give that one with --model."
             )
 
+    def size_room(self, room: Room, job: Job) -> None:
+        """Gives checkpoints their share of this job's budget."""
+        client, server = self.shape.client, self.shape.server
+        costs = self.sizes.costs(Learnt(client, job).layout.size, 1, client.size + server.size)
+        room.limit = Budget(int(job.server.memory_mib * 2**20), costs).checkpoints
+        room.disk_to_spare = 2 * costs.checkpoint_bytes
+
     async def starting_point(self, job: Job, files: dict[str, bytes] | None) -> Contents:
         require_resumable(self._loaded_for, job)
         gc.collect()  # the last generation is a cycle, and the collector cannot see its size
@@ -84,6 +94,7 @@ class Engine:
         log: EventLog,
         to_leader: Callable[[Message], None],
         earlier: Callable[[int], Awaitable[Contents | None]],
+        room: Room,
     ) -> Member:
         """`earlier` loads a kept checkpoint, by its number."""
         job, record = begin.job, start.record
@@ -95,9 +106,8 @@ class Engine:
         )
         if self._anchored_for != job or not record.number:
             self._anchors, self._anchored_for = Kept(), job
-        member = Member(
-            begin, start, self.sizes, replica, self.lanes, self._anchors, log, to_leader, earlier
-        )
+        parts = self.sizes, replica, self.lanes, self._anchors
+        member = Member(begin, start, *parts, log, to_leader, earlier, room)
         log.write(
             "resume",
             begin.generation,
@@ -111,12 +121,6 @@ class Engine:
             logs_cuts=True,
             budget_bytes=member.shard.budget.limit,
         )
-        if excess := member.shard.budget.excess:
-            _log.warning(
-                "server.memory_mib is too small for this job's checkpoints, so they may take "
-                "%.1f MiB more. Raise it to have them all counted.",
-                excess / 2**20,
-            )
         _log.info(
             "Generation %d begins at checkpoint %d with %s, led by %s.",
             begin.generation,

@@ -45,8 +45,9 @@ from splitlap.server.replica import Replica
 from splitlap.server.shared_block import PartialMerge, SharedBlock
 from splitlap.server.turns import BEGAN, Turns
 from splitlap.server.worker import Done, Item, Sizes, Task
-from splitlap.storage.contents import Contents
+from splitlap.storage.contents import Contents, read_sealed, to_file
 from splitlap.storage.events import EventLog
+from splitlap.storage.room import Room
 from splitlap.wire.channel import Channel, ChannelClosed
 from splitlap.wire.codec import CodecError, first_layers
 from splitlap.wire.credentials import Credentials
@@ -81,6 +82,7 @@ class Member:
         log: EventLog,
         to_leader: Callable[[m.Message], None],
         earlier: Callable[[int], Awaitable[Contents | None]],
+        room: Room,
     ) -> None:
         self.generation, self.job, self._marks = begin.generation, begin.job, begin.marks
         self.sizes, self.replica, self.lanes = sizes, replica, lanes
@@ -88,7 +90,7 @@ class Member:
         self._learnt_size, self._cut_of = self._learnt.layout.size, cache(begin.job.cut_of)
         saved = len(start.client) + len(start.server)
         self.costs = sizes.costs(self._learnt_size, lanes.count, saved)
-        self.log, self.to_leader, self._earlier = log, to_leader, earlier
+        self.log, self.to_leader, self._earlier, self._room = log, to_leader, earlier, room
         block = self._whole_block(start)
         self.shard = Shard(
             begin.job, self.costs, begin.generation, start.record, block, begin.members, anchors
@@ -169,7 +171,8 @@ class Member:
         if isinstance(message, t.Committed):
             assert self.at_cut is not None
             cut, self.at_cut = self.at_cut.result(), None
-            self._saved_weights = self._for_passes(cut.client, cut.weights)
+            weights = cut.weights.to(self.replica.weights, copy=True)
+            self._saved_weights = self._for_passes(cut.client, weights)
         elif isinstance(message, t.StartEvaluation) and message.blend:
             self._run(self._tier, partial(self._score, message), self._blended, message.blend)
             return
@@ -191,7 +194,7 @@ class Member:
         if (start := await self._earlier(order.kept)) is None:
             self.to_leader(t.Scored())
             return
-        weights = self._for_passes(start.client, start.server.to(self.replica.weights))
+        weights = self._for_passes(start.client, start.server.to(self.replica.weights, copy=True))
         self._score(order, (weights, self._whole_block(start)))
 
     def _blended(self, blend: Blend) -> tuple[Tensor, bytes]:
@@ -220,6 +223,7 @@ class Member:
         }
         for link, total in self._carried.items():
             self.shard.carried(link, (total - before.get(link, 0)) / max(now - then, 1e-3), now)
+        self.shard.budget.excess = self._room.excess
         report = self.shard.report(measured)
         self.to_leader(report)
         return report.load
@@ -610,9 +614,17 @@ class Member:
         server, shared, digest = self.replica, self._shared.result(), hashlib.sha256()
         for replica in (server, shared.replica):
             digest.update(replica.weights.cpu().numpy().data)
-        above = server.optimizer_state() | self._turns.state
-        below = shared.replica.optimizer_state() | shared.turns.state
-        return AtCut(server.weights, above, shared.held, below, digest.hexdigest())
+        blocks = self._in_room({"client": shared.held, "server": server.weights})
+        above, below = self._state(server, self._turns), self._state(shared.replica, shared.turns)
+        return AtCut(blocks["server"], above, blocks["client"], below, digest.hexdigest())
+
+    def _state(self, replica: Replica, turns: Turns) -> dict[str, Tensor]:
+        if len(self._begin.members) == 1:  # so nothing is gathered
+            return self._in_room(replica.optimizer_state() | turns.state)
+        return replica.optimizer_state(self._room) | self._in_room(turns.state)
+
+    def _in_room(self, tensors: dict[str, Tensor]) -> dict[str, Tensor]:
+        return tensors and read_sealed(to_file(tensors, self._room.allocate))
 
     async def _report_copied(self, at_cut: asyncio.Future[AtCut]) -> None:
         digest = (await at_cut).digest

@@ -5,9 +5,7 @@ generation in which it was asked for.
 """
 
 import asyncio
-import io
 import secrets
-from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import closing, suppress
 from itertools import starmap
@@ -21,8 +19,9 @@ from splitlap.protocol.failover_messages import Join as Join
 from splitlap.protocol.messages import Message
 from splitlap.protocol.status import Ending, Status
 from splitlap.protocol.tier_messages import ToLeaderMessage, ToShardMessage
-from splitlap.storage.checkpoints import Reference
+from splitlap.storage.checkpoints import TENSORS, Reference
 from splitlap.storage.commit import Kept
+from splitlap.storage.room import Allocate, Buffer, on_heap
 from splitlap.storage.roster import Member
 from splitlap.wire.channel import PIECE_BYTES, Channel, ChannelClosed
 from splitlap.wire.connect import dial
@@ -89,6 +88,7 @@ class Get(Message, frozen=True):
 class Piece(Message, frozen=True):
     name: str
     data: bytes
+    size: int = 0  # of the whole file
 
 
 class Answer(Message, frozen=True):
@@ -151,7 +151,7 @@ DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
 async def send_files(channel: Channel, files: Mapping[str, bytes]) -> None:
     for name, data in files.items():
         for start in range(0, len(data) or 1, PIECE_BYTES):
-            await channel.send_and_wait(Piece(name, data[start : start + PIECE_BYTES]))
+            await channel.send_and_wait(Piece(name, data[start : start + PIECE_BYTES], len(data)))
     channel.send(Answer())
 
 
@@ -160,11 +160,16 @@ class Reader:
         channel.limit = LARGEST_MESSAGE
         self._channel, self._on_piece = channel, on_piece
 
-    async def receive(self) -> Message:
+    async def receive(self, allocate: Allocate = on_heap) -> Message:
         """The next message, with its files whole."""
-        files: defaultdict[str, io.BytesIO] = defaultdict(io.BytesIO)
+        files: dict[str, Buffer] = {}
         while isinstance(message := await self._channel.receive(DECODER), Piece):
-            files[message.name].write(message.data)
+            if (name := message.name) not in files:
+                make = allocate if message.size and name.endswith(TENSORS) else on_heap
+                files[name] = await asyncio.to_thread(make, message.size)
+            if 0 < message.size < files[name].tell() + len(message.data):
+                raise ChannelClosed(f"the peer sent more of {name!r} than it had announced")
+            files[name].write(message.data)
             self._on_piece()
         if isinstance(message, Answer):
             return Answer({name: file.getvalue() for name, file in files.items()})  # no copy
@@ -187,11 +192,12 @@ async def download(
     but: tuple[str, ...] = (),
     on_piece: Callable[[], None] = lambda: None,
     name: str = "",
+    allocate: Allocate = on_heap,
 ) -> Answer:
     """It has no files if that server has no good copy. Raises `ChannelClosed`."""
     with closing(await reach(address, name, credentials)) as channel:
         channel.send(Get(reference, but))
-        answer = await Reader(channel, on_piece).receive()
+        answer = await Reader(channel, on_piece).receive(allocate)
     if not isinstance(answer, Answer):
         raise ChannelClosed(f"{address} did not answer with a checkpoint")
     return answer

@@ -474,6 +474,7 @@ class Tier:
     async def _load(
         self, job: Job, reference: Reference | None, fetch: Callable[[Reference], Awaitable[Files]]
     ) -> Contents:
+        await asyncio.to_thread(self._engine.size_room, self.copies.room, job)
         if reference is None:
             return await self._engine.starting_point(job, None)
         files = await fetch(reference)
@@ -504,8 +505,9 @@ class Tier:
             self._poller.now()
             raise
         self._cleanup.enter_context(closing(met))
-        earlier = partial(self._earlier, begin)
-        member = self.member = await engine.member(begin, start, met, self.log, to_leader, earlier)
+        earlier, room = partial(self._earlier, begin), self.copies.room
+        member = await engine.member(begin, start, met, self.log, to_leader, earlier, room)
+        self.member = member
         member.link_to_others(self.watch.server.credentials, self.watch.commit.job)
         self._cleanup.callback(member.close)
         self._spawn(member.poller.failure())

@@ -15,7 +15,7 @@ SHIFT, BEGAN, EARLIER = "turn_shift", "turn_began", "turn_earlier"
 class Turns:
     def __init__(self, saved: dict[str, Tensor]) -> None:
         """`state` has the shift at work, its turn's first weights, and shift 1's earlier steps."""
-        self.state = {key: saved[key] for key in (SHIFT, BEGAN, EARLIER) if key in saved}
+        self.state = {key: saved[key].clone() for key in (SHIFT, BEGAN, EARLIER) if key in saved}
 
     def before_step(self, close: Close, weights: Tensor) -> Tensor:
         """Notes whose turn it is, and returns the weights to step from: these, or their blend."""

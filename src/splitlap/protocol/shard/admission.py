@@ -7,7 +7,7 @@ BACKLOG_SECONDS = 1.5  # of accepted work, beyond what is on the links
 HEADROOM = 1.5  # for uneven round trips
 LONGEST_COMPUTING = 10  # seconds that a client is believed to need for a trip
 CHECKPOINTS_HELD = 3  # the committed one, the open one, and the files of one that is being copied
-FEWEST_TRIPS = 128  # that checkpoints leave room for, so that a released job still runs
+FEWEST_TRIPS = 128  # that checkpoints leave room for. The rest of them is then held on the disk
 
 
 @dataclass(frozen=True)
@@ -33,24 +33,28 @@ class Budget:
     """`total` and `held` are for accepted work. `limit` and `peak` include the checkpoints."""
 
     def __init__(self, limit: int, costs: Costs | None = None) -> None:
-        self.limit, self.checkpoints, self.excess, self.held = limit, 0, 0, 0
+        self.limit, self.checkpoints, self.held, self._least = limit, 0, 0, 0
+        self.excess = 0  # of checkpoints over their share, while the disk cannot take them
         if costs:
             needed = CHECKPOINTS_HELD * costs.checkpoint_bytes
-            least = FEWEST_TRIPS * costs.trip_bytes + costs.contribution_bytes
-            self.checkpoints = max(0, min(needed, limit - least))
-            self.excess = needed - self.checkpoints  # of the checkpoints, over the limit
+            self._least = FEWEST_TRIPS * costs.trip_bytes + costs.contribution_bytes
+            self.checkpoints = max(0, min(needed, limit - self._least))
         self.total, self.peak = limit - self.checkpoints, self.checkpoints
 
     @property
     def free(self) -> int:
-        return self.total - self.held
+        return max(self.total - self.excess, min(self.total, self._least)) - self.held
+
+    @property
+    def in_use(self) -> int:
+        return self.checkpoints + self.excess + self.held
 
     def reserve(self, size: int) -> bool:
         """Enforces *accepted*: a trip's bytes are reserved before its first one may be sent."""
         if size > self.free:
             return False
         self.held += size
-        self.peak = max(self.peak, self.checkpoints + self.held)
+        self.peak = max(self.peak, self.in_use)
         return True
 
     def release(self, size: int) -> None:

@@ -350,7 +350,7 @@ class Shard(Core):
     def report(self, measured: ServerLoad) -> t.Report:
         load = replace(
             measured,
-            held_bytes=self.budget.checkpoints + self.budget.held,
+            held_bytes=self.budget.in_use,
             peak_held_bytes=self.budget.peak,
             budget_bytes=self.budget.limit,
             refused=self.desk.refusals,
