@@ -118,8 +118,8 @@ def test_a_servers_budget_covers_the_checkpoint_that_it_holds():
     assert server.member.shard.budget.peak >= world.scenario.checkpoint_bytes
 
 
-@pytest.mark.parametrize(("limit", "room", "excess"), [(900, 600, 0), (300, 129, 129), (9, 9, 300)])
-def test_checkpoints_leave_a_small_budget_room_to_train(limit, room, excess):
+@pytest.mark.parametrize(("limit", "room"), [(900, 600), (300, 129), (9, 9)])
+def test_checkpoints_leave_a_small_budget_room_to_train(limit, room):
     budget = Budget(limit, Costs(1, 1, 1, 1, 1, checkpoint_bytes=100))
     assert budget.reserve(room) and not budget.reserve(1)
-    assert (budget.peak, budget.excess) == (limit, excess)
+    assert (budget.peak, budget.checkpoints) == (limit, limit - room)

@@ -48,15 +48,22 @@ class Collective:
     def alone(cls, device: str) -> "Collective":
         return cls(0, {}, device, 0)
 
-    def exchange(self, outgoing: Sequence[Tensor], sizes: list[int]) -> Tensor:
-        """Sends `outgoing[r]` to rank r. Returns the `sizes[r]` numbers of each rank, in turn."""
+    def exchange(
+        self, outgoing: Sequence[Tensor], sizes: list[int], into: Tensor | None = None
+    ) -> Tensor:
+        """Sends `outgoing[r]` to rank r. Returns the `sizes[r]` numbers of each rank, in turn.
+
+        With other ranks and `into`, they are left there, on the host.
+        """
         if self._closed:
             raise CollectiveError("the group is closed")
         if not self._pipes:
             return outgoing[0].to(self.device)
         pinned = self.device != "cpu"
         outgoing = _on_host(outgoing, pinned)
-        received = torch.empty(sum(sizes), dtype=outgoing[0].dtype, pin_memory=pinned)
+        received = into
+        if received is None:
+            received = torch.empty(sum(sizes), dtype=outgoing[0].dtype, pin_memory=pinned)
         parts = received.split_with_sizes(sizes)
         parts[self.rank].copy_(outgoing[self.rank])
         try:
@@ -65,7 +72,7 @@ class Collective:
         except CollectiveError:
             self.close()
             raise
-        return received.to(self.device, non_blocking=True)
+        return received if received is into else received.to(self.device, non_blocking=True)
 
     def close(self) -> None:
         """Fails the exchange under way, and cuts the other members off. For any thread."""

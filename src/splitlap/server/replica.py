@@ -6,7 +6,7 @@ that addition is done twice, so replicas stay bit-identical even on different pr
 
 import math
 from dataclasses import replace
-from typing import NamedTuple
+from typing import NamedTuple, cast
 
 import numpy as np
 import torch
@@ -27,6 +27,7 @@ from splitlap.server import checksums
 from splitlap.server.checksums import Summed, Term, checksum
 from splitlap.server.collective import Collective
 from splitlap.storage.contents import read_sealed, to_file
+from splitlap.storage.room import Room
 
 WAITING, WAITING_LAYERS, FULLEST = "waiting", "waiting_layers", "fullest"
 WAITING_PADDINGS = "waiting_padding", "waiting_prose_padding"
@@ -111,7 +112,7 @@ class Replica:
         self._offset = sum(self._sizes[: collective.rank])
         if self._waiting:
             self.summed = Summed(checksum(self._waiting.gradient, self._offset), ())
-        self.weights = weights.to(device)
+        self.weights = weights.to(device, copy=True)
         self._gradient = torch.zeros_like(self.weights)
         self._rehearsed: Tensor | float = 0  # of public chats, so no checkpoint needs it
         self._counts = np.zeros(len(Total._fields) - 2)
@@ -185,7 +186,7 @@ class Replica:
         self.weights = self.weights + self._gather(change, self._sizes)
         return self.weights
 
-    def optimizer_state(self) -> dict[str, Tensor]:
+    def optimizer_state(self, room: Room | None = None) -> dict[str, Tensor]:
         """The whole block's state, on every server. All of them must call it together."""
         state = self._optimizer.state()
         if self._fullest:
@@ -197,10 +198,12 @@ class Replica:
             views = self._optimizer.layout.views(self._waiting.gradient.cpu())
             state |= {f"{WAITING}/{name}": view for name, view in views.items()}
         if self._collective.size > 1:
-            own = torch.from_numpy(np.frombuffer(to_file(state), np.uint8).copy())
+            file = np.frombuffer(to_file(state), np.uint8)
+            own = torch.from_numpy(np.pad(file, (0, -len(file) % 8)))  # to align the next rank's
             sizes = self._gather(torch.tensor([len(own)]), [1] * len(self._sizes)).tolist()
-            for part in self._gather(own, sizes).cpu().split(sizes):
-                state |= read_sealed(part.numpy().tobytes())
+            into = torch.frombuffer(room.allocate(sum(sizes)), dtype=own.dtype) if room else None
+            for part in self._collective.exchange([own] * len(sizes), sizes, into).split(sizes):
+                state |= read_sealed(cast(bytes, part.cpu().numpy().data))
         return state
 
     def _by_layer(self, total: Total) -> tuple[Tensor, float]:
