@@ -16,4 +16,4 @@
   that a save or a rollback needs no network. A limit on the whole process would be a new key.
 - That was then tried. A job with checkpoints of 108 MiB and a budget of 16 MiB saved 20 of them, and its server peaked at 1,234 MiB, against 921 MiB before any save: about three checkpoints more (one run each).
   With three reserved from the budget, the same job's server exited before its first step, though the job is valid by the released manual. That was undone. Reserving only where they fit was rejected too:
-  a server also holds whole copies while it checks, fetches or sends them, so no fixed share would make the promise true. Left to try: streaming those, with a budget of their own.
+  a server also holds whole copies while it checks, fetches or sends them, so no fixed share would make the promise true. [checkpoints-in-memory.md](checkpoints-in-memory.md) has the fix that came later.

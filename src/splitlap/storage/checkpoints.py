@@ -5,13 +5,12 @@ covers every file, so any server's copy can be checked against the commit alone.
 """
 
 import hashlib
-import io
 import os
 import re
 import shutil
 import tempfile
 import threading
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
 from pathlib import Path
 from typing import Annotated
@@ -26,12 +25,14 @@ from splitlap.protocol.lifecycle.state import Digest, Number
 from splitlap.protocol.lifecycle.state import Reference as Reference
 from splitlap.protocol.lifecycle.state import copy_name as copy_name
 from splitlap.storage.files import make_folder, sync_folder, write_file
+from splitlap.storage.room import Allocate, on_heap
 
 FORMAT = 3  # the one that is written; every earlier one is read
 MANIFEST = "manifest.json"
 RECORD_FILE = "record.json"  # the audit reads it without torch
 MANIFEST_LIMIT = 1 << 20
 PIECE_BYTES = 1 << 20
+TENSORS = ".safetensors"
 COPY_NAME = re.compile(r"(\d+)-(\d+)-([0-9a-f]{16})")
 PARTIAL = ".draft-"
 
@@ -84,6 +85,7 @@ class CheckpointStore:
 
     def __init__(self, folder: Path) -> None:
         self.folder = folder
+        self.allocate: Allocate = on_heap  # for the tensor files that are read
         self._changing = threading.Lock()
 
     def path(self, reference: Reference) -> Path:
@@ -111,17 +113,28 @@ class CheckpointStore:
                 sync_folder(self.folder)
 
     def read(
-        self, reference: Reference, on_piece: Callable[[], object] | None = None
+        self, reference: Reference, on_piece: Callable[[], object] | None = None, keep: bool = True
     ) -> dict[str, bytes]:
-        """Reads and verifies a copy. It calls `on_piece` whenever the disk has given some more."""
+        """Reads and verifies a copy. It calls `on_piece` whenever the disk has given some more.
+
+        Without `keep`, it holds one piece at a time, and only the manifest comes back whole.
+        """
         copy = self.path(reference)
         try:
             files = {MANIFEST: _read_at_most(copy / MANIFEST, MANIFEST_LIMIT)}
             for name, listing in _read_manifest(reference, files[MANIFEST]).files.items():
-                files[name] = _read_at_most(copy / name, listing.size, on_piece)
+                allocate = self.allocate if keep and name.endswith(TENSORS) else on_heap
+                whole, digest = allocate(listing.size), hashlib.sha256()
+                for piece in _pieces(copy / name, listing.size):
+                    digest.update(piece)
+                    whole.write(piece if keep else b"")
+                    if on_piece:
+                        on_piece()
+                if digest.hexdigest() != listing.sha256:
+                    raise BadCopy(f"{name} of checkpoint {reference.number} fails its checksum")
+                files[name] = whole.getvalue()
         except OSError as error:
             raise BadCopy(f"cannot read checkpoint {reference.number}: {error}") from error
-        verify(reference, files)
         return files
 
     def size(self, reference: Reference) -> int:
@@ -156,7 +169,7 @@ class CheckpointStore:
 
     def has(self, reference: Reference) -> bool:
         try:
-            self.read(reference)
+            self.read(reference, None, False)
         except BadCopy:
             return False
         return True
@@ -188,16 +201,16 @@ def _listing(data: bytes) -> Listing:
     return Listing(len(data), hashlib.sha256(data).hexdigest())
 
 
-def _read_at_most(path: Path, limit: int, on_piece: Callable[[], object] | None = None) -> bytes:
+def _pieces(path: Path, limit: int) -> Iterator[bytes]:
     with path.open("rb") as file:
-        if os.fstat(file.fileno()).st_size > limit:
-            raise BadCopy(f"{path} is longer than it should be")
-        if on_piece is None:
-            return file.read()
-        whole = io.BytesIO()
-        while whole.write(file.read(PIECE_BYTES)):
-            on_piece()
-        return whole.getvalue()
+        while piece := file.read(PIECE_BYTES):
+            if file.tell() > limit:
+                raise BadCopy(f"{path} is longer than it should be")
+            yield piece
+
+
+def _read_at_most(path: Path, limit: int) -> bytes:
+    return b"".join(_pieces(path, limit))
 
 
 def _read_manifest(reference: Reference, data: bytes) -> Manifest:

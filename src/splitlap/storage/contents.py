@@ -4,7 +4,6 @@ Tensor files are made and read here, since safetensors' `save` and `load` hold t
 about a second a GiB, even on a thread. The other servers would take that silence for a death.
 """
 
-import io
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 
@@ -20,6 +19,7 @@ from splitlap.learning.layout import Layout
 from splitlap.protocol.ledger import Record
 from splitlap.storage.checkpoints import JOB_FILE, RECORD_FILE
 from splitlap.storage.migration import from_moments, read_record
+from splitlap.storage.room import Allocate, on_heap
 
 WEIGHTS_FILE = "weights.safetensors"
 OPTIMIZER_FILE = "optimizer.safetensors"
@@ -48,12 +48,12 @@ class Contents:
                 "this version of transformers. Install the version that the job began with."
             )
 
-    def to_files(self) -> dict[str, bytes]:
+    def to_files(self, allocate: Allocate = on_heap) -> dict[str, bytes]:
         weights = {"client": self.client, "server": self.server}
         return {
-            WEIGHTS_FILE: to_file(weights),
-            OPTIMIZER_FILE: to_file(self.optimizer),
-            CLIENT_OPTIMIZER_FILE: to_file(self.client_optimizer),
+            WEIGHTS_FILE: to_file(weights, allocate),
+            OPTIMIZER_FILE: to_file(self.optimizer, allocate),
+            CLIENT_OPTIMIZER_FILE: to_file(self.client_optimizer, allocate),
             RECORD_FILE: msgspec.json.encode(self.record),
             JOB_FILE: msgspec.json.encode(self.job),
             LAYOUTS_FILE: msgspec.json.encode(self.layouts),
@@ -87,7 +87,7 @@ class _Entry(msgspec.Struct):
     data_offsets: tuple[int, int]
 
 
-def to_file(tensors: Mapping[str, Tensor]) -> bytes:
+def to_file(tensors: Mapping[str, Tensor], allocate: Allocate = on_heap) -> bytes:
     """The same bytes as the library's: widest type first, then by name."""
     entries, end = {}, 0
     for name in sorted(tensors, key=lambda name: (-tensors[name].itemsize, name)):
@@ -96,7 +96,7 @@ def to_file(tensors: Mapping[str, Tensor]) -> bytes:
         entries[name] = _Entry(_CODES[tensor.dtype], tuple(tensor.shape), (start, end))
     header = msgspec.json.encode(entries)
     header += b" " * (-len(header) % 8)
-    file = io.BytesIO()
+    file = allocate(8 + len(header) + end)
     file.write(len(header).to_bytes(8, "little") + header)
     for name in entries:
         data = tensors[name].cpu().numpy().reshape(-1).view(np.uint8).data
@@ -106,11 +106,15 @@ def to_file(tensors: Mapping[str, Tensor]) -> bytes:
 
 
 def read_sealed(data: bytes) -> dict[str, Tensor]:
-    """Only for a file that has passed its checksum: it checks nothing."""
+    """Only for a file that has passed its checksum: it checks nothing.
+
+    The tensors of a file that is in a `Room` stay there, so they must not be changed.
+    """
     body = 8 + int.from_bytes(data[:8], "little")
     tensors = {}
     for name, entry in msgspec.json.decode(data[8:body], type=dict[str, _Entry]).items():
         start, end = entry.data_offsets
         values = np.frombuffer(memoryview(data)[body + start : body + end], _DTYPES[entry.dtype])
-        tensors[name] = torch.from_numpy(values.copy()).view(entry.shape)
+        values = np.require(values, requirements=["WRITEABLE", "ALIGNED"])
+        tensors[name] = torch.from_numpy(values).view(entry.shape)
     return tensors
