@@ -15,7 +15,6 @@ from test_deployment import launcher, site, whole_status_once  # noqa: F401
 from wheels import ROOT, build_wheel
 
 from splitlap.cli.main import main
-from splitlap.operator import control
 from splitlap.protocol.rollout import Progress
 from splitlap.protocol.status import Sighting
 from splitlap.service.upgrader import FAILURE, RESTART, SKIP
@@ -135,10 +134,10 @@ def test_a_job_trains_through_a_broken_release_to_a_sound_one(site, restart, cap
     until(lambda: box.says("release-trial") == "9.2 trained")
     assert (box.tick(), box.release) == (SKIP, "9.2")
     assert os.listdir(box.root / "releases") == ["9.2"]
+    assert main(["audit", "cluster"]) == 2  # it would take growing logs for broken promises
     site.run("stop cluster")
+    assert site.status_once(lambda status: status.ending).rollbacks == 0
     site.run("audit cluster")
-    applied = sum(len(site.events(name, "apply")) for name in ("s0", "s1"))
-    assert applied == control.read_status(site.cluster).saved  # so nothing was undone
 
     assert main(["upgrade", "cluster", "--finish"]) == 2
     assert "Install 9.2 here first" in capsys.readouterr().err

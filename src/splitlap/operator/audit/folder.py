@@ -10,6 +10,7 @@ from splitlap.operator import control
 from splitlap.operator.audit import Report, audit_events
 from splitlap.operator.audit.handed_in import SUFFIX, read_ledger
 from splitlap.operator.audit.report import listed
+from splitlap.operator.monitoring.words import is_running
 from splitlap.operator.runs import FAULTS, is_in_use, read_run
 from splitlap.storage.events import LOG_NAME, is_complete, read_together
 from splitlap.storage.jobs import job_folder
@@ -33,9 +34,10 @@ def audit_folder(folder: Path, which: int | None = None) -> Report:
             f"{folder} has no {str(pattern).replace('*', 'NAME')}. Give a run's folder, or a "
             "cluster's folder into which you have copied the nodes' logs."
         )
-    if is_in_use(folder):  # logs that are read in turn while they grow would contradict each other
+    run, status = read_run(folder), control.read_status(folder, which)
+    # Logs and checkpoints that are read in turn while they grow would contradict each other.
+    if is_in_use(folder) or (not run and status and is_running(status)):
         raise UserError(f"the job in {folder} is running. Wait for it, or use `splitlap stop`.")
-    run = read_run(folder)
     job = run.resolved if run else control.current_job(folder, which)
     numbers = control.kept_checkpoints(folder, which)[-CHECKPOINTS_READ:]
     records, unreadable = [], []
@@ -47,7 +49,6 @@ def audit_folder(folder: Path, which: int | None = None) -> Report:
                 raise  # a cluster's servers may only be down
             unreadable.append(number)
     lost_newest = bool(numbers) and numbers[-1] in unreadable
-    status = control.read_status(folder, which)
     clients, epochs = status.clients if status else [], job.train.epochs
     handed_in = {path.stem: read_ledger(path) for path in sorted(folder.glob(f"nodes/*{SUFFIX}"))}
     ledgers = {name: events for name, (its_job, events) in handed_in.items() if its_job == job_id}
