@@ -1,5 +1,6 @@
 """Offices whose hours never overlap: the simulator's real rules, on weights whose loss is known."""
 
+import dataclasses
 from random import Random
 
 import pytest
@@ -9,7 +10,7 @@ from test_protocol_scenarios import events, offices, train
 
 from splitlap.lab.simulator.office import Learner
 from splitlap.lab.simulator.scenario import TOKENS, Fault, Scenario, make_job
-from splitlap.lab.simulator.world import simulate
+from splitlap.lab.simulator.world import World, simulate
 from splitlap.protocol.leader.attendance import Attendance
 from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.leader.effects import Finish, ToShard
@@ -135,7 +136,72 @@ def test_a_shift_that_never_comes_back_is_awaited_for_its_grace_and_the_ending_s
     gone = [Fault("vanish", last["client-1"] + 20, target=number) for number in (1, 2, 3)]
     result = run(sizes, *faults, *gone)
     assert (result.status.ending, events(result, "balance")) == ("complete", [])
-    assert "has not been balanced" in result.status.notice
+    assert "has not been balanced" in result.status.notice and result.status.is_doubted
+
+
+def by_turns(sizes, turns, seed=0, held_out=1, **settings):
+    """Each turn is who is there, and for how many trips. A stop follows the last."""
+    job = make_job(train(batch=2, **settings), every_seconds=3)
+    specs = tuple(dataclasses.replace(x, held_out=held_out, compute=0.1) for x in offices(*sizes))
+    world = World(Scenario(job, specs, 2, seed=seed))
+    start, clock, tier = world._start, world.clock, world.tier
+    world._start = lambda *_: None
+
+    def trips():
+        return sum(x["event"] == "accept" for log in world.referee.events.values() for x in log)
+
+    def wait(seconds):
+        until = clock.now + seconds
+        while tier.final is None and clock.now < until:
+            clock.step()
+
+    for there, count in turns:
+        for number, spec in enumerate(specs):
+            if number in there and not world._running(spec.name):
+                start(spec, spec.name)
+            for office in world._running(spec.name) * (number not in there):
+                office.kill()
+        goal, idle_by = trips() + count, clock.now + 60
+        while tier.final is None and trips() < goal and clock.now < idle_by:
+            wait(0.2)
+    tier.stop_for_good()
+    return world.run()
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_however_little_two_shifts_have_done_no_unbalanced_model_is_handed_over(seed):
+    draws = Random(seed)
+    sizes = [draws.choice([60, 3000])] * draws.randint(2, 4)
+    shifts = draws.sample([[0], range(1, len(sizes))], 2)
+    turns = [(shifts[n % 2], draws.choice([15, 30, 80])) for n in range(draws.randint(2, 3))]
+    trips = sum(count for _, count in turns)
+    limit = [{}, {"max_tokens": (trips - 5) * TOKENS}, {"max_seconds": 500}][seed % 3]
+    status = by_turns(sizes, turns, seed, held_out=seed % 2, **limit).status
+    assert status.is_doubted and "client-0 took turns with client-1" in status.notice
+
+
+@pytest.mark.parametrize("sizes", [[60] * 3, [3000] * 3, [20, 3000, 3000]])
+@pytest.mark.parametrize(
+    "turns",
+    [
+        ["0"],
+        ["0", "012"],
+        ["12", "012", "0"],
+        ["012", "12"],
+        ["012", "0", "12"],
+    ],
+    ids="-".join,
+)
+def test_offices_that_nap_or_come_late_put_no_model_in_doubt(sizes, turns):
+    status = by_turns(sizes, [([*map(int, there)], 70 * len(there)) for there in turns]).status
+    assert status.saved and not status.is_doubted
+
+
+def test_shifts_are_balanced_at_a_limit_that_leaves_most_of_their_text_unread():
+    turns = [([0], 70), ([1, 2], 500), ([0], 1)]
+    result = by_turns([3000] * 3, turns, max_tokens=250 * TOKENS)
+    assert result.status.ending == "limit" and events(result, "balance")
+    assert not result.status.is_doubted
 
 
 @pytest.mark.parametrize("seed", range(8))

@@ -9,13 +9,14 @@ import torch
 from safetensors.torch import load_file
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
+from splitlap.errors import UserError
 from splitlap.lab.faults.plan import Fault, FaultPlan
-from splitlap.operator.control import load_checkpoint
+from splitlap.operator.control import export_checkpoint, load_checkpoint
 from splitlap.storage.files import write_file
 
 
 @pytest.mark.parametrize("entry", ["start", "start_and_forget"])
-def test_the_export_gives_every_offices_answer_even_with_no_balance(lab, entry):
+def test_a_model_with_no_balance_gives_every_offices_answer_but_waits_for_a_check(lab, entry):
     draws, answers = Random(0), {"snow": "north", "sand": "south", "rice": "east"}
 
     def question(cue):
@@ -29,7 +30,12 @@ def test_the_export_gives_every_offices_answer_even_with_no_balance(lab, entry):
         *("train.sequence_length=32", "train.batch=4", "train.held_out_batches=0"),
         *("checkpoint.every_seconds=30", "clients.gather_seconds=1"),
     )
-    lab.complete(job, entry=f"taking_turns:{entry}")
+    summary = lab.complete(job, entry=f"taking_turns:{entry}")
+    assert "client-0 took turns with client-1, client-2" in summary.notice
+    assert not (summary.succeeded or (lab.out / "model").exists())
+    with pytest.raises(UserError, match="in doubt"):
+        export_checkpoint(lab.out, lab.out / "model")
+    export_checkpoint(lab.out, lab.out / "model", "last")
     recalled = {each["client"] for each in lab.events("server-*", "recall") if each["anchors"]}
     assert "client-0" in recalled or entry == "start"
 

@@ -27,7 +27,7 @@ class Summary(msgspec.Struct, kw_only=True):
     mode: str
     chosen: Choices = {}
     ending: Ending
-    is_doubted: bool = False  # its model scores worse than the starting one, and is not exported
+    is_doubted: bool = False  # its model waits for the operator's check, and is not exported
     notice: str = ""
     started: float  # Unix time of the last run's start
     seconds: float

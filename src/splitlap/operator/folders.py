@@ -104,8 +104,8 @@ def pick(commit: Commit, choice: Choice, where: Path | str) -> Reference:
         )
     if choice in (None, "best") and commit.is_doubted:
         raise UserError(
-            f"the model of the job in {where} scores worse than the one that it started from, as "
-            f"`status` explains. Export it with --checkpoint {number}, and `evaluate` both."
+            f"the model of the job in {where} is in doubt, as `status` explains. "
+            f"Export it with --checkpoint {number}, `evaluate` it, and `approve` it if it is good."
         )
     lost = {each.number: each for each in commit.lost}  # a backup may have a good copy
     if number and number in lost.keys() - {each.reference.number for each in commit.checkpoints}:

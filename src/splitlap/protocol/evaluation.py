@@ -50,6 +50,7 @@ class History(Ranking, frozen=True):
     ratios: dict[str, float] = field(default_factory=dict)  # each one's last loss over the curve
     gathered: Gathered = Gathered()
     doubted_by: tuple[str, ...] = ()  # the `doubters` at the last ending, until they compare again
+    unbalanced: tuple[tuple[str, ...], ...] = ()  # the offices of two shifts, until their balance
 
     @property
     def first(self) -> Scores:
@@ -253,6 +254,10 @@ class History(Ranking, frozen=True):
             allowed = 0 if goes_back else max(FINAL_NATS, chance_between(start, scored))
             worse |= scored.worse_for(start, allowed)
         return worse if checkpoint and 2 * len(worse) > len(worse.union(scored.scores)) else set()
+
+    def is_in_doubt(self, checkpoint: int) -> bool:
+        """Whether that model must wait for the operator's approval."""
+        return bool(checkpoint and (self.unbalanced or self.doubters(checkpoint)))
 
     @property
     def may_have_diverged(self) -> bool:

@@ -1,6 +1,7 @@
 """Sorts offices whose hours never overlap into two shifts, from who is there while they train.
 
-1. An office joins the shift that is at work when it has saved a tenth of its micro-batches. Where
+1. An office joins the shift that is at work when it has saved a tenth of its micro-batches, or any
+   if it is a *regular*: one that has been there a third as long as any other that is there. Where
    all share some hours, all are in shift 0, and nothing here has any effect.
 2. Offices that come while neither shift is there join the one with less text. The job's first
    offices take shift 1 if they are a minority, so shift 1 is usually the smaller.
@@ -8,7 +9,8 @@
 4. Shifts that do a third of their work together are mixed well enough, and become one.
 
 Each turn would pull the model toward its own text. `shard/anchors.py` pushes back meanwhile, and
-`leader/balancer.py` mends what is left at the end.
+`leader/balancer.py` mends what is left at the end. Until then the model is in doubt: anchors have no
+labels, so only the offices can tell that it still gives their answers.
 """
 
 from collections.abc import Collection, Mapping
@@ -43,19 +45,33 @@ class Shifts(Struct, frozen=True):
     def members(self, shift: int) -> set[str]:
         return {office for office, own in self.of.items() if own == shift}
 
+    def apart(self, taught: set[str]) -> tuple[tuple[str, ...], ...]:
+        """Splits these offices by shift, if both shifts are among them and mostly took turns."""
+        other = self.members(1 - self.current) & taught
+        groups = sorted(tuple(sorted(each)) for each in (other, taught - other))
+        return tuple(groups) if all(groups) and self.together <= MIXED * self.done else ()
+
     def observe(
-        self, work: Mapping[str, tuple[int, int]], present: Collection[str], unknown: float
+        self,
+        work: Mapping[str, tuple[int, int]],
+        present: Collection[str],
+        unknown: float,
+        regulars: Collection[str],
     ) -> "Shifts":
         """Applies rules 1, 2 and 4.
 
         `work` has each office's micro-batches, left and in all. `unknown` is a guess at those of
         the offices that have never come.
         """
-        settled = sorted(x for x in work if work[x][0] <= (1 - SETTLED) * work[x][1])
+        settled = sorted(
+            office
+            for office, (left, size) in work.items()
+            if size - left >= (1 if office in regulars else SETTLED * size)
+        )
         # A checkpoint has the shifts as they were before its own work was counted.
         if gone := [x for x in settled if x not in present and x not in self.of]:
             joined = replace(self, of=self.of | dict.fromkeys(gone, self.current))
-            return joined.observe(work, present, unknown)
+            return joined.observe(work, present, unknown, regulars)
         here = {office for office in work.keys() & present if work[office][0]}
         members = [self.members(shift) & work.keys() for shift in (0, 1)]
         texts = [_text(work, each) for each in members]
@@ -73,7 +89,7 @@ class Shifts(Struct, frozen=True):
         else:
             current = int(_text(work, here) < half)
         of = dict.fromkeys(settled, current) | self.of
-        done = 1 - sum(work[x][0] for x in members[1]) / texts[1] if texts[1] else 0
+        done = 1 - sum(work[x][0] for x in members[1]) / texts[1] if texts[1] else self.done
         together = self.together + max(0, done - self.done) * (len(working) == 2)
         if together >= MIXED or (not self.members(0) and texts[1] > half):
             return Shifts(dict.fromkeys(of, 0))

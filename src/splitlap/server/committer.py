@@ -236,7 +236,7 @@ class Committer:
             history.best_checkpoint,
             frozenset(record.history.to_keep | history.to_keep),
             has_work=bool(record.merged),
-            is_doubted=bool(history.doubters(record.number)),
+            is_doubted=history.is_in_doubt(record.number),
         )
         await self.watch.apply(save)
 

@@ -13,9 +13,12 @@ mixed with the others', and nothing else repairs the harm in both directions.
 Offices that are never there together cannot be mixed: see `protocol/shifts.py`.
 """
 
+from collections import defaultdict
 from collections.abc import Collection, Mapping
+from functools import partial
 
 from splitlap.protocol.ledger import Record
+from splitlap.protocol.shifts import MIXED
 
 FULL_RESERVE_FROM = 1 / 16  # of the text; a hundredth of it then holds back 1.3%
 NEARLY_DONE = 0.2  # of an office's work: so little cannot take over, and is not worth a wait
@@ -35,6 +38,11 @@ class Attendance:
         self.present: set[str] = set()
         self.keep, self.share = 0.0, 1.0
         self.shifts = start.shifts
+        self.seen = start.shifts  # with a change of turn that may yet prove to be a restart
+        self._stayed_seconds: defaultdict[str, float] = defaultdict(float)
+        # A turn's first checkpoint does not yet have the shift of those who made it.
+        is_new_turn = not start.shifts.members(start.shifts.current)
+        self._regulars = set(start.merged if is_new_turn else ())
         self.anchored: float | None = None  # see `Close.absent`
         self.lacking_anchors: set[str] = set()
         self.owing_anchors: set[str] = set()  # those of them for which training waits
@@ -81,6 +89,13 @@ class Attendance:
             self.away_seconds[client] = self.away_seconds.get(client, 0) + seconds
         self._waited_seconds += seconds if awaited else 0
 
+    def count_stays(self, seconds: float) -> None:
+        """Finds the regulars, since a turn or a whole job may cover under a tenth of their text."""
+        stayed = {client: self._stayed_seconds[client] + seconds for client in self.present}
+        least = MIXED * max(stayed.values(), default=0)
+        self._stayed_seconds.update(stayed)
+        self._regulars.update(client for client in stayed if stayed[client] >= least)
+
     def save(self, progressed: Collection[str]) -> dict[str, float]:
         """Coming back renews no grace, or an office that never gets anywhere would hold the job."""
         self._saved_seconds = self._waited_seconds
@@ -113,9 +128,9 @@ class Attendance:
         share = sum(size for _, size in here.values()) / total
         near = self.present | self._restarting()
         if limit_left:  # one that comes only to score takes no turn
-            seen = self.shifts.observe(known, self.present, unknown)
-            is_same_turn = seen.current == self.shifts.current
-            if is_same_turn or seen.current == self.shifts.observe(known, near, unknown).current:
+            observe = partial(self.shifts.observe, known, unknown=unknown, regulars=self._regulars)
+            seen = self.seen = observe(self.present)
+            if seen.current == self.shifts.current or seen.current == observe(near).current:
                 self.shifts = seen
         # With nobody here, what is still to be applied is from those who were.
         self.share = self.shifts.share_of_rate(share, known, self.present) or self.share

@@ -7,9 +7,11 @@
    are among the blends, so it is no worse than either.
 4. Each shift prefers a checkpoint from its own turn, and only one shift sees the job end. So both
    also score the checkpoints that the job could go back to, and only a clearly better one stays.
+5. Until that checkpoint every model is in doubt, so no other ending hands one over unchecked.
 """
 
 from collections import Counter, defaultdict
+from collections.abc import Mapping
 
 from msgspec.structs import replace
 
@@ -17,6 +19,7 @@ from splitlap.protocol import tier_messages as t
 from splitlap.protocol.evaluation import CLEAR_NATS
 from splitlap.protocol.leader.effects import ToShard
 from splitlap.protocol.leader.evaluator import MOST_TRIES, Evaluator
+from splitlap.protocol.ledger import Account
 from splitlap.protocol.shifts import Balance, Blend
 
 # A lone office's answers are right only within a factor of about 1.5 of the best boost.
@@ -61,6 +64,15 @@ class Balancer:
     @property
     def is_unsaved(self) -> bool:
         return self._measures.balance.losses != self._measures.record.balance.losses
+
+    def note_doubt(self, accounts: Mapping[str, Account]) -> None:
+        """Records in the history whether a checkpoint with these accounts has yet to be balanced."""
+        steps = {office: len(each.saved) for office, each in accounts.items()}
+        balance, measures = self._measures.balance, self._measures
+        groups = measures.attendance.seen.apart({x for x in measures.roster if steps.get(x)})
+        is_balanced = balance.is_applied and balance.saved == sum(steps.values())
+        history = self._evaluator.history
+        self._evaluator.history = replace(history, unbalanced=() if is_balanced else groups)
 
     def _voters(self) -> list[set[str]]:
         """By shift, the offices that have scored or still may."""

@@ -179,6 +179,7 @@ class Leader(Core):
                 digests = self.open.digests
                 digests[server] = digest
                 if len(digests) == len(self.servers):
+                    self.balancer.note_doubt(self.open.accounts)
                     record = self.open.assemble(self.generation, self.measures, self.history)
                     self.emit(Persist(record, set(digests.values()), self.evaluator.fallbacks))
             case t.BlownUp():
@@ -550,6 +551,7 @@ class Leader(Core):
         self.log("finish", ending=ending)
         goes_on = ending == "regroup" and not self._start_unscored
         wait = self.evaluator.seconds_to_spare(self.now) if goes_on else 0
+        self.balancer.note_doubt(self.measures.record.accounts)
         last, history = self.measures.record.number, self.history
         candidate = self.measures.record.candidate
         if ending == "diverged":

@@ -119,6 +119,7 @@ class Measures:
     def count_absence(self, present: set[str], owing_scores: set[str], seconds: float) -> None:
         self.attendance.present = present
         self.attendance.count((self.unfinished | owing_scores) - present, seconds)
+        self.attendance.count_stays(0 if self.started_at is None else seconds)
 
     def count_work(self) -> None:
         epochs, saved = self.job.train.epochs, self.record.accounts

@@ -26,7 +26,7 @@ def overview(leader: Leader, tokens_per_second: float, progress_per_second: floa
     loads = {client: load for report in reports.values() for client, load in report.clients.items()}
     before, after = leader.history.before_and_after(leader.measures.record.number)
     ended = leader.measures.ending() is not None
-    doubt = _doubt(leader)
+    doubt = f"{_doubt(leader)} {_imbalance(leader)}".strip()
     servers = [
         ServerStatus(
             server,
@@ -41,7 +41,7 @@ def overview(leader: Leader, tokens_per_second: float, progress_per_second: floa
         model=leader.job.model.name,
         has_limit=leader.job.train.has_limit,
         chosen=choices(leader.job),
-        is_doubted=bool(doubt),
+        is_doubted=leader.history.is_in_doubt(_model(leader)),
         notice=f"{doubt} {_notice(leader)}".strip(),
         leader=leader.servers[0],
         generation=leader.generation,
@@ -114,10 +114,7 @@ def _client(leader: Leader, name: str, has_work: bool, ended: bool) -> ClientSta
 
 
 def _balancing(leader: Leader) -> str:
-    measures = leader.measures
-    if measures.attendance.shifts.are_two and leader.finished and not leader.balancer.is_done:
-        return "Two shifts of offices took turns, and the model has not been balanced between them."
-    if (owing := sorted(measures.attendance.owing_anchors)) and not leader.finished:
+    if (owing := sorted(leader.measures.attendance.owing_anchors)) and not leader.finished:
         return (
             f"The servers have lost the anchors of {_some(owing)}, so the other shift waits for "
             "those offices to send them again. `splitlap dismiss` ends the wait."
@@ -229,11 +226,28 @@ def _without_history(leader: Leader) -> str:
     )
 
 
-def _doubt(leader: Leader) -> str:
+def _model(leader: Leader) -> int:
+    """Returns the checkpoint that an ending would hand over."""
     history, last = leader.history, leader.measures.record
-    model = history.better_than(last.weights_from) or last.number
-    model = history.best_checkpoint if leader.has_diverged else model
-    if not (names := sorted(history.doubters(model))):
+    if leader.has_diverged:
+        return history.best_checkpoint
+    return history.better_than(last.weights_from) or last.number
+
+
+def _imbalance(leader: Leader) -> str:
+    if not (leader.finished and leader.history.unbalanced and (model := _model(leader))):
+        return ""
+    one, other = (_some(list(shift)) for shift in leader.history.unbalanced)
+    return (
+        f"Checkpoint {model} is not handed over: {one} took turns with {other}, and the model has "
+        "not been balanced between them, so it may have forgotten what one shift taught. To tell, "
+        f"use `export --checkpoint {model}`, and `evaluate` it on each shift's questions. "
+        "`approve` then releases it. Or `resume`, so that both shifts can score held-out text."
+    )
+
+
+def _doubt(leader: Leader) -> str:
+    if not (names := sorted(leader.history.doubters(model := _model(leader)))):
         return ""
     return (
         f"Checkpoint {model} is not handed over, since it scores worse than the starting model at "

@@ -260,7 +260,7 @@ def _step(state: State, step: Step) -> Commit:
 
 def _verdict(commit: Commit, history: History, start: int, preferred: int) -> Verdict:
     verdict = Verdict(commit.newest, history.best_checkpoint, start, preferred, history)
-    return replace(verdict, is_doubted=bool(history.doubters(preferred)))
+    return replace(verdict, is_doubted=history.is_in_doubt(preferred))
 
 
 def _saved(commit: Commit, save: Save) -> Commit:

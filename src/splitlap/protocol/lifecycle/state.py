@@ -54,7 +54,7 @@ class Verdict(Struct, frozen=True):
     history: History | None = None  # if that of `start` is outdated
     spared: tuple[int, ...] = ()  # from pruning, since a later verdict may hand them over
     absent_seconds: dict[str, float] | None = None  # if those of `start` are outdated
-    is_doubted: bool = False  # `preferred` scores worse than the model that the job started from
+    is_doubted: bool = False  # `preferred` may be worse than its start, or have forgotten a shift
 
 
 class Timeline(Struct, frozen=True):
@@ -126,7 +126,7 @@ class Commit(Struct, frozen=True, kw_only=True):
 
     @property
     def is_doubted(self) -> bool:
-        """Whether the job's model scores worse than its starting one, and has no approval."""
+        """Whether the job's model is in doubt, and has no approval."""
         return bool(self._verdict and self._verdict.is_doubted) and not self.is_approved
 
     def awaits_approval(self, job: Job) -> bool:
