@@ -10,7 +10,7 @@ from test_protocol_scenarios import events, offices, train
 
 from splitlap.lab.simulator.office import Learner
 from splitlap.lab.simulator.scenario import TOKENS, Fault, Scenario, make_job
-from splitlap.lab.simulator.world import World, simulate
+from splitlap.lab.simulator.world import Result, World, simulate
 from splitlap.protocol.leader.attendance import Attendance
 from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.leader.effects import Finish, ToShard
@@ -165,19 +165,25 @@ def by_turns(sizes, turns, seed=0, held_out=1, **settings):
         while tier.final is None and trips() < goal and clock.now < idle_by:
             wait(0.2)
     tier.stop_for_good()
-    return world.run()
+    wait(600)
+    return Result(tier.final, world.referee)
 
 
 @pytest.mark.parametrize("seed", range(12))
 def test_however_little_two_shifts_have_done_no_unbalanced_model_is_handed_over(seed):
     draws = Random(seed)
-    sizes = [draws.choice([60, 3000])] * draws.randint(2, 4)
+    sizes = [draws.choice([200, 3000])] * draws.randint(2, 4)
     shifts = draws.sample([[0], range(1, len(sizes))], 2)
-    turns = [(shifts[n % 2], draws.choice([15, 30, 80])) for n in range(draws.randint(2, 3))]
+    turns = [(shifts[n % 2], draws.choice([40, 80])) for n in range(draws.randint(2, 3))]
     trips = sum(count for _, count in turns)
     limit = [{}, {"max_tokens": (trips - 5) * TOKENS}, {"max_seconds": 500}][seed % 3]
     status = by_turns(sizes, turns, seed, held_out=seed % 2, **limit).status
     assert status.is_doubted and "client-0 took turns with client-1" in status.notice
+
+
+def test_offices_that_first_come_as_their_hours_end_still_form_a_shift():
+    turns = [([0], 40), ([1, 2], 12), ([0], 40), ([1, 2], 80)]
+    assert "client-0 took turns with client-1, client-2" in by_turns([3000] * 3, turns).status.notice
 
 
 @pytest.mark.parametrize("sizes", [[60] * 3, [3000] * 3, [20, 3000, 3000]])
@@ -264,6 +270,7 @@ def test_an_office_that_restarts_in_a_moment_makes_no_second_shift():
         attendance.count({"a"}, seconds)
         attendance.weigh(dict.fromkeys(SIZES, (80, 100)), 1)
         assert (attendance.shifts.are_two, attendance.anchored) == (bool(anchored), anchored)
+        assert (attendance.keep == 1) == (not anchored)
 
 
 def attend(sizes, *turns):

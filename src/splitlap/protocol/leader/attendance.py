@@ -90,10 +90,13 @@ class Attendance:
         self._waited_seconds += seconds if awaited else 0
 
     def count_stays(self, seconds: float) -> None:
-        """Finds the regulars, since a turn or a whole job may cover under a tenth of their text."""
-        stayed = {client: self._stayed_seconds[client] + seconds for client in self.present}
+        for client in self.present:
+            self._stayed_seconds[client] += seconds
+
+    def _note_regulars(self) -> None:
+        """Adds those of this turn, which may cover far less than a tenth of their text."""
+        stayed = {client: self._stayed_seconds[client] for client in self.present}
         least = MIXED * max(stayed.values(), default=0)
-        self._stayed_seconds.update(stayed)
         self._regulars.update(client for client in stayed if stayed[client] >= least)
 
     def save(self, progressed: Collection[str]) -> dict[str, float]:
@@ -132,6 +135,7 @@ class Attendance:
             seen = self.seen = observe(self.present)
             if seen.current == self.shifts.current or seen.current == observe(near).current:
                 self.shifts = seen
+                self._note_regulars()
         # With nobody here, what is still to be applied is from those who were.
         self.share = self.shifts.share_of_rate(share, known, self.present) or self.share
         may_take_turns = self.keep or self.shifts.at_work is not None
@@ -139,7 +143,8 @@ class Attendance:
         lacking = set(filter(self._can_wait, self.lacking_anchors))
         is_due = self.anchored and limit_left and all(map(self._can_wait, self.present))
         self.owing_anchors = self.shifts.unanchored(known, lacking) if is_due else set()
-        if self.owing_anchors:
+        # Until it is clear whose turn it is, steps would be taken for the last one's, unanchored.
+        if self.owing_anchors or self.seen.current != self.shifts.current:
             self.keep = 1
 
     def _can_wait(self, client: str) -> bool:
