@@ -86,7 +86,9 @@ def measure(folder: Path, task: str, settings: list[str]) -> None:
     for number in [*sorted({*dawns} - {0})] * (task == "lone") + [max(saved)]:
         export_checkpoint(run, model, number)
         kinds = "prose", "german"
-        score = right_answers(model) if task == "lone" else gains(job, folder / "test", model, kinds)
+        score = (
+            right_answers(model) if task == "lone" else gains(job, folder / "test", model, kinds)
+        )
         print(f"checkpoint {number}, {saved[number]} saved:", score)
 
 

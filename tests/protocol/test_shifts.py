@@ -183,7 +183,9 @@ def test_however_little_two_shifts_have_done_no_unbalanced_model_is_handed_over(
 
 def test_offices_that_first_come_as_their_hours_end_still_form_a_shift():
     turns = [([0], 40), ([1, 2], 12), ([0], 40), ([1, 2], 80)]
-    assert "client-0 took turns with client-1, client-2" in by_turns([3000] * 3, turns).status.notice
+    assert (
+        "client-0 took turns with client-1, client-2" in by_turns([3000] * 3, turns).status.notice
+    )
 
 
 @pytest.mark.parametrize("sizes", [[60] * 3, [3000] * 3, [20, 3000, 3000]])

@@ -9,8 +9,8 @@
 4. Shifts that do a third of their work together are mixed well enough, and become one.
 
 Each turn would pull the model toward its own text. `shard/anchors.py` pushes back meanwhile, and
-`leader/balancer.py` mends what is left at the end. Until then the model is in doubt: anchors have no
-labels, so only the offices can tell that it still gives their answers.
+`leader/balancer.py` mends what is left at the end. Until then the model is in doubt: anchors
+have no labels, so only the offices can tell that it still gives their answers.
 """
 
 from collections.abc import Collection, Mapping
@@ -70,7 +70,8 @@ class Shifts(Struct, frozen=True):
         )
         # A checkpoint has the shifts as they were before its own work was counted.
         if gone := [x for x in settled if x not in present and x not in self.of]:
-            joined = replace(self, of=self.of | dict.fromkeys(gone, self.current))
+            crew = [*gone, *sorted(work.keys() & regulars & {*present})]  # though none has saved
+            joined = replace(self, of=dict.fromkeys(crew, self.current) | self.of)
             return joined.observe(work, present, unknown, regulars)
         here = {office for office in work.keys() & present if work[office][0]}
         members = [self.members(shift) & work.keys() for shift in (0, 1)]
