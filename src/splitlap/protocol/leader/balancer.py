@@ -66,7 +66,7 @@ class Balancer:
         return self._measures.balance.losses != self._measures.record.balance.losses
 
     def note_doubt(self, accounts: Mapping[str, Account]) -> None:
-        """Records in the history whether a checkpoint with these accounts has yet to be balanced."""
+        """Records in the history whether a checkpoint with these accounts lacks its balance."""
         steps = {office: len(each.saved) for office, each in accounts.items()}
         balance, measures = self._measures.balance, self._measures
         groups = measures.attendance.seen.apart({x for x in measures.roster if steps.get(x)})
