@@ -52,7 +52,7 @@ UNDECAYED_BOOST = 4  # a rate this many times too low leaves no noise for a deca
 UNCORRECTED_AGE = (
     2  # versions: gradients any older diverge at the whole rate, if nothing mends them
 )
-LAGGED_RATE = 2.5e-3  # the rate times the lag. journal/version-waits.md has what that costs
+LAGGED_RATE = 1.25e-3  # the rate times the lag. At twice that, phi-1_5 overshoots
 LAGGED_VERSIONS = 64  # in the job, for each of lag, since the first steps suffer most
 GRAPH_VALUES = 2**17  # in a micro-batch: with more, a server on processors keeps its graphs
 MERGE_SHARE, DEEP_MERGE_SHARE = 0.1, 0.6  # of a link; the second if offices do half of the learning
