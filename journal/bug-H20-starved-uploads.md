@@ -40,7 +40,7 @@ An office that has only ever shared its link with a BBR upload gives way more th
 
 Taking the best of the last 15 s before each spell failed. Beside a BBR upload each cap lowered the next, and the office fell to 0.5 of 5 Mbit/s.
 
-**Still open.** A link that falls to about half gives just what the cap does, so the office leaves little of it. A download's queue adds to the round trip like an upload's, and TCP's figures do not say which way it stands. Both have expected failures on the model. On real sockets a download that began before the first spell left the office 4.4 to 4.7 of 4.8 Mbit/s. The model has no rival that shows the loss to a BBR upload.
+That left a link that falls to about half, and a download's queue. [The next entry](sharing-a-link.md) replaced this rule.
 
 **Limits.** Only shaped links were measured.
 Under the second rule a cubic upload got only 15% at 250 ms with a short queue, and 9% with 0.5% loss, where cubic is poor by itself. Those links, and small tensors, were not measured again.

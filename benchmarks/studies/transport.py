@@ -82,27 +82,29 @@ class End:
 
 
 class Rival:
-    """The office's other traffic: an endless upload on the same link."""
+    """The office's other traffic: an endless transfer on the same link."""
 
     def __init__(self, network, name, control):
         with inside(network.namespace("server")):
             self.listener = socket.create_server((network.host("server"), 0))
         with inside(network.namespace(name)):
             self.sender = socket.socket()
-        self.sender.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, control.encode())
+        for end in self.sender, self.listener:
+            end.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, control.encode())
         self.received = 0
 
-    async def run(self):
+    async def run(self, is_download=False):
         loop = asyncio.get_running_loop()
         self.listener.setblocking(False)
         self.sender.setblocking(False)
         await loop.sock_connect(self.sender, self.listener.getsockname())
         receiver, _ = await loop.sock_accept(self.listener)
-        await asyncio.gather(self._flood(loop), self._drain(loop, receiver))
+        ends = (receiver, self.sender) if is_download else (self.sender, receiver)
+        await asyncio.gather(self._flood(loop, ends[0]), self._drain(loop, ends[1]))
 
-    async def _flood(self, loop):
+    async def _flood(self, loop, sender):
         while True:
-            await loop.sock_sendall(self.sender, bytes(2**16))
+            await loop.sock_sendall(sender, bytes(2**16))
 
     async def _drain(self, loop, receiver):
         while data := await loop.sock_recv(receiver, 2**18):

@@ -13,6 +13,7 @@ from splitlap.wire.sharing import SO_MAX_PACING_RATE, UNLIMITED, Reading, Share
 from splitlap.wire.sockets import bbr_available
 
 PACKET, LINK, RTT, LOOK = 1448, 2000, 0.1, 0.5  # the link in packets a second
+CLOCKS_DIFFER = -5000
 
 needs_bbr = pytest.mark.skipif(not bbr_available(), reason="other controls give way by themselves")
 
@@ -22,6 +23,7 @@ class Line:
     speed: float = 1.0  # in links
     loss: float = 0.0
     delay: float = 0.0  # beyond the least round trip ever seen, and in no queue
+    download: float = 0.0  # the wait in its queue, on the way down
     jitter: float = 0.0
     has_rival: bool = False  # which gives way to loss, and takes what is left in a few seconds
     stubborn: float = 0.0  # the share that rivals keep in spite of loss
@@ -43,8 +45,9 @@ def shares(line, later=None, at=100, wants=math.inf):
             waited = RTT * (max(taken[-2:], default=0) < 1.5 * rate)
         resent += round(LOOK * link * loss)
         delivered += round(LOOK * link * rate)
-        rtt = RTT + waited + line.delay + draw.uniform(0, line.jitter)
+        rtt = RTT + waited + line.delay + line.download + draw.uniform(0, line.jitter)
         times = round(1e6 * rtt), round(1e6 * line.jitter / 4)
+        share.note_heartbeat(rtt, CLOCKS_DIFFER + (RTT + line.delay) / 2 + line.download)
         share.note(Reading(PACKET, *times, resent, rate < wants, delivered), LOOK * look)
         taken.append(rate)
     return taken
@@ -60,18 +63,24 @@ def test_an_office_goes_on_leaving_room_for_a_long_upload():
     assert fmean(shares(Line(has_rival=True))[150:]) < 0.65
 
 
-AS_CAPPED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its cap gives that rate")
-
-
-@pytest.mark.parametrize("speed", [0.3, pytest.param(0.5, marks=AS_CAPPED)])
+@pytest.mark.parametrize("speed", [0.3, 0.5])
 def test_an_office_leaves_room_on_a_link_that_has_become_slower(speed):
     assert fmean(shares(Line(loss=0.01), Line(speed, has_rival=True))[250:]) < 0.65
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both directions add to a round trip")
 def test_an_office_keeps_its_link_beside_a_download():
     """The download's queue, in the other direction, delays each acknowledgement."""
-    assert fmean(shares(Line(loss=0.01), Line(loss=0.01, delay=0.1))[100:150]) > 0.9
+    assert fmean(shares(Line(loss=0.01), Line(loss=0.01, download=0.1))[100:150]) > 0.9
+
+
+def test_an_office_leaves_room_for_an_upload_beside_a_download():
+    both = Line(has_rival=True, download=0.1)
+    assert fmean(shares(Line(has_rival=True), both)[100:]) < 0.65
+
+
+def test_an_office_seldom_gives_way_to_an_upload_that_ignores_loss():
+    taken = shares(Line(loss=0.04, stubborn=0.5))
+    assert sum(share < 0.5 for share in taken) < 25
 
 
 @pytest.mark.parametrize(
@@ -121,3 +130,7 @@ async def test_only_an_offices_end_reads_its_socket_and_paces_it():
         assert 2**21 <= last.delivered * last.packet_bytes < 2**24 and not last.unsent_bytes
         assert 0 < last.rtt_microseconds < 10**7 and 0 < last.jitter_microseconds < 10**7
         assert server._share is None
+        heartbeats = []
+        office._share.note_heartbeat = lambda *times: heartbeats.append(times)
+        await until(lambda: heartbeats)
+        assert min(heartbeats[0]) > 0  # both ends have one clock here

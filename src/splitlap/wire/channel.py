@@ -7,6 +7,7 @@ loop, such as results and credit, shares a TLS record and a system call.
 
 import asyncio
 import math
+import socket
 import time
 from collections import deque
 from collections.abc import Callable
@@ -84,6 +85,7 @@ class Channel:
         self._message = bytearray()
         self._counted = stream.bytes_received
         self._reading = True
+        self._mid_message, self._data_at = False, -math.inf
         self._arrival = asyncio.Event()
         self._ended = self._loop.create_future()
 
@@ -231,12 +233,12 @@ class Channel:
 
     def _write_fragments(self, now: float) -> int:
         """One fragment, and those behind it that fit. Returns the bytes that it put on the wire."""
+        before = self.bytes_sent
+        if self._meter.has_news and now - self._reported_at > self._tick_seconds:
+            self._report(now)
         room = self._fragment - self._frame_fragment()
         while self._outbox and len(self._outbox[0][0]) - self._offset <= room:
             room -= self._frame_fragment()
-        if self._meter.has_news and now - self._reported_at > self._tick_seconds:
-            self._frame_report(now)
-        before = self.bytes_sent
         self._write()
         return self.bytes_sent - before
 
@@ -255,9 +257,11 @@ class Channel:
                 self._loop.call_soon(self._tell_flushed, on_flushed)
         return len(fragment)
 
-    def _frame_report(self, now: float) -> None:
+    def _report(self, now: float) -> None:
+        """Writes a heartbeat in a TLS record of its own, so that it times the way alone."""
         self._reported_at = now
         self._websocket.send_pong(self._meter.report(now))
+        self._write()
 
     def _tell_flushed(self, on_flushed: Callable[[], None]) -> None:
         if not self.closed:
@@ -293,7 +297,8 @@ class Channel:
 
     def _on_frame(self, frame: Frame, now: float) -> None:
         if frame.opcode is Opcode.BINARY or frame.opcode is Opcode.CONT:
-            self.last_progress = now
+            self.last_progress = self._data_at = now
+            self._mid_message = not frame.fin
             self._meter.received += len(frame.data)
             if not self._finishing:
                 self._inbox.append(frame)
@@ -302,6 +307,9 @@ class Channel:
         elif frame.opcode is Opcode.PONG:
             if self._meter.hear(bytes(frame.data), now):
                 self.last_progress = now
+            # One that comes right behind data has also waited in its sender's socket.
+            if self._share and not self._mid_message and now > self._data_at:
+                self._share.hear(self._socket(), self._meter.one_way_delay)
         elif frame.opcode is Opcode.CLOSE:
             self._write()
             reason = Close.parse(frame.data).reason
@@ -352,15 +360,17 @@ class Channel:
             return
         self._ticker = self._next_tick(now)
         if self._share:
-            self._share.enforce(self._stream.transport.get_extra_info("socket"), now)
+            self._share.enforce(self._socket(), now)
         # News waits a little for a message to travel with.
         patience = self._heartbeat - self._tick_seconds / 2  # ticks come a little early or late
         if self._meter.has_news:
             patience = min(patience, 2 * self._tick_seconds)
         due = now - self._reported_at > patience
         if due and self._stream.writable and self._websocket.state is State.OPEN:
-            self._frame_report(now)
-            self._write()
+            self._report(now)
+
+    def _socket(self) -> socket.socket:
+        return cast(socket.socket, self._stream.transport.get_extra_info("socket"))
 
     def _next_tick(self, now: float) -> asyncio.TimerHandle:
         """All of a process's channels tick together, so that they wake it once."""

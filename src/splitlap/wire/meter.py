@@ -32,6 +32,11 @@ class LinkMeter:
         return min(self._round_trips)
 
     @property
+    def one_way_delay(self) -> float:
+        """That of the last report, plus the clocks' difference, so only its changes count."""
+        return -self._clock_offset
+
+    @property
     def download_rate(self) -> float:
         known = self._busy_bytes >= _RATE_EVIDENCE_BYTES and self._busy_seconds > 0
         return self._busy_bytes / self._busy_seconds if known else 0.0

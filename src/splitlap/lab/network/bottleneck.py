@@ -24,6 +24,9 @@ class Bottleneck:
         self._until_loss = self._draw_gap()
         self._free_at = -math.inf
 
+    def change_speed(self, factor: float) -> None:
+        self._seconds_per_byte /= factor
+
     def send(self, now: float, frame: bytes) -> list[tuple[float, bytes]]:
         """Returns each surviving run of packets, with the time when its last byte arrives."""
         packets, size = frames.measure(frame)

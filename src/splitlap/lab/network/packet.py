@@ -58,6 +58,10 @@ class PacketNetwork(Network):
     def can_cut(self, name: str) -> bool:
         return name in self._namespaces
 
+    def change_speed(self, name: str, factor: float) -> None:
+        """Multiplies the rate of a node's link, each way."""
+        self._fault(name, f"speed-{factor}")
+
     def _fault(self, name: str, action: str) -> None:
         if not self.can_cut(name):
             super()._fault(name, action)

@@ -52,6 +52,9 @@ class Node:
             self._mute = self._deaf = False
         if action == "forget":
             self._known_ports = set()
+        if action.startswith("speed-"):
+            for link in filter(None, (self.up, self.down)):
+                link.change_speed(float(action.removeprefix("speed-")))
         self._mute |= action in ("cut-both", "cut-out")
         self._deaf |= action in ("cut-both", "cut-in")
         self.faulty = self._mute or self._deaf or self._known_ports is not None
