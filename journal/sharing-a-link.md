@@ -26,11 +26,11 @@ best rate is no cap. And a download's queue lengthens the round trip as an uploa
 | Alone, at 20 Mbit/s, 250 ms and 0.5% | 93 | 92 | 66 | 91, 93 | 91, 91 | **91, 90** |
 | Alone, once the link has halved | 97 | 96 | 95 | 95, 94 | 94, 95 | **94, 94** |
 
-Expiry is in the last four columns, and alone gives rows 2 and 3. The five minutes are in the last two. The fourth column ran for 160 s.
+Expiry is in the last four columns, and is what rows 2 and 3 test. The five minutes are in the last two. The fourth column ran for 160 s.
 
 **What failed.**
 
-- Taking the least recent delay off the least recent round trip, with its sign. On a lossy link every heartbeat of the emptying had waited for a lost packet, so later ones looked like a queue on the way up.
+- Taking the least recent delay off the least recent round trip, with its sign. A lone office on the far link fell to half. We think that the heartbeats of the emptying had waited for lost packets, so that later ones looked like a queue on the way up.
 - The greatest of three mended downloads by luck. A heartbeat that had waited 200 ms behind the server's own tensor also hid a real queue for two seconds.
 - Leaving those out lost the gain: a heartbeat comes alone just when the download's queue is short, which the half-second readings of the round trip miss. Hence the pairs.
 - Expiry alone cost a fifth beside a BBR upload. An even share looks like a halved link, and after two seconds of giving way BBR needs 40 s to win it back.

@@ -42,8 +42,8 @@ class Plan(msgspec.Struct):
 class Node:
     def __init__(self, port: Port, seed: int) -> None:
         self.device = port.device
-        self.up = port.up and Bottleneck(port.up, f"{seed} {port.address} up")
-        self.down = port.down and Bottleneck(port.down, f"{seed} {port.address} down")
+        self.up = Bottleneck(port.up, f"{seed} {port.address} up") if port.up else None
+        self.down = Bottleneck(port.down, f"{seed} {port.address} down") if port.down else None
         self.faulty = self._mute = self._deaf = False
         self._known_ports: set[bytes] | None = None
 
