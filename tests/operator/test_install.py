@@ -95,3 +95,7 @@ def test_a_server_gets_a_private_copy_of_its_invite_and_replaces_no_other(site, 
     assert kept.stat().st_mode & 0o777 == 0o600
     assert variables(machine / "etc/splitlap/server.env") == {"OPTIONS": "--cores=3"}
     assert "systemctl restart splitlap-server.service" in (machine / "calls").read_text()
+
+
+def test_a_reader_that_runs_out_of_memory_does_not_end_the_offices_service():
+    assert "\nOOMPolicy=continue\n" in (installer.FILES / "splitlap-client@.service").read_text()

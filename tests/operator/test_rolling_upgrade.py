@@ -157,7 +157,8 @@ def test_a_box_keeps_the_last_release_that_trained(tmp_path):
     box = Box(tmp_path / "box", first, tmp_path)
     report = box.root / "upgrade-report"
 
-    assert box.is_told("--index-url=elsewhere") == SKIP
+    assert box.is_told("--index-url=elsewhere") == box.is_told("9.0") == box.is_told("") == SKIP
+    assert box.tick(SOURCE="") == FAILURE == 255  # systemd takes any lower status for a skip
     for release, why in ("8.0", "missing"), ("9.9", "missing"), ("9.1", "rejected"):
         assert (box.is_told(release), box.release) == (FAILURE, "9.0")
         assert report.read_text() == f"{why} {release}"
@@ -179,6 +180,8 @@ def test_a_box_keeps_the_last_release_that_trained(tmp_path):
     assert box.is_told("9.2") == RESTART
     box.install(last)  # by hand
     assert box.release == "9.3"
+    box.command.write_text("#!/bin/sh\nexit 2")
+    assert box.tick() == FAILURE
 
 
 @pytest.mark.parametrize("seed", range(20))
