@@ -29,6 +29,7 @@ def machine(site, monkeypatch):
     monkeypatch.setenv("PATH", str(programs), prepend=os.pathsep)
     monkeypatch.setenv("SUDO_USER", "nobody")
     monkeypatch.setattr(installer, "ETC", site.folder / "etc")
+    monkeypatch.setattr(installer, "HIDDEN", [site.folder / "bin"])
     monkeypatch.setattr(installer, "PREFIX", site.folder)
     monkeypatch.setattr(installer, "SERVER_FOLDER", site.folder / "var")
     monkeypatch.setattr(installer, "require_systemd", lambda: None)
@@ -69,6 +70,7 @@ def test_an_installed_office_trains_from_any_folder_with_its_options(site, machi
 def test_a_mistake_installs_nothing(machine, capsys):
     for words, cause in (
         ("a.invite --data lost", "cannot read"),
+        ("a.invite --data bin", "cannot see"),
         ("a.invite --data notes --hours late", "--hours"),
         ("a.invite --data notes --policy job.toml", "job.toml"),
         ("a.invite --data notes --reread", "at each start"),

@@ -157,14 +157,21 @@ def test_a_box_keeps_the_last_release_that_trained(tmp_path):
     box = Box(tmp_path / "box", first, tmp_path)
     report = box.root / "upgrade-report"
 
-    assert box.is_told("--index-url=elsewhere") == box.is_told("9.0") == box.is_told("") == SKIP
+    assert box.is_told("--index-url=elsewhere") == box.is_told("") == SKIP
+    assert box.is_told("8.0") == box.is_told("9.0") == SKIP
     assert box.tick(SOURCE="") == FAILURE == 255  # systemd takes any lower status for a skip
-    for release, why in ("8.0", "missing"), ("9.9", "missing"), ("9.1", "rejected"):
+    for release, why in ("9.9", "missing"), ("9.1", "rejected"):
         assert (box.is_told(release), box.release) == (FAILURE, "9.0")
         assert report.read_text() == f"{why} {release}"
     assert box.tick() == SKIP
 
     assert box.is_told("9.2") == box.is_told("9.3") == RESTART
+    assert box.is_told("9.2") == SKIP and (box.root / "releases/9.2/bin/splitlap").exists()
+    os.utime(box.command, (0, 0), follow_symlinks=False)  # it has long had no work
+    assert box.is_told("9.3") == SKIP
+    assert (box.root / "releases/9.3/upgrade-report").read_text() == "untried"
+    code = f"from splitlap.service.installer import PREFIX; assert str(PREFIX) == '{box.root}'"
+    subprocess.check_call([box.root / "releases/9.3/bin/python", "-c", code])
     (tmp_path / "release-trial").write_text("9.3 trying")
     assert (box.tick(), box.release) == (SKIP, "9.3")
     for age, path in enumerate((box.command, tmp_path / "release-trial")):

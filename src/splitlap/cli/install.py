@@ -4,7 +4,7 @@ import argparse
 import os
 import pwd
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
 from splitlap.cli import client, server
@@ -62,6 +62,12 @@ def _words(actions: list[argparse.Action], given: argparse.Namespace) -> Iterato
             yield f"{action.option_strings[-1]}={whole}"
 
 
+def _require_visible(values: Iterable[object], hidden: Sequence[str]) -> None:
+    for path in values:
+        if isinstance(path, Path) and any(map(path.resolve().is_relative_to, hidden)):
+            raise UserError(f"the service cannot see {path}. Move it, for example under /srv.")
+
+
 def _install_server(invite: Invite, given: argparse.Namespace, options: list[str]) -> str:
     folder, kept = installer.SERVER_FOLDER, installer.server_invite()
     if given.dir or (node_folder(given).exists() and not folder.exists()):
@@ -76,8 +82,7 @@ def _install_server(invite: Invite, given: argparse.Namespace, options: list[str
         )
     if given.model and not given.model.is_dir():
         raise UserError(f"--model {given.model} is not a folder. Give the base model's.")
-    if given.model and given.model.resolve().parts[1:2] in (("home",), ("root",), ("tmp",)):
-        raise UserError(f"the service cannot see --model {given.model}. Move it under /srv.")
+    _require_visible([given.model], (*installer.HIDDEN, "/home", "/root"))
     if kept.exists() and ((old := read_invite(kept)).root, old.name) != (invite.root, invite.name):
         raise UserError(
             f"another server, {old.name!r}, is installed here, and {folder} may hold saved work. "
@@ -99,6 +104,7 @@ def _install_office(given: argparse.Namespace, options: list[str]) -> str:
                 f"the office runs as {user.pw_name}, who cannot "
                 f"{'read' if test == '-r' else 'write to'} {path}. Check that path and its owner."
             )
+    _require_visible(vars(given).values(), installer.HIDDEN)
     if given.hours:
         Hours.parse(given.hours)
     load_policy(given.policy)

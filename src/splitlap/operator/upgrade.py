@@ -37,6 +37,6 @@ def finish(folder: Path) -> str:
         if Version(RELEASE) < Version(to := progress.to):
             raise UserError(f"this machine has release {RELEASE}. Install {to} here first.")
         write_rollout(cluster.shared, Rollout(to, to))
-    left = len(progress.failed + progress.ready + progress.others)
+    left = progress.lacking
     rest = f" Offices without it: {left}. They wait for it if its protocol differs." * bool(left)
     return f"The cluster may now use the formats of {to}, and its servers cannot go back.{rest}"

@@ -9,6 +9,7 @@ from collections.abc import Mapping
 from typing import Self
 
 from msgspec import Struct
+from packaging.version import InvalidVersion, Version
 
 from splitlap.protocol.status import Sighting
 from splitlap.text import counted
@@ -33,6 +34,7 @@ class Progress(Struct, frozen=True):
     old_servers: list[str]
     kept: list[str]  # the rest are offices
     on_trial: list[str]
+    untried: list[str]  # it has had no work there, which shows nothing and holds nobody up
     failed: list[str]
     ready: list[str]  # present and with a timer, in the order of their turns
     others: list[str]
@@ -42,15 +44,16 @@ class Progress(Struct, frozen=True):
         cls, to: str, servers: Mapping[str, Sighting], offices: Mapping[str, Sighting], now: float
     ) -> Self:
         old_servers = sorted(name for name, seen in servers.items() if seen.release != to)
-        progress = cls(to, old_servers, [], [], [], [], [])
+        progress = cls(to, old_servers, [], [], [], [], [], [])
         # Another office goes first in each upgrade.
         for name in sorted(offices, key=lambda x: hashlib.sha256(f"{to} {x}".encode()).digest()):
             seen = offices[name]
             if seen.release == to:
-                (progress.on_trial if seen.timer == "trial" else progress.kept).append(name)
+                groups = {"trial": progress.on_trial, "untried": progress.untried}
+                groups.get(seen.timer, progress.kept).append(name)
             elif seen.timer in (f"rejected {to}", f"missing {to}"):
                 progress.failed.append(name)
-            elif seen.timer and now < seen.at + PRESENT_SECONDS:
+            elif seen.timer and now < seen.at + PRESENT_SECONDS and _precedes(seen.release, to):
                 progress.ready.append(name)
             else:
                 progress.others.append(name)
@@ -69,11 +72,15 @@ class Progress(Struct, frozen=True):
         return self.ready[: max(0, size - len(self.on_trial))]
 
     @property
+    def lacking(self) -> int:
+        return len(self.failed + self.ready + self.others)
+
+    @property
     def _offices(self) -> int:
-        return sum(map(len, (self.kept, self.on_trial, self.failed, self.ready, self.others)))
+        return len(self.kept + self.on_trial + self.untried) + self.lacking
 
     def __str__(self) -> str:
-        done = len(self.kept) + len(self.on_trial)
+        done = self._offices - self.lacking
         said = [f"Upgrading to {self.to}: it runs at {done} of {counted(self._offices, 'office')}."]
         if self.old_servers:
             said.append(f"First upgrade these servers, one at a time: {_listed(self.old_servers)}.")
@@ -83,9 +90,16 @@ class Progress(Struct, frozen=True):
             said.append("So no more offices are told of it.")
         elif not (self.old_servers or self.ready or self.on_trial):
             if self.others:
-                said.append(f"These are away, or have no timer: {_listed(self.others)}.")
+                said.append(f"These are away, newer, or have no timer: {_listed(self.others)}.")
             said.append("`splitlap upgrade --finish` ends the upgrade.")
         return " ".join(said)
+
+
+def _precedes(release: str, to: str) -> bool:
+    try:
+        return Version(release) < Version(to)
+    except InvalidVersion:
+        return False
 
 
 def _listed(names: list[str]) -> str:

@@ -14,7 +14,9 @@ from splitlap.errors import UserError
 FILES = Path(__file__).parent
 USUAL_PREFIX = "/opt/splitlap"  # as in the units
 SERVER_USER, SERVER_FOLDER = "splitlap", Path("/var/lib/splitlap/server")  # as in its unit
-ETC, PREFIX = Path("/etc"), Path(sys.prefix)
+HIDDEN: tuple[str, ...] = ("/tmp", "/var/tmp")  # from every unit
+ETC = Path("/etc")
+PREFIX = Path(re.sub("/releases/[^/]+$", "", sys.prefix))  # as the timer lays releases out
 
 
 def server_invite() -> Path:

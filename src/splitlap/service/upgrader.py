@@ -22,7 +22,7 @@ NEEDED_FILE, TRIAL_FILE = "needed-release", "release-trial"
 # In a release's environment, for its client to tell the servers.
 REPORT_FILE = "upgrade-report"
 RELEASE = re.compile(r"[0-9][0-9A-Za-z.+!-]{0,39}")
-REPORT = re.compile(rf"ready|trial|(missing|rejected) {RELEASE.pattern}")
+REPORT = re.compile(rf"ready|trial|untried|(missing|rejected) {RELEASE.pattern}")
 
 TRIAL_SECONDS = 20 * 60  # from being given work until some is saved
 REJECTED_SECONDS = 24 * 3600  # before that release is tried again
@@ -56,15 +56,19 @@ class Installation:
                 return release
         return ""
 
+    def is_older_than(self, release: str) -> bool:
+        code = "from packaging.version import Version as V; print(V({!r}) < V({!r}))"
+        code = code.format(_output(self.command, "--version"), release)
+        return _output(self.root / "bin/python", "-c", code) == "True"
+
     def add(self, release: str, source: str) -> Path:
         """Installs a release beside the one in use, and returns its command."""
         home, python = self.releases / release, self.root / "bin/python"
-        wanted = f"splitlap=={release},>={_output(self.command, '--version')}"
         _output(python, "-m", "venv", "--clear", "--without-pip", home)
         shared = f"import site; site.addsitedir({str(_packages(self.root))!a})\n"
         (_packages(home) / "shared.pth").write_text(shared)
         pip = ("--isolated", "install", "--no-index", "--only-binary", ":all:", "--find-links")
-        _output(home / "bin/python", "-m", "pip", *pip, source, wanted)
+        _output(home / "bin/python", "-m", "pip", *pip, source, f"splitlap=={release}")
         return home / "bin/splitlap"
 
     def switch(self, command: Path) -> None:
@@ -92,12 +96,12 @@ class Installation:
 
 
 def step(box: Installation, state: Path, source: str, unit: str) -> int:
-    is_trying = False
+    report = "ready"
     if box.is_on_trial:
         release, (words, age) = box.in_use.name, _read(state / TRIAL_FILE)
         # An earlier trial of the same release has left its word.
-        is_fresh = time.time() - age >= box.command.lstat().st_mtime
-        stage = words[-1] if words[:1] == [release] and is_fresh else ""
+        since_switch = time.time() - box.command.lstat().st_mtime
+        stage = words[-1] if words[:1] == [release] and age <= since_switch else ""
         is_trying = stage == "trying"
         if stage == "trained":
             box.keep()
@@ -105,11 +109,12 @@ def step(box: Installation, state: Path, source: str, unit: str) -> int:
             box.go_back()
             print(f"Release {release} could not train here, so the one before it is back.")
             return RESTART
+        else:
+            report = "trial" if is_trying or since_switch < TRIAL_SECONDS else "untried"
     needed = " ".join(_read(state / NEEDED_FILE)[0])
-    is_release = RELEASE.fullmatch(needed)
-    if not is_release or needed in (box.rejected(), _output(box.command, "--version")):
+    if not RELEASE.fullmatch(needed) or needed == box.rejected() or not box.is_older_than(needed):
         if not box.rejected():
-            box.report("trial" if is_trying else "ready")
+            box.report(report)
         return SKIP
     failure = "missing"
     try:
