@@ -4,6 +4,7 @@ python -m benchmarks.studies.short_turns DIR TASK FIRST TRIPS [SETTING...]
 
 TASK is `lone`, or a corpus of prose to set against German. FIRST lists the offices of the first
 shift, as in 0,2. TRIPS lists each turn's trips. A later turn lasts until it can go no further.
+The offices announce the end of their first turn, unless its trips are given as a negative number.
 """
 
 import os
@@ -22,6 +23,7 @@ from splitlap.lab.run import run_job
 from splitlap.operator.control import export_checkpoint
 from splitlap.protocol.effects import Effect
 from splitlap.protocol.leader import attendance
+from splitlap.protocol.leader.anchoring import Anchoring
 from splitlap.protocol.leader.core import Leader
 
 OFFICES = {f"client-{number}" for number in range(4)}
@@ -37,22 +39,23 @@ def node(words: list[str]) -> int:
     clock = folder.parents[2] / "clock"  # the newest checkpoint at each dusk and dawn
     first = {f"client-{number}" for number in os.environ["FIRST"].split(",")}
     trips = dict(enumerate(map(int, os.environ["TRIPS"].split(","))))
-    poll, busy_at, before = Leader.poll, 0.0, 0
+    poll, busy_at, before, is_closing = Leader.poll, 0.0, 0, False
 
     def turn() -> tuple[int, set[str]]:
         number, is_between = divmod(len(clock.read_text().split()), 2)
         return number, set() if is_between else OFFICES - first if number % 2 else first
 
     def watching(leader: Leader, now: float) -> list[Effect]:
-        nonlocal busy_at, before
+        nonlocal busy_at, before, is_closing
         effects, (number, awake) = poll(leader, now), turn()
         is_asking = leader.evaluator.scoring or leader.balancer.asked or leader.anchoring.asked
         is_idle = leader.measures.started_at and leader.batching.is_idle(leader.plan.admitting)
         if leader.open or is_asking or not is_idle or leader.directory.owners.keys() != awake:
             busy_at = now
         done = leader.batching.total("results")
-        is_over = awake and number in trips and done - before >= trips[number]
-        if not leader.finished and (is_over or now - busy_at > IDLE_SECONDS):
+        is_over = bool(awake) and number in trips and done - before >= abs(trips[number])
+        is_closing = is_over and not number and trips[0] > 0
+        if not leader.finished and (is_over > is_closing or now - busy_at > IDLE_SECONDS):
             busy_at, before = now, done
             with clock.open("a") as file:
                 print(leader.measures.record.number, file=file)
@@ -60,6 +63,7 @@ def node(words: list[str]) -> int:
 
     with (
         patch.object(Leader, "poll", watching),
+        patch.object(Anchoring, "_is_closing", lambda *_: is_closing),
         patch.object(Hours, "are_now", lambda _: folder.name in turn()[1]),
         patch.object(attendance, "BRIEF_ABSENCE_SECONDS", IDLE_SECONDS / 2),
     ):

@@ -57,3 +57,10 @@ def test_a_client_that_waits_for_its_hours_stops_when_the_office_leaves(site, mo
                 await asyncio.wait_for(client, 60)
 
     with_servers(site, refuse, leave_twice)
+
+
+def test_the_time_left_runs_on_through_the_end_of_the_week():
+    sunday_noon = 3.5 * 24 * 3600
+    texts = "Sun 11:00-07:00", "09:00-12:30", "Mon-Sun"
+    hours = (Hours(Hours.parse(text).minutes, utc_offset=0) for text in texts)
+    assert [each.seconds_left(sunday_noon) for each in hours] == [19 * 3600, 1800, None]

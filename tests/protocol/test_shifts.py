@@ -11,6 +11,7 @@ from test_protocol_scenarios import events, offices, train
 from splitlap.lab.simulator.office import Learner
 from splitlap.lab.simulator.scenario import TOKENS, Fault, Scenario, make_job
 from splitlap.lab.simulator.world import Result, World, simulate
+from splitlap.protocol.client import Client
 from splitlap.protocol.leader.attendance import Attendance
 from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.leader.effects import Finish, ToShard
@@ -122,7 +123,7 @@ def test_what_is_handed_over_is_no_worse_than_the_mean_of_the_groups_last_weight
     bowls = Bowls(monkeypatch, sizes, day, draws)
     result = run(sizes, *taking_turns(len(sizes), day), *faults, seed=seed)
 
-    assert result.status.ending == "complete"
+    assert result.status.ending == "complete" and (faults or not result.status.is_doubted)
     handed_over = bowls.loss(bowls.saved[bowls.finishes[-1].preferred][0])
     by_day, by_night = bowls.ends.values()
     assert handed_over <= min(map(bowls.loss, [by_day, by_night, (by_day + by_night) / 2])) + 1e-6
@@ -205,11 +206,12 @@ def test_offices_that_nap_or_come_late_put_no_model_in_doubt(sizes, turns):
     assert status.saved and not status.is_doubted
 
 
-def test_shifts_are_balanced_at_a_limit_that_leaves_most_of_their_text_unread():
-    turns = [([0], 70), ([1, 2], 500), ([0], 1)]
+@pytest.mark.parametrize("between", [[], [([1, 2], 60), ([0], 60)]])
+def test_a_balance_clears_a_first_turn_that_was_cut_short_only_after_a_second(between):
+    turns = [([0], 70), *between, ([1, 2], 500), ([0], 1)]
     result = by_turns([3000] * 3, turns, max_tokens=250 * TOKENS)
     assert result.status.ending == "limit" and events(result, "balance")
-    assert not result.status.is_doubted
+    assert result.status.is_doubted == ("no good anchors" in result.status.notice) == (not between)
 
 
 @pytest.mark.parametrize("seed", range(8))
@@ -231,12 +233,23 @@ def test_a_shift_never_trains_without_the_others_anchors_whichever_servers_resta
     turns = taking_turns(4, draws.choice([[0], [1, 2, 3]]))
     result = run([60] * 4, *turns, *crashes, seed=seed, grace_seconds=14 * TURN_SECONDS)
     assert result.status.ending == "complete" and unheld and not any(unheld.values())
+    assert not result.status.is_doubted
 
 
 def test_a_first_turn_ends_with_anchors_from_its_last_shared_block():
     (recall,) = events(run([60] * 4, *taking_turns(4, [0])), "recall")
     assert (recall["client"], recall["anchors"]) == ("client-0", 30)
     assert recall["time"] < AWAKE_SECONDS
+
+
+def test_so_does_a_first_turn_that_its_hours_cut_short(monkeypatch):
+    hello = Client.hello
+    monkeypatch.setattr(Client, "hello", lambda x: replace(hello(x), leaves_in_seconds=60))
+    result = by_turns([3000] * 3, [([0], 999), ([1, 2], 999), ([0], 1)], max_tokens=250 * TOKENS)
+    (recall,) = events(result, "recall")
+    trips = [each["time"] for each in events(result, "accept") if each["client"] == "client-0"]
+    assert recall["anchors"] == len(trips) and recall["time"] > max(trips)
+    assert events(result, "balance") and not result.status.is_doubted
 
 
 def test_servers_that_restart_every_night_still_let_the_job_complete():

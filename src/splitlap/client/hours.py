@@ -41,6 +41,17 @@ class Hours:
         """In Unix time. `now` itself, if that is within them."""
         return next(self._spans_from(now))[0]
 
+    def seconds_left(self, now: float) -> int | None:
+        """Returns the time until they next end, or None if they never do."""
+        if len(self.minutes) == WEEK:
+            return None
+        until = now
+        for start, end in self._spans_from(now):
+            if start > until:
+                break
+            until = end
+        return int(until - now)
+
     def end_of(self, seconds: float, now: float) -> float:
         """When work of that length, begun `now`, is done."""
         weeks = max(0, seconds // (a_week := 60 * len(self.minutes)) - 1)

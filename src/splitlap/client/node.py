@@ -452,6 +452,7 @@ class Office:
                 compute_seconds=self.learner.trip_seconds,
                 lacks_history=self.learner.snapshot.manifest.lacks_history,
                 too_long=self.learner.snapshot.report.too_long,
+                leaves_in_seconds=self.dialler.options.hours.seconds_left(time.time()),
             )
         )
         reporter = asyncio.create_task(self._keep_reporting(channel))

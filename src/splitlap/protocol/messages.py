@@ -68,6 +68,7 @@ class Hello(Message, frozen=True):
     lacks_history: bool = False  # the starting model may have learnt its held-out text
     generation: Number = 0  # the last that welcomed this process
     too_long: TooLong = TooLong()
+    leaves_in_seconds: Number | None = None  # when its hours end
 
 
 class Want(Message, frozen=True):

@@ -10,10 +10,12 @@
 
 Each turn would pull the model toward its own text. `shard/anchors.py` pushes back meanwhile, and
 `leader/balancer.py` mends what is left at the end. Until then the model is in doubt: anchors
-have no labels, so only the offices can tell that it still gives their answers.
+have no labels, so only the offices can tell that it still gives their answers. No blend mends a
+turn that had no anchors, so that doubt lasts until the other shift has taught again.
 """
 
 from collections.abc import Collection, Mapping
+from math import ceil
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -23,6 +25,7 @@ MIXED = 1 / 3  # of shift 1's work
 LEAST_ANCHORED = 1 / 16  # of the text at work: anchors all but stop the offices' layers learning
 ANCHORED_RATE = 1 / 64  # for those layers. Anchors are their old outputs, and cannot hold them
 MOST_UNANCHORED = 1 / 8  # of the absent shift's text, so that a large tier can lose a server
+MENDING = 1.5  # times the steps that a shift had when the other trained without its anchors
 
 
 class Shifts(Struct, frozen=True):
@@ -32,6 +35,7 @@ class Shifts(Struct, frozen=True):
     current: int = 0  # the one at work, or the last that was
     done: float = 0  # the share of shift 1's work
     together: float = 0  # how much of that was done beside shift 0
+    mended_at: dict[int, int] = {}  # by shift that went unanchored: the steps that it must reach
 
     @property
     def at_work(self) -> int | None:
@@ -94,7 +98,7 @@ class Shifts(Struct, frozen=True):
         together = self.together + max(0, done - self.done) * (len(working) == 2)
         if together >= MIXED or (not self.members(0) and texts[1] > half):
             return Shifts(dict.fromkeys(of, 0))
-        return Shifts(of, current, done, together)
+        return Shifts(of, current, done, together, self.mended_at)
 
     def share_of_rate(
         self, share: float, work: Mapping[str, tuple[int, int]], present: Collection[str]
@@ -118,6 +122,16 @@ class Shifts(Struct, frozen=True):
         goes_on = any(work[office][0] for office in work.keys() - other)
         is_much = _text(work, other & lacking) > MOST_UNANCHORED * _text(work, other)
         return other & lacking if goes_on and is_much else set()
+
+    def exposing(self, work: Mapping[str, tuple[int, int]]) -> "Shifts":
+        """Notes that nothing holds what the other shift has taught, so that it must teach again."""
+        other = 1 - self.current
+        steps = sum(work[x][1] - work[x][0] for x in self.members(other) & work.keys())
+        return replace(self, mended_at=self.mended_at | {other: ceil(MENDING * steps)})
+
+    def are_mended(self, steps: Mapping[str, int]) -> bool:
+        reached = [sum(steps.get(x, 0) for x in self.members(shift)) for shift in (0, 1)]
+        return all(reached[shift] >= due for shift, due in self.mended_at.items())
 
 
 def _text(work: Mapping[str, tuple[int, int]], offices: Collection[str]) -> int:

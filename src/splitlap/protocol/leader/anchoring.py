@@ -12,6 +12,9 @@ from splitlap.protocol.leader.directory import Directory
 from splitlap.protocol.leader.effects import ToShard
 from splitlap.protocol.leader.measures import Measures
 
+# A first turn keeps the end of its hours for the recall.
+CLOSING_SHARE, LONGEST_CLOSING_SECONDS = 1 / 3, 1200
+
 
 class Anchoring:
     def __init__(
@@ -22,6 +25,15 @@ class Anchoring:
         self._held: dict[str, frozenset[str]] = {}  # by server
         self.asked: set[str] = set()
         self._renewed: set[str] = set()
+        measures.attendance.is_closing = self._is_closing
+        measures.attendance.has_anchors = self.is_used
+
+    def _is_closing(self, office: str) -> bool:
+        came_at, seconds = self.directory.stays.get(office, (0, None))
+        if seconds is None:
+            return False
+        left = came_at + seconds - self.measures.now
+        return left <= min(CLOSING_SHARE * seconds, LONGEST_CLOSING_SECONDS)
 
     def take(self, server: str, report: t.Anchored) -> bool:
         """Returns whether this completes the generation's first reports."""
@@ -29,6 +41,7 @@ class Anchoring:
         self._held[server] = report.offices
         self.asked.discard(report.recalled)
         self._renewed.add(report.recalled)
+        self.measures.attendance.outdated_anchors.discard(report.recalled)
         return is_last
 
     def note_release(self, office: str) -> None:
@@ -42,7 +55,7 @@ class Anchoring:
         return (shifts.of.keys() & self.measures.roster).difference(*self._held.values())
 
     def renew(self) -> None:
-        """Recalls, once each, the offices of a first turn that can go no further.
+        """Recalls the offices of a first turn when it first can go no further, and as it closes.
 
         The shared block has learnt all through that turn, so few of its trips would still serve.
         """
@@ -52,10 +65,14 @@ class Anchoring:
             and attendance.keep
             and not (attendance.anchored or attendance.shifts.are_two)
         ):
-            self._ask(attendance.shifts.of.keys() - self._renewed)
+            closing = set(filter(self._is_closing, self.directory.owners))
+            renewed = self._renewed - (closing & attendance.outdated_anchors)
+            self._ask(attendance.shifts.of.keys() - renewed)
 
     def recall(self) -> None:
-        self._ask(self.lacking())
+        attendance = self.measures.attendance
+        outdated = attendance.outdated_anchors if attendance.anchored else set()
+        self._ask(self.lacking() | (outdated & attendance.shifts.of.keys()))
 
     def _ask(self, offices: set[str]) -> None:
         """Asks those of them that are here, each for its share of its shift's anchors."""

@@ -14,7 +14,7 @@ Offices that are never there together cannot be mixed: see `protocol/shifts.py`.
 """
 
 from collections import defaultdict
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection, Mapping
 from functools import partial
 
 from splitlap.protocol.ledger import Record
@@ -44,7 +44,11 @@ class Attendance:
         is_new_turn = not start.shifts.members(start.shifts.current)
         self._regulars = set(start.merged if is_new_turn else ())
         self.anchored: float | None = None  # see `Close.absent`
+        self.has_anchors = True
+        self.is_closing: Callable[[str], bool] = lambda _: False  # its hours are nearly over
         self.lacking_anchors: set[str] = set()
+        # Their anchors are older than the shared block, which learns all through a first turn.
+        self.outdated_anchors = set(() if start.shifts.are_two else start.accounts)
         self.owing_anchors: set[str] = set()  # those of them for which training waits
         self._gone_seconds = {x: start.absent_seconds.get(x, 0) for x in start.accounts}
         self._saved_seconds = self._noted_seconds = self._waited_seconds = 0.0  # in this generation
@@ -102,6 +106,8 @@ class Attendance:
     def save(self, progressed: Collection[str]) -> dict[str, float]:
         """Coming back renews no grace, or an office that never gets anywhere would hold the job."""
         self._saved_seconds = self._waited_seconds
+        if progressed and not (self.anchored or self.shifts.are_two):
+            self.outdated_anchors = {*progressed, *self.shifts.of}
         for client in progressed:
             if client not in self.absent:
                 self.away_seconds.pop(client, None)
@@ -144,8 +150,26 @@ class Attendance:
         is_due = self.anchored and limit_left and all(map(self._can_wait, self.present))
         self.owing_anchors = self.shifts.unanchored(known, lacking) if is_due else set()
         # Until it is clear whose turn it is, steps would be taken for the last one's, unanchored.
-        if self.owing_anchors or self.seen.current != self.shifts.current:
+        is_unclear = self.seen.current != self.shifts.current
+        if self.owing_anchors or is_unclear or self._ends_first_turn(known):
             self.keep = 1
+        elif limit_left and any(known[client][0] for client in known.keys() & self.present):
+            self._note_exposure({client: each for client, each in work.items() if each})
+
+    def _ends_first_turn(self, work: Mapping[str, tuple[int, int]]) -> bool:
+        """Whether most are about to leave, so that offices which never met them may take over."""
+        if not self.keep or self.anchored or self.shifts.are_two:
+            return False
+        sizes = {client: work[client][1] for client in work.keys() & self.present}
+        closing = sum(sizes[client] for client in filter(self.is_closing, sizes))
+        return 2 * closing > sum(sizes.values()) and bool(self.awaited - self.shifts.of.keys())
+
+    def _note_exposure(self, work: Mapping[str, tuple[int, int]]) -> None:
+        unheld = self.shifts.members(1 - self.shifts.current) - self.present
+        if self.anchored and self.has_anchors:
+            unheld &= self.lacking_anchors | self.outdated_anchors
+        if self.shifts.unanchored(work, unheld):
+            self.shifts = self.seen = self.shifts.exposing(work)
 
     def _can_wait(self, client: str) -> bool:
         """Anchors get half of a grace, or nightly restarts would end the job as incomplete."""

@@ -69,10 +69,11 @@ class Balancer:
         """Records in the history whether a checkpoint with these accounts lacks its balance."""
         steps = {office: len(each.saved) for office, each in accounts.items()}
         balance, measures = self._measures.balance, self._measures
-        groups = measures.attendance.seen.apart({x for x in measures.roster if steps.get(x)})
+        shifts = measures.attendance.seen
+        groups = shifts.apart({x for x in measures.roster if steps.get(x)})
         is_balanced = balance.is_applied and balance.saved == sum(steps.values())
-        history = self._evaluator.history
-        self._evaluator.history = replace(history, unbalanced=() if is_balanced else groups)
+        is_sure, history = is_balanced and shifts.are_mended(steps), self._evaluator.history
+        self._evaluator.history = replace(history, unbalanced=() if is_sure else groups)
 
     def _voters(self) -> list[set[str]]:
         """By shift, the offices that have scored or still may."""

@@ -238,11 +238,14 @@ def _imbalance(leader: Leader) -> str:
     if not (leader.finished and leader.history.unbalanced and (model := _model(leader))):
         return ""
     one, other = (_some(list(shift)) for shift in leader.history.unbalanced)
+    cause, cure = "the model has not been balanced between them", "score held-out text"
+    if leader.balancer.is_done:
+        cause, cure = "one shift trained with no good anchors of the other's", "train for longer"
     return (
-        f"Checkpoint {model} is not handed over: {one} took turns with {other}, and the model has "
-        "not been balanced between them, so it may have forgotten what one shift taught. To tell, "
+        f"Checkpoint {model} is not handed over: {one} took turns with {other}, and {cause}, "
+        "so it may have forgotten what one shift taught. To tell, "
         f"use `export --checkpoint {model}`, and `evaluate` it on each shift's questions. "
-        "`approve` then releases it. Or `resume`, so that both shifts can score held-out text."
+        f"`approve` then releases it. Or `resume`, so that both shifts can {cure}."
     )
 
 

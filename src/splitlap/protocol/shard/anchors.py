@@ -111,9 +111,6 @@ class Anchors:
 
     def recall(self, session: Session, order: t.Recall) -> None:
         """Begins to ask the office for micro-batches that it has sent before."""
-        if session.client in self.kept.recalled:  # in an earlier generation
-            self._to_ask[session] = []
-            return
         sent = list(islice(session.server_set, MOST_TO_DRAW_FROM))
         count = min(len(sent), ceil(order.share * self._most))
         self._to_ask[session] = self._random.sample(sent, count)
