@@ -54,7 +54,7 @@ def node(words: list[str]) -> int:
             busy_at = now
         done = leader.batching.total("results")
         is_over = bool(awake) and number in trips and done - before >= abs(trips[number])
-        is_closing = is_over and not number and trips[0] > 0
+        is_closing = (is_over or not awake) and not number and trips[0] > 0
         if not leader.finished and (is_over > is_closing or now - busy_at > IDLE_SECONDS):
             busy_at, before = now, done
             with clock.open("a") as file:
@@ -85,6 +85,7 @@ def measure(folder: Path, task: str, settings: list[str]) -> None:
     print(summary.ending, summary.saved, "of", summary.micro_batches, summary.notice)
     logged = list(events(run, "server-*"))
     print("recalled", [each["anchors"] for each in logged if each["event"] == "recall"])
+    print("balanced", [each for each in logged if each["event"] == "balance"])
     saved = {each["checkpoint"]: each["saved"] for each in logged if each["event"] == "commit"}
     dawns = map(int, (folder / "clock").read_text().split()[1::2])
     for number in [*sorted({*dawns} - {0})] * (task == "lone") + [max(saved)]:

@@ -123,7 +123,10 @@ def test_what_is_handed_over_is_no_worse_than_the_mean_of_the_groups_last_weight
     bowls = Bowls(monkeypatch, sizes, day, draws)
     result = run(sizes, *taking_turns(len(sizes), day), *faults, seed=seed)
 
-    assert result.status.ending == "complete" and (faults or not result.status.is_doubted)
+    assert result.status.ending == "complete"
+    chosen = events(result, "balance")[-1]
+    has_forgotten = chosen["loss_of_last"] - chosen["loss"] > 0.06  # these steps heed no anchors
+    assert result.status.is_doubted == has_forgotten or (faults and result.status.is_doubted)
     handed_over = bowls.loss(bowls.saved[bowls.finishes[-1].preferred][0])
     by_day, by_night = bowls.ends.values()
     assert handed_over <= min(map(bowls.loss, [by_day, by_night, (by_day + by_night) / 2])) + 1e-6
@@ -207,11 +210,13 @@ def test_offices_that_nap_or_come_late_put_no_model_in_doubt(sizes, turns):
 
 
 @pytest.mark.parametrize("between", [[], [([1, 2], 60), ([0], 60)]])
-def test_a_balance_clears_a_first_turn_that_was_cut_short_only_after_a_second(between):
+def test_a_balance_clears_a_model_only_once_the_first_shift_has_taught_again(between):
     turns = [([0], 70), *between, ([1, 2], 500), ([0], 1)]
     result = by_turns([3000] * 3, turns, max_tokens=250 * TOKENS)
     assert result.status.ending == "limit" and events(result, "balance")
-    assert result.status.is_doubted == ("no good anchors" in result.status.notice) == (not between)
+    assert (
+        result.status.is_doubted == ("may not have held" in result.status.notice) == (not between)
+    )
 
 
 @pytest.mark.parametrize("seed", range(8))
@@ -245,11 +250,10 @@ def test_a_first_turn_ends_with_anchors_from_its_last_shared_block():
 def test_so_does_a_first_turn_that_its_hours_cut_short(monkeypatch):
     hello = Client.hello
     monkeypatch.setattr(Client, "hello", lambda x: replace(hello(x), leaves_in_seconds=60))
-    result = by_turns([3000] * 3, [([0], 999), ([1, 2], 999), ([0], 1)], max_tokens=250 * TOKENS)
+    result = by_turns([3000] * 3, [([0], 999), ([1, 2], 40)])
     (recall,) = events(result, "recall")
     trips = [each["time"] for each in events(result, "accept") if each["client"] == "client-0"]
     assert recall["anchors"] == len(trips) and recall["time"] > max(trips)
-    assert events(result, "balance") and not result.status.is_doubted
 
 
 def test_servers_that_restart_every_night_still_let_the_job_complete():

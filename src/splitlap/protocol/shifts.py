@@ -11,7 +11,7 @@
 Each turn would pull the model toward its own text. `shard/anchors.py` pushes back meanwhile, and
 `leader/balancer.py` mends what is left at the end. Until then the model is in doubt: anchors
 have no labels, so only the offices can tell that it still gives their answers. No blend mends a
-turn that had no anchors, so that doubt lasts until the other shift has taught again.
+turn whose anchors may not have held, so that doubt lasts until the other shift has taught again.
 """
 
 from collections.abc import Collection, Mapping
@@ -152,3 +152,4 @@ class Balance(Struct, frozen=True):
     kept: tuple[int, ...] = ()  # checkpoints that are scored after the blends
     losses: dict[str, tuple[float, ...]] = {}  # by office, of all those
     is_applied: bool = False
+    has_forgotten: bool = False  # the last weights were far from the best blend

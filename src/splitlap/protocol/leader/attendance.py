@@ -166,7 +166,8 @@ class Attendance:
 
     def _note_exposure(self, work: Mapping[str, tuple[int, int]]) -> None:
         unheld = self.shifts.members(1 - self.shifts.current) - self.present
-        if self.anchored and self.has_anchors:
+        is_first_change = not self.shifts.mended_at  # even fresh anchors do not always hold then
+        if self.anchored and self.has_anchors and not is_first_change:
             unheld &= self.lacking_anchors | self.outdated_anchors
         if self.shifts.unanchored(work, unheld):
             self.shifts = self.seen = self.shifts.exposing(work)

@@ -8,6 +8,7 @@
 4. Each shift prefers a checkpoint from its own turn, and only one shift sees the job end. So both
    also score the checkpoints that the job could go back to, and only a clearly better one stays.
 5. Until that checkpoint every model is in doubt, so no other ending hands one over unchecked.
+   So is a blend that is far better than the last weights, which must have forgotten a shift.
 """
 
 from collections import Counter, defaultdict
@@ -31,6 +32,7 @@ BLENDS = (
     *(Blend(-boost) for boost in BOOSTS if boost <= 0.5),
     Blend(undo=1),  # for a last turn that had lost its anchors
 )
+FORGOTTEN_NATS = 0.06  # a blend gains less than this if the anchors have held
 
 
 class Balancer:
@@ -72,7 +74,8 @@ class Balancer:
         shifts = measures.attendance.seen
         groups = shifts.apart({x for x in measures.roster if steps.get(x)})
         is_balanced = balance.is_applied and balance.saved == sum(steps.values())
-        is_sure, history = is_balanced and shifts.are_mended(steps), self._evaluator.history
+        is_sure = is_balanced and shifts.are_mended(steps) and not balance.has_forgotten
+        history = self._evaluator.history
         self._evaluator.history = replace(history, unbalanced=() if is_sure else groups)
 
     def _voters(self) -> list[set[str]]:
@@ -162,7 +165,10 @@ class Balancer:
         beaten = {number for number, loss in earlier if loss > losses[best] - CLEAR_NATS}
         blended = replace(self._measures.record.candidate, number=checkpoint, same_as=0)
         evaluator.history = evaluator.history.among(evaluator.history.to_keep - beaten, blended)
-        self._measures.balance = Balance(balance.saved, is_applied=True)
+        has_forgotten = losses[0] - losses[best] > FORGOTTEN_NATS
+        self._measures.balance = Balance(
+            balance.saved, is_applied=True, has_forgotten=has_forgotten
+        )
         blend = BLENDS[best]
         figures = {"loss": losses[best], "loss_of_last": losses[0], "loss_of_mean": losses[1]}
         evaluator.core.log(

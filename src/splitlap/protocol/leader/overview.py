@@ -240,7 +240,7 @@ def _imbalance(leader: Leader) -> str:
     one, other = (_some(list(shift)) for shift in leader.history.unbalanced)
     cause, cure = "the model has not been balanced between them", "score held-out text"
     if leader.balancer.is_done:
-        cause, cure = "one shift trained with no good anchors of the other's", "train for longer"
+        cause, cure = "their anchors may not have held", "train for longer"
     return (
         f"Checkpoint {model} is not handed over: {one} took turns with {other}, and {cause}, "
         "so it may have forgotten what one shift taught. To tell, "
