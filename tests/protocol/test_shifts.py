@@ -209,6 +209,12 @@ def test_offices_that_nap_or_come_late_put_no_model_in_doubt(sizes, turns):
     assert status.saved and not status.is_doubted
 
 
+def test_no_balance_clears_a_model_of_three_groups():
+    turns = [([number % 3], 50) for number in range(12)]
+    result = by_turns([3000] * 3, turns, max_tokens=350 * TOKENS)
+    assert events(result, "balance") and result.status.is_doubted
+
+
 @pytest.mark.parametrize("between", [[], [([1, 2], 60), ([0], 60)]])
 def test_a_balance_clears_a_model_only_once_the_first_shift_has_taught_again(between):
     turns = [([0], 70), *between, ([1, 2], 500), ([0], 1)]

@@ -35,6 +35,8 @@ class Shifts(Struct, frozen=True):
     current: int = 0  # the one at work, or the last that was
     done: float = 0  # the share of shift 1's work
     together: float = 0  # how much of that was done beside shift 0
+    are_together: bool = False  # when last anyone was at work
+    has_third: bool = False  # a group shares a shift with one that it never met
     mended_at: dict[int, int] = {}  # by shift that went unanchored: the steps that it must reach
 
     @property
@@ -53,7 +55,8 @@ class Shifts(Struct, frozen=True):
         """Splits these offices by shift, if both shifts are among them and mostly took turns."""
         other = self.members(1 - self.current) & taught
         groups = sorted(tuple(sorted(each)) for each in (other, taught - other))
-        return tuple(groups) if all(groups) and self.together <= MIXED * self.done else ()
+        are_mixing = self.are_together and self.together > MIXED * self.done
+        return tuple(groups) if all(groups) and not are_mixing else ()
 
     def observe(
         self,
@@ -98,7 +101,8 @@ class Shifts(Struct, frozen=True):
         together = self.together + max(0, done - self.done) * (len(working) == 2)
         if together >= MIXED or (not self.members(0) and texts[1] > half):
             return Shifts(dict.fromkeys(of, 0))
-        return Shifts(of, current, done, together, self.mended_at)
+        are_together = len(working) == 2 if here else self.are_together
+        return Shifts(of, current, done, together, are_together, self.has_third, self.mended_at)
 
     def share_of_rate(
         self, share: float, work: Mapping[str, tuple[int, int]], present: Collection[str]
@@ -130,8 +134,9 @@ class Shifts(Struct, frozen=True):
         return replace(self, mended_at=self.mended_at | {other: ceil(MENDING * steps)})
 
     def are_mended(self, steps: Mapping[str, int]) -> bool:
+        """A third group is never anchored against the rest of its shift."""
         reached = [sum(steps.get(x, 0) for x in self.members(shift)) for shift in (0, 1)]
-        return all(reached[shift] >= due for shift, due in self.mended_at.items())
+        return not self.has_third and all(reached[x] >= due for x, due in self.mended_at.items())
 
 
 def _text(work: Mapping[str, tuple[int, int]], offices: Collection[str]) -> int:

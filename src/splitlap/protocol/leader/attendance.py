@@ -17,6 +17,8 @@ from collections import defaultdict
 from collections.abc import Callable, Collection, Mapping
 from functools import partial
 
+from msgspec.structs import replace
+
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.shifts import MIXED
 
@@ -135,7 +137,7 @@ class Attendance:
             # Otherwise all are ending together, and it is chance who is first.
             here = {client: (left, size) for client, (left, size) in here.items() if left}
         share = sum(size for _, size in here.values()) / total
-        near = self.present | self._restarting()
+        near = self.present if self.shifts.are_two else self.present | self._just_gone()
         if limit_left:  # one that comes only to score takes no turn
             observe = partial(self.shifts.observe, known, unknown=unknown, regulars=self._regulars)
             seen = self.seen = observe(self.present)
@@ -151,6 +153,11 @@ class Attendance:
         self.owing_anchors = self.shifts.unanchored(known, lacking) if is_due else set()
         # Until it is clear whose turn it is, steps would be taken for the last one's, unanchored.
         is_unclear = self.seen.current != self.shifts.current
+        is_third = self.shifts.are_two and self.present and self.present.isdisjoint(self.shifts.of)
+        if is_third and not self._just_gone().isdisjoint(self.shifts.of):
+            is_unclear = True
+        elif is_third and limit_left:
+            self.shifts = self.seen = replace(self.shifts, has_third=True)
         if self.owing_anchors or is_unclear or self._ends_first_turn(known):
             self.keep = 1
         elif limit_left and any(known[client][0] for client in known.keys() & self.present):
@@ -176,9 +183,9 @@ class Attendance:
         """Anchors get half of a grace, or nightly restarts would end the job as incomplete."""
         return 2 * self.grace_left(client) > self.grace_seconds
 
-    def _restarting(self) -> set[str]:
-        """Returns the offices that have been gone too briefly to show that there are two shifts."""
-        gone = {} if self.shifts.are_two else self._gone_seconds
+    def _just_gone(self) -> set[str]:
+        """Returns the offices that have been gone too briefly to show that their turn is over."""
+        gone = self._gone_seconds
         return {client for client, seconds in gone.items() if seconds < BRIEF_ABSENCE_SECONDS}
 
     def is_away(self, client: str) -> bool:

@@ -2,7 +2,7 @@
 
 1. Once training is over, each shift scores all the blends when it is next there. An office is
    awaited for that as it is for work: within its grace, and unless it is dismissed.
-2. Offices with half of a shift's text speak for it, and each office counts by its text.
+2. Offices with half of a shift's text speak for it, with all that are there. Each counts by its text.
 3. The best blend becomes the job's last checkpoint. The last weights and the mean of both shifts'
    are among the blends, so it is no worse than either.
 4. Each shift prefers a checkpoint from its own turn, and only one shift sees the job end. So both
@@ -93,11 +93,12 @@ class Balancer:
         return sum(max(1, accounts[office].size(1)) for office in offices)
 
     def owing(self) -> set[str]:
-        """The offices whose scores would help a shift that too few have spoken for."""
+        """The offices yet to score: those here, and all of a shift that too few have spoken for."""
         scored = self._balance.losses.keys()
         shifts = self._voters() if self.is_due else []
         unheard = (each for each in shifts if 2 * self._text(each & scored) < self._text(each))
-        return set().union(*unheard) - scored
+        here = set().union(*shifts) & self._directory.owners.keys()
+        return here.union(*unheard) - scored
 
     def ask(self) -> bool:
         """Begins a round of scoring, and returns whether any office that is here had one to do."""
