@@ -7,6 +7,7 @@ import pytest
 import torch
 from altered_nodes import FAULTS_DUE, KILLED_AT, NEVER_FULL, weight_of
 
+from splitlap.lab.faults.injector import Injector
 from splitlap.lab.faults.plan import Draw, Fault, FaultPlan
 from splitlap.learning.layout import Learnt
 from splitlap.learning.model import initial_weights
@@ -40,7 +41,25 @@ def times_counted(lab, job):
     return due, torch.constant_pad_nd(merged, (0, len(due) - len(merged))), server - final.server
 
 
-def test_each_micro_batch_is_in_each_block_once_whatever_fails(lab):
+def hit_servers_only_while_they_train(lab, monkeypatch, servers):
+    """Holds a server's fault back while a regrouping, which has nothing to lose, is due."""
+    hit = set()
+
+    def attempt(self, planned, now, status, real=Injector._try):
+        if planned.fault.target != "client":
+            resumes = [line["generation"] for line in lab.events("server-*", "resume")]
+            settled = resumes.count(status.generation) + status.notice.count("sits out: it keeps")
+            if settled < servers or max(resumes) > status.generation or status.generation in hit:
+                return
+        real(self, planned, now, status)
+        if planned.fault.target != "client" and planned not in self._planned:
+            hit.add(status.generation)
+
+    monkeypatch.setattr(Injector, "_try", attempt)
+
+
+def test_each_micro_batch_is_in_each_block_once_whatever_fails(lab, monkeypatch):
+    hit_servers_only_while_they_train(lab, monkeypatch, 3)
     lab.write_notes(offices=3, notes=30)
     faults = (
         Fault(kind="kill", target="client", at=0.3),
