@@ -116,7 +116,7 @@ class Failover(Core):
     # Events.
 
     def elected(self, holder: str | None, now: float) -> None:
-        """`holder` has the lease. None: the registry did not say."""
+        """Takes an election's result: who holds the lease, or None if the registry was silent."""
         self.now = now
         if self.phase in WITH_LEASE:
             self._due_at = now + LEASE_SECONDS / 4
@@ -136,7 +136,7 @@ class Failover(Core):
                 self._follow(holder)
 
     def end(self, reason: str, now: float) -> None:
-        """Something that this generation, or the try at one, depends on has failed."""
+        """Ends this generation, or the try at one. `reason` is empty if nothing has failed."""
         self.now = now
         if self.phase == "resting":
             return
@@ -164,7 +164,7 @@ class Failover(Core):
         self._due_at = now + (ENDED_REST_SECONDS if self.view.ended else REST_SECONDS)
 
     def leave(self, now: float) -> None:
-        """This server is to stop. The answer is `Left`, once the tier has saved its work."""
+        """Begins a planned stop. The answer is `Left`, once the tier has saved its work."""
         self._leave_by = min(self._leave_by, now + LEAVE_SECONDS)
         if self.phase == "following":
             self.emit(f.Tell(self._followed, f.Leaving()))
@@ -172,7 +172,7 @@ class Failover(Core):
         self._heartbeat_at = now
 
     def met(self) -> None:
-        """This server and the other members have connected, and it takes offices."""
+        """Notes that this server has connected to the other members, and takes offices."""
         self._was_member, self._unmet = True, []
 
     def could_not_meet(self, reason: str, now: float) -> None:
@@ -185,7 +185,7 @@ class Failover(Core):
         self._is_member = self.phase == "following"
 
     def turned_away(self, reason: str, now: float) -> None:
-        """Nothing listens at the leader's address."""
+        """Ends the try at following a leader that refuses connections, and may free its lease."""
         if self.phase == "following" and self._followed == self._lost_leader:
             self._lost_leader = ""  # only once, in case it was a firewall's doing
             self.emit(f.Release(self._followed))
@@ -203,7 +203,10 @@ class Failover(Core):
         self._time_at = now + TIMING_GAP_SECONDS
 
     def timed(self, seconds: float, now: float) -> None:
-        """For one micro-batch. Asking back untested would cost the tier two regroupings a try."""
+        """Takes a slow server's time for a micro-batch, and rejoins if that is quick again.
+
+        Asking back untested would cost the tier two regroupings a try.
+        """
         usual = self._usual_seconds
         if usual is not None and not self._is_member:
             self._time_at = now + TIMING_GAP_SECONDS
@@ -214,7 +217,7 @@ class Failover(Core):
     # A leader's events.
 
     def joined(self, server: str, join: f.Join, now: float) -> bool:
-        """False if the link is to be closed. Report the loss of its earlier link first."""
+        """Admits a follower, or returns False. Report the loss of its earlier link first."""
         if self.phase not in WITH_LEASE or join.model != self.model:
             return False
         self.lineup.add(server, join, now)
@@ -223,7 +226,7 @@ class Failover(Core):
         return True
 
     def heard(self, server: str, message: object, now: float) -> None:
-        """Any message from a server that has joined, or a `Stored` of this one's own."""
+        """Takes any message from a follower, or a `Stored` of this server's own."""
         self._stalls.heard(server, now)
         if server in self._members:
             self._heard_at[server] = now
@@ -264,12 +267,12 @@ class Failover(Core):
         self.outage.leased_at = max(self.outage.leased_at, asked_at)
 
     def replicate(self, checkpoint: int, now: float) -> None:
-        """The answer is `Replicated`, after which it may be committed."""
+        """Has a checkpoint stored. The answer is `Replicated`, after which it may be committed."""
         if self.phase == "leading":
             self.replication.begin(checkpoint, now)
 
     def finished(self, ended: bool, now: float) -> None:
-        """All is committed, and the job has `ended` or regroups."""
+        """Ends a generation that has committed all its work. The job has `ended`, or regroups."""
         self.now = now
         self.probation.forget_processes()
         if not ended and self._unfitness and len(self._members) > 1:
@@ -383,7 +386,7 @@ class Failover(Core):
 
     @property
     def _is_short(self) -> bool:
-        """Of servers that could store a copy."""
+        """Whether too few servers can store a copy."""
         too_few = 1 + len(self.lineup.linked) < min(COPIES, len(self.view.servers))
         return too_few or self.replication.stuck_since < inf
 

@@ -1,6 +1,6 @@
 """Which of the servers that have dialled the leader take part, and why the others sit out.
 
-- Two followers may each reach the leader and not each other. So they knock at each other's doors,
+- Two followers may each reach the leader and not each other. So they probe each other (a knock),
   and as few as possible sit out until no broken link is left.
 - A server answers a knock only when it has the newest checkpoint. So a newcomer fetches that while
   the others train, and they regroup for it only if that was quick: they will wait for one more
@@ -62,7 +62,7 @@ class Lineup:
         self._cut_off.pop(server, None)
 
     def excluded(self, now: float) -> dict[str, str]:
-        """With the reasons."""
+        """Returns the servers that sit out, with the reasons."""
         terms = {server: why for server, (until, why) in self._terms.items() if now < until}
         return terms | dict.fromkeys(self.slow, TOO_SLOW) | self.must_go(now)
 
@@ -103,7 +103,10 @@ class Lineup:
             self._knocks[server] = answer.unreached
 
     def able_to_meet(self, now: float, members: Collection[str] = ()) -> list[str] | None:
-        """None until all who were asked have answered, are gone, or are far behind most."""
+        """Returns the followers that all reach each other.
+
+        It is None until all who were asked have answered, are gone, or are far behind most.
+        """
         if awaited := self._awaited:
             if 2 * len(awaited) > len(self._knocks) + 1:  # as when all have restarted
                 self._most_awaited_at = now
@@ -119,7 +122,7 @@ class Lineup:
         return [server for server in asked if server not in self._cut_off]
 
     def note_silence(self, followers: Mapping[str, float], now: float) -> list[str]:
-        """At a generation's end, with when each was last heard. Returns those that fell silent."""
+        """Gives a strike to those that fell silent, by when each was last heard. Returns them."""
         silent = [name for name, at in followers.items() if now - at > SILENCE_SECONDS / 2]
         if 2 * len(silent) > len(followers):  # then the fault is more likely this server's
             return []
@@ -150,7 +153,7 @@ def left_out(
     members: Collection[str] = (),
     former: Collection[str] = (),
 ) -> dict[str, list[str]]:
-    """Servers without which no link is broken, each with those that it is cut from.
+    """Picks servers without which no link is broken, each with those that it is cut from.
 
     On a tie a member stays, then one whose door others reach, then one that has taken part before.
     """

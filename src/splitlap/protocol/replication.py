@@ -101,7 +101,7 @@ class Replication:
     def whom_to_ask(
         self, servers: list[str], roster_size: int, sites: Mapping[str, str], now: float
     ) -> list[str]:
-        """`servers` are all that are within reach, the best first."""
+        """Picks who is to store a copy now, of all reachable `servers`, the best first."""
         self._needed = min(COPIES, roster_size)
         others = [server for server in servers if server not in self.holders]
         hopeful = [server for server in others if server not in self._problems]

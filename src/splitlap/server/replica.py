@@ -36,13 +36,13 @@ SMALLEST_CHANGE = 1e-30  # processors differ in what they make of subnormal numb
 
 
 def exchanged_dtype(job: Job, layout: Layout, servers: int) -> torch.dtype:
-    """For the gradients and changes between servers. Sums and weights are always fp32."""
+    """Picks the type in which gradients and changes cross. Sums and weights are always fp32."""
     rounds = job.wire.codec != "fp32" and layout.size >= ROUNDED_FROM and servers > 1
     return torch.bfloat16 if rounds else torch.float32
 
 
 def no_layer_counts(job: Job) -> Tensor:
-    """Tokens and micro-batches for each layer of a merge. With one cut for all, one row does."""
+    """Makes zero counts of tokens and micro-batches: a row a layer, or one with one cut."""
     return torch.zeros(job.model.cut if job.model.cuts else 1, 2)
 
 
@@ -72,8 +72,9 @@ class Total(NamedTuple):
 
 
 class Replica:
-    """Use it from one thread. After a `CollectiveError`, build a new one from a checkpoint.
+    """Sums and steps one block together with the other servers.
 
+    Use it from one thread. After a `CollectiveError`, build a new one from a checkpoint.
     With `shared_width` it is the shared client block of a model that wide, and a step is a merge.
     Every office is sent that step, so gradients too few to hide each other's words wait, in the
     optimizer's state, for more.
@@ -187,7 +188,7 @@ class Replica:
         return self.weights
 
     def optimizer_state(self, room: Room | None = None) -> dict[str, Tensor]:
-        """The whole block's state, on every server. All of them must call it together."""
+        """Gathers the whole block's state on every server. All of them must call it together."""
         state = self._optimizer.state()
         if self._fullest:
             state[FULLEST] = torch.tensor(self._fullest)
