@@ -27,12 +27,12 @@ class Exchange:
         self.rank, self.size, self.device = rank, barrier.parties, "cpu"
         self._posted, self._barrier = posted, barrier
 
-    def exchange(self, outgoing, _sizes):
+    def exchange(self, outgoing, _sizes, into=None):
         self._posted[self.rank] = outgoing
         self._barrier.wait()
         received = torch.cat([self._posted[rank][self.rank] for rank in range(self.size)])
         self._barrier.wait()
-        return received
+        return received if into is None else into.copy_(received)
 
 
 def audit_a_tier(seed, times_added):

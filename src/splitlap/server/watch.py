@@ -117,6 +117,7 @@ class Witness:
         if self._endpoints and not keys.has_cluster(server.registry):  # all may have been replaced
             told = asyncio.run(server.ask_endpoints())
             self._endpoints = server.registry.learn_endpoints([*told, *self._endpoints])
+        require_level(server.registry)
         commit = self._read_any_commit(copy.jobs if copy else ())[0]
         if copy is None:
             require_known(folder, commit)
@@ -426,7 +427,6 @@ class Watch:
                     self._published[name] = files[name]
 
     def _first_look(self) -> None:
-        require_level(self.server.registry)
         self._witness = witness = Witness(self.server, self.folder, self._disk)
         # From here on, the keys and the folder are those of the job that is current now.
         self.registry, self.other_jobs = witness.registry, witness.other_jobs
