@@ -138,12 +138,8 @@ class Attendance:
             here = {client: (left, size) for client, (left, size) in here.items() if left}
         share = sum(size for _, size in here.values()) / total
         near = self.present if self.shifts.are_two else self.present | self._just_gone()
-        if limit_left:  # one that comes only to score takes no turn
-            observe = partial(self.shifts.observe, known, unknown=unknown, regulars=self._regulars)
-            seen = self.seen = observe(self.present)
-            if seen.current == self.shifts.current or seen.current == observe(near).current:
-                self.shifts = seen
-                self._note_regulars()
+        # One that comes only to score takes no turn.
+        is_unclear = limit_left and not self._follow_turn(known, near, unknown)
         # With nobody here, what is still to be applied is from those who were.
         self.share = self.shifts.share_of_rate(share, known, self.present) or self.share
         may_take_turns = self.keep or self.shifts.at_work is not None
@@ -152,16 +148,26 @@ class Attendance:
         is_due = self.anchored and limit_left and all(map(self._can_wait, self.present))
         self.owing_anchors = self.shifts.unanchored(known, lacking) if is_due else set()
         # Until it is clear whose turn it is, steps would be taken for the last one's, unanchored.
-        is_unclear = self.seen.current != self.shifts.current
-        is_third = self.shifts.are_two and self.present and self.present.isdisjoint(self.shifts.of)
-        if is_third and not self._just_gone().isdisjoint(self.shifts.of):
-            is_unclear = True
-        elif is_third and limit_left:
-            self.shifts = self.seen = replace(self.shifts, has_third=True)
         if self.owing_anchors or is_unclear or self._ends_first_turn(known):
             self.keep = 1
         elif limit_left and any(known[client][0] for client in known.keys() & self.present):
             self._note_exposure({client: each for client, each in work.items() if each})
+
+    def _follow_turn(
+        self, work: Mapping[str, tuple[int, int]], near: set[str], unknown: float
+    ) -> bool:
+        """Updates the shifts, and returns whether it is clear whose turn it is."""
+        if self.shifts.are_two and self.present and self.present.isdisjoint(self.shifts.of):
+            if not self._just_gone().isdisjoint(self.shifts.of):
+                return False
+            self.shifts = replace(self.shifts, has_third=True)
+        observe = partial(self.shifts.observe, work, unknown=unknown, regulars=self._regulars)
+        seen = self.seen = observe(self.present)
+        if seen.current != self.shifts.current and seen.current != observe(near).current:
+            return False
+        self.shifts = seen
+        self._note_regulars()
+        return True
 
     def _ends_first_turn(self, work: Mapping[str, tuple[int, int]]) -> bool:
         """Whether most are about to leave, so that offices which never met them may take over."""

@@ -2,7 +2,7 @@
 
 1. Once training is over, each shift scores all the blends when it is next there. An office is
    awaited for that as it is for work: within its grace, and unless it is dismissed.
-2. Offices with half of a shift's text speak for it, with all that are there. Each counts by its text.
+2. Offices with half a shift's text speak for it, with all that are here. Each counts by its text.
 3. The best blend becomes the job's last checkpoint. The last weights and the mean of both shifts'
    are among the blends, so it is no worse than either.
 4. Each shift prefers a checkpoint from its own turn, and only one shift sees the job end. So both
