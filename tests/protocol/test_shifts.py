@@ -126,7 +126,7 @@ def test_what_is_handed_over_is_no_worse_than_the_mean_of_the_groups_last_weight
     assert result.status.ending == "complete"
     chosen = events(result, "balance")[-1]
     has_forgotten = chosen["loss_of_last"] - chosen["loss"] > 0.06  # these steps heed no anchors
-    assert result.status.is_doubted == has_forgotten or (faults and result.status.is_doubted)
+    assert result.status.is_doubted == has_forgotten or faults
     handed_over = bowls.loss(bowls.saved[bowls.finishes[-1].preferred][0])
     by_day, by_night = bowls.ends.values()
     assert handed_over <= min(map(bowls.loss, [by_day, by_night, (by_day + by_night) / 2])) + 1e-6

@@ -166,7 +166,9 @@ class Balancer:
         beaten = {number for number, loss in earlier if loss > losses[best] - CLEAR_NATS}
         blended = replace(self._measures.record.candidate, number=checkpoint, same_as=0)
         evaluator.history = evaluator.history.among(evaluator.history.to_keep - beaten, blended)
-        has_forgotten = losses[0] - losses[best] > FORGOTTEN_NATS
+        # What every office gains only shows that the steps were too short.
+        shared = max(0, min(balance.losses[x][0] - balance.losses[x][best] for x in weights))
+        has_forgotten = losses[0] - losses[best] - shared > FORGOTTEN_NATS
         self._measures.balance = Balance(
             balance.saved, is_applied=True, has_forgotten=has_forgotten
         )
