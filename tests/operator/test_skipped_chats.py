@@ -23,6 +23,6 @@ def test_status_counts_them_even_at_an_office_that_is_left_with_no_text(site, ca
         return " ".join(capsys.readouterr().out.split())
 
     site.status_once(lambda _: "2 offices skipped 3 chats" in shown())
-    assert "train.sequence_length = 448 would hold all" in (text := shown())
+    assert "train.sequence_length = 448 would hold all, if its model reads" in (text := shown())
     assert "It skipped 2 chats of up to 256 tokens" in text
     assert "It skipped 1 chat of up to 448 tokens" in text

@@ -85,7 +85,8 @@ def _with_skipped(status: Status, job: str) -> Status:
     notice = (
         f"{counted(len(skipping), 'office')} skipped "
         f"{counted(sum(each.chats for each in skipping), 'chat')} as too long. A job with "
-        f"train.sequence_length = {max(each.needed for each in skipping)} would hold all."
+        f"train.sequence_length = {max(each.needed for each in skipping)} would hold all, "
+        "if its model reads that many tokens."
     )
     return replace(status, notice=f"{status.notice} {notice}".strip())
 
