@@ -16,6 +16,7 @@ from splitlap.learning import older_readers, stock
 from splitlap.learning.base import Base
 from splitlap.learning.card import Provenance, settings_of, write_card
 from splitlap.learning.export_folder import export_folder
+from splitlap.learning.large_models import is_large, save_merged
 from splitlap.learning.model_files import fingerprint, name_for_readers, require_whole, shared_files
 from splitlap.learning.tokenizer import ModelTokenizer
 
@@ -116,13 +117,17 @@ def _write_adapter(base: Base, client: Tensor, server: Tensor, out: str) -> None
     save_file(tensors, Path(out, "adapter_model.safetensors"), metadata={"format": "pt"})
 
 
-def _write_model(base: Base, client: Tensor, server: Tensor, stops: list[int], out: str) -> None:
+def _save_whole(base: Base, client: Tensor, server: Tensor, out: Path) -> None:
     model = stock.load_unsplit(base)
     stock.set_weights(base, model, client, server)
     if base.job.model.adapter == "lora":
         model = model.merge_and_unload()
     model.generation_config = GenerationConfig()  # it refuses to save some that it loads
     model.save_pretrained(out)
+
+
+def _write_model(base: Base, client: Tensor, server: Tensor, stops: list[int], out: str) -> None:
+    (save_merged if is_large(base) else _save_whole)(base, client, server, Path(out))
     # The base's own file: transformers renames settings in ways that other programs misread.
     config = json.loads((base.folder / "config.json").read_bytes())
     config.pop("auto_map", None)  # names code that is not exported

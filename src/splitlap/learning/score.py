@@ -11,6 +11,7 @@ from splitlap.learning.apart import apart
 from splitlap.learning.base import Base, backbone_of
 from splitlap.learning.blocks import NO_LOSS
 from splitlap.learning.capped_head import capped
+from splitlap.learning.large_models import is_large, load_with_adapter
 from splitlap.learning.projection import linear
 from splitlap.learning.stock import load_unsplit, set_weights
 from splitlap.learning.threads import executor, use_cores
@@ -24,7 +25,7 @@ ROWS_A_PIECE = 2048
 class Scorer:
     def __init__(self, folder: Path, job: Job) -> None:
         self._base = Base(folder, job)
-        self._model = load_unsplit(self._base)
+        self._model = (load_with_adapter if is_large(self._base) else load_unsplit)(self._base)
         whole = self._model.get_base_model() if job.model.adapter == "lora" else self._model
         self._backbone, head = backbone_of(whole), whole.get_output_embeddings()
         self._head = head.weight, torch.zeros(len(head.weight)) if head.bias is None else head.bias
