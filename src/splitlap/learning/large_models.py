@@ -56,7 +56,7 @@ def save_merged(base: Base, client: Tensor, server: Tensor, out: Path) -> None:
     """Saves the model with its adapter merged, a few whole layers at a time."""
     model, pairs = load_widening(base), stock.named_weights(base, client, server)
     model.generation_config = GenerationConfig()
-    modules, state = dict(model.named_modules()), model.state_dict()
+    modules, state = dict(model.named_modules()), dict[str, Tensor](model.state_dict())
 
     def merged(name: str) -> Tensor:
         owner = name.removesuffix(".weight")
